@@ -1,0 +1,13 @@
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(flatbuffers CONFIG REQUIRED)
+find_package(spdlog CONFIG REQUIRED)
+find_package(nlohmann_json CONFIG REQUIRED)
+find_path(BOOST_INCLUDE_DIRECTORY boost/asio.hpp REQUIRED)
+include_directories(SYSTEM ${BOOST_INCLUDE_DIRECTORY})
+
+if(TIDEPOOL_BUILD_TESTS)
+  find_package(GTest CONFIG REQUIRED)
+  include(GoogleTest)
+endif()
