@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "tidepool/error.h"
+
+namespace tidepool {
+
+// Version numbers start at 1. This value selects the newest visible version.
+inline constexpr uint64_t kLatestVersion = 0;
+
+inline constexpr size_t kMaxNameLength = 128;
+inline constexpr size_t kMaxKeyLength = 4096;
+
+// The parts of "DATASET[@VERSION][/KEY]".
+struct Address {
+  std::string dataset;
+  uint64_t version = kLatestVersion;
+  std::string key;  // An object key or a key prefix. Empty if absent.
+
+  bool operator==(const Address&) const = default;
+};
+
+// VERSION is "latest" or a positive number with an optional "v". A "tidepool://" scheme is
+// accepted. Everything after the first slash is the key, byte for byte.
+Result<Address> ParseAddress(std::string_view text);
+Result<uint64_t> ParseVersionNumber(std::string_view text);
+std::string FormatAddress(const Address& address);
+
+// A dataset name is 1 to kMaxNameLength characters of [A-Za-z0-9._-] and starts alphanumeric.
+Status ValidateDatasetName(std::string_view name);
+
+// A key is 1 to kMaxKeyLength opaque bytes other than NUL. It is never used as a disk path.
+Status ValidateKey(std::string_view key);
+
+}  // namespace tidepool

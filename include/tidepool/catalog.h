@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+// Plain records that describe the catalog and the cluster.
+
+namespace tidepool {
+
+using Timestamp = std::chrono::system_clock::time_point;
+
+struct DatasetInfo {
+  std::string name;
+  uint64_t latest_version = 0;  // 0 if no version is visible.
+  uint64_t version_count = 0;
+  uint64_t retain_count = 0;  // 0 retains every version.
+};
+
+struct VersionInfo {
+  std::string dataset;
+  uint64_t number = 0;
+  uint64_t object_count = 0;
+  uint64_t total_bytes = 0;
+  Timestamp published_at;
+  std::string draft;  // The name of the draft that was committed.
+  bool is_checkpoint = false;
+};
+
+struct PinInfo {
+  std::string dataset;
+  uint64_t version = 0;
+  std::string name;  // What Client::ReleasePin takes. Generated for a process pin.
+  bool is_named = false;
+  std::string holder;     // The host and process of a process pin.
+  bool is_stale = false;  // The holder's host no longer reports.
+  uint64_t held_bytes = 0;
+  Timestamp created_at;
+};
+
+struct CollectionReport {
+  uint64_t version_count = 0;
+  uint64_t draft_count = 0;
+  uint64_t blob_count = 0;
+  uint64_t freed_bytes = 0;
+};
+
+struct RecoveryReport {
+  uint64_t dataset_count = 0;
+  uint64_t version_count = 0;
+  uint64_t named_pin_count = 0;
+};
+
+struct NodeInfo {
+  std::string name;
+  bool is_regional = false;
+  bool is_alive = false;
+  std::string rack;
+  std::vector<std::string> addresses;
+  std::string metrics_address;
+  uint64_t capacity_bytes = 0;
+};
+
+struct ClusterStatus {
+  std::string cluster_id;
+  std::string source;
+  bool needs_recovery = false;  // The catalog does not match the source.
+  std::vector<NodeInfo> nodes;
+};
+
+}  // namespace tidepool

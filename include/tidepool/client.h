@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tidepool/address.h"
+#include "tidepool/catalog.h"
+#include "tidepool/draft.h"
+#include "tidepool/error.h"
+#include "tidepool/version.h"
+
+namespace tidepool {
+
+// Returns the directory that `tidepool up` uses by default: $XDG_STATE_HOME/tidepool, or
+// ~/.local/state/tidepool.
+std::filesystem::path GetDefaultDataDirectory();
+
+// Returns `explicit_path` if it is not empty, else $TIDEPOOL_CONFIG, else client.toml in the
+// default data directory. A directory stands for its client.toml.
+Result<std::filesystem::path> FindClientConfig(const std::filesystem::path& explicit_path = {});
+
+struct ClientOptions {
+  std::filesystem::path config_path;  // See FindClientConfig.
+  // Polled on the blocked thread every 50 ms. Returning true ends the call with kCancelled.
+  std::function<bool()> is_interrupted;
+};
+
+struct OpenOptions {
+  uint64_t version = kLatestVersion;
+  // Opens the version of this named pin, and creates the pin on `version` if it does not exist.
+  // The named pin lasts until ReleasePin.
+  std::string pin;
+};
+
+// Totals of one client in this process. The tiers count bytes delivered to callers, by the tier
+// that held them.
+struct ReadCounters {
+  uint64_t memory_bytes = 0;
+  uint64_t flash_bytes = 0;
+  uint64_t peer_bytes = 0;
+  uint64_t regional_bytes = 0;
+  uint64_t source_bytes = 0;
+  uint64_t hedged_bytes = 0;  // Requested twice by this process. Nodes count their own.
+};
+
+// The entry point of the library. Thread-safe. Copies, and the versions and drafts opened through
+// them, share one I/O thread and its connections, which end with the last of them.
+//
+// A client may be used after fork(): the child reconnects on first use, shares no thread, lock or
+// socket with its parent, and never releases its parent's pins.
+class Client {
+ public:
+  class Impl;
+  explicit Client(std::shared_ptr<Impl> impl);
+
+  // Reads the configuration. Connections are made on first use.
+  static Result<Client> Connect(ClientOptions options = {});
+
+  [[nodiscard]] Result<Version> Open(std::string_view dataset,
+                                     const OpenOptions& options = {}) const;
+
+  // Pins the version of Version::GetHandle(). A deleted version opens while the original pin
+  // exists, and is kNotFound afterwards.
+  [[nodiscard]] Result<Version> OpenHandle(std::string_view handle) const;
+
+  [[nodiscard]] Result<Draft> Publish(std::string_view dataset,
+                                      const PublishOptions& options = {}) const;
+
+  // Joins the attempt of Draft::GetHandle(). Fails with kConflict if it was fenced.
+  [[nodiscard]] Result<Draft> JoinDraft(std::string_view handle, std::string_view writer) const;
+
+  [[nodiscard]] Result<std::vector<DatasetInfo>> ListDatasets() const;
+  // Returns the visible versions, oldest first.
+  [[nodiscard]] Result<std::vector<VersionInfo>> ListVersions(std::string_view dataset) const;
+
+  // Idempotent: an existing pin is returned, unless it contradicts an explicit `version`.
+  [[nodiscard]] Result<PinInfo> CreatePin(std::string_view dataset, uint64_t version,
+                                          std::string_view name) const;
+  // Returns named pins and process pins, of every dataset if `dataset` is empty.
+  [[nodiscard]] Result<std::vector<PinInfo>> ListPins(std::string_view dataset = {}) const;
+  [[nodiscard]] Status ReleasePin(std::string_view dataset, std::string_view name) const;
+
+  // Hides the version from new readers. Pinned readers continue.
+  [[nodiscard]] Status DeleteVersion(std::string_view dataset, uint64_t version) const;
+  // Keeps only the newest `retain_count` versions from now on, or all if it is 0.
+  [[nodiscard]] Status SetRetention(std::string_view dataset, uint64_t retain_count) const;
+  [[nodiscard]] Result<CollectionReport> CollectGarbage(bool is_dry_run = false) const;
+  // Rebuilds the catalog from the records in the source tier.
+  [[nodiscard]] Result<RecoveryReport> Recover() const;
+  [[nodiscard]] Result<ClusterStatus> GetClusterStatus() const;
+
+  [[nodiscard]] ReadCounters GetReadCounters() const;
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tidepool/catalog.h"
+#include "tidepool/error.h"
+#include "tidepool/version.h"
+
+namespace tidepool {
+
+struct PublishOptions {
+  // The draft's name, random if empty. Reusing a name starts a new attempt and fences the writers
+  // of the old one, unless `attempt_token` matches.
+  std::string draft;
+  // Processes that pass the same `draft` and the same non-empty token join one attempt without
+  // any other coordination. The token must differ between restarts of a job.
+  std::string attempt_token;
+  // Unique among the writers of one attempt.
+  std::string writer = "main";
+  // The new version starts with the objects of this one. kLatestVersion is accepted.
+  std::optional<uint64_t> base_version;
+  // Also fills the cluster's caches, so that a restart reads nothing from the source tier.
+  bool is_checkpoint = false;
+};
+
+struct ImportOptions {
+  // Originals in a versioned bucket are referenced in place and others are copied. This references
+  // those too: overwriting or deleting an original then makes its object unreadable.
+  bool allow_unversioned = false;
+  bool force_copy = false;
+  // This writer imports the keys that hash to `shard_index` of `shard_count`.
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  // If set, finished objects are logged in this file and a later import does not read them again.
+  std::filesystem::path resume_file;
+};
+
+// Streams one object of any size into a draft. Not thread-safe. An object whose writer is
+// destroyed before Close() is discarded.
+class ObjectWriter {
+ public:
+  class Impl;
+  explicit ObjectWriter(std::shared_ptr<Impl> impl);
+
+  // `data` may be reused on return. Blocks while the upload buffers are full.
+  [[nodiscard]] Status Append(std::span<const std::byte> data);
+  [[nodiscard]] Status Close();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// One writer's handle to an unpublished version. Thread-safe; copies share the writer. Writes are
+// buffered: only Finish() and Commit() promise durability. If a buffered write is lost, both fail,
+// so a partial version is never published. A forked child must join as a writer of its own.
+class Draft {
+ public:
+  class Impl;
+  explicit Draft(std::shared_ptr<Impl> impl);
+
+  [[nodiscard]] const std::string& GetName() const;
+
+  // Returns printable text with which Client::JoinDraft joins exactly this attempt.
+  [[nodiscard]] std::string GetHandle() const;
+
+  // Replaces the base version's object, or this writer's earlier object, with the same key. Two
+  // writers that use one key make the commit fail with kAlreadyExists.
+  [[nodiscard]] Status Write(std::string_view key, std::span<const std::byte> data);
+  [[nodiscard]] Result<ObjectWriter> CreateObject(std::string_view key);
+
+  // Fails with kConflict if the file changes while it is read.
+  [[nodiscard]] Status WriteFile(std::string_view key, const std::filesystem::path& path);
+
+  // Writes every file below `directory`, following symbolic links, under `key_prefix` plus its
+  // relative path. Files that equal the base version's objects are not uploaded again. After an
+  // error the writer can no longer finish.
+  [[nodiscard]] Status WriteDirectory(const std::filesystem::path& directory,
+                                      std::string_view key_prefix = {},
+                                      const ProgressCallback& on_progress = {});
+
+  // Adds the objects below "s3://BUCKET/PREFIX" or a directory, reading each once for checksums.
+  // After an error the writer can no longer finish.
+  [[nodiscard]] Status Import(std::string_view location, const ImportOptions& options = {},
+                              const ProgressCallback& on_progress = {});
+
+  // Omits an object of the base version, or one that this writer wrote.
+  [[nodiscard]] Status Remove(std::string_view key);
+
+  // Makes this writer's objects durable and accepts no further writes. Idempotent.
+  [[nodiscard]] Status Finish();
+
+  // Finishes this writer and publishes the objects of `writers` (by default only this one), which
+  // must all have finished. Returns once the version is durable and visible. Idempotent.
+  [[nodiscard]] Result<VersionInfo> Commit(std::vector<std::string> writers = {});
+
+  // Abandons the attempt for every writer. Its blobs are collected later.
+  Status Abort();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace tidepool

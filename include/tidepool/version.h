@@ -1,0 +1,160 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tidepool/catalog.h"
+#include "tidepool/error.h"
+
+namespace tidepool {
+
+// As a length: everything up to the end of the object.
+inline constexpr uint64_t kToEnd = std::numeric_limits<uint64_t>::max();
+
+struct ObjectInfo {
+  std::string key;
+  uint64_t size = 0;
+  uint64_t checksum = 0;  // Depends only on the content, so it is equal across versions.
+};
+
+struct ListOptions {
+  std::string prefix;
+  std::string start_after;  // Only keys and common prefixes that sort after this are returned.
+  std::string delimiter;    // Keys that contain it after `prefix` collapse into common prefixes.
+  size_t limit = 1000;      // Counts objects and common prefixes together.
+};
+
+// Both lists are in byte order.
+struct ListPage {
+  std::vector<ObjectInfo> objects;
+  std::vector<std::string> common_prefixes;
+  std::optional<std::string> next_start_after;  // Set if more results follow.
+};
+
+struct ReadOptions {
+  // Without a timeout, a read waits for as long as the source tier is saturated.
+  std::optional<std::chrono::nanoseconds> timeout;
+};
+
+struct PrefetchRange {
+  std::string key;
+  uint64_t offset = 0;
+  uint64_t length = kToEnd;
+  // When the read is expected, relative to now. Earlier deadlines are served first.
+  std::chrono::nanoseconds needed_in = std::chrono::seconds(1);
+};
+
+struct PlannedHop {
+  std::string tier;  // "local", "peer", "regional" or "source".
+  std::string node;  // Empty for the source.
+  std::string address;
+};
+
+// The part of a read that lies in one chunk.
+struct PlannedRange {
+  uint64_t offset = 0;  // In the object.
+  uint64_t length = 0;
+  std::string blob;  // A name in the source tier, or the URL of an imported object.
+  uint64_t blob_offset = 0;
+  std::vector<PlannedHop> hops;  // In the order in which they are tried.
+};
+
+struct Progress {
+  uint64_t object_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t total_object_count = 0;  // The totals grow while a directory is being scanned.
+  uint64_t total_byte_count = 0;
+};
+
+// Runs on the calling thread, several times a second and once at the end.
+using ProgressCallback = std::function<void(const Progress&)>;
+
+// Receives the number of bytes read. It runs at most once: inside ReadAsync for a local hit,
+// otherwise on the client's I/O thread, where it must not block or call a blocking method.
+using ReadCallback = std::move_only_function<void(Result<size_t>)>;
+
+// An asynchronous read in progress. Destroying it cancels the read.
+class [[nodiscard]] PendingRead {
+ public:
+  class Impl;
+  PendingRead() = default;
+  explicit PendingRead(std::shared_ptr<Impl> impl);
+  PendingRead(PendingRead&&) noexcept = default;
+  PendingRead& operator=(PendingRead&& other) noexcept;
+  ~PendingRead();
+
+  [[nodiscard]] bool IsDone() const;
+
+  // Blocks until the read ends. An interruption cancels the read.
+  Result<size_t> Wait();
+
+  // On return the buffer is no longer accessed, and the callback has either finished or never runs.
+  void Cancel();
+
+  // Lets the read outlive this handle. The buffer must stay valid until the callback runs, or
+  // until the last handle of the client is destroyed, which cancels the read.
+  void Detach();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// A pinned, immutable dataset version. Copies share one pin, which is released by Close() or with
+// the last copy. Thread-safe. In a forked child, the first use takes a pin of the child's own.
+class Version {
+ public:
+  class Impl;
+  explicit Version(std::shared_ptr<Impl> impl);
+
+  [[nodiscard]] const VersionInfo& GetInfo() const;
+
+  [[nodiscard]] Result<ObjectInfo> Stat(std::string_view key) const;
+  [[nodiscard]] Result<ListPage> List(const ListOptions& options = {}) const;
+
+  // Fills `buffer` with verified bytes from `offset` and returns their count, which is smaller
+  // than the buffer only at the end of the object. An offset beyond the end is kOutOfRange. After
+  // an error, each byte of the buffer is unchanged, zero or verified.
+  [[nodiscard]] Result<size_t> ReadInto(std::string_view key, uint64_t offset,
+                                        std::span<std::byte> buffer,
+                                        const ReadOptions& options = {}) const;
+
+  // Like ReadInto, into a new buffer.
+  [[nodiscard]] Result<std::vector<std::byte>> Read(std::string_view key, uint64_t offset = 0,
+                                                    uint64_t length = kToEnd,
+                                                    const ReadOptions& options = {}) const;
+
+  // Like ReadInto, without blocking. `buffer` must stay valid until the read ends or is cancelled.
+  PendingRead ReadAsync(std::string_view key, uint64_t offset, std::span<std::byte> buffer,
+                        const ReadOptions& options = {}, ReadCallback callback = {}) const;
+
+  // Announces future reads and returns at once. It is a hint: errors surface in the later read.
+  void Prefetch(std::vector<PrefetchRange> ranges) const;
+
+  // Loads the objects whose keys start with `prefix` into the cluster's caches.
+  [[nodiscard]] Status Warm(std::string_view prefix = {},
+                            const ProgressCallback& on_progress = {}) const;
+
+  // Returns where each part of a range is stored and the hops that a read of it would take.
+  [[nodiscard]] Result<std::vector<PlannedRange>> Plan(std::string_view key, uint64_t offset = 0,
+                                                       uint64_t length = kToEnd) const;
+
+  // Returns printable text with which Client::OpenHandle pins this version in another process.
+  [[nodiscard]] std::string GetHandle() const;
+
+  // Releases the pin for every copy. Reads in progress and later calls fail with kCancelled.
+  Status Close();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace tidepool
