@@ -1,0 +1,41 @@
+#include "format/chunk.h"
+
+#include <array>
+#include <span>
+#include <utility>
+
+namespace tidepool {
+
+Status Chunk::VerifyBlocks(BlockRange blocks, ByteView bytes) const {
+  if (blocks.empty() || blocks.end > block_count() || bytes.size() != GetByteCount(blocks)) {
+    return MakeError(ErrorCode::kChecksumMismatch,
+                     "{} bytes do not match blocks [{}, {}) of blob '{}' at offset {}",
+                     bytes.size(), blocks.begin, blocks.end, blob.key, offset);
+  }
+  for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
+    const ByteView block = bytes.first(std::min<size_t>(kBlockSize, bytes.size()));
+    if (ComputeChecksum(block) != checksums[index]) {
+      return MakeError(ErrorCode::kChecksumMismatch, "checksum mismatch in blob '{}' at offset {}",
+                       blob.key, offset + (uint64_t{index} * kBlockSize));
+    }
+    bytes = bytes.subspan(block.size());
+  }
+  return {};
+}
+
+Result<ChunkPtr> MakeChunk(Chunk chunk) {
+  if (chunk.length == 0 || chunk.length > kChunkSize || chunk.offset > INT64_MAX - kChunkSize ||
+      chunk.checksums.size() != CountBlocks(chunk.length)) {
+    return MakeError(ErrorCode::kMalformedData,
+                     "invalid chunk: offset {}, length {}, {} checksums", chunk.offset,
+                     chunk.length, chunk.checksums.size());
+  }
+  const std::array<Hash128, 5> field_hashes = {
+      ComputeHash128(AsBytes(chunk.blob.store)), ComputeHash128(AsBytes(chunk.blob.key)),
+      ComputeHash128(AsBytes(chunk.blob.version)), Hash128{chunk.offset, chunk.length},
+      ComputeHash128(std::as_bytes(std::span(chunk.checksums)))};
+  chunk.key = ComputeHash128(std::as_bytes(std::span(field_hashes)));
+  return std::make_shared<const Chunk>(std::move(chunk));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,1 @@
+tidepool_add_module(io DEPENDS tidepool_base OpenSSL::SSL)

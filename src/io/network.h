@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "io/address.h"
+#include "io/file_descriptor.h"
+#include "io/security.h"
+
+namespace tidepool {
+
+// What the transport knows about the other end of a stream.
+struct PeerIdentity {
+  // Kernel-reported credentials of a Unix socket peer, in the observer's namespaces.
+  struct LocalProcess {
+    int32_t pid = 0;  // 0 if the peer is outside the observer's PID namespace.
+    uint32_t uid = 0;
+  };
+
+  Address address;
+  RoleSet roles = kAllRoles;  // A plaintext peer has every role.
+  std::string name;           // The certificate's common name; empty for plaintext.
+  std::optional<LocalProcess> process;
+  // On the connecting side: the listener's ListenOptions::shared_descriptor.
+  std::shared_ptr<const FileDescriptor> shared_descriptor;
+};
+
+// An ordered byte stream, closed on destruction. One read and one write may be pending at a time,
+// and both must end or be cancelled before the stream is destroyed. A cancelled operation never
+// touches its buffer again; after a cancelled write the stream can only be destroyed. Connection
+// failures are kUnavailable, and certificate failures are kPermissionDenied.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Reads at least one byte, or returns 0 at the end of the stream.
+  virtual Task<Result<size_t>> ReadSome(MutableByteView buffer) = 0;
+  // Writes all of `parts`, in order.
+  virtual Task<Status> WriteParts(std::span<const ByteView> parts) = 0;
+  // Authenticates an accepted stream; a server calls it first. Connect() has already called it.
+  virtual Task<Status> Handshake() = 0;
+  // Valid after the handshake.
+  [[nodiscard]] virtual const PeerIdentity& peer() const = 0;
+
+  // Fills `buffer`. The end of the stream is a kUnavailable error.
+  Task<Status> ReadExactly(MutableByteView buffer);
+  Task<Status> Write(ByteView bytes);
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Returns the next connection, before its handshake. Failures, such as a full descriptor table,
+  // are retried.
+  virtual Task<std::unique_ptr<Stream>> Accept() = 0;
+  // The bound address, with the assigned port if port 0 was requested.
+  [[nodiscard]] virtual const Address& address() const = 0;
+};
+
+struct ListenOptions {
+  Security security;
+  // Lets the listeners of several threads share one TCP port.
+  bool reuse_port = false;
+  // Unix sockets only: the permission bits of the socket file.
+  uint32_t socket_mode = 0660;
+  // Unix sockets only: passed to each client once it is authenticated.
+  std::shared_ptr<const FileDescriptor> shared_descriptor;
+};
+
+// With credentials, TCP streams are encrypted. Unix streams use TLS only to authenticate.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Resolves `address`, connects and performs the handshake, with no timeout of its own.
+  virtual Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) = 0;
+  // Refuses an address other than loopback unless `options.security` has TLS or is insecure.
+  virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
+                                                   ListenOptions options) = 0;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "io/runtime.h"
+#include "rpc/message.h"
+#include "rpc/method.h"
+
+namespace tidepool {
+
+class ClientConnection;
+struct ClientCallState;
+
+// Returns the memory, of exactly `payload_size` bytes, that receives the payload of the reply with
+// `header`, or an empty Buffer to use the heap. The transport writes to it as bytes arrive, and
+// stops as soon as the call is destroyed.
+using PayloadAllocator = std::function<Buffer(ByteView header, size_t payload_size)>;
+
+struct CallOptions {
+  PayloadAllocator allocate_payload;
+  // The call fails when replies that Receive() has not yet returned exceed this size.
+  size_t max_queued_bytes = size_t{64} << 20;
+};
+
+// One request and its stream of replies. Destroying an unfinished call cancels its handler on the
+// server. It must not outlive its RpcClient.
+class ClientCall {
+ public:
+  explicit ClientCall(std::unique_ptr<ClientCallState> state);
+  ClientCall(ClientCall&&) noexcept;
+  ClientCall& operator=(ClientCall&&) noexcept;
+  ~ClientCall();
+
+  // Returns the next reply, nullopt after the handler succeeded, or the error of the handler or
+  // the connection. Cancelling it loses no reply.
+  Task<Result<std::optional<Message>>> Receive();
+
+  // Sends `header` to the handler's ServerCall::SetUpdateHandler callback.
+  void SendUpdate(Buffer header);
+
+ private:
+  std::unique_ptr<ClientCallState> state_;
+};
+
+// Receive progress of a connection over all of its calls, partial frames included.
+struct ConnectionProgress {
+  bool is_connected = false;
+  uint64_t received_bytes = 0;
+  TimePoint last_receive_time;
+};
+
+struct RpcClientOptions {
+  Duration connect_timeout = 10s;
+  // Above this count, the least recently used connections without calls are closed.
+  size_t max_connection_count = 8192;
+};
+
+// Multiplexes calls over one connection per address, opened on demand. It never retries: when a
+// connection fails, so do its calls, and the next call reconnects. Not thread-safe.
+class RpcClient {
+ public:
+  RpcClient(Runtime& runtime, Security security, RpcClientOptions options = {});
+  ~RpcClient();
+
+  // Queues `request` and returns at once. The caller bounds the number of its calls.
+  ClientCall StartCall(const Address& address, Method method, Message request,
+                       CallOptions options = {});
+
+  // Calls a method that has exactly one reply.
+  Task<Result<Message>> CallUnary(Address address, Method method, Message request,
+                                  Duration timeout);
+
+  // Connects if necessary, and returns the server's identity and shared descriptor.
+  Task<Result<PeerIdentity>> Connect(Address address);
+  // Waits until the current connection to `address`, if any, is closed.
+  Task<> WaitForDisconnect(Address address);
+  // Closes the connection to `address` and fails its calls with kUnavailable. After a partition, a
+  // new connection recovers sooner than one in TCP retransmission backoff.
+  void Disconnect(const Address& address);
+
+  [[nodiscard]] ConnectionProgress GetProgress(const Address& address) const;
+
+ private:
+  std::shared_ptr<ClientConnection> GetConnection(const Address& address);
+  void CloseExcessConnections();
+
+  Runtime& runtime_;
+  Security security_;
+  RpcClientOptions options_;
+  std::map<Address, std::shared_ptr<ClientConnection>> connections_;
+};
+
+}  // namespace tidepool

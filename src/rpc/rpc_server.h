@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "io/runtime.h"
+#include "rpc/message.h"
+#include "rpc/method.h"
+
+namespace tidepool {
+
+// The server's side of one call, valid until its handler ends.
+class ServerCall {
+ public:
+  virtual ~ServerCall() = default;
+
+  [[nodiscard]] virtual const Message& request() const = 0;
+  [[nodiscard]] virtual const PeerIdentity& peer() const = 0;
+
+  // Sends `reply` and waits until the socket has accepted it. Among the calls of a connection,
+  // replies without a payload go first, then those with the earliest `deadline`.
+  virtual Task<> Send(Message reply, TimePoint deadline) = 0;
+  Task<> Send(Message reply) { return Send(std::move(reply), kNoDeadline); }
+
+  // Queues a small reply, such as an acknowledgement, without waiting. It overtakes queued
+  // payloads, also those of this call.
+  virtual void Notify(Buffer header) = 0;
+
+  // Calls `handler` for each ClientCall::SendUpdate until the call's handler ends. The latest
+  // update that arrived earlier is delivered at once.
+  virtual void SetUpdateHandler(std::function<void(ByteView header)> handler) = 0;
+};
+
+// The returned status ends the call. A handler is cancelled, at any suspension point, when the
+// client cancels or disconnects: work that must finish belongs in the service's own TaskGroup.
+using StreamHandler = std::function<Task<Status>(ServerCall&)>;
+using UnaryHandler = std::function<Task<Result<Message>>(ServerCall&)>;
+
+struct RpcServerOptions {
+  size_t max_connection_count = 65536;  // Per listener.
+  // Further calls on one connection are refused with kOverloaded.
+  size_t max_calls_per_connection = 16384;
+  size_t max_request_bytes_per_connection = size_t{256} << 20;
+};
+
+// Serves registered methods on any number of listeners. Destruction closes every connection and
+// cancels every handler. Not thread-safe.
+class RpcServer {
+ public:
+  explicit RpcServer(Runtime& runtime, RpcServerOptions options = {});
+
+  // A peer with none of `allowed_roles` gets kPermissionDenied.
+  void RegisterStream(Method method, RoleSet allowed_roles, StreamHandler handler);
+  void RegisterUnary(Method method, RoleSet allowed_roles, UnaryHandler handler);
+
+  // Starts serving on `address` and returns the bound address.
+  Result<Address> Listen(const Address& address, ListenOptions options);
+
+  // Refuses new calls with kUnavailable and waits for the running ones, at most until `deadline`.
+  Task<> Drain(TimePoint deadline);
+
+  [[nodiscard]] size_t connection_count() const { return connection_count_; }
+  [[nodiscard]] size_t call_count() const { return call_count_; }
+
+ private:
+  friend class ServerConnection;
+  struct Registration {
+    RoleSet allowed_roles;
+    // Returns the last reply, if it is to be sent together with the end of the call.
+    std::function<Task<Result<std::optional<Message>>>(ServerCall&)> handler;
+  };
+
+  Runtime& runtime_;
+  RpcServerOptions options_;
+  std::map<Method, Registration> methods_;
+  bool is_draining_ = false;
+  size_t connection_count_ = 0;
+  size_t call_count_ = 0;
+  Signal call_ended_;
+  TaskGroup listeners_;
+};
+
+}  // namespace tidepool
