@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "tidepool/address.h"
 #include "tidepool/catalog.h"
+#include "tidepool/dataset_path.h"
 #include "tidepool/draft.h"
 #include "tidepool/error.h"
 #include "tidepool/version.h"

@@ -16,19 +16,19 @@ inline constexpr size_t kMaxNameLength = 128;
 inline constexpr size_t kMaxKeyLength = 4096;
 
 // The parts of "DATASET[@VERSION][/KEY]".
-struct Address {
+struct DatasetPath {
   std::string dataset;
   uint64_t version = kLatestVersion;
   std::string key;  // An object key or a key prefix. Empty if absent.
 
-  bool operator==(const Address&) const = default;
+  bool operator==(const DatasetPath&) const = default;
 };
 
 // VERSION is "latest" or a positive number with an optional "v". A "tidepool://" scheme is
 // accepted. Everything after the first slash is the key, byte for byte.
-Result<Address> ParseAddress(std::string_view text);
+Result<DatasetPath> ParseDatasetPath(std::string_view text);
 Result<uint64_t> ParseVersionNumber(std::string_view text);
-std::string FormatAddress(const Address& address);
+std::string FormatDatasetPath(const DatasetPath& path);
 
 // A dataset name is 1 to kMaxNameLength characters of [A-Za-z0-9._-] and starts alphanumeric.
 Status ValidateDatasetName(std::string_view name);
