@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "http/message.h"
+#include "io/runtime.h"
+
+namespace tidepool {
+
+class HttpClient;
+class HttpConnection;
+
+struct HttpClientOptions {
+  Address address;
+  Security security;
+  std::string host;  // The Host header. Defaults to `address`.
+  Duration connect_timeout = 3s;
+  // A request fails with kDeadlineExceeded once no byte has been sent or received for this long.
+  Duration idle_timeout = 10s;
+  size_t max_body_size = 64 << 20;  // Applies to buffered response bodies.
+};
+
+// A response whose body has not been read. Destroying it returns the connection to the pool if the
+// body was read to its end, and closes it otherwise.
+class HttpResponseStream {
+ public:
+  HttpResponseStream(HttpClient& client, std::unique_ptr<HttpConnection> connection);
+  HttpResponseStream(HttpResponseStream&& other) noexcept;
+  ~HttpResponseStream();
+
+  [[nodiscard]] int status() const;
+  [[nodiscard]] const HttpHeaders& headers() const;
+
+  // Receives the next body bytes directly into `destination`. Returns their count, which is less
+  // than `destination.size()` only at the end of the body. `on_progress` gets the count so far.
+  Task<Result<size_t>> ReadBody(MutableByteView destination,
+                                std::function<void(size_t)> on_progress = {});
+  Task<Result<std::string>> ReadWholeBody();
+
+ private:
+  HttpClient& client_;
+  std::unique_ptr<HttpConnection> connection_;
+};
+
+// An HTTP/1.1 client for one server, with a pool of keep-alive connections. Each concurrent request
+// uses its own connection. Every HTTP status is a successful result.
+//
+// A request that finds its pooled connection closed is sent again on a new one, so the server may
+// receive it twice. Not thread-safe. It must outlive its tasks and response streams.
+class HttpClient {
+ public:
+  HttpClient(Runtime& runtime, HttpClientOptions options);
+  HttpClient(HttpClient&&) = delete;
+  ~HttpClient();
+
+  // Both add the Host and Content-Length headers.
+  Task<Result<HttpResponse>> Send(HttpRequest request);
+  Task<Result<HttpResponseStream>> OpenStream(HttpRequest request);
+
+  [[nodiscard]] const HttpClientOptions& options() const { return options_; }
+  // When a byte last arrived on any connection.
+  [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
+
+ private:
+  friend class HttpResponseStream;
+
+  Task<Result<std::unique_ptr<HttpConnection>>> Connect();
+  Task<Result<HttpResponseStream>> SendOnConnection(std::unique_ptr<HttpConnection> connection,
+                                                    const HttpRequest& request);
+  void ReleaseConnection(std::unique_ptr<HttpConnection> connection);
+  Task<> CloseExpiredConnections();
+
+  Runtime& runtime_;
+  HttpClientOptions options_;
+  TimePoint last_receive_time_;
+  std::vector<std::unique_ptr<HttpConnection>> idle_connections_;  // Oldest first.
+  TaskGroup expiry_task_;
+};
+
+}  // namespace tidepool

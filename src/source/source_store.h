@@ -1,0 +1,116 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/metrics.h"
+#include "base/result.h"
+#include "base/sync.h"
+#include "base/task.h"
+#include "format/chunk.h"
+#include "io/runtime.h"
+#include "source/source_config.h"
+#include "source/urgency.h"
+
+namespace tidepool {
+
+struct SourceObject {
+  std::string key;
+  uint64_t size = 0;
+  WallTime modification_time;
+  // The value for BlobLocation::version that binds reads to the present content.
+  std::string version;
+  // Whether `version` stays readable after an overwrite, as in a versioned bucket. Only Stat
+  // reports such versions.
+  bool is_versioned = false;
+};
+
+struct SourceReadOptions {
+  Urgency urgency;
+  // Optional. Setting it raises a read that is still queued to Priority::kDemand.
+  Event* demanded = nullptr;
+  // Optional. Receives the length of the destination's filled prefix each time that it grows.
+  std::function<void(size_t)> on_progress;
+};
+
+struct SourcePutOptions {
+  // Fails with kAlreadyExists if the key exists, in which case the existing object is durable.
+  bool if_absent = false;
+  Urgency urgency = {.priority = Priority::kPublish};
+};
+
+// The position of a listing in byte order of keys, which SourceStore::List advances.
+struct SourceListing {
+  std::string store;  // As in BlobLocation.
+  std::string prefix;
+  std::string start_after;
+  size_t page_size = 1000;
+  bool is_finished = false;
+  // The directories that contain `start_after`, kept so that each is read once per listing.
+  std::map<std::string, std::vector<DirectoryEntry>> open_directories;
+};
+
+struct SourceStatistics {
+  Counter request_count;
+  Counter retry_count;
+  Counter read_bytes;
+  Counter written_bytes;
+  Gauge pending_count;  // Operations that are queued, in flight or waiting to retry.
+};
+
+// A client of the source tier. Operations wait in a fair queue under a concurrency limit that
+// adapts to the source's refusals, and retry retryable errors with backoff. Read retries until it
+// is cancelled. The others return the last error (kUnavailable, kDeadlineExceeded, kOverloaded or
+// kStorageFull) after SourceConfig::retry_timeout.
+//
+// Not thread-safe. It must outlive its tasks.
+class SourceStore {
+ public:
+  virtual ~SourceStore() = default;
+
+  // Fills `destination` from `offset` of the blob. Fails with kNotFound, with kOutOfRange if the
+  // blob is too short, with kConflict if it no longer has `blob.version`, and with
+  // kPermissionDenied if it lies outside the import roots. The caller verifies the bytes.
+  virtual Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
+                            SourceReadOptions options) = 0;
+
+  // Stores the concatenation of `parts` atomically, and returns once it is durable.
+  virtual Task<Status> Put(std::string key, std::vector<Buffer> parts,
+                           SourcePutOptions options) = 0;
+
+  // Returns a whole object of at most 64 MiB.
+  virtual Task<Result<Buffer>> Get(std::string key) = 0;
+
+  // Describes the present content of `blob`, ignoring `blob.version`.
+  virtual Task<Result<SourceObject>> Stat(BlobLocation blob) = 0;
+
+  // Returns the next page, which may be empty: `while (!listing.is_finished) List(listing)`.
+  virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
+
+  // Succeeds if `key` does not exist.
+  virtual Task<Status> Delete(std::string key) = 0;
+
+  // Returns when the endpoint that holds `blob` last sent anything, refusals included. While it
+  // queues a request, `tidepool source` sends a heartbeat every 100 ms.
+  [[nodiscard]] virtual TimePoint GetLastResponseTime(const BlobLocation& blob) const = 0;
+
+  // Any thread may read the values.
+  [[nodiscard]] virtual const SourceStatistics& statistics() const = 0;
+};
+
+// Connects on first use. `security` is the cluster's, and is used only for `tidepool source`.
+Result<std::unique_ptr<SourceStore>> OpenSourceStore(Runtime& runtime, SourceConfig config,
+                                                     Security security = {});
+
+// Returns the listing of everything below "s3://BUCKET[/PREFIX]", "file://DIRECTORY" or an absolute
+// directory. Its `prefix` is empty or ends with a slash.
+Result<SourceListing> ParseStoreUrl(std::string_view url);
+
+}  // namespace tidepool

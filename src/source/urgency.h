@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tidepool {
+
+// Most urgent first. Values are part of the wire protocol.
+enum class Priority : uint8_t { kDemand, kPrefetch, kPublish };
+
+// What a queue needs to order a request.
+struct Urgency {
+  Priority priority = Priority::kDemand;
+  uint64_t job_id = 0;  // Queues share their capacity equally between jobs.
+  TimePoint needed_at;  // When the result is needed. A time in the past means now.
+};
+
+}  // namespace tidepool
