@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "format/chunk.h"
+#include "format/members.h"
+
+namespace tidepool {
+
+// Maps chunks to members by weighted rendezvous hashing. Immutable, so threads may share it.
+// Returned members live as long as the Placement.
+class Placement {
+ public:
+  explicit Placement(MemberListPtr members = std::make_shared<MemberList>());
+
+  // Returns the best-ranked member with `role` other than `excluded`, or null if there is none.
+  // Unavailable members keep their rank.
+  [[nodiscard]] const Member* FindOwner(const ChunkKey& key, NodeRole role,
+                                        const Member* excluded = nullptr) const;
+  [[nodiscard]] const Member* FindMember(std::string_view name) const;
+
+  // The hosts ordered by rack and name, which is their order in relay trees.
+  [[nodiscard]] std::span<const Member* const> hosts() const { return hosts_.members; }
+  [[nodiscard]] std::optional<size_t> FindHostIndex(std::string_view name) const;
+
+  [[nodiscard]] const MemberList& member_list() const { return *members_; }
+
+ private:
+  struct RoleGroup {
+    std::vector<const Member*> members;
+    std::vector<uint64_t> seeds;  // A hash of each member's name.
+    double max_weight = 0;
+  };
+
+  [[nodiscard]] RoleGroup BuildGroup(NodeRole role) const;
+
+  MemberListPtr members_;
+  RoleGroup hosts_;
+  RoleGroup regional_nodes_;
+};
+
+using PlacementPtr = std::shared_ptr<const Placement>;
+
+}  // namespace tidepool

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tidepool {
+
+class ConfigTable;
+
+enum class HedgingMode : uint8_t {
+  kProgress,
+  // Hedges a request that is older than the 95th percentile of request durations. It is off because
+  // it spends the budget on requests that are only queued; turn it on to reproduce the comparison
+  // in journal/hedging.md.
+  kPercentile,
+  // Only failover, which saves the hedged bytes but leaves a stall of 300 ms for each paused peer.
+  // Turn it on if every read is prefetched and source bytes are billed. See journal/hedging.md.
+  kNone,
+};
+
+// How a chunk that many hosts read at once is distributed. The modes other than kTree are slower,
+// and exist to reproduce the comparison in journal/restart-herd.md.
+enum class RelayMode : uint8_t {
+  kTree,      // Redirects; a double binary tree when most hosts read the same bytes.
+  kRadix,     // Redirects; radix-2 trees with striped roots when most hosts read the same bytes.
+  kRedirect,  // The owner redirects to earlier requesters. No host relays bytes it does not read.
+  kNone,      // The owner serves every host.
+};
+
+// The [read] table. Limits apply to one engine: a client process or a node shard.
+struct ReadEngineConfig {
+  HedgingMode hedging = HedgingMode::kProgress;
+  // Hedged bytes as a fraction of requested bytes.
+  double hedge_budget = 0.05;
+  RelayMode relay = RelayMode::kTree;
+  // Bytes that the reads of local processes fetch concurrently.
+  uint64_t max_inflight_bytes = uint64_t{64} << 20;
+  size_t max_source_requests = 256;
+  // Bytes per second sent to other hosts; 0 is unlimited.
+  double peer_bandwidth = 0;
+};
+
+ReadEngineConfig ParseReadEngineConfig(ConfigTable& table);
+
+}  // namespace tidepool

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "format/chunk.h"
+#include "format/members.h"
+#include "read/fetch_options.h"
+#include "read/placement.h"
+#include "read/read_config.h"
+#include "read/read_stats.h"
+
+namespace tidepool {
+
+class ActivityRecorder;
+class ChunkCache;
+class RpcClient;
+class RpcServer;
+class Runtime;
+class SourceStore;
+
+// Everything referenced here must outlive the engine.
+struct ReadEngineDependencies {
+  RpcClient& rpc;
+  SourceStore& source;
+  ReadStats& stats;
+  ChunkCache* cache = nullptr;  // Null in a client.
+  // In a node, its member name. In a client, that of its host's node, if known.
+  std::string node_name;
+  NodeRole role = NodeRole::kHost;
+  ActivityRecorder* activity = nullptr;
+};
+
+// How a client reaches the node of its own host.
+struct HostNodeLink {
+  std::string name;                // The member name; empty if unknown.
+  std::vector<Address> addresses;  // One per shard; empty if there is no node.
+  // Copies and verifies bytes at `offset` of the chunk from the node's shared memory, and returns
+  // false on a miss. If it is set, the node sends no payload for blocks that are in that memory.
+  std::function<bool(const Chunk&, uint32_t offset, MutableByteView destination)> read_shared;
+};
+
+struct RouteHop {
+  Tier tier = Tier::kSource;  // kMemory stands for the host's own node.
+  std::string node_name;      // Empty for the source.
+  Address address;
+};
+
+// Gets verified chunk bytes from the cheapest tier that holds them. The client library and every
+// node shard each run one. See docs/read-path.md.
+//
+// Not thread-safe. Its tasks have no timeout: they fail only with an error of the source that is
+// not retryable, and are cancelled by destruction, which must precede that of the engine.
+class ReadEngine {
+ public:
+  ReadEngine(Runtime& runtime, const ReadEngineConfig& config, ReadEngineDependencies dependencies);
+  ~ReadEngine();
+
+  // Requests in progress keep their route.
+  void SetPlacement(PlacementPtr placement);
+  void SetHostNode(HostNodeLink link);
+
+  // Serves clients and peers through `server`, which must be destroyed before the engine.
+  void RegisterMethods(RpcServer& server);
+
+  // Fills `destination` from byte `offset` of `chunk`. It writes only verified bytes, as they
+  // arrive. Overlapping reads share one fetch.
+  Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
+                    FetchOptions options = {});
+
+  // Buffers `blocks` in the host's node, or in this engine if no node is configured. It first waits
+  // for buffer space, and ends when the blocks have arrived. They are kept until they are read or
+  // some seconds after `options.deadline`.
+  Task<Status> Prefetch(ChunkPtr chunk, BlockRange blocks, FetchOptions options);
+
+  // Tells the host's node that these chunks were read from its shared memory, so that it releases
+  // their prefetch buffers.
+  void ReportLocalHits(std::span<const ChunkKey> keys);
+
+  // Makes the owner of `chunk` fetch it, without sending the bytes here.
+  Task<Status> Warm(ChunkPtr chunk);
+
+  // Sends the `bytes` of a newly published chunk to its owner. It gives up quickly on a slow owner,
+  // and an error only means that the chunk is not cached.
+  Task<Status> Fill(ChunkPtr chunk, Buffer bytes);
+
+  // Returns the hops that a read of `chunk` tries, in order, when it is not relayed.
+  [[nodiscard]] std::vector<RouteHop> GetRoute(const Chunk& chunk) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace tidepool
