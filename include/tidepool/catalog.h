@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,12 +61,18 @@ struct NodeInfo {
   std::vector<std::string> addresses;
   std::string metrics_address;
   uint64_t capacity_bytes = 0;
+  // Absent if the metadata node has received no heartbeat since it started.
+  std::optional<std::chrono::milliseconds> heartbeat_age;
+  std::string activity;  // The serialized read activity of the latest heartbeat.
 };
 
 struct ClusterStatus {
   std::string cluster_id;
   std::string source;
   bool needs_recovery = false;  // The catalog does not match the source.
+  // Hosts that have not reported their pins since a recovery. Until they do, or an operator
+  // releases them, versions from before the recovery are not collected.
+  std::vector<std::string> awaited_hosts;
   std::vector<NodeInfo> nodes;
 };
 

@@ -1,0 +1,1 @@
+tidepool_add_module(control DEPENDS tidepool_rpc tidepool_format)

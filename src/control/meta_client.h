@@ -1,0 +1,120 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/control_generated.h"
+#include "control/process_identity.h"
+#include "format/members.h"
+#include "io/runtime.h"
+#include "rpc/rpc_client.h"
+#include "tidepool/catalog.h"
+#include "tidepool/dataset_path.h"
+
+namespace tidepool {
+
+class MemberCache;
+class MetaChannel;
+class PinSession;
+
+struct MetaClientOptions {
+  std::vector<Address> metadata;
+  // The socket of the host's node, or empty. Opens and releases go through the node while it
+  // answers, and to the metadata service otherwise.
+  Address node;
+  // Label and holder of this client's process pins.
+  std::string host = "unknown";
+  ProcessIdentity process;
+  // A call fails with a retryable error after it has been retried for this long.
+  Duration retry_timeout = 30s;
+};
+
+struct OpenRequest {
+  std::string dataset;
+  uint64_t version = kLatestVersion;
+  // Opens the version of this named pin, which is created on `version` if it does not exist.
+  std::string named_pin;
+  // The ReadPlan::pin of any process on `version`. While it exists, a deleted version opens.
+  std::string parent_pin;
+};
+
+struct ReadPlan {
+  VersionInfo version;
+  std::string manifest_root;  // Serialized.
+  std::string source;         // The serialized source location.
+  std::string pin;            // The process pin. Pass it to MetaClient::Close.
+  MemberListPtr members;      // Never null.
+};
+
+// See control.fbs for the fields.
+using DraftRequest = wire::DraftRequestT;
+using DraftInfo = wire::DraftT;
+
+// The client of the metadata service. Calls fail over between metadata nodes and are retried
+// without taking effect twice. After a retryable error or a cancellation, the operation may still
+// take effect. Not thread-safe; `runtime` and `rpc` must outlive it.
+class MetaClient {
+ public:
+  MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions options);
+  ~MetaClient();
+
+  // Pins a version for this process until Close() or the exit of the process.
+  Task<Result<ReadPlan>> Open(OpenRequest request);
+  // Releases a ReadPlan::pin. Succeeds if it was already released.
+  Task<Status> Close(std::string dataset, std::string pin);
+  // Returns the current member list. Only changes are transferred.
+  Task<Result<MemberListPtr>> GetMembers();
+
+  // Returns an existing pin of that name, unless it contradicts an explicit `version`.
+  Task<Result<PinInfo>> CreatePin(std::string dataset, uint64_t version, std::string name);
+  // Releases the pin with that PinInfo::name. Only its owner and administrators may.
+  Task<Status> ReleasePin(std::string dataset, std::string name);
+  // Lists the pins of every dataset if `dataset` is empty.
+  Task<Result<std::vector<PinInfo>>> ListPins(std::string dataset);
+
+  // Starts an attempt and fences the open attempt of the same name, or joins it if the tokens are
+  // equal. An empty name or token is replaced by a random one.
+  Task<Result<DraftInfo>> BeginDraft(DraftRequest request);
+  // Fails with kConflict unless the attempt is open.
+  Task<Result<DraftInfo>> JoinDraft(std::string dataset, std::string attempt);
+  // Records a writer's serialized manifest fragment. Its blobs must be durable. Fails with
+  // kConflict if the attempt was fenced or the writer finished with another fragment.
+  Task<Status> FinishWriter(std::string dataset, std::string attempt, std::string writer,
+                            std::string fragment);
+  // Merges the fragments of `writers` over the base and returns once the version is durable and
+  // visible. If one of them has not finished, it fails with kConflict and the draft stays open.
+  Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,
+                                   std::vector<std::string> writers);
+  Task<Status> AbortDraft(std::string dataset, std::string attempt);
+
+  Task<Result<std::vector<DatasetInfo>>> ListDatasets();
+  // Returns the visible versions, oldest first.
+  Task<Result<std::vector<VersionInfo>>> ListVersions(std::string dataset);
+  Task<Status> DeleteVersion(std::string dataset, uint64_t version);
+  Task<Status> SetRetention(std::string dataset, uint64_t retain_count);
+
+  Task<Result<CollectionReport>> CollectGarbage(bool is_dry_run);
+  Task<Result<RecoveryReport>> Recover();
+  // Declares `host` lost: releases its process pins, and collection no longer waits for its report
+  // after a recovery. `host` is a node name or an entry of ClusterStatus::awaited_hosts.
+  Task<Status> ReleaseHost(std::string host);
+  // Every metadata node receives every heartbeat, so one reply is complete.
+  Task<Result<ClusterStatus>> GetClusterStatus();
+
+ private:
+  Task<Result<ReadPlan>> OpenThroughNode(const OpenRequest& request);
+  Task<Result<ReadPlan>> OpenDirectly(const OpenRequest& request);
+  Task<> RestorePinsAfterRecovery();
+
+  Runtime& runtime_;
+  MetaClientOptions options_;
+  std::unique_ptr<MetaChannel> service_;
+  std::unique_ptr<MetaChannel> node_;
+  std::unique_ptr<MemberCache> members_;
+  std::unique_ptr<PinSession> direct_pins_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool

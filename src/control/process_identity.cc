@@ -1,0 +1,79 @@
+#include "control/process_identity.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <format>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <vector>
+
+namespace tidepool {
+namespace {
+
+struct ProcessStat {
+  bool is_zombie = false;
+  uint64_t start_time = 0;
+};
+
+// Parses /proc/`directory`/stat as proc_pid_stat(5) describes it.
+std::optional<ProcessStat> ReadProcessStat(const std::string& directory) {
+  constexpr size_t kThreadCountIndex = 17;
+  constexpr size_t kStartTimeIndex = 19;
+  std::string text;
+  std::getline(std::ifstream(std::format("/proc/{}/stat", directory)), text, '\0');
+  // The command name may contain spaces and parentheses, so fields are counted from its end.
+  std::istringstream stream(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  if (fields.size() <= kStartTimeIndex) return std::nullopt;
+  // A main thread that exited before the other threads is also reported as a zombie.
+  return ProcessStat{.is_zombie = fields[0] == "Z" && fields[kThreadCountIndex] == "1",
+                     .start_time = std::stoull(fields[kStartTimeIndex])};
+}
+
+class SystemProcessTable final : public ProcessTable {
+ public:
+  SystemProcessTable() { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
+
+  [[nodiscard]] ProcessIdentity GetOwnIdentity() const override {
+    return {boot_id_, GetPidNamespace(), getpid(),
+            ReadProcessStat("self").value_or(ProcessStat{}).start_time};
+  }
+
+  [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override {
+    return ReadProcessStat(std::to_string(pid)).transform([&](const ProcessStat& stat) {
+      return ProcessIdentity{boot_id_, GetPidNamespace(), pid, stat.start_time};
+    });
+  }
+
+  [[nodiscard]] bool HasExited(const ProcessIdentity& process) const override {
+    if (process.boot_id.empty() || boot_id_.empty() || process.pid <= 0) return false;
+    if (process.boot_id != boot_id_) return true;
+    if (process.pid_namespace != GetPidNamespace()) return false;
+    if (const auto stat = ReadProcessStat(std::to_string(process.pid))) {
+      return stat->is_zombie || stat->start_time != process.start_time;
+    }
+    // A missing file is no proof: the hidepid mount option hides other users' processes.
+    return kill(process.pid, 0) != 0 && errno == ESRCH;
+  }
+
+ private:
+  static uint64_t GetPidNamespace() {
+    struct stat info{};
+    return stat("/proc/self/ns/pid", &info) == 0 ? info.st_ino : 0;
+  }
+
+  std::string boot_id_;
+};
+
+}  // namespace
+
+const ProcessTable& GetSystemProcessTable() {
+  static const SystemProcessTable kTable;
+  return kTable;
+}
+
+}  // namespace tidepool
