@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "cache/block_index.h"
+#include "format/chunk.h"
+#include "io/file_descriptor.h"
+
+namespace tidepool {
+
+inline constexpr uint32_t kMaxShardCount = 64;
+inline constexpr uint64_t kMinShardMemorySize = uint64_t{4} * kChunkSize;
+// Pages of each shard beyond its budget, which let one allocation proceed when all are pinned.
+inline constexpr uint32_t kSparePageCount = kBlocksPerChunk;
+
+// One shard's part of an arena. A page holds one block.
+struct ArenaShard {
+  BlockIndex index;
+  std::byte* pages = nullptr;
+  uint32_t page_count = 0;
+
+  [[nodiscard]] std::byte* GetPage(uint32_t page) const {
+    return pages + (size_t{page} * kBlockSize);
+  }
+};
+
+// The memory mapping that holds a node's cached blocks and their indexes. The kernel allocates its
+// pages on first use. The object is immutable, and only a shard's thread writes to that shard.
+class Arena {
+ public:
+  // Creates anonymous shared memory of about `size` bytes that other processes can map read-only.
+  static Result<std::shared_ptr<Arena>> CreateShared(uint64_t size, uint32_t shard_count);
+  // Creates an arena without a descriptor. Throws std::bad_alloc if it cannot be mapped.
+  static std::shared_ptr<Arena> CreatePrivate(uint64_t size, uint32_t shard_count = 1);
+  // Maps the descriptor() of another process's arena.
+  static Result<std::shared_ptr<const Arena>> MapReadOnly(int descriptor);
+
+  Arena(Arena&&) = delete;
+  ~Arena();
+
+  [[nodiscard]] ArenaShard GetShard(size_t shard_index) const;
+  [[nodiscard]] uint32_t shard_count() const { return layout_.shard_count; }
+  // Null unless the arena comes from CreateShared.
+  [[nodiscard]] const std::shared_ptr<const FileDescriptor>& descriptor() const {
+    return descriptor_;
+  }
+
+ private:
+  // The start of the mapping. The indexes of all shards follow it, then the pages of all shards.
+  struct Layout {
+    uint64_t format_version = 0;
+    uint32_t shard_count = 0;
+    uint32_t pages_per_shard = 0;
+
+    static Layout Compute(uint64_t size, uint32_t shard_count);
+    [[nodiscard]] size_t GetIndexOffset(size_t shard_index) const;
+    [[nodiscard]] size_t GetPagesOffset(size_t shard_index) const;
+    [[nodiscard]] size_t GetSize() const { return GetPagesOffset(shard_count); }
+  };
+
+  Arena(Layout layout, std::byte* base) : layout_(layout), base_(base) {}
+  static Result<std::shared_ptr<Arena>> MapMemory(Layout layout, int protection, int flags,
+                                                  int descriptor);
+
+  Layout layout_;
+  std::byte* base_;
+  std::shared_ptr<const FileDescriptor> descriptor_;
+};
+
+}  // namespace tidepool

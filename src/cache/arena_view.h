@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "cache/arena.h"
+
+namespace tidepool {
+
+// A client's read-only view of its node's memory cache. A read takes no lock, makes no system call
+// and needs no running node. Thread-safe; copies share the mapping, which survives fork().
+class ArenaView {
+ public:
+  // `descriptor` is the PeerIdentity::shared_descriptor of a connection to the node's socket.
+  static Result<ArenaView> Map(const FileDescriptor& descriptor);
+
+  explicit ArenaView(std::shared_ptr<const Arena> arena) : arena_(std::move(arena)) {}
+
+  // Copies the bytes of `chunk` from `offset` into `output`, which must not extend past the chunk's
+  // end, and stops at the first block that is absent or fails its checksum. Returns the number of
+  // verified bytes; the rest of `output` is unchanged or zeroed.
+  [[nodiscard]] size_t Read(const Chunk& chunk, uint32_t offset, MutableByteView output) const;
+
+  // Returns whether `blocks` are indexed now. A later Read can still miss.
+  [[nodiscard]] bool Contains(const Chunk& chunk, BlockRange blocks) const;
+
+  [[nodiscard]] uint32_t shard_count() const { return arena_->shard_count(); }
+
+ private:
+  std::shared_ptr<const Arena> arena_;
+};
+
+}  // namespace tidepool

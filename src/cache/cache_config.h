@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+
+namespace tidepool {
+
+class ConfigTable;
+
+enum class EvictionPolicyKind : uint8_t { kRateRanked, kLru, kS3Fifo };
+
+// The [cache] table. Sizes and rates are totals over all shards of a node.
+struct CacheConfig {
+  // Covers retained data and in-flight, relay and prefetch buffers.
+  uint64_t memory_size = kGiB;
+
+  uint64_t flash_size = 0;  // 0 disables the flash tier.
+  std::string flash_directory;
+  // Bytes per second of reads plus writes; 0 is unlimited. It emulates a slower device.
+  double flash_bandwidth = 0;
+
+  // LRU and S3-FIFO exist for comparison. They are off because they lose most hits of a scan that
+  // exceeds the cache; LRU helps only if data is reread soon after its first read and then never
+  // again. See journal/eviction.md.
+  EvictionPolicyKind eviction_policy = EvictionPolicyKind::kRateRanked;
+
+  // The largest fraction of the cache that keeps newly published data which nobody has read.
+  double checkpoint_share = 0.25;
+};
+
+// `table` is the [cache] table itself. Its keys are the field names.
+CacheConfig ParseCacheConfig(ConfigTable& table);
+
+}  // namespace tidepool

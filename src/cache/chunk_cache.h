@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "cache/arena.h"
+#include "cache/block_mask.h"
+#include "cache/cache_config.h"
+#include "cache/cache_stats.h"
+#include "cache/chunk_handle.h"
+#include "format/members.h"
+#include "io/runtime.h"
+
+namespace tidepool {
+
+class FlashStore;
+class MemoryStore;
+class RetainedSet;
+
+// The part of a node's cache that one ChunkCache manages.
+struct CacheShard {
+  std::shared_ptr<Arena> arena;  // Null: a private arena with one shard.
+  uint32_t index = 0;
+  // Regional nodes rank a dataset's chunks in the opposite order, to retain what hosts reject.
+  NodeRole role = NodeRole::kHost;
+};
+
+// One shard's memory and flash cache. Not thread-safe. It must outlive its handles and writers, but
+// not the Buffers that they return.
+//
+// Every block that passes through the shard lives in the arena, in one of these states:
+//   pinned    A handle, writer or Buffer refers to its chunk. Never evicted.
+//   held      Kept until a time for a relay or a prefetch, within GetBufferLimit().
+//   retained  Chosen by the eviction policy. Moves to flash while flash has space.
+//   idle      Anything else, including copies of flash blocks. Evicted first, in LRU order.
+class ChunkCache {
+ public:
+  ChunkCache(Runtime& runtime, const CacheConfig& config, CacheShard shard = {});
+  ChunkCache(ChunkCache&&) = delete;
+  ~ChunkCache();
+
+  // Opens the flash tier, if one is configured, and retains the contents left by an earlier run.
+  // After an error the cache works without flash; kConflict means that another node uses the files.
+  Task<Status> OpenFlash();
+  // Finishes pending flash writes and saves the flash index, as before a shutdown.
+  Task<> FlushFlash();
+
+  // Pins the cached blocks of `chunk`, if any. Allocates no page and counts no read.
+  ChunkHandle Open(ChunkPtr chunk);
+
+  // Sets the fraction of all chunks that placement assigns to this shard, in (0, 1].
+  void SetOwnedFraction(double fraction);
+
+  // Returns how many bytes of buffers take precedence over retained data.
+  [[nodiscard]] uint64_t GetBufferLimit() const;
+  [[nodiscard]] const CacheStats& stats() const { return stats_; }
+
+ private:
+  friend class ChunkHandle;
+
+  void UpdateRetainedCapacity();
+  void SynchronizeStores(const ChunkKey& key);
+  void ReleaseAbsentBlocks(const ChunkKey& key);
+  Task<> RunFlashWriter();
+
+  Runtime& runtime_;
+  CacheConfig config_;
+  CacheShard shard_;
+  CacheStats stats_;
+  std::shared_ptr<MemoryStore> memory_;
+  std::unique_ptr<FlashStore> flash_;
+  std::unique_ptr<RetainedSet> retained_;
+  Signal flash_work_available_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool
