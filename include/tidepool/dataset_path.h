@@ -13,7 +13,7 @@ namespace tidepool {
 inline constexpr uint64_t kLatestVersion = 0;
 
 inline constexpr size_t kMaxNameLength = 128;
-inline constexpr size_t kMaxKeyLength = 4096;
+inline constexpr size_t kMaxKeyLength = 1024;
 
 // The parts of "DATASET[@VERSION][/KEY]".
 struct DatasetPath {

@@ -23,7 +23,7 @@ inline constexpr uint64_t kToEnd = std::numeric_limits<uint64_t>::max();
 struct ObjectInfo {
   std::string key;
   uint64_t size = 0;
-  uint64_t checksum = 0;  // Depends only on the content, so it is equal across versions.
+  uint64_t checksum = 0;  // The CRC-64/NVME of the content.
 };
 
 struct ListOptions {

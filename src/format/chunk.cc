@@ -26,9 +26,8 @@ Status Chunk::VerifyBlocks(BlockRange blocks, ByteView bytes) const {
 Result<ChunkPtr> MakeChunk(Chunk chunk) {
   if (chunk.length == 0 || chunk.length > kChunkSize || chunk.offset > INT64_MAX - kChunkSize ||
       chunk.checksums.size() != CountBlocks(chunk.length)) {
-    return MakeError(ErrorCode::kMalformedData,
-                     "invalid chunk: offset {}, length {}, {} checksums", chunk.offset,
-                     chunk.length, chunk.checksums.size());
+    return MakeError(ErrorCode::kMalformedData, "invalid chunk: offset {}, length {}, {} checksums",
+                     chunk.offset, chunk.length, chunk.checksums.size());
   }
   const std::array<Hash128, 5> field_hashes = {
       ComputeHash128(AsBytes(chunk.blob.store)), ComputeHash128(AsBytes(chunk.blob.key)),

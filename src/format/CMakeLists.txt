@@ -1,0 +1,1 @@
+tidepool_add_module(format DEPENDS tidepool_base tidepool_io)

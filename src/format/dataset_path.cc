@@ -1,0 +1,78 @@
+#include "tidepool/dataset_path.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/result.h"
+
+namespace tidepool {
+namespace {
+
+bool IsAlphanumeric(char character) {
+  return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
+         (character >= 'A' && character <= 'Z');
+}
+
+bool IsNameCharacter(char character) {
+  return IsAlphanumeric(character) || std::string_view("._-").contains(character);
+}
+
+}  // namespace
+
+Result<DatasetPath> ParseDatasetPath(std::string_view text) {
+  constexpr std::string_view kScheme = "tidepool://";
+  if (text.starts_with(kScheme)) text.remove_prefix(kScheme.size());
+  DatasetPath path;
+  if (const size_t slash = text.find('/'); slash != std::string_view::npos) {
+    path.key = text.substr(slash + 1);
+    text = text.substr(0, slash);
+  }
+  if (const size_t separator = text.find('@'); separator != std::string_view::npos) {
+    const Result<uint64_t> version = ParseVersionNumber(text.substr(separator + 1));
+    if (!version) return std::unexpected(version.error());
+    path.version = *version;
+    text = text.substr(0, separator);
+  }
+  path.dataset = text;
+  return ValidateDatasetName(text).transform([&] { return path; });
+}
+
+Result<uint64_t> ParseVersionNumber(std::string_view text) {
+  if (text == "latest") return kLatestVersion;
+  const std::string_view digits = text.substr(text.starts_with('v') ? 1 : 0);
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+  if (error != std::errc() || end != digits.end() || number == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid version {:?}: expected a positive number or \"latest\"", text);
+  }
+  return number;
+}
+
+std::string FormatDatasetPath(const DatasetPath& path) {
+  return std::format("{}@{}{}{}", path.dataset,
+                     path.version == kLatestVersion ? "latest" : std::to_string(path.version),
+                     path.key.empty() ? "" : "/", path.key);
+}
+
+Status ValidateDatasetName(std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameLength || !IsAlphanumeric(name.front()) ||
+      !std::ranges::all_of(name, IsNameCharacter)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid dataset name {:?}: expected 1 to {} letters, digits, '.', '_' or "
+                     "'-', starting with a letter or digit",
+                     name.substr(0, 2 * kMaxNameLength), kMaxNameLength);
+  }
+  return {};
+}
+
+Status ValidateKey(std::string_view key) {
+  if (key.empty() || key.size() > kMaxKeyLength || key.contains('\0')) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid key {:?} of {} bytes: expected 1 to {} bytes without NUL",
+                     key.substr(0, kMaxNameLength), key.size(), kMaxKeyLength);
+  }
+  return {};
+}
+
+}  // namespace tidepool

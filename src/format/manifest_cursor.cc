@@ -1,0 +1,116 @@
+#include "format/manifest_cursor.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kWalkReadAhead = 32;
+
+void VisitSegmentBlobs(const Segment& segment,
+                       const std::function<void(const std::string&)>& visit_blob) {
+  if (segment.checksum_table) visit_blob(segment.checksum_table->blob);
+  if (!segment.blob.store.empty()) return;
+  for (uint32_t index = 0; index < segment.CountParts(); ++index) {
+    visit_blob(segment.GetPartName(index));
+  }
+}
+
+}  // namespace
+
+ManifestCursor::ManifestCursor(const PageLoader& loader, ManifestPagePtr root,
+                               size_t max_read_ahead)
+    : loader_(loader),
+      max_read_ahead_(max_read_ahead),
+      read_ahead_by_height_(root->summary().height) {
+  PushPage(std::move(root));
+}
+
+std::string_view ManifestCursor::GetKey() const {
+  return leaf_ ? leaf_->GetKey(extent_index_) : pending_.back().child->summary.first_key;
+}
+
+const ChildPage* ManifestCursor::PeekPage() const {
+  return leaf_ || pending_.empty() ? nullptr : pending_.back().child.get();
+}
+
+void ManifestCursor::SkipPage() {
+  read_ahead_by_height_[pending_.back().child->summary.height] /= 2;
+  pending_.pop_back();
+}
+
+void ManifestCursor::PrefetchPage() { StartLoad(pending_.back()); }
+
+Task<Status> ManifestCursor::EnterPage() {
+  PendingPage& next = pending_.back();
+  size_t& read_ahead = read_ahead_by_height_[next.child->summary.height];
+  read_ahead = std::min((2 * read_ahead) + 1, max_read_ahead_);
+  for (PendingPage& page : pending_ | std::views::reverse | std::views::take(1 + read_ahead)) {
+    StartLoad(page);
+  }
+  co_await next.load->task.Join();
+  Result<ManifestPagePtr> page = next.load->result.value();
+  if (!page) co_return std::unexpected(page.error());
+  if (Status status = (*page)->VerifySummary(*next.child); !status) co_return status;
+  pending_.pop_back();
+  PushPage(*std::move(page));
+  co_return {};
+}
+
+Task<Status> ManifestCursor::Seek(std::string_view key) {
+  while (!IsAtEnd()) {
+    if (leaf_) {
+      if (GetKey() < key) MoveToExtent(leaf_->FindLowerBound(key));
+      if (leaf_) break;
+    } else if (PeekPage()->summary.last_key < key) {
+      SkipPage();
+    } else if (Status status = co_await EnterPage(); !status) {
+      co_return status;
+    }
+  }
+  co_return {};
+}
+
+void ManifestCursor::PushPage(ManifestPagePtr page) {
+  for (const ChildPage& child : page->children() | std::views::reverse) {
+    pending_.push_back({.child = {page, &child}});
+  }
+  leaf_ = std::move(page);
+  MoveToExtent(0);
+}
+
+void ManifestCursor::MoveToExtent(size_t index) {
+  extent_index_ = index;
+  if (index == leaf_->extent_count()) leaf_.reset();
+}
+
+void ManifestCursor::StartLoad(PendingPage& page) {
+  if (page.load) return;
+  page.load = std::make_unique<PageLoad>();
+  page.load->task.Spawn([&loader = loader_, &load = *page.load, child = page.child]() -> Task<> {
+    load.result = co_await loader(child->reference);
+  });
+}
+
+Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root,
+                               std::function<void(const std::string&)> visit_blob) {
+  Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
+  if (!root_page) co_return std::unexpected(root_page.error());
+  ManifestCursor cursor(loader, *std::move(root_page), kWalkReadAhead);
+  while (!cursor.IsAtEnd()) {
+    if (const ChildPage* page = cursor.PeekPage()) {
+      visit_blob(page->reference.blob);
+      if (Status status = co_await cursor.EnterPage(); !status) co_return status;
+    } else {
+      for (const Segment& segment : cursor.leaf()->segments()) {
+        VisitSegmentBlobs(segment, visit_blob);
+      }
+      cursor.SkipLeaf();
+    }
+  }
+  co_return {};
+}
+
+}  // namespace tidepool

@@ -1,0 +1,125 @@
+// A manifest is a B+ tree of immutable pages linked by SHA-256. Its leaves hold extents, sorted by
+// key and then by offset in the object, so an object of any size fits. A writer's fragment is a
+// manifest too, and may also hold removals.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/task.h"
+#include "format/page_reference.h"
+#include "format/segment.h"
+
+namespace tidepool {
+namespace wire {
+struct ManifestPage;
+}  // namespace wire
+
+inline constexpr uint32_t kManifestFormatVersion = 1;
+
+// The root page is stored in the catalog and travels in read plans, rather than in a blob.
+using ManifestRoot = std::string;
+inline constexpr size_t kMaxManifestRootSize = 4096;
+
+// A key and an offset in its object.
+using ManifestPosition = std::pair<std::string_view, uint64_t>;
+
+// Maps a range of an object to a range of a segment. An empty object or a removal has one extent
+// of length 0, without a segment.
+struct Extent {
+  uint64_t object_size = 0;
+  uint64_t object_checksum = 0;
+  uint64_t object_offset = 0;
+  uint32_t length = 0;
+  uint32_t segment_offset = 0;
+  const Segment* segment = nullptr;  // Not owned.
+  bool is_removal = false;
+};
+
+struct ManifestTotals {
+  uint64_t object_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t removal_count = 0;
+  // The sum of a hash of each key, size and checksum. It is independent of the stored layout.
+  uint64_t content_hash = 0;
+
+  void AddExtent(std::string_view key, const Extent& extent);
+  ManifestTotals& operator+=(const ManifestTotals& other);
+  bool operator==(const ManifestTotals&) const = default;
+};
+
+// What a parent page records about the subtree below a child.
+struct PageSummary {
+  uint32_t height = 0;  // 0 for a leaf.
+  std::string first_key;
+  uint64_t first_offset = 0;
+  std::string last_key;
+  uint64_t last_offset = 0;
+  ManifestTotals totals;
+
+  [[nodiscard]] ManifestPosition first() const { return {first_key, first_offset}; }
+  [[nodiscard]] ManifestPosition last() const { return {last_key, last_offset}; }
+  bool operator==(const PageSummary&) const = default;
+};
+
+struct ChildPage {
+  PageSummary summary;
+  PageReference reference;
+};
+
+// Returns the summary of the parent of `children`, which must not be empty.
+PageSummary SummarizeChildren(std::span<const ChildPage> children);
+
+class ManifestPage;
+using ManifestPagePtr = std::shared_ptr<const ManifestPage>;
+
+// Reads a page and returns ManifestPage::Parse(reference, bytes).
+using PageLoader = std::function<Task<Result<ManifestPagePtr>>(PageReference)>;
+
+// A validated page. Immutable, so threads may share it. Keys and extents point into the page.
+class ManifestPage {
+ public:
+  // Both refuse malformed input in time and memory bounded by kMaxPageSize.
+  static Result<ManifestPagePtr> ParseRoot(std::string_view root);
+  static Result<ManifestPagePtr> Parse(const PageReference& reference, ByteView bytes);
+
+  [[nodiscard]] const PageSummary& summary() const { return summary_; }
+  [[nodiscard]] bool is_leaf() const { return summary_.height == 0; }
+  [[nodiscard]] size_t GetMemorySize() const;
+  // Returns kMalformedData unless this page is what its parent recorded in `child`.
+  [[nodiscard]] Status VerifySummary(const ChildPage& child) const;
+
+  [[nodiscard]] std::span<const ChildPage> children() const { return children_; }
+  // Returns the child that FindExtent(position) must descend into, or null if the key is absent.
+  [[nodiscard]] const ChildPage* FindChild(ManifestPosition position) const;
+
+  [[nodiscard]] size_t extent_count() const { return extent_count_; }
+  [[nodiscard]] std::span<const Segment> segments() const { return segments_; }
+  [[nodiscard]] std::string_view GetKey(size_t index) const;
+  [[nodiscard]] Extent GetExtent(size_t index) const;
+  // Returns the index of the first extent whose key is not less than `key`.
+  [[nodiscard]] size_t FindLowerBound(std::string_view key) const;
+  // Returns the key's last extent that starts at or before the offset.
+  [[nodiscard]] std::optional<Extent> FindExtent(ManifestPosition position) const;
+
+ private:
+  [[nodiscard]] ManifestPosition GetPosition(size_t index) const;
+  Status ParseLeaf();
+  Status ParseChildren();
+
+  Buffer bytes_;
+  const wire::ManifestPage* table_ = nullptr;
+  PageSummary summary_;
+  size_t extent_count_ = 0;
+  std::vector<Segment> segments_;
+  std::vector<ChildPage> children_;
+};
+
+}  // namespace tidepool
