@@ -35,7 +35,6 @@ struct ReadEngineConfig {
   RelayMode relay = RelayMode::kTree;
   // Bytes that the reads of local processes fetch concurrently.
   uint64_t max_inflight_bytes = uint64_t{64} << 20;
-  size_t max_source_requests = 256;
   // Bytes per second sent to other hosts; 0 is unlimited.
   double peer_bandwidth = 0;
 };

@@ -11,10 +11,10 @@
 #include "base/task.h"
 #include "format/chunk.h"
 #include "format/members.h"
-#include "read/fetch_options.h"
 #include "read/placement.h"
 #include "read/read_config.h"
 #include "read/read_stats.h"
+#include "source/urgency.h"
 
 namespace tidepool {
 
@@ -72,12 +72,12 @@ class ReadEngine {
   // Fills `destination` from byte `offset` of `chunk`. It writes only verified bytes, as they
   // arrive. Overlapping reads share one fetch.
   Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
-                    FetchOptions options = {});
+                    Urgency urgency = {});
 
   // Buffers `blocks` in the host's node, or in this engine if no node is configured. It first waits
   // for buffer space, and ends when the blocks have arrived. They are kept until they are read or
-  // some seconds after `options.deadline`.
-  Task<Status> Prefetch(ChunkPtr chunk, BlockRange blocks, FetchOptions options);
+  // some seconds after `urgency.needed_at`.
+  Task<Status> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency);
 
   // Tells the host's node that these chunks were read from its shared memory, so that it releases
   // their prefetch buffers.
