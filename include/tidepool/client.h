@@ -84,6 +84,8 @@ class Client {
   // Returns named pins and process pins, of every dataset if `dataset` is empty.
   [[nodiscard]] Result<std::vector<PinInfo>> ListPins(std::string_view dataset = {}) const;
   [[nodiscard]] Status ReleasePin(std::string_view dataset, std::string_view name) const;
+  // Declares a host lost: releases its process pins, and collection no longer waits for its report.
+  [[nodiscard]] Status ReleaseHost(std::string_view host) const;
 
   // Hides the version from new readers. Pinned readers continue.
   [[nodiscard]] Status DeleteVersion(std::string_view dataset, uint64_t version) const;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "io/address.h"
+#include "io/security.h"
+#include "read/read_config.h"
+#include "source/source_config.h"
+
+namespace tidepool {
+
+class ConfigTable;
+
+// client.toml. Each field has the name of its key.
+struct ClientConfig {
+  std::vector<Address> metadata;
+  std::string node_socket;  // The path of the host node's Unix socket; empty without a node.
+  std::string node_name;    // That node's member name, if known.
+  // How long a metadata operation is retried before it fails.
+  Duration metadata_timeout = 30s;
+  // Verified manifest pages and checksum tables, for all versions together.
+  uint64_t manifest_cache = uint64_t{64} << 20;
+  // The bytes that one writer uploads at a time.
+  uint64_t upload_buffer = uint64_t{128} << 20;
+  // How far a sequential reader is read ahead; 0 disables read-ahead.
+  uint64_t read_ahead = uint64_t{32} << 20;
+
+  SecurityConfig security;
+  SourceConfig source;  // Credentials and overrides. The location comes from the read plan.
+  ReadEngineConfig read;
+};
+
+ClientConfig ParseClientConfig(ConfigTable& table);
+
+}  // namespace tidepool
