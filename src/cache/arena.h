@@ -13,8 +13,6 @@ namespace tidepool {
 
 inline constexpr uint32_t kMaxShardCount = 64;
 inline constexpr uint64_t kMinShardMemorySize = uint64_t{4} * kChunkSize;
-// Pages of each shard beyond its budget, which let one allocation proceed when all are pinned.
-inline constexpr uint32_t kSparePageCount = kBlocksPerChunk;
 
 // One shard's part of an arena. A page holds one block.
 struct ArenaShard {

@@ -27,12 +27,11 @@ struct CacheShard {
   NodeRole role = NodeRole::kHost;
 };
 
-// One shard's memory and flash cache. Not thread-safe. It must outlive its handles and writers, but
-// not the Buffers that they return.
+// One shard's memory and flash cache. Not thread-safe. It must outlive its handles, but not the
+// Buffers that they return.
 //
 // Every block that passes through the shard lives in the arena, in one of these states:
-//   pinned    A handle, writer or Buffer refers to its chunk. Never evicted.
-//   held      Kept until a time for a relay or a prefetch, within GetBufferLimit().
+//   pinned    In use by a fetch, send, relay or prefetch. Never evicted.
 //   retained  Chosen by the eviction policy. Moves to flash while flash has space.
 //   idle      Anything else, including copies of flash blocks. Evicted first, in LRU order.
 class ChunkCache {
@@ -53,7 +52,7 @@ class ChunkCache {
   // Sets the fraction of all chunks that placement assigns to this shard, in (0, 1].
   void SetOwnedFraction(double fraction);
 
-  // Returns how many bytes of buffers take precedence over retained data.
+  // Returns how many bytes prefetches and relays may keep pinned.
   [[nodiscard]] uint64_t GetBufferLimit() const;
   [[nodiscard]] const CacheStats& stats() const { return stats_; }
 
