@@ -6,6 +6,7 @@ dependencies:
   - gmock>=1.15
   - benchmark>=1.8
   - clang-tools=22.*
+  - clang-22=22.* # The builtin headers of clang-tidy.
   - clang-format=22.*
   - nanobind=2.*
   - scikit-build-core>=0.10
@@ -28,3 +29,5 @@ dependencies:
   - minio-server>=2025
   - nginx>=1.22
   - rclone>=1.70
+  - shellcheck>=0.10
+  - prometheus>=2.34

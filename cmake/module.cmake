@@ -1,3 +1,6 @@
+# Generates every schema's header without compiling anything, which is all that the linter needs.
+add_custom_target(tidepool_schemas)
+
 # Defines the static library tidepool_NAME from the current directory. Each X.fbs generates
 # "NAME/X_generated.h", and the *_test.cc files form the executable NAME_test.
 function(tidepool_add_module name)
@@ -18,6 +21,8 @@ function(tidepool_add_module name)
               -I ${PROJECT_SOURCE_DIR}/src -o ${generated_directory}/${name} ${schema}
       DEPENDS ${schemas})
     list(APPEND sources ${header})
+    add_custom_target(tidepool_${name}_${stem}_schema DEPENDS ${header})
+    add_dependencies(tidepool_schemas tidepool_${name}_${stem}_schema)
   endforeach()
 
   add_library(tidepool_${name} STATIC ${sources})

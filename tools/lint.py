@@ -1,0 +1,86 @@
+"""Runs the formatters and linters on the given paths, or on the whole repository."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+CPP_SUFFIXES = (".cc", ".h")
+PYTHON_SUFFIXES = (".py", ".pyi")
+SHELL_SUFFIXES = (".sh", ".sbatch", "dev", ".ci/run")
+
+type Command = list[str]
+
+
+def list_files(paths: list[Path]) -> list[str]:
+    """Returns the files below `paths` that Git does not ignore, relative to the root."""
+    command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard", "--"]
+    output = subprocess.check_output([*command, *map(Path.resolve, paths)], cwd=ROOT, text=True)
+    return [name for name in output.split("\0") if (ROOT / name).is_file()]
+
+
+def make_commands(prefix: str, files: list[str], suffixes: tuple[str, ...]) -> list[Command]:
+    """Returns one command over the `files` that end in `suffixes`, or none without a match."""
+    matches = [name for name in files if name.endswith(suffixes)]
+    return [[*prefix.split(), *matches]] if matches else []
+
+
+def make_format_commands(files: list[str]) -> list[Command]:
+    return [
+        *make_commands("clang-format -i", files, CPP_SUFFIXES),
+        *make_commands("ruff format --quiet", files, PYTHON_SUFFIXES),
+    ]
+
+
+def make_lint_commands(files: list[str], build_directory: Path) -> list[Command]:
+    database = json.loads((build_directory / "compile_commands.json").read_text())
+    compiled_files = {Path(entry["file"]).resolve() for entry in database}
+    has_python_files = any(name.endswith(PYTHON_SUFFIXES) for name in files)
+    return [
+        *([["mypy"]] if has_python_files else []),
+        *make_commands("clang-format --dry-run --Werror", files, CPP_SUFFIXES),
+        *make_commands("ruff format --check", files, PYTHON_SUFFIXES),
+        *make_commands("ruff check", files, PYTHON_SUFFIXES),
+        *make_commands("shellcheck", files, SHELL_SUFFIXES),
+        *(
+            ["clang-tidy", "--quiet", "-p", str(build_directory), name]
+            for name in files
+            if ROOT / name in compiled_files
+        ),
+    ]
+
+
+def run_command(command: Command) -> bool:
+    """Returns whether `command` succeeded, and prints its output if it did not."""
+    result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        print(f"{command[0]} failed:\n{result.stdout}{result.stderr}", flush=True)
+    return result.returncode == 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("paths", nargs="*", type=Path, help="files or directories")
+    parser.add_argument("--build-directory", type=Path, default=ROOT / "build/release")
+    parser.add_argument("--format", action="store_true", help="rewrite files instead of checking")
+    arguments = parser.parse_args()
+
+    files = list_files(arguments.paths)
+    if not files:
+        parser.error("the given paths contain no files")
+    if arguments.format:
+        commands = make_format_commands(files)
+    else:
+        commands = make_lint_commands(files, arguments.build_directory)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        failure_count = list(executor.map(run_command, commands)).count(False)
+    print(f"{len(files)} files, {failure_count} of {len(commands)} commands failed")
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
