@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/time.h"
+#include "read/tier.h"
+
+namespace tidepool {
+
+// Summarizes the last minute of a node's reads in bounded memory. Thread-safe, so the shards of a
+// node share one instance.
+class ActivityRecorder {
+ public:
+  // Records a finished demand read. `server` is the next hop's member name, or empty.
+  void RecordRead(TimePoint now, Tier tier, std::string_view server, uint64_t byte_count,
+                  Duration latency);
+
+  // Records that `peer` has made no progress for `duration`.
+  void RecordStall(TimePoint now, std::string_view peer, Duration duration);
+
+  // Counts a source read as queued until the result is destroyed, which must precede this object's
+  // destruction.
+  [[nodiscard]] std::shared_ptr<void> TrackSourceRead(TimePoint now);
+
+  // Returns a serialized wire::Activity.
+  [[nodiscard]] std::string Serialize(TimePoint now);
+
+ private:
+  struct Delay {
+    Tier tier = Tier::kPeer;
+    std::string server;
+    Duration duration{};
+    TimePoint end_time;
+  };
+
+  struct Interval {
+    TimePoint start_time;
+    std::array<uint64_t, kTiers.size()> tier_bytes{};
+    std::array<Duration, kTiers.size()> tier_wait{};
+    LatencyHistogram latency;
+    Delay slowest_read;
+    std::vector<Delay> stalls;
+  };
+
+  // Keeps the longest stall of each peer in `stalls`, longest first and limited in number.
+  static void MergeStall(std::vector<Delay>& stalls, Delay stall);
+
+  // Drops expired intervals and returns the one that contains `now`. Requires `mutex_`.
+  Interval& AdvanceIntervals(TimePoint now);
+
+  std::mutex mutex_;
+  std::list<Interval> intervals_;            // Oldest first.
+  std::list<TimePoint> source_read_starts_;  // Oldest first.
+};
+
+}  // namespace tidepool
