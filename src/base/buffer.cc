@@ -15,15 +15,17 @@ std::string EncodeHex(ByteView bytes) {
 
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
-  auto owner = std::make_shared_for_overwrite<std::byte[]>(size);
-  const MutableByteView bytes(owner.get(), size);
+  // The element type gives the 8-byte alignment that FlatBuffers needs.
+  auto owner = std::make_shared_for_overwrite<uint64_t[]>((size + 7) / 8);
+  const MutableByteView bytes(reinterpret_cast<std::byte*>(owner.get()), size);
   return {std::move(owner), bytes};
 }
 
 Buffer Buffer::AllocateAligned(size_t size) {
   static constexpr std::align_val_t kAlignment{kDirectIoAlignment};
   void* memory = ::operator new(size, kAlignment);
-  std::shared_ptr<void> owner(memory, [](void* pointer) { ::operator delete(pointer, kAlignment); });
+  std::shared_ptr<void> owner(memory,
+                              [](void* pointer) { ::operator delete(pointer, kAlignment); });
   return {std::move(owner), {static_cast<std::byte*>(memory), size}};
 }
 

@@ -9,7 +9,7 @@
 namespace tidepool {
 
 struct EventLoopOptions {
-  // Threads for disk operations and RunOnWorker. They start on first use.
+  // The maximum number of threads for disk operations and RunOnWorker. They start on demand.
   size_t worker_count = 8;
 };
 

@@ -51,6 +51,8 @@ class Stream {
   // Fills `buffer`. The end of the stream is a kUnavailable error.
   Task<Status> ReadExactly(MutableByteView buffer);
   Task<Status> Write(ByteView bytes);
+  // Returns the error for a stream that ended in the middle of a message.
+  [[nodiscard]] std::unexpected<Error> MakeClosedError() const;
 };
 
 class Listener {

@@ -70,4 +70,7 @@ Result<Security> LoadSecurity(const SecurityConfig& config);
 // that is empty, OpenSSL's default trust store.
 Result<Security> LoadPublicTls(const std::string& ca_file = {});
 
+// Loads server-side TLS that asks clients for no certificate, and so grants them no role.
+Result<Security> LoadServerTls(const std::string& certificate_file, const std::string& key_file);
+
 }  // namespace tidepool

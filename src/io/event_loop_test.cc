@@ -1,0 +1,174 @@
+#include "io/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+#include <thread>
+
+#include "io/serve.h"
+
+namespace tidepool {
+namespace {
+
+class EventLoopTest : public ::testing::Test {
+ protected:
+  EventLoopTest() { std::filesystem::create_directory(directory_); }
+  ~EventLoopTest() override { std::filesystem::remove_all(directory_); }
+
+  // Issues a certificate with the openssl program. `authority` is created on first use.
+  Security IssueCredentials(const std::string& authority, const std::string& role,
+                            const std::string& key_usage) {
+    const std::string command = std::format(
+        "cd {0} && new='openssl req -x509 -newkey ed25519 -noenc -quiet' && "
+        "(test -f {1}.crt || $new -subj /CN={1} -keyout {1}.key -out {1}.crt) && "
+        "$new -subj /CN={2}-1/OU={2} -CA {1}.crt -CAkey {1}.key -keyout key -out crt "
+        "-addext basicConstraints=CA:FALSE -addext extendedKeyUsage={3}",
+        directory_, authority, role, key_usage);
+    EXPECT_EQ(std::system(command.c_str()), 0);  // NOLINT(bugprone-command-processor)
+    return LoadSecurity({directory_ + "/ca.crt", directory_ + "/crt", directory_ + "/key"}).value();
+  }
+
+  Address StartEchoServer(const Address& address, ListenOptions options) {
+    auto listener = loop_->network().Listen(address, std::move(options)).value();
+    Address bound_address = listener->address();
+    servers_.Spawn(
+        ServeConnections(loop_->clock(), std::move(listener), 16, [this](Stream& stream) -> Task<> {
+          last_client_ = stream.peer();
+          const Buffer buffer = Buffer::Allocate(300'000);
+          while (const size_t size = (co_await stream.ReadSome(buffer.span())).value_or(0)) {
+            if (!co_await stream.Write(buffer.span().first(size))) break;
+          }
+          client_closed_.Set();
+        }));
+    return bound_address;
+  }
+
+  // Sends 8 MiB of random bytes and checks their echo. Returns the server's identity.
+  Result<PeerIdentity> ExchangeBytes(const Address& address, const Security& security) {
+    auto stream = loop_->Run(loop_->network().Connect(address, security));
+    if (!stream) return std::unexpected(stream.error());
+    std::string sent(8 << 20, 0);
+    std::ranges::generate(sent, [&] { return static_cast<char>(loop_->random()()); });
+    const Buffer received = Buffer::Allocate(sent.size());
+    std::vector<Task<Status>> tasks;
+    tasks.push_back((*stream)->ReadExactly(received.span()));
+    tasks.push_back((*stream)->Write(AsBytes(sent)));
+    for (const Status& status : loop_->Run(WhenAll(std::move(tasks)))) {
+      if (!status) return std::unexpected(status.error());
+    }
+    EXPECT_TRUE(AsString(received.span()) == sent);
+    return (*stream)->peer();
+  }
+
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  std::string directory_ = ::testing::TempDir() + GenerateId(loop_->random());
+  PeerIdentity last_client_;
+  Event client_closed_;
+  TaskGroup servers_;
+};
+
+TEST_F(EventLoopTest, WakesOnTimersAndPostedFunctions) {
+  Event event;
+  const TimePoint deadline = loop_->clock().Now() + 5ms;
+  EXPECT_FALSE(loop_->Run(WaitUntil(loop_->clock(), deadline, event)));
+  EXPECT_GE(loop_->clock().Now(), deadline);
+  const std::jthread thread([&] { loop_->Post([&] { event.Set(); }); });
+  EXPECT_TRUE(loop_->Run(WaitUntil(loop_->clock(), deadline + 1h, event)));
+}
+
+TEST_F(EventLoopTest, ConnectsByHostNameAndReportsRefusal) {
+  const Address address = StartEchoServer("localhost:0", {});
+  EXPECT_TRUE(ExchangeBytes(address, {}));
+  servers_.CancelAll();
+  EXPECT_EQ(ExchangeBytes(address, {}).error().code, ErrorCode::kUnavailable);
+  for (const char* invalid : {"localhost", "localhost:70000", ":1", "::1:80", "unix:"}) {
+    EXPECT_EQ(ExchangeBytes(invalid, {}).error().code, ErrorCode::kInvalidArgument) << invalid;
+  }
+}
+
+TEST_F(EventLoopTest, RefusesPlaintextListenersOutsideLoopback) {
+  EXPECT_EQ(loop_->network().Listen("0.0.0.0:0", {}).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(EventLoopTest, UnixSocketPassesDescriptorAndReplacesOnlyAStaleFile) {
+  const Address address = "unix:" + directory_ + "/socket";
+  StartEchoServer(address, {});
+  EXPECT_FALSE(loop_->network().Listen(address, {}));
+  servers_.CancelAll();
+  const auto memory = std::make_shared<FileDescriptor>(memfd_create("test", MFD_CLOEXEC));
+  ASSERT_EQ(ftruncate(memory->get(), 123), 0);
+  StartEchoServer(address, {.shared_descriptor = memory});
+  EXPECT_EQ(lseek(ExchangeBytes(address, {}).value().shared_descriptor->get(), 0, SEEK_END), 123);
+  EXPECT_EQ(last_client_.process.value_or(PeerIdentity::LocalProcess()).pid, getpid());
+}
+
+TEST_F(EventLoopTest, MutualTlsAuthenticatesBothEnds) {
+  const Security node = IssueCredentials("ca", "node", "serverAuth,clientAuth");
+  const Security reader = IssueCredentials("ca", "reader", "clientAuth");
+  const Security foreign = IssueCredentials("other-ca", "admin", "clientAuth");
+  for (const Address& requested : {Address("127.0.0.1:0"), "unix:" + directory_ + "/socket"}) {
+    const Address address = StartEchoServer(requested, {.security = node});
+    EXPECT_EQ(ExchangeBytes(address, reader).value().roles.ToString(), "node");
+    EXPECT_FALSE(ExchangeBytes(address, foreign));
+    EXPECT_FALSE(ExchangeBytes(address, {}));
+    EXPECT_EQ(last_client_.name, "reader-1");
+    EXPECT_EQ(last_client_.roles.ToString(), "reader");
+  }
+  const Address reader_address = StartEchoServer("127.0.0.1:0", {.security = reader});
+  EXPECT_EQ(ExchangeBytes(reader_address, node).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(EventLoopTest, PublicTlsChecksTheHostName) {
+  IssueCredentials("ca", "node", "serverAuth -addext subjectAltName=DNS:localhost");
+  const Security server = LoadServerTls(directory_ + "/crt", directory_ + "/key").value();
+  const Security client = LoadPublicTls(directory_ + "/ca.crt").value();
+  const uint16_t port = ParseHostPort(StartEchoServer("127.0.0.1:0", {.security = server}))->port;
+  EXPECT_TRUE(ExchangeBytes(FormatHostPort("localhost", port), client));
+  EXPECT_EQ(last_client_.roles.ToString(), "");
+  EXPECT_EQ(ExchangeBytes(FormatHostPort("127.0.0.1", port), client).error().code,
+            ErrorCode::kPermissionDenied);
+}
+
+TEST_F(EventLoopTest, ForkedChildDoesNotKeepConnectionsOpen) {
+  auto stream =
+      loop_->Run(loop_->network().Connect(StartEchoServer("127.0.0.1:0", {}), {})).value();
+  const pid_t child = fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) _exit(pause());
+  stream.reset();
+  EXPECT_TRUE(loop_->Run(WaitUntil(loop_->clock(), loop_->clock().Now() + 30s, client_closed_)));
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+}
+
+TEST_F(EventLoopTest, DiskReportsTypedErrors) {
+  Disk& disk = loop_->disk();
+  const std::string path = directory_ + "/a/b/file";
+  EXPECT_EQ(loop_->Run(disk.Open(path, {.create = true})).error().code, ErrorCode::kNotFound);
+  ASSERT_TRUE(loop_->Run(disk.CreateDirectories(directory_ + "/a/b")));
+  const auto file = loop_->Run(disk.Open(path, {.create = true, .lock = true})).value();
+  EXPECT_EQ(loop_->Run(disk.Open(path, {.lock = true})).error().code, ErrorCode::kConflict);
+  ASSERT_TRUE(loop_->Run(file->WriteAt(2, Buffer::FromString("abc"))));
+  EXPECT_TRUE(loop_->Run(file->Sync()));
+  const Buffer buffer = Buffer::Allocate(10);
+  ASSERT_EQ(loop_->Run(file->ReadAt(3, buffer)).value(), 2);
+  EXPECT_EQ(AsString(buffer.span().first(2)), "bc");
+  EXPECT_EQ(loop_->Run(disk.Rename(path, path, RenameMode::kFailIfExists)).error().code,
+            ErrorCode::kAlreadyExists);
+  ASSERT_TRUE(loop_->Run(disk.Rename(path, directory_ + "/a/c", RenameMode::kFailIfExists)));
+  EXPECT_TRUE(loop_->Run(disk.SyncDirectory(directory_ + "/a")));
+  const auto entries = loop_->Run(disk.ListDirectory(directory_ + "/a")).value();
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].info.type, FileType::kDirectory);
+  EXPECT_EQ(entries[1].info.size, 5);
+  EXPECT_EQ(loop_->Run(disk.Remove(path)).error().code, ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace tidepool

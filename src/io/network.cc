@@ -1,0 +1,21 @@
+#include "io/network.h"
+
+namespace tidepool {
+
+Task<Status> Stream::ReadExactly(MutableByteView buffer) {
+  while (!buffer.empty()) {
+    const auto size = co_await ReadSome(buffer);
+    if (!size) co_return std::unexpected(size.error());
+    if (*size == 0) co_return MakeClosedError();
+    buffer = buffer.subspan(*size);
+  }
+  co_return Status{};
+}
+
+Task<Status> Stream::Write(ByteView bytes) { co_return co_await WriteParts({&bytes, 1}); }
+
+std::unexpected<Error> Stream::MakeClosedError() const {
+  return MakeError(ErrorCode::kUnavailable, "{} closed the connection", peer().address);
+}
+
+}  // namespace tidepool

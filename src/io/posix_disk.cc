@@ -1,0 +1,219 @@
+#include "io/posix_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <utility>
+
+#include "io/file_descriptor.h"
+
+namespace tidepool {
+namespace {
+
+Status CheckSystemCall(int result, std::string_view operation, const std::string& path) {
+  if (result >= 0) return {};
+  const int error_number = errno;
+  return MakeSystemError(error_number, std::format("cannot {} '{}'", operation, path));
+}
+
+WallTime ConvertTime(const timespec& time) {
+  return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+FileInfo ConvertStat(const struct stat& status) {
+  FileType type = FileType::kOther;
+  if (S_ISREG(status.st_mode)) type = FileType::kRegular;
+  if (S_ISDIR(status.st_mode)) type = FileType::kDirectory;
+  return {.type = type,
+          .size = static_cast<uint64_t>(status.st_size),
+          .inode = status.st_ino,
+          .modification_time = ConvertTime(status.st_mtim),
+          .change_time = ConvertTime(status.st_ctim)};
+}
+
+Result<FileInfo> StatPath(const std::string& path) {
+  struct stat status{};
+  return CheckSystemCall(stat(path.c_str(), &status), "stat", path).transform([&] {
+    return ConvertStat(status);
+  });
+}
+
+Result<std::vector<DirectoryEntry>> ListEntries(const std::string& path) {
+  std::vector<DirectoryEntry> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error);
+       !error && entry != std::default_sentinel; entry.increment(error)) {
+    const auto info = StatPath(entry->path());
+    if (info) {
+      entries.push_back({.name = entry->path().filename(), .info = *info});
+    } else if (info.error().code != ErrorCode::kNotFound) {
+      return std::unexpected(info.error());
+    }
+  }
+  if (error) return MakeSystemError(error.value(), std::format("cannot list '{}'", path));
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  return entries;
+}
+
+Status RenameFile(const std::string& from, const std::string& to, RenameMode mode) {
+  if (mode == RenameMode::kReplace) {
+    return CheckSystemCall(rename(from.c_str(), to.c_str()), "rename to", to);
+  }
+  // Unlike RENAME_NOREPLACE, link() also works on NFS.
+  return CheckSystemCall(link(from.c_str(), to.c_str()), "create", to).and_then([&] {
+    return CheckSystemCall(unlink(from.c_str()), "remove", from);
+  });
+}
+
+// The blocking operations on one file. Workers share it, so that the descriptor stays open until
+// the last cancelled operation ends.
+struct OpenFile {
+  FileDescriptor descriptor;
+  std::string path;
+  bool is_direct = false;
+
+  [[nodiscard]] Result<size_t> Read(uint64_t offset, MutableByteView bytes) const {
+    size_t total = 0;
+    while (total < bytes.size()) {
+      const ssize_t size = pread(descriptor.get(), bytes.data() + total, bytes.size() - total,
+                                 static_cast<off_t>(offset + total));
+      if (size < 0 && errno == EINTR) continue;
+      if (size < 0) return std::unexpected(CheckSystemCall(-1, "read", path).error());
+      total += size;
+      if (size == 0 || (is_direct && total % kDirectIoAlignment != 0)) break;
+    }
+    return total;
+  }
+
+  [[nodiscard]] Status Write(uint64_t offset, ByteView bytes) const {
+    for (size_t total = 0; total < bytes.size();) {
+      const ssize_t size = pwrite(descriptor.get(), bytes.data() + total, bytes.size() - total,
+                                  static_cast<off_t>(offset + total));
+      if (size < 0 && errno == EINTR) continue;
+      if (size < 0) return CheckSystemCall(-1, "write", path);
+      total += size;
+    }
+    return {};
+  }
+};
+
+Result<OpenFile> OpenPath(const std::string& path, const FileOptions& options) {
+  const int flags = O_CLOEXEC | (options.write || options.create ? O_RDWR : O_RDONLY) |
+                    (options.create ? O_CREAT : 0) | (options.exclusive ? O_EXCL : 0) |
+                    (options.direct ? O_DIRECT : 0);
+  FileDescriptor descriptor(open(path.c_str(), flags, options.mode));
+  Status status = CheckSystemCall(descriptor.get(), "open", path);
+  if (status && options.lock && flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    status = errno == EWOULDBLOCK
+                 ? MakeError(ErrorCode::kConflict, "'{}' is locked by another process", path)
+                 : CheckSystemCall(-1, "lock", path);
+  }
+  return status.transform([&] { return OpenFile{std::move(descriptor), path, options.direct}; });
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Runtime& runtime, OpenFile file)
+      : runtime_(runtime), file_(std::make_shared<OpenFile>(std::move(file))) {}
+
+  Task<Result<size_t>> ReadAt(uint64_t offset, Buffer buffer) override {
+    return runtime_.RunBlocking([file = file_, offset, buffer = std::move(buffer)] {
+      return file->Read(offset, buffer.span());
+    });
+  }
+
+  Task<Status> WriteAt(uint64_t offset, Buffer buffer) override {
+    return runtime_.RunBlocking([file = file_, offset, buffer = std::move(buffer)] {
+      return file->Write(offset, buffer.span());
+    });
+  }
+
+  Task<Status> Sync() override {
+    return runtime_.RunBlocking([file = file_] {
+      return CheckSystemCall(fdatasync(file->descriptor.get()), "sync", file->path);
+    });
+  }
+
+  Task<Status> Resize(uint64_t size) override {
+    return runtime_.RunBlocking([file = file_, length = static_cast<off_t>(size)] {
+      return CheckSystemCall(ftruncate(file->descriptor.get(), length), "resize", file->path);
+    });
+  }
+
+  Task<Result<FileInfo>> GetInfo() override {
+    return runtime_.RunBlocking([file = file_] {
+      struct stat status{};
+      return CheckSystemCall(fstat(file->descriptor.get(), &status), "stat", file->path)
+          .transform([&] { return ConvertStat(status); });
+    });
+  }
+
+ private:
+  Runtime& runtime_;
+  std::shared_ptr<const OpenFile> file_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<Result<std::unique_ptr<File>>> Open(std::string path, FileOptions options) override {
+    auto open_path = [path = std::move(path), options] { return OpenPath(path, options); };
+    auto file = co_await runtime_.RunBlocking(std::move(open_path));
+    if (!file) co_return std::unexpected(file.error());
+    co_return std::make_unique<PosixFile>(runtime_, std::move(*file));
+  }
+
+  Task<Result<FileInfo>> GetInfo(std::string path) override {
+    return runtime_.RunBlocking([path = std::move(path)] { return StatPath(path); });
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) override {
+    return runtime_.RunBlocking([path = std::move(path)] { return ListEntries(path); });
+  }
+
+  Task<Status> CreateDirectories(std::string path) override {
+    return runtime_.RunBlocking([path = std::move(path)]() -> Status {
+      std::error_code error;
+      std::filesystem::create_directories(path, error);
+      if (error) return MakeSystemError(error.value(), std::format("cannot create '{}'", path));
+      return {};
+    });
+  }
+
+  Task<Status> Rename(std::string from, std::string to, RenameMode mode) override {
+    return runtime_.RunBlocking(
+        [from = std::move(from), to = std::move(to), mode] { return RenameFile(from, to, mode); });
+  }
+
+  Task<Status> Remove(std::string path) override {
+    return runtime_.RunBlocking([path = std::move(path)] {
+      return CheckSystemCall(std::remove(path.c_str()), "remove", path);
+    });
+  }
+
+  Task<Status> SyncDirectory(std::string path) override {
+    return runtime_.RunBlocking([path = std::move(path)] {
+      return OpenPath(path, {}).and_then([](const OpenFile& directory) {
+        return CheckSystemCall(fsync(directory.descriptor.get()), "sync", directory.path);
+      });
+    });
+  }
+
+ private:
+  Runtime& runtime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> MakePosixDisk(Runtime& runtime) {
+  return std::make_unique<PosixDisk>(runtime);
+}
+
+}  // namespace tidepool

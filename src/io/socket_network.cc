@@ -1,0 +1,243 @@
+#include "io/socket_network.h"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <cerrno>
+#include <filesystem>
+#include <utility>
+#include <vector>
+
+#include "io/socket_stream.h"
+
+namespace tidepool {
+namespace {
+
+namespace asio = boost::asio;
+using Endpoint = asio::generic::stream_protocol::endpoint;
+using TcpEndpoint = asio::ip::tcp::endpoint;
+using Resolver = asio::ip::tcp::resolver;
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+constexpr Duration kRetryDelay = 20ms;
+
+FileDescriptor OpenSocket(const Endpoint& endpoint) {
+  return FileDescriptor(socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
+}
+
+// Returns 0 or an errno value.
+int StartConnect(int descriptor, const Endpoint& endpoint) {
+  return connect(descriptor, endpoint.data(), endpoint.size()) == 0 ? 0 : errno;
+}
+
+Result<Endpoint> ParseUnixEndpoint(const Address& address) {
+  const std::string path = address.substr(kUnixAddressPrefix.size());
+  if (path.empty() || path.size() >= sizeof(sockaddr_un::sun_path)) {
+    return MakeError(ErrorCode::kInvalidArgument, "socket path '{}' must have 1 to {} bytes", path,
+                     sizeof(sockaddr_un::sun_path) - 1);
+  }
+  return asio::local::stream_protocol::endpoint(path);
+}
+
+Address FormatEndpoint(const TcpEndpoint& endpoint) {
+  return FormatHostPort(endpoint.address().to_string(), endpoint.port());
+}
+
+// Returns the resolved endpoints, IPv4 first.
+Result<std::vector<TcpEndpoint>> ConvertResolution(const std::string& host,
+                                                   const boost::system::error_code& error,
+                                                   const Resolver::results_type& results) {
+  if (error) {
+    return MakeError(ErrorCode::kUnavailable, "cannot resolve '{}': {}", host, error.message());
+  }
+  std::vector<TcpEndpoint> endpoints(results.begin(), results.end());
+  std::ranges::stable_partition(endpoints, [](const auto& item) { return item.address().is_v4(); });
+  return endpoints;
+}
+
+class SocketListener final : public Listener {
+ public:
+  SocketListener(asio::io_context& context, Clock& clock, Socket socket, ListenOptions options)
+      : context_(context),
+        clock_(clock),
+        socket_(std::move(socket)),
+        options_(std::move(options)) {}
+
+  Task<std::unique_ptr<Stream>> Accept() override {
+    while (true) {
+      TcpEndpoint peer;
+      socklen_t size = peer.capacity();
+      FileDescriptor accepted(accept4(socket_.descriptor(), peer.data(), &size, kSocketFlags));
+      if (accepted) {
+        const bool is_unix = address().starts_with(kUnixAddressPrefix);
+        co_return MakeSocketStream(
+            Socket(context_, std::move(accepted), is_unix ? address() : FormatEndpoint(peer)),
+            {.is_server = true,
+             .tls = options_.security.tls,
+             .shared_descriptor = options_.shared_descriptor});
+      }
+      if (errno == EAGAIN || errno == ECONNABORTED) {
+        co_await socket_.WaitReadable();
+      } else {
+        co_await clock_.Sleep(kRetryDelay);
+      }
+    }
+  }
+
+  [[nodiscard]] const Address& address() const override { return socket_.address(); }
+
+ private:
+  asio::io_context& context_;
+  Clock& clock_;
+  Socket socket_;
+  ListenOptions options_;
+};
+
+class SocketNetwork final : public Network {
+ public:
+  SocketNetwork(asio::io_context& context, Clock& clock) : context_(context), clock_(clock) {}
+
+  Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
+    auto socket = co_await ConnectAddress(address);
+    if (!socket) co_return std::unexpected(socket.error());
+    auto stream = MakeSocketStream(std::move(*socket), {.tls = std::move(security.tls)});
+    if (const Status status = co_await stream->Handshake(); !status) {
+      co_return std::unexpected(status.error());
+    }
+    co_return stream;
+  }
+
+  Result<std::unique_ptr<Listener>> Listen(const Address& address, ListenOptions options) override {
+    auto socket = address.starts_with(kUnixAddressPrefix) ? BindUnix(address, options)
+                                                          : BindTcp(address, options);
+    const std::string context = "cannot listen on " + address;
+    if (!socket) return AddContext(socket.error(), context);
+    if (listen(socket->descriptor(), kListenBacklog) != 0) return MakeSystemError(errno, context);
+    return std::make_unique<SocketListener>(context_, clock_, std::move(*socket),
+                                            std::move(options));
+  }
+
+ private:
+  Task<Result<Socket>> ConnectAddress(const Address& address) {
+    if (address.starts_with(kUnixAddressPrefix)) {
+      const auto endpoint = ParseUnixEndpoint(address);
+      if (!endpoint) co_return std::unexpected(endpoint.error());
+      co_return co_await ConnectEndpoint(*endpoint, address);
+    }
+    const auto endpoints = co_await ResolveAddress(address);
+    if (!endpoints) co_return std::unexpected(endpoints.error());
+    for (size_t index = 0;; ++index) {
+      auto socket = co_await ConnectEndpoint((*endpoints)[index], address);
+      if (socket || index + 1 == endpoints->size()) co_return socket;
+    }
+  }
+
+  Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const Address& address) {
+    const auto parsed = ParseHostPort(address);
+    if (!parsed) co_return std::unexpected(parsed.error());
+    boost::system::error_code parse_error;
+    const auto numeric_host = asio::ip::make_address(parsed->host, parse_error);
+    if (!parse_error) co_return std::vector{TcpEndpoint(numeric_host, parsed->port)};
+
+    struct Resolution {
+      Result<std::vector<TcpEndpoint>> endpoints;
+      Event finished;
+    };
+    auto resolution = std::make_shared<Resolution>();
+    Resolver resolver(context_);
+    resolver.async_resolve(
+        parsed->host, std::to_string(parsed->port), Resolver::numeric_service,
+        [resolution, host = parsed->host](const auto& error, const auto& results) {
+          resolution->endpoints = ConvertResolution(host, error, results);
+          resolution->finished.Set();
+        });
+    co_await resolution->finished.Wait();
+    co_return std::move(resolution->endpoints);
+  }
+
+  Task<Result<Socket>> ConnectEndpoint(Endpoint endpoint, const Address& address) {
+    FileDescriptor descriptor = OpenSocket(endpoint);
+    if (!descriptor) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot open a socket to {}: {}", address,
+                          std::generic_category().message(errno));
+    }
+    int error_number = 0;
+    // EAGAIN means that the backlog of a Unix listener is full.
+    while ((error_number = StartConnect(descriptor.get(), endpoint)) == EAGAIN) {
+      co_await clock_.Sleep(kRetryDelay);
+    }
+    Socket socket(context_, std::move(descriptor), address);
+    if (error_number == EINPROGRESS) {
+      co_await socket.WaitWritable();
+      socklen_t size = sizeof(error_number);
+      getsockopt(socket.descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    }
+    if (error_number != 0) co_return socket.MakeSocketError(error_number);
+    co_return socket;
+  }
+
+  Result<Socket> BindUnix(const Address& address, const ListenOptions& options) {
+    const auto endpoint = ParseUnixEndpoint(address);
+    if (!endpoint) return std::unexpected(endpoint.error());
+    const std::string path = address.substr(kUnixAddressPrefix.size());
+    // A socket file that refuses connections was left by a process that has exited.
+    if (std::error_code ignored;
+        std::filesystem::is_socket(path, ignored) &&
+        StartConnect(OpenSocket(*endpoint).get(), *endpoint) == ECONNREFUSED) {
+      unlink(path.c_str());
+    }
+    FileDescriptor descriptor = OpenSocket(*endpoint);
+    if (!descriptor || bind(descriptor.get(), endpoint->data(), endpoint->size()) != 0 ||
+        chmod(path.c_str(), options.socket_mode) != 0) {
+      return MakeSystemError(errno, "bind");
+    }
+    return Socket(context_, std::move(descriptor), address);
+  }
+
+  Result<Socket> BindTcp(const Address& address, const ListenOptions& options) {
+    const auto parsed = ParseHostPort(address);
+    if (!parsed) return std::unexpected(parsed.error());
+    boost::system::error_code error;
+    const auto results = Resolver(context_).resolve(parsed->host, std::to_string(parsed->port),
+                                                    Resolver::numeric_service, error);
+    const auto endpoints = ConvertResolution(parsed->host, error, results);
+    if (!endpoints) return std::unexpected(endpoints.error());
+    TcpEndpoint endpoint = endpoints->front();
+    if (!endpoint.address().is_loopback() && !options.security.tls && !options.security.insecure) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "an address other than loopback needs [security] credentials from "
+                       "`tidepool init`, or --insecure");
+    }
+    FileDescriptor descriptor = OpenSocket(endpoint);
+    if (!descriptor) return MakeSystemError(errno, "socket");
+    const int enabled = 1;
+    setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+    if (options.reuse_port) {
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, &enabled, sizeof(enabled));
+    }
+    socklen_t size = endpoint.size();
+    if (bind(descriptor.get(), endpoint.data(), size) != 0 ||
+        getsockname(descriptor.get(), endpoint.data(), &size) != 0) {
+      return MakeSystemError(errno, "bind");
+    }
+    return Socket(context_, std::move(descriptor), FormatHostPort(parsed->host, endpoint.port()));
+  }
+
+  asio::io_context& context_;
+  Clock& clock_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> MakeSocketNetwork(asio::io_context& context, Clock& clock) {
+  return std::make_unique<SocketNetwork>(context, clock);
+}
+
+}  // namespace tidepool

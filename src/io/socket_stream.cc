@@ -1,0 +1,137 @@
+#include "io/socket_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "io/tls.h"
+
+namespace tidepool {
+namespace {
+
+// Both ends of a Unix stream send this once. It is longer than a TLS record header, so a mismatch
+// in credentials fails at once.
+constexpr std::string_view kGreeting = "tidepool";
+
+void ConfigureTcp(int descriptor) {
+  auto set_option = [descriptor](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Unsent data stays in user space, where it can still be overtaken or cancelled.
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
+  // A connection to a machine that has vanished fails after 30 to 40 s.
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 20);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
+}
+
+// A greeting with room for one SCM_RIGHTS descriptor.
+struct GreetingMessage {
+  std::string text{kGreeting};
+  iovec vector{text.data(), text.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+class SocketStream final : public Stream {
+ public:
+  SocketStream(Socket socket, SocketStreamOptions options)
+      : socket_(std::move(socket)), options_(std::move(options)) {
+    peer_.address = socket_.address();
+    if (!IsUnix()) ConfigureTcp(socket_.descriptor());
+    if (options_.tls) tls_.emplace(*options_.tls, socket_, options_.is_server);
+  }
+
+  Task<Result<size_t>> ReadSome(MutableByteView buffer) override {
+    return tls_ ? tls_->ReadSome(buffer) : socket_.ReadSome(buffer);
+  }
+
+  Task<Status> WriteParts(std::span<const ByteView> parts) override {
+    return tls_ ? tls_->WriteParts(parts) : socket_.WriteParts(parts);
+  }
+
+  Task<Status> Handshake() override {
+    if (tls_) {
+      if (Status status = co_await tls_->Handshake(peer_); !status) co_return status;
+    }
+    if (!IsUnix()) co_return Status{};
+    tls_.reset();
+    ucred credentials{};
+    socklen_t size = sizeof(credentials);
+    if (getsockopt(socket_.descriptor(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
+      co_return socket_.MakeSocketError(errno);
+    }
+    peer_.process = {.pid = credentials.pid, .uid = credentials.uid};
+    if (Status status = SendGreeting(); !status) co_return status;
+    co_return co_await ReceiveGreeting();
+  }
+
+  [[nodiscard]] const PeerIdentity& peer() const override { return peer_; }
+
+ private:
+  [[nodiscard]] bool IsUnix() const { return peer_.address.starts_with(kUnixAddressPrefix); }
+
+  Status SendGreeting() {
+    GreetingMessage message;
+    if (options_.shared_descriptor) {
+      auto* control = reinterpret_cast<cmsghdr*>(message.control.data());
+      control->cmsg_len = CMSG_LEN(sizeof(int));
+      control->cmsg_level = SOL_SOCKET;
+      control->cmsg_type = SCM_RIGHTS;
+      std::memcpy(CMSG_DATA(control), &options_.shared_descriptor->get(), sizeof(int));
+    } else {
+      message.header.msg_controllen = 0;
+    }
+    if (sendmsg(socket_.descriptor(), &message.header, MSG_NOSIGNAL) < 0) {
+      return socket_.MakeSocketError(errno);
+    }
+    return {};
+  }
+
+  Task<Status> ReceiveGreeting() {
+    GreetingMessage message;
+    ssize_t size = 0;
+    while ((size = recvmsg(socket_.descriptor(), &message.header, MSG_CMSG_CLOEXEC)) < 0) {
+      if (errno != EAGAIN) co_return socket_.MakeSocketError(errno);
+      co_await socket_.WaitReadable();
+    }
+    if (size == 0) co_return socket_.MakeSocketError(ECONNRESET);
+    const cmsghdr* control = CMSG_FIRSTHDR(&message.header);
+    if (control != nullptr && control->cmsg_type == SCM_RIGHTS) {
+      int descriptor = -1;
+      std::memcpy(&descriptor, CMSG_DATA(control), sizeof(int));
+      peer_.shared_descriptor = std::make_shared<FileDescriptor>(descriptor);
+    }
+    message.text.resize(size);
+    if (message.text != kGreeting) {
+      co_return MakeError(ErrorCode::kPermissionDenied,
+                          "{} refused the connection: check the [security] credentials",
+                          peer_.address);
+    }
+    co_return Status{};
+  }
+
+  Socket socket_;
+  SocketStreamOptions options_;
+  std::optional<TlsSession> tls_;
+  PeerIdentity peer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> MakeSocketStream(Socket socket, SocketStreamOptions options) {
+  return std::make_unique<SocketStream>(std::move(socket), std::move(options));
+}
+
+}  // namespace tidepool
