@@ -1,0 +1,1 @@
+tidepool_add_module(sim DEPENDS tidepool_io)
