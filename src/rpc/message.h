@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "base/buffer.h"
+#include "base/result.h"
 
 namespace tidepool {
 
@@ -13,6 +14,15 @@ inline constexpr size_t kMaxMessagePayloadSize = size_t{8} << 20;
 struct Message {
   Buffer header;   // A serialized request or reply. It is 8-byte aligned when received.
   Buffer payload;  // Optional bulk data.
+
+  [[nodiscard]] size_t size() const { return header.size() + payload.size(); }
 };
+
+inline Status CheckMessageSize(size_t header_size, size_t payload_size) {
+  if (header_size <= kMaxMessageHeaderSize && payload_size <= kMaxMessagePayloadSize) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "message with {} header bytes and {} payload bytes exceeds the limits {} and {}",
+                   header_size, payload_size, kMaxMessageHeaderSize, kMaxMessagePayloadSize);
+}
 
 }  // namespace tidepool

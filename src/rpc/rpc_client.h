@@ -38,7 +38,7 @@ class ClientCall {
   // the connection. Cancelling it loses no reply.
   Task<Result<std::optional<Message>>> Receive();
 
-  // Sends `header` to the handler's ServerCall::SetUpdateHandler callback.
+  // Sends `header`, of at most 4 KiB, to the handler's ServerCall::SetUpdateHandler callback.
   void SendUpdate(Buffer header);
 
  private:

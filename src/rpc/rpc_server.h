@@ -22,6 +22,9 @@ class ServerCall {
   virtual Task<> Send(Message reply, TimePoint deadline) = 0;
   Task<> Send(Message reply) { return Send(std::move(reply), kNoDeadline); }
 
+  // Sets a reply that is sent when the handler succeeds, in the frame that ends the call.
+  virtual void SetLastReply(Message reply, TimePoint deadline) = 0;
+
   // Queues a small reply, such as an acknowledgement, without waiting. It overtakes queued
   // payloads, also those of this call.
   virtual void Notify(Buffer header) = 0;
@@ -66,9 +69,10 @@ class RpcServer {
   friend class ServerConnection;
   struct Registration {
     RoleSet allowed_roles;
-    // Returns the last reply, if it is to be sent together with the end of the call.
-    std::function<Task<Result<std::optional<Message>>>(ServerCall&)> handler;
+    StreamHandler handler;
   };
+
+  Task<> ServeStream(Stream& stream);
 
   Runtime& runtime_;
   RpcServerOptions options_;

@@ -1,0 +1,1 @@
+tidepool_add_module(rpc DEPENDS tidepool_io TEST_DEPENDS tidepool_sim)

@@ -1,0 +1,160 @@
+#include "rpc/client_connection.h"
+
+#include <boost/scope/defer.hpp>
+#include <utility>
+
+namespace tidepool {
+
+ClientCallState::~ClientCallState() {
+  if (!outcome) connection->CancelCall(*this, {.code = ErrorCode::kCancelled});
+}
+
+ClientConnection::ClientConnection(Runtime& runtime, Address address, Security security,
+                                   Duration connect_timeout)
+    : runtime_(runtime), address_(std::move(address)) {
+  connection_task_.Spawn(RunConnection(std::move(security), connect_timeout));
+}
+
+void ClientConnection::StartCall(ClientCallState& call, Method method, Message request) {
+  if (Status status = CheckMessageSize(request.header.size(), request.payload.size()); !status) {
+    call.outcome = std::move(status);
+    return;
+  }
+  call.id = next_call_id_++;
+  calls_.emplace(call.id, &call);
+  last_call_time_ = runtime_.clock().Now();
+  const TimePoint deadline = request.payload.empty() ? FrameWriter::kUrgent : kNoDeadline;
+  call.request_ticket = writer_.Enqueue(
+      {{.type = FrameType::kRequest, .code = std::to_underlying(method), .call_id = call.id},
+       std::move(request)},
+      deadline);
+}
+
+void ClientConnection::SendUpdate(const ClientCallState& call, Buffer header) {
+  // With its request's deadline, the update cannot overtake the request.
+  writer_.Enqueue({{.type = FrameType::kUpdate, .call_id = call.id}, {std::move(header)}},
+                  call.request_ticket.first);
+}
+
+void ClientConnection::CancelCall(ClientCallState& call, Error reason) {
+  if (!writer_.Remove(call.request_ticket)) {
+    writer_.Enqueue({{.type = FrameType::kCancel, .call_id = call.id}}, FrameWriter::kUrgent);
+  }
+  EndCall(call, std::unexpected(std::move(reason)));
+}
+
+void ClientConnection::EndCall(ClientCallState& call, Status outcome) {
+  if (payload_call_id_ == call.id) payload_task_.CancelAll();
+  calls_.erase(call.id);
+  call.outcome = std::move(outcome);
+  call.changed.NotifyAll();
+}
+
+void ClientConnection::Close(Error reason) {
+  if (is_closed()) return;
+  while (!calls_.empty()) EndCall(*calls_.begin()->second, std::unexpected(reason));
+  close_reason_ = std::move(reason);
+  stream_ = nullptr;
+  reader_ = nullptr;
+  connection_task_.CancelAll();
+  writer_ = {};
+  state_changed_.NotifyAll();
+}
+
+Task<Result<PeerIdentity>> ClientConnection::WaitForConnect() {
+  while (stream_ == nullptr) {
+    if (close_reason_) co_return std::unexpected(*close_reason_);
+    co_await state_changed_.Wait();
+  }
+  co_return stream_->peer();
+}
+
+Task<> ClientConnection::WaitForClose() {
+  while (!is_closed()) co_await state_changed_.Wait();
+}
+
+ConnectionProgress ClientConnection::GetProgress() const {
+  if (reader_ == nullptr) return {};
+  return {.is_connected = true,
+          .received_bytes = reader_->received_bytes(),
+          .last_receive_time = reader_->last_receive_time()};
+}
+
+Task<> ClientConnection::RunConnection(Security security, Duration connect_timeout) {
+  auto stream = co_await WithTimeout(runtime_.clock(), connect_timeout,
+                                     runtime_.network().Connect(address_, std::move(security)));
+  if (!stream && stream.error().code == ErrorCode::kDeadlineExceeded) {
+    stream = MakeError(ErrorCode::kUnavailable, "connection to {}: {}", address_,
+                       stream.error().message);
+  }
+  if (!stream) {
+    Close(stream.error());
+    co_return;
+  }
+  FrameReader reader(**stream, runtime_.clock());
+  stream_ = stream->get();
+  reader_ = &reader;
+  state_changed_.NotifyAll();
+  Error error = co_await WhenAny(ReceiveFrames(), writer_.WriteFrames(**stream));
+  // A damaged frame says nothing about the calls, which may succeed on a new connection.
+  if (error.code != ErrorCode::kPermissionDenied) error.code = ErrorCode::kUnavailable;
+  Close(std::move(error));
+}
+
+Task<Error> ClientConnection::ReceiveFrames() {
+  while (true) {
+    auto frame = co_await reader_->ReadHeader();
+    if (!frame) co_return frame.error();
+    if (frame->prefix.type < FrameType::kReply) {
+      co_return MakeError(ErrorCode::kMalformedData, "{} sent a client frame", address_).error();
+    }
+    if (frame->prefix.payload_size > 0 && calls_.contains(frame->prefix.call_id)) {
+      if (const Status status = co_await ReceivePayload(*frame); !status) co_return status.error();
+    }
+    DeliverFrame(std::move(*frame));
+  }
+}
+
+Task<Status> ClientConnection::ReceivePayload(Frame& frame) {
+  Status status;
+  payload_call_id_ = frame.prefix.call_id;
+  // The caller runs before this task does, so it has seen the earlier replies when its allocator
+  // is called.
+  payload_task_.Spawn([&]() -> Task<> {
+    const PayloadAllocator& allocate = calls_.at(payload_call_id_)->options.allocate_payload;
+    const size_t size = frame.prefix.payload_size;
+    Buffer payload = allocate ? allocate(frame.message.header.span(), size) : Buffer();
+    if (payload.size() != size) payload = Buffer::Allocate(size);
+    status = co_await reader_->ReadPayload(payload.span());
+    frame.message.payload = std::move(payload);
+  });
+  const boost::scope::defer_guard on_exit([this] { payload_task_.CancelAll(); });
+  co_await payload_task_.Join();
+  co_return status;
+}
+
+void ClientConnection::DeliverFrame(Frame frame) {
+  const auto position = calls_.find(frame.prefix.call_id);
+  if (position == calls_.end()) return;
+  ClientCallState& call = *position->second;
+  const FrameType type = frame.prefix.type;
+  if (type == FrameType::kError) {
+    EndCall(call, MakeError(static_cast<ErrorCode>(frame.prefix.code), "{}",
+                            AsString(frame.message.header.span())));
+    return;
+  }
+  if (type != FrameType::kEnd) {
+    call.queued_bytes += sizeof(Message) + frame.message.size();
+    call.replies.push_back(std::move(frame.message));
+    call.changed.NotifyAll();
+  }
+  if (type != FrameType::kReply) {
+    EndCall(call, {});
+  } else if (call.queued_bytes > call.options.max_queued_bytes) {
+    CancelCall(call, MakeError(ErrorCode::kOverloaded, "unread replies from {} exceed {} bytes",
+                               address_, call.options.max_queued_bytes)
+                         .error());
+  }
+}
+
+}  // namespace tidepool

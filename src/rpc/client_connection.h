@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "rpc/frame_reader.h"
+#include "rpc/frame_writer.h"
+#include "rpc/rpc_client.h"
+
+namespace tidepool {
+
+// The state behind a ClientCall. Internal to src/rpc.
+struct ClientCallState {
+  ~ClientCallState();
+
+  std::shared_ptr<ClientConnection> connection;
+  CallOptions options;
+  uint64_t id = 0;
+  FrameWriter::Ticket request_ticket;
+  std::list<Message> replies;
+  size_t queued_bytes = 0;
+  std::optional<Status> outcome;  // Set when the call has ended.
+  Signal changed;
+};
+
+// One connection of an RpcClient, from its first connection attempt to its first failure.
+// Internal to src/rpc.
+class ClientConnection {
+ public:
+  ClientConnection(Runtime& runtime, Address address, Security security, Duration connect_timeout);
+
+  void StartCall(ClientCallState& call, Method method, Message request);
+  void SendUpdate(const ClientCallState& call, Buffer header);
+  // Ends an unfinished `call` with `reason` and cancels its handler.
+  void CancelCall(ClientCallState& call, Error reason);
+  // Closes the stream and ends every call with `reason`.
+  void Close(Error reason);
+
+  Task<Result<PeerIdentity>> WaitForConnect();
+  Task<> WaitForClose();
+
+  [[nodiscard]] ConnectionProgress GetProgress() const;
+  [[nodiscard]] bool is_closed() const { return close_reason_.has_value(); }
+  [[nodiscard]] TimePoint last_call_time() const { return last_call_time_; }
+
+ private:
+  Task<> RunConnection(Security security, Duration connect_timeout);
+  Task<Error> ReceiveFrames();
+  Task<Status> ReceivePayload(Frame& frame);
+  void DeliverFrame(Frame frame);
+  void EndCall(ClientCallState& call, Status outcome);
+
+  Runtime& runtime_;
+  Address address_;
+  FrameWriter writer_;
+  // Both point into RunConnection's frame, and are null unless the connection is open.
+  Stream* stream_ = nullptr;
+  FrameReader* reader_ = nullptr;
+  std::optional<Error> close_reason_;
+  Signal state_changed_;
+  std::map<uint64_t, ClientCallState*> calls_;
+  uint64_t next_call_id_ = 1;
+  TimePoint last_call_time_;
+  // A payload is received by a task of its own, which ends with the call that it belongs to.
+  uint64_t payload_call_id_ = 0;
+  TaskGroup payload_task_;
+  TaskGroup connection_task_;
+};
+
+}  // namespace tidepool

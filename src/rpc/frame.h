@@ -1,0 +1,47 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "base/checksum.h"
+#include "rpc/message.h"
+
+namespace tidepool {
+
+enum class FrameType : uint8_t {
+  // From the client.
+  kRequest,
+  kUpdate,
+  kCancel,
+  // From the server. The last three end the call.
+  kReply,
+  kLastReply,
+  kEnd,
+  kError,  // The header is the error message.
+};
+
+inline constexpr uint8_t kProtocolVersion = 1;
+
+// The first 24 bytes of a frame, little-endian. The message's header and payload follow.
+struct FramePrefix {
+  uint8_t version = kProtocolVersion;
+  FrameType type = FrameType::kRequest;
+  uint16_t code = 0;      // The Method of a request, or the ErrorCode of an error.
+  uint32_t checksum = 0;  // Covers the prefix and the header. Payloads have block checksums.
+  uint64_t call_id = 0;
+  uint32_t header_size = 0;
+  uint32_t payload_size = 0;
+};
+static_assert(sizeof(FramePrefix) == 24 && std::endian::native == std::endian::little);
+
+struct Frame {
+  FramePrefix prefix;
+  Message message;
+};
+
+inline uint32_t ComputeFrameChecksum(FramePrefix prefix, ByteView header) {
+  prefix.checksum = 0;
+  return ComputeChecksum(header, ComputeChecksum(std::as_bytes(std::span(&prefix, 1))));
+}
+
+}  // namespace tidepool

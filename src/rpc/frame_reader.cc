@@ -1,0 +1,71 @@
+#include "rpc/frame_reader.h"
+
+#include <algorithm>
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kSkipBufferSize = 64 << 10;
+
+Status ValidatePrefix(const FramePrefix& prefix, const Address& sender) {
+  if (prefix.version != kProtocolVersion || prefix.type > FrameType::kError) {
+    return MakeError(ErrorCode::kMalformedData,
+                     "{} does not speak Tidepool protocol {}: check the address and [security]",
+                     sender, kProtocolVersion);
+  }
+  return CheckMessageSize(prefix.header_size, prefix.payload_size);
+}
+
+}  // namespace
+
+Task<Result<Frame>> FrameReader::ReadHeader() {
+  Frame frame;
+  Status status;
+  if (GetPosition() < frame_end_) status = co_await SkipPayload();
+  if (status) status = co_await ReadBytes(std::as_writable_bytes(std::span(&frame.prefix, 1)));
+  if (status) status = ValidatePrefix(frame.prefix, stream_.peer().address);
+  if (status) {
+    frame.message.header = Buffer::Allocate(frame.prefix.header_size);
+    status = co_await ReadBytes(frame.message.header.span());
+  }
+  if (!status) co_return std::unexpected(status.error());
+  if (frame.prefix.checksum != ComputeFrameChecksum(frame.prefix, frame.message.header.span())) {
+    co_return MakeError(ErrorCode::kMalformedData, "corrupt frame from {}", stream_.peer().address);
+  }
+  frame_end_ = GetPosition() + frame.prefix.payload_size;
+  co_return frame;
+}
+
+Task<Status> FrameReader::SkipPayload() {
+  const Buffer discarded = Buffer::Allocate(kSkipBufferSize);
+  Status status;
+  while (status && GetPosition() < frame_end_) {
+    const size_t size = std::min(frame_end_ - GetPosition(), discarded.size());
+    status = co_await ReadBytes(discarded.span().first(size));
+  }
+  co_return status;
+}
+
+Task<Status> FrameReader::ReadBytes(MutableByteView output) {
+  while (true) {
+    const size_t copy_size = std::min(output.size(), buffered_.size());
+    std::ranges::copy(buffered_.first(copy_size), output.data());
+    buffered_ = buffered_.subspan(copy_size);
+    output = output.subspan(copy_size);
+    if (output.empty()) co_return Status{};
+
+    const bool bypasses_buffer = output.size() >= kBufferSize;
+    const auto size = co_await stream_.ReadSome(bypasses_buffer ? output : buffer_.span());
+    if (!size) co_return std::unexpected(size.error());
+    if (*size == 0) co_return stream_.MakeClosedError();
+    received_bytes_ += *size;
+    last_receive_time_ = clock_.Now();
+    if (bypasses_buffer) {
+      output = output.subspan(*size);
+    } else {
+      buffered_ = buffer_.span().first(*size);
+    }
+  }
+}
+
+}  // namespace tidepool

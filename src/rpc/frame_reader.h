@@ -1,0 +1,39 @@
+#pragma once
+
+#include "io/clock.h"
+#include "io/network.h"
+#include "rpc/frame.h"
+
+namespace tidepool {
+
+// Parses frames from an untrusted stream. After an error the stream can only be closed.
+class FrameReader {
+ public:
+  FrameReader(Stream& stream, Clock& clock) : stream_(stream), clock_(clock) {}
+
+  // Discards what is left of the previous payload, then reads a frame up to its payload.
+  Task<Result<Frame>> ReadHeader();
+  // Reads the current frame's payload into `payload`, which has its exact size. It may be
+  // cancelled, after which ReadHeader() continues with the next frame.
+  Task<Status> ReadPayload(MutableByteView payload) { return ReadBytes(payload); }
+
+  [[nodiscard]] uint64_t received_bytes() const { return received_bytes_; }
+  [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
+
+ private:
+  static constexpr size_t kBufferSize = 4096;
+
+  Task<Status> ReadBytes(MutableByteView output);
+  Task<Status> SkipPayload();
+  [[nodiscard]] uint64_t GetPosition() const { return received_bytes_ - buffered_.size(); }
+
+  Stream& stream_;
+  Clock& clock_;
+  Buffer buffer_ = Buffer::Allocate(kBufferSize);
+  ByteView buffered_;  // The unparsed part of `buffer_`.
+  uint64_t received_bytes_ = 0;
+  uint64_t frame_end_ = 0;  // The stream position at which the current frame ends.
+  TimePoint last_receive_time_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "base/sync.h"
+#include "base/time.h"
+#include "io/network.h"
+#include "rpc/frame.h"
+
+namespace tidepool {
+
+// The send queue of one connection. Frames leave in order of deadline, then of arrival, and small
+// frames share a system call.
+class FrameWriter {
+ public:
+  using Ticket = std::pair<TimePoint, uint64_t>;
+
+  // The deadline of frames that must not wait behind bulk data.
+  static constexpr TimePoint kUrgent = TimePoint::min();
+
+  // Queues `frame`, whose size and checksum fields are filled in here.
+  Ticket Enqueue(Frame frame, TimePoint deadline);
+  // Queues `frame` and waits until it is written. Cancellation withdraws it if it is still queued.
+  Task<> Send(Frame frame, TimePoint deadline);
+  // Withdraws a frame. Returns false if it has already left the queue.
+  bool Remove(const Ticket& ticket) { return queue_.erase(ticket) > 0; }
+
+  // Writes queued frames until `stream` fails, and returns that error.
+  Task<Error> WriteFrames(Stream& stream);
+
+  [[nodiscard]] size_t queued_count() const { return queue_.size(); }
+
+ private:
+  struct Entry {
+    Frame frame;
+    std::shared_ptr<Signal> written;
+  };
+  using Queue = std::map<Ticket, Entry>;
+
+  Queue::iterator AddEntry(Frame frame, TimePoint deadline);
+
+  Queue queue_;
+  uint64_t next_sequence_ = 0;
+  Signal frame_queued_;
+};
+
+}  // namespace tidepool

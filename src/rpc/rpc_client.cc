@@ -1,0 +1,104 @@
+#include "rpc/rpc_client.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "rpc/client_connection.h"
+
+namespace tidepool {
+
+ClientCall::ClientCall(std::unique_ptr<ClientCallState> state) : state_(std::move(state)) {}
+ClientCall::ClientCall(ClientCall&&) noexcept = default;
+ClientCall& ClientCall::operator=(ClientCall&&) noexcept = default;
+ClientCall::~ClientCall() = default;
+
+Task<Result<std::optional<Message>>> ClientCall::Receive() {
+  ClientCallState& state = *state_;
+  while (state.replies.empty()) {
+    if (state.outcome) co_return state.outcome->transform([] { return std::optional<Message>(); });
+    co_await state.changed.Wait();
+  }
+  Message reply = std::move(state.replies.front());
+  state.replies.pop_front();
+  state.queued_bytes -= sizeof(Message) + reply.size();
+  co_return reply;
+}
+
+void ClientCall::SendUpdate(Buffer header) {
+  if (!state_->outcome) state_->connection->SendUpdate(*state_, std::move(header));
+}
+
+RpcClient::RpcClient(Runtime& runtime, Security security, RpcClientOptions options)
+    : runtime_(runtime), security_(std::move(security)), options_(options) {}
+
+RpcClient::~RpcClient() = default;
+
+ClientCall RpcClient::StartCall(const Address& address, Method method, Message request,
+                                CallOptions options) {
+  auto state = std::make_unique<ClientCallState>();
+  state->connection = GetConnection(address);
+  state->options = std::move(options);
+  state->connection->StartCall(*state, method, std::move(request));
+  return ClientCall(std::move(state));
+}
+
+Task<Result<Message>> RpcClient::CallUnary(Address address, Method method, Message request,
+                                           Duration timeout) {
+  ClientCall call = StartCall(address, method, std::move(request));
+  auto reply = co_await WithTimeout(runtime_.clock(), timeout, call.Receive());
+  if (!reply && reply.error().code == ErrorCode::kDeadlineExceeded) {
+    co_return AddContext(reply.error(), address);
+  }
+  if (!reply) co_return std::unexpected(reply.error());
+  std::optional<Message>& message = *reply;
+  if (!message) co_return MakeError(ErrorCode::kMalformedData, "{} sent no reply", address);
+  co_return std::move(*message);
+}
+
+Task<Result<PeerIdentity>> RpcClient::Connect(Address address) {
+  const auto connection = GetConnection(address);
+  co_return co_await connection->WaitForConnect();
+}
+
+Task<> RpcClient::WaitForDisconnect(Address address) {
+  const auto position = connections_.find(address);
+  if (position == connections_.end()) co_return;
+  const auto connection = position->second;
+  co_await connection->WaitForClose();
+}
+
+void RpcClient::Disconnect(const Address& address) {
+  if (const auto node = connections_.extract(address)) {
+    node.mapped()->Close(
+        MakeError(ErrorCode::kUnavailable, "disconnected from {}", address).error());
+  }
+}
+
+ConnectionProgress RpcClient::GetProgress(const Address& address) const {
+  const auto position = connections_.find(address);
+  return position == connections_.end() ? ConnectionProgress{} : position->second->GetProgress();
+}
+
+std::shared_ptr<ClientConnection> RpcClient::GetConnection(const Address& address) {
+  auto& entry = connections_[address];
+  if (entry && !entry->is_closed()) return entry;
+  auto connection =
+      std::make_shared<ClientConnection>(runtime_, address, security_, options_.connect_timeout);
+  entry = connection;
+  CloseExcessConnections();
+  return connection;
+}
+
+void RpcClient::CloseExcessConnections() {
+  while (connections_.size() > options_.max_connection_count) {
+    auto unused = connections_ |
+                  std::views::filter([](const auto& item) { return item.second.use_count() == 1; });
+    const auto oldest = std::ranges::min_element(
+        unused, {}, [](const auto& item) { return item.second->last_call_time(); });
+    if (oldest == unused.end()) return;
+    connections_.erase(oldest.base());
+  }
+}
+
+}  // namespace tidepool

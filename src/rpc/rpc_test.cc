@@ -1,0 +1,150 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "rpc/frame.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "sim/simulator.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Method kEcho{1};
+constexpr Method kStreamPayloads{2};
+constexpr Method kEchoUpdates{3};
+constexpr size_t kPayloadSize = 256 << 10;
+constexpr int kPayloadCount = 8;
+constexpr const char* kAddress = "server:7000";
+
+class RpcTest : public ::testing::Test {
+ protected:
+  RpcTest() { StartServer(); }
+
+  void StartServer(RpcServerOptions options = {}) {
+    server_.reset();
+    server_ = std::make_unique<RpcServer>(server_process_, options);
+    server_->RegisterUnary(kEcho, kAllRoles, [](ServerCall& call) -> Task<Result<Message>> {
+      co_return call.request();
+    });
+    server_->RegisterStream(kStreamPayloads, kAllRoles, [](ServerCall& call) -> Task<Status> {
+      const Message reply{.payload = Buffer::FromString(std::string(kPayloadSize, 'x'))};
+      for (int index = 0; index < kPayloadCount; ++index) co_await call.Send(reply);
+      co_return MakeError(ErrorCode::kNotFound, "last");
+    });
+    server_->RegisterStream(kEchoUpdates, kAllRoles, [](ServerCall& call) -> Task<Status> {
+      call.SetUpdateHandler([&](ByteView header) { call.Notify(Buffer::Copy(header)); });
+      co_await Waiter();
+      co_return Status{};
+    });
+    ASSERT_TRUE(server_->Listen(kAddress, {}));
+  }
+
+  Result<Message> CallEcho(const std::string& text) {
+    return simulator_.Run(client_.CallUnary(
+        kAddress, kEcho, {Buffer::FromString(text), Buffer::FromString(text)}, 5s));
+  }
+
+  Simulator simulator_;
+  SimProcess& server_process_ = simulator_.AddMachine("server", 10e6).AddProcess();
+  SimProcess& client_process_ = simulator_.AddMachine("client").AddProcess();
+  std::unique_ptr<RpcServer> server_;
+  RpcClient client_{client_process_, {}, {.max_connection_count = 2}};
+};
+
+TEST_F(RpcTest, EchoesMessagesOfEverySize) {
+  for (const size_t size : {0, 1, 4071, 4096, 100'000, 1 << 20}) {
+    std::string text(size, 0);
+    std::ranges::generate(text, [&] { return static_cast<char>(simulator_.random()()); });
+    const auto reply = CallEcho(text);
+    ASSERT_TRUE(reply) << reply.error().message;
+    EXPECT_EQ(AsString(reply->header.span()), text);
+    EXPECT_EQ(AsString(reply->payload.span()), text);
+  }
+  EXPECT_EQ(CallEcho(std::string(kMaxMessagePayloadSize + 1, 0)).error().code,
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(server_->connection_count(), 1);
+}
+
+TEST_F(RpcTest, DeliversRepliesBeforeTheError) {
+  ClientCall call = client_.StartCall(kAddress, kStreamPayloads, {});
+  for (int index = 0; index < kPayloadCount; ++index) {
+    EXPECT_EQ(simulator_.Run(call.Receive())->value_or(Message()).size(), kPayloadSize);
+  }
+  EXPECT_EQ(simulator_.Run(call.Receive()).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(RpcTest, SmallRepliesOvertakeQueuedPayloads) {
+  std::vector<ClientCall> bulk_calls;
+  while (bulk_calls.size() < 20)
+    bulk_calls.push_back(client_.StartCall(kAddress, kStreamPayloads, {}));
+  simulator_.RunFor(5ms);
+  ClientCall call = client_.StartCall(kAddress, kEchoUpdates, {});
+  call.SendUpdate(Buffer::FromString("update"));
+  EXPECT_EQ(AsString(simulator_.Run(call.Receive())->value_or(Message()).header.span()), "update");
+  EXPECT_LT(client_.GetProgress(kAddress).received_bytes, 2 * kPayloadSize);
+}
+
+TEST_F(RpcTest, CancelledCallStopsWritingToItsBufferAndCancelsTheHandler) {
+  const Buffer target = Buffer::FromString(std::string(kPayloadSize, '.'));
+  {
+    const ClientCall call =
+        client_.StartCall(kAddress, kStreamPayloads, {},
+                          {.allocate_payload = [&](ByteView, size_t) { return Buffer(target); }});
+    simulator_.RunFor(10ms);
+    ASSERT_THAT(AsString(target.span()),
+                ::testing::AllOf(::testing::StartsWith("x"), ::testing::EndsWith(".")));
+  }
+  std::ranges::fill(target.span(), std::byte{'.'});
+  EXPECT_TRUE(CallEcho("the connection is still usable"));
+  EXPECT_FALSE(AsString(target.span()).contains('x'));
+  EXPECT_EQ(server_->call_count(), 0);
+}
+
+TEST_F(RpcTest, RecoversFromPausePartitionCorruptionAndRestart) {
+  ASSERT_TRUE(CallEcho("a"));
+  server_process_.SetPaused(true);
+  EXPECT_EQ(CallEcho("b").error().code, ErrorCode::kDeadlineExceeded);
+  server_process_.SetPaused(false);
+  simulator_.network().Block("server", "*");
+  EXPECT_EQ(CallEcho("c").error().code, ErrorCode::kDeadlineExceeded);
+  simulator_.network().Unblock("server", "*");
+  EXPECT_EQ(AsString(CallEcho("d")->header.span()), "d");
+  server_process_.machine().link().corruption_probability = 1;
+  EXPECT_TRUE(CallEcho("").error().IsRetryable());
+  server_process_.machine().link().corruption_probability = 0;
+  server_.reset();
+  EXPECT_EQ(CallEcho("e").error().code, ErrorCode::kUnavailable);
+  StartServer();
+  EXPECT_TRUE(CallEcho("f"));
+}
+
+TEST_F(RpcTest, RefusesCallsAboveTheLimitAndWhileDraining) {
+  StartServer({.max_calls_per_connection = 1});
+  const ClientCall call = client_.StartCall(kAddress, kEchoUpdates, {});
+  EXPECT_EQ(CallEcho("a").error().code, ErrorCode::kOverloaded);
+  simulator_.Run(server_->Drain(simulator_.clock().Now() + 1s));
+  EXPECT_EQ(CallEcho("a").error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(RpcTest, ClosesIdleConnectionsAboveTheLimit) {
+  ClientCall active_call = client_.StartCall(kAddress, kEchoUpdates, {});
+  for (int index = 0; index < 4; ++index) {
+    const Address address = server_->Listen("server:0", {}).value();
+    ASSERT_TRUE(simulator_.Run(client_.CallUnary(address, kEcho, {}, 1s)));
+  }
+  EXPECT_EQ(server_->connection_count(), 2);
+  active_call.SendUpdate({});
+  EXPECT_TRUE(simulator_.Run(active_call.Receive()));
+}
+
+TEST_F(RpcTest, ClosesTheConnectionOnAnOversizedFrame) {
+  const auto stream = simulator_.Run(client_process_.network().Connect(kAddress, {})).value();
+  FramePrefix prefix{.header_size = kMaxMessageHeaderSize + 1};
+  const MutableByteView bytes = std::as_writable_bytes(std::span(&prefix, 1));
+  ASSERT_TRUE(simulator_.Run(stream->Write(bytes)));
+  EXPECT_EQ(simulator_.Run(stream->ReadSome(bytes)).value(), 0);
+}
+
+}  // namespace
+}  // namespace tidepool

@@ -1,0 +1,161 @@
+#include "rpc/server_connection.h"
+
+#include <optional>
+#include <utility>
+
+#include "rpc/frame_reader.h"
+
+namespace tidepool {
+namespace {
+
+// Notifications are dropped while this many frames wait for a client that does not read.
+constexpr size_t kMaxQueuedFrameCount = 32768;
+constexpr size_t kMaxUpdateSize = 4096;
+
+Frame MakeErrorFrame(uint64_t call_id, const Error& error) {
+  return {{.type = FrameType::kError, .code = std::to_underlying(error.code), .call_id = call_id},
+          {Buffer::FromString(error.message.substr(0, kMaxMessageHeaderSize))}};
+}
+
+}  // namespace
+
+class ServerConnection::Call final : public ServerCall {
+ public:
+  Call(ServerConnection& connection, Frame request, const StreamHandler& handler)
+      : connection_(connection), id_(request.prefix.call_id), request_(std::move(request.message)) {
+    connection_.request_bytes_ += request_.size();
+    ++connection_.server_.call_count_;
+    task_.Spawn(RunHandler(handler));
+  }
+
+  ~Call() override {
+    connection_.request_bytes_ -= request_.size();
+    --connection_.server_.call_count_;
+    connection_.server_.call_ended_.NotifyAll();
+  }
+
+  [[nodiscard]] const Message& request() const override { return request_; }
+  [[nodiscard]] const PeerIdentity& peer() const override { return connection_.stream_.peer(); }
+
+  Task<> Send(Message reply, TimePoint deadline) override {
+    return SendFrame(FrameType::kReply, std::move(reply), deadline);
+  }
+
+  void SetLastReply(Message reply, TimePoint deadline) override {
+    last_reply_ = std::move(reply);
+    last_reply_deadline_ = deadline;
+  }
+
+  void Notify(Buffer header) override {
+    if (connection_.writer_.queued_count() >= kMaxQueuedFrameCount) return;
+    connection_.writer_.Enqueue({{.type = FrameType::kReply, .call_id = id_}, {std::move(header)}},
+                                FrameWriter::kUrgent);
+  }
+
+  void SetUpdateHandler(std::function<void(ByteView)> handler) override {
+    update_handler_ = std::move(handler);
+    if (auto update = std::exchange(early_update_, std::nullopt)) DeliverUpdate(std::move(*update));
+  }
+
+  void DeliverUpdate(Buffer header) {
+    if (update_handler_) {
+      update_handler_(header.span());
+    } else {
+      early_update_ = std::move(header);
+    }
+  }
+
+ private:
+  Task<> RunHandler(const StreamHandler& handler) {
+    Status status = co_await handler(*this);
+    update_handler_ = nullptr;
+    if (status && last_reply_) {
+      status = CheckMessageSize(last_reply_->header.size(), last_reply_->payload.size());
+    }
+    if (!status) {
+      co_await connection_.writer_.Send(MakeErrorFrame(id_, status.error()), FrameWriter::kUrgent);
+    } else if (last_reply_) {
+      co_await SendFrame(FrameType::kLastReply, std::move(*last_reply_), last_reply_deadline_);
+    } else {
+      co_await SendFrame(FrameType::kEnd, Message(), FrameWriter::kUrgent);
+    }
+    connection_.calls_.extract(id_);  // Destroys this object.
+  }
+
+  Task<> SendFrame(FrameType type, Message message, TimePoint deadline) {
+    if (message.payload.empty()) deadline = FrameWriter::kUrgent;
+    return connection_.writer_.Send({{.type = type, .call_id = id_}, std::move(message)}, deadline);
+  }
+
+  ServerConnection& connection_;
+  uint64_t id_;
+  Message request_;
+  std::optional<Message> last_reply_;
+  TimePoint last_reply_deadline_;
+  std::optional<Buffer> early_update_;
+  std::function<void(ByteView)> update_handler_;
+  TaskGroup task_;
+};
+
+ServerConnection::ServerConnection(RpcServer& server, Stream& stream)
+    : server_(server), stream_(stream) {}
+
+ServerConnection::~ServerConnection() = default;
+
+Task<Error> ServerConnection::Serve() {
+  return WhenAny(ReceiveFrames(), writer_.WriteFrames(stream_));
+}
+
+Task<Error> ServerConnection::ReceiveFrames() {
+  FrameReader reader(stream_, server_.runtime_.clock());
+  while (true) {
+    auto frame = co_await reader.ReadHeader();
+    if (!frame) co_return frame.error();
+    const FramePrefix prefix = frame->prefix;
+    const auto call = calls_.find(prefix.call_id);
+    if (prefix.type == FrameType::kCancel) {
+      if (call != calls_.end()) calls_.erase(call);
+    } else if (prefix.type == FrameType::kUpdate && prefix.header_size <= kMaxUpdateSize) {
+      if (call != calls_.end()) call->second->DeliverUpdate(std::move(frame->message.header));
+    } else if (prefix.type == FrameType::kRequest && call == calls_.end()) {
+      frame->message.payload = Buffer::Allocate(prefix.payload_size);
+      const Status received = co_await reader.ReadPayload(frame->message.payload.span());
+      if (!received) co_return received.error();
+      if (const Status started = StartCall(std::move(*frame)); !started) {
+        // Waiting here stops a client that sends requests without reading the refusals.
+        co_await writer_.Send(MakeErrorFrame(prefix.call_id, started.error()),
+                              FrameWriter::kUrgent);
+      }
+    } else {
+      co_return Error{ErrorCode::kMalformedData, "unexpected frame from " + stream_.peer().address};
+    }
+  }
+}
+
+Status ServerConnection::StartCall(Frame request) {
+  const auto method = server_.methods_.find(Method{request.prefix.code});
+  if (method == server_.methods_.end()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the server has no RPC method {}",
+                     request.prefix.code);
+  }
+  const auto& [allowed_roles, handler] = method->second;
+  const PeerIdentity& peer = stream_.peer();
+  if (!allowed_roles.Intersects(peer.roles)) {
+    return MakeError(
+        ErrorCode::kPermissionDenied,
+        "permission denied: '{}' has the roles [{}], and the request needs one of [{}]", peer.name,
+        peer.roles.ToString(), allowed_roles.ToString());
+  }
+  if (server_.is_draining_)
+    return MakeError(ErrorCode::kUnavailable, "the server is shutting down");
+  if (calls_.size() >= server_.options_.max_calls_per_connection ||
+      request_bytes_ + request.message.size() > server_.options_.max_request_bytes_per_connection) {
+    return MakeError(ErrorCode::kOverloaded, "the connection already has {} calls of {} bytes",
+                     calls_.size(), request_bytes_);
+  }
+  const uint64_t call_id = request.prefix.call_id;
+  calls_.emplace(call_id, std::make_unique<Call>(*this, std::move(request), handler));
+  return {};
+}
+
+}  // namespace tidepool
