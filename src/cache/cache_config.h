@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time.h"
 #include "base/units.h"
 
 namespace tidepool {
@@ -18,8 +19,10 @@ struct CacheConfig {
 
   uint64_t flash_size = 0;  // 0 disables the flash tier.
   std::string flash_directory;
-  // Bytes per second of reads plus writes; 0 is unlimited. It emulates a slower device.
+  // These emulate a slower device in benchmarks: bytes per second of reads plus writes (0 is
+  // unlimited), and a delay added to each read.
   double flash_bandwidth = 0;
+  Duration flash_latency{};
 
   // LRU and S3-FIFO exist for comparison. They are off because they lose most hits of a scan that
   // exceeds the cache; LRU helps only if data is reread soon after its first read and then never

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/metrics.h"
+#include "cache/cache_stats.h"
+#include "control/process_identity.h"
+#include "io/runtime.h"
+#include "node/node_config.h"
+#include "read/read_stats.h"
+
+namespace tidepool {
+
+class EventLoop;
+class HostAgent;
+class ShardRunner;
+struct NodeContext;
+
+struct NodeEnvironment {
+  const ProcessTable* processes = &GetSystemProcessTable();
+  // If it is set, it is the node's runtime: the arena is shared memory, and each shard after the
+  // first gets a thread. Otherwise all shards run on the caller's runtime, as in a simulation.
+  EventLoop* event_loop = nullptr;
+};
+
+// A host or regional cache node: independent shards that serve reads, and a HostAgent. Not
+// thread-safe. Destruction without Drain() looks like a crash to the rest of the cluster.
+class Node {
+ public:
+  // Returns once every shard is serving. It does not wait for the metadata service.
+  static Task<Result<std::unique_ptr<Node>>> Start(Runtime& runtime, NodeConfig config,
+                                                   NodeEnvironment environment = {});
+  ~Node();
+
+  // Waits until the member list shows this node as available.
+  Task<> WaitUntilJoined();
+
+  // Marks the node unavailable, finishes the requests in progress and saves the flash index.
+  Task<> Drain();
+
+  [[nodiscard]] const Member& member() const { return member_; }
+  [[nodiscard]] const ReadStats& read_stats() const;
+  [[nodiscard]] const CacheStats& GetCacheStats(size_t shard_index) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  explicit Node(Runtime& runtime);
+
+  Status CreateContext(NodeConfig config, bool is_threaded);
+  Task<Status> StartShards(EventLoop* event_loop);
+  Task<Status> StartAgent(const ProcessTable* processes);
+  void ApplyMembers(const MemberListPtr& members);
+
+  Runtime& runtime_;
+  std::unique_ptr<NodeContext> context_;
+  Member member_;
+  std::vector<std::unique_ptr<ShardRunner>> shards_;
+  HostAgent* agent_ = nullptr;  // Owned by the first shard.
+};
+
+// Runs a node until SIGINT or SIGTERM, then drains it.
+Status RunNode(const NodeConfig& config);
+
+}  // namespace tidepool
