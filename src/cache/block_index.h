@@ -20,7 +20,7 @@ class BlockIndex {
   // One cache line. A slot holds a non-zero tag of the block above the page number, or 0.
   using Bucket = std::array<std::atomic<uint64_t>, 8>;
 
-  // At two entries a bucket, about 3 in 100,000 entries are lost.
+  // A full table has two entries in an average bucket, so overflows are rare.
   static constexpr size_t GetBucketCount(uint32_t page_count) { return (page_count / 2) + 1; }
 
   BlockIndex() = default;

@@ -10,6 +10,9 @@ namespace tidepool {
 
 class ConfigTable;
 
+// The largest memory or flash tier of a node, which keeps page numbers within 32 bits.
+inline constexpr uint64_t kMaxTierSize = 63 * kTiB;
+
 enum class EvictionPolicyKind : uint8_t { kRateRanked, kLru, kS3Fifo };
 
 // The [cache] table. Sizes and rates are totals over all shards of a node.

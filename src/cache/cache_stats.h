@@ -7,7 +7,7 @@ namespace tidepool {
 // The statistics of one shard's cache. Any thread may read them.
 struct CacheStats {
   Gauge memory_bytes;  // All allocated pages.
-  Gauge buffer_bytes;  // Pages that are pinned or held, and not retained.
+  Gauge buffer_bytes;  // Pages that are pinned and not retained.
   Gauge flash_bytes;
   Gauge retained_bytes;    // In memory or flash, counted once.
   Gauge checkpoint_bytes;  // The part of `retained_bytes` in the checkpoint share.
@@ -16,7 +16,7 @@ struct CacheStats {
   Counter rejected_bytes;
   Counter evicted_bytes;    // Chosen by the eviction policy.
   Counter reclaimed_bytes;  // Retained, but dropped because buffers needed the memory.
-  Counter allocation_waits;
+  Counter allocation_failures;
 
   Counter flash_read_bytes;
   Counter flash_written_bytes;

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 
-#include "base/sync.h"
 #include "base/task_group.h"
 #include "cache/arena.h"
 #include "cache/block_mask.h"
@@ -41,6 +41,7 @@ class ChunkCache {
   ~ChunkCache();
 
   // Opens the flash tier, if one is configured, and retains the contents left by an earlier run.
+  // It must precede all other calls.
   // After an error the cache works without flash; kConflict means that another node uses the files.
   Task<Status> OpenFlash();
   // Finishes pending flash writes and saves the flash index, as before a shutdown.
@@ -59,10 +60,15 @@ class ChunkCache {
  private:
   friend class ChunkHandle;
 
+  [[nodiscard]] uint64_t GetTotalCapacity() const;
+  void CreateRetainedSet();
   void UpdateRetainedCapacity();
   void SynchronizeStores(const ChunkKey& key);
   void ReleaseAbsentBlocks(const ChunkKey& key);
+  [[nodiscard]] const MemoryEntry* FindNextFlashWrite() const;
+  void StartFlashWriter();
   Task<> RunFlashWriter();
+  Task<Status> WriteToFlash(std::shared_ptr<MemoryEntry> entry);
 
   Runtime& runtime_;
   CacheConfig config_;
@@ -71,8 +77,10 @@ class ChunkCache {
   std::shared_ptr<MemoryStore> memory_;
   std::unique_ptr<FlashStore> flash_;
   std::unique_ptr<RetainedSet> retained_;
-  Signal flash_work_available_;
-  TaskGroup tasks_;
+  // The peak buffer use in the window that started at `window_start_`, and in the one before it.
+  std::array<uint32_t, 2> peak_buffer_page_counts_ = {};
+  TimePoint window_start_;
+  TaskGroup flash_writers_;
 };
 
 }  // namespace tidepool

@@ -1,0 +1,1 @@
+tidepool_add_module(cache DEPENDS tidepool_format tidepool_io TEST_DEPENDS tidepool_sim)

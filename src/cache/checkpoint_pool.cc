@@ -1,0 +1,72 @@
+#include "cache/checkpoint_pool.h"
+
+#include <algorithm>
+
+namespace tidepool {
+
+// Bounds the work per read. Beyond it, the oldest publish expires.
+constexpr size_t kMaxPublishCount = 32;
+
+void CheckpointPool::Add(const Extent& extent, uint64_t dataset_id, TimePoint now) {
+  auto publish = std::ranges::find(publishes_, extent.dataset_tag, &Publish::attempt_tag);
+  if (publish == publishes_.end()) {
+    publish = publishes_.emplace(publish, dataset_id, extent.dataset_tag, now + kLifetime);
+  }
+  publish->extents.Push(extent);
+  for (Publish& older : std::ranges::subrange(publishes_.begin(), publish)) {
+    if (older.dataset_id == dataset_id) older.expiry_time = now + kSettleTime;
+  }
+  if (publishes_.size() > kMaxPublishCount) publishes_.front().expiry_time = now;
+}
+
+void CheckpointPool::MarkIncomplete(uint64_t attempt_tag) {
+  const auto publish = std::ranges::find(publishes_, attempt_tag, &Publish::attempt_tag);
+  if (publish != publishes_.end()) publish->is_incomplete = true;
+}
+
+bool CheckpointPool::RecordRead(const Extent& extent) {
+  for (Publish& publish : publishes_) {
+    if (!publish.extents.Contains(extent.id())) continue;
+    publish.last_read = extent;
+    if (publish.is_incomplete) publish.expiry_time = TimePoint::min();
+    return true;
+  }
+  return false;
+}
+
+std::optional<Extent> CheckpointPool::Remove(uint64_t id) {
+  for (Publish& publish : publishes_) {
+    if (auto extent = publish.extents.Remove(id)) return extent;
+  }
+  return std::nullopt;
+}
+
+std::optional<Extent> CheckpointPool::PopExpired(TimePoint now) {
+  publishes_.remove_if([](const Publish& publish) { return publish.extents.empty(); });
+  for (Publish& publish : publishes_) {
+    if (publish.expiry_time > now) continue;
+    std::optional<Extent> extent = publish.extents.PopOldest();
+    if (extent && publish.last_read) {
+      extent->dataset_tag = publish.last_read->dataset_tag;
+      extent->dataset_size = publish.last_read->dataset_size;
+    }
+    return extent;
+  }
+  return std::nullopt;
+}
+
+std::optional<Extent> CheckpointPool::PopOldest(std::optional<uint64_t> protected_tag) {
+  for (Publish& publish : publishes_) {
+    if (publish.attempt_tag == protected_tag) break;
+    if (auto extent = publish.extents.PopOldest()) return extent;
+  }
+  return std::nullopt;
+}
+
+uint64_t CheckpointPool::GetByteCount() const {
+  uint64_t byte_count = 0;
+  for (const Publish& publish : publishes_) byte_count += publish.extents.byte_count();
+  return byte_count;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+
+#include "base/time.h"
+#include "cache/extent_queue.h"
+
+namespace tidepool {
+
+// The extents of recent publishes, which are retained although nobody has read them. It does no I/O
+// and is not thread-safe.
+//
+// A node does not learn when a publish commits. It takes a publish as superseded once a later one
+// of the same dataset has sent nothing for kSettleTime.
+class CheckpointPool {
+ public:
+  static constexpr Duration kSettleTime = 10s;
+  static constexpr Duration kLifetime = 2h;
+
+  // Adds an extent of the publish attempt `extent.dataset_tag`.
+  void Add(const Extent& extent, uint64_t dataset_id, TimePoint now);
+  // Records that the pool lacked space for an extent of that attempt.
+  void MarkIncomplete(uint64_t attempt_tag);
+
+  // Counts a read, and returns whether `extent` is in the pool. A publish that is incomplete
+  // expires on its first read, since the part that came first is not spread evenly over it.
+  bool RecordRead(const Extent& extent);
+  std::optional<Extent> Remove(uint64_t id);
+
+  // Removes an extent of a publish that is superseded or has expired. If the publish has been read,
+  // the extent names the version that it was read as.
+  std::optional<Extent> PopExpired(TimePoint now);
+  // Removes an extent of the oldest publish, unless that is the attempt `protected_tag`.
+  std::optional<Extent> PopOldest(std::optional<uint64_t> protected_tag);
+
+  [[nodiscard]] uint64_t GetByteCount() const;
+
+ private:
+  struct Publish {
+    uint64_t dataset_id = 0;
+    uint64_t attempt_tag = 0;
+    TimePoint expiry_time;
+    bool is_incomplete = false;
+    std::optional<Extent> last_read;
+    ExtentQueue extents;
+  };
+
+  std::list<Publish> publishes_;  // Oldest first.
+};
+
+}  // namespace tidepool

@@ -1,0 +1,163 @@
+#include "cache/chunk_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cache/flash_store.h"
+#include "cache/memory_store.h"
+#include "cache/retained_set.h"
+
+namespace tidepool {
+namespace {
+
+// Memory that buffers have used is withheld from retention for one to two of these windows.
+constexpr Duration kBufferWindow = 10s;
+// This fraction of memory is withheld in addition, for idle blocks and pending flash writes.
+constexpr uint32_t kIdleMemoryDivisor = 16;
+
+// Returns the pages of the present `blocks`, copied only if they are not contiguous.
+Buffer GatherPages(const MemoryStore& memory, const EntryPin& entry, BlockRange blocks) {
+  const size_t size = size_t{blocks.size()} * kBlockSize;
+  if (Buffer pages = memory.GetPages(entry, blocks); pages.size() == size) return pages;
+  Buffer gathered = Buffer::AllocateAligned(size);
+  for (std::byte* output = gathered.data(); !blocks.empty();) {
+    const Buffer pages = memory.GetPages(entry, blocks);
+    output = std::ranges::copy(pages.span(), output).out;
+    blocks.begin += CountBlocks(pages.size());
+  }
+  return gathered;
+}
+
+}  // namespace
+
+ChunkCache::ChunkCache(Runtime& runtime, const CacheConfig& config, CacheShard shard)
+    : runtime_(runtime),
+      config_(config),
+      shard_(std::move(shard)),
+      window_start_(runtime.clock().Now()) {
+  if (!shard_.arena) shard_.arena = Arena::CreatePrivate(config.memory_size);
+  memory_ =
+      std::make_shared<MemoryStore>(shard_.arena, shard_.index, stats_,
+                                    [this](const ChunkKey& key) { ReleaseAbsentBlocks(key); });
+  CreateRetainedSet();
+}
+
+ChunkCache::~ChunkCache() { memory_->Detach(); }
+
+Task<Status> ChunkCache::OpenFlash() {
+  if (config_.flash_size == 0) co_return {};
+  const uint32_t shard_count = shard_.arena->shard_count();
+  auto flash = co_await FlashStore::Open(runtime_, config_, shard_.index, shard_count, stats_);
+  if (!flash) {
+    stats_.flash_errors.Add();
+    co_return std::unexpected(flash.error());
+  }
+  flash_ = std::move(*flash);
+  CreateRetainedSet();
+  flash_->index().ForEachExtent([&](const Extent& extent) {
+    if (GetShardIndex(extent.key, shard_count) == shard_.index) {
+      retained_->InsertExtent(extent);
+    } else {
+      flash_->index().Erase(extent.key, ToBlockMask(extent.blocks));
+    }
+  });
+  co_return {};
+}
+
+Task<> ChunkCache::FlushFlash() {
+  if (!flash_) co_return;
+  co_await flash_writers_.Join();
+  co_await flash_->SaveIndex();
+}
+
+ChunkHandle ChunkCache::Open(ChunkPtr chunk) {
+  EntryPin entry = memory_->PinEntry(chunk->key);
+  return {*this, std::move(chunk), std::move(entry)};
+}
+
+void ChunkCache::SetOwnedFraction(double fraction) { retained_->SetOwnedFraction(fraction); }
+
+uint64_t ChunkCache::GetBufferLimit() const {
+  return uint64_t{memory_->page_count()} * kBlockSize / 2;
+}
+
+uint64_t ChunkCache::GetTotalCapacity() const {
+  return (uint64_t{memory_->page_count()} * kBlockSize) + (flash_ ? flash_->index().capacity() : 0);
+}
+
+void ChunkCache::CreateRetainedSet() {
+  const PolicyOptions options = {.capacity = GetTotalCapacity(),
+                                 .seed = runtime_.random()(),
+                                 .reverse_rank = shard_.role == NodeRole::kRegional};
+  retained_ = std::make_unique<RetainedSet>(
+      config_, options, stats_, [this](const ChunkKey& key) { SynchronizeStores(key); });
+}
+
+// Retaining data in memory that the next burst of buffers takes back would only replace extents
+// that are about to be read by ones that have just been read.
+void ChunkCache::UpdateRetainedCapacity() {
+  auto& [current_peak, previous_peak] = peak_buffer_page_counts_;
+  current_peak = std::max(current_peak, memory_->TakePeakBufferPageCount());
+  if (const TimePoint now = runtime_.clock().Now(); now - window_start_ >= kBufferWindow) {
+    previous_peak = std::exchange(current_peak, 0);
+    window_start_ = now;
+  }
+  const uint32_t page_count = memory_->page_count();
+  const uint32_t withheld_count = std::min(
+      page_count, std::max(current_peak, previous_peak) + (page_count / kIdleMemoryDivisor));
+  retained_->SetCapacity(GetTotalCapacity() - (uint64_t{withheld_count} * kBlockSize));
+}
+
+// Restores the invariants: flash holds only retained blocks, and memory protects the retained
+// blocks that flash lacks.
+void ChunkCache::SynchronizeStores(const ChunkKey& key) {
+  BlockMask blocks = retained_->GetBlocks(key);
+  if (flash_) {
+    flash_->index().Erase(key, ~blocks);
+    blocks &= ~flash_->index().GetBlocks(key);
+  }
+  memory_->SetRetained(key, blocks, retained_->GetPriority(key));
+  StartFlashWriter();
+}
+
+void ChunkCache::ReleaseAbsentBlocks(const ChunkKey& key) {
+  const BlockMask flash_blocks = flash_ ? flash_->index().GetBlocks(key) : 0;
+  retained_->RemoveBlocks(key, ~(memory_->GetPresentBlocks(key) | flash_blocks));
+  StartFlashWriter();
+}
+
+const MemoryEntry* ChunkCache::FindNextFlashWrite() const {
+  const MemoryEntry* entry = memory_->FindBestRetainedEntry();
+  if (entry == nullptr || !flash_->IsWritable()) return nullptr;
+  return flash_->index().HasSpace(CountSetBlocks(entry->retained)) ? entry : nullptr;
+}
+
+void ChunkCache::StartFlashWriter() {
+  if (flash_ && flash_writers_.size() < kFlashWriteConcurrency && FindNextFlashWrite() != nullptr) {
+    flash_writers_.Spawn(RunFlashWriter());
+  }
+}
+
+// It ends while writes are suspended; the next change to the cache starts another.
+Task<> ChunkCache::RunFlashWriter() {
+  while (const MemoryEntry* entry = FindNextFlashWrite()) {
+    if (!co_await WriteToFlash(memory_->PinEntry(entry->key))) break;
+  }
+}
+
+Task<Status> ChunkCache::WriteToFlash(EntryPin entry) {
+  for (BlockMask pending = entry->retained & entry->present; pending != 0;
+       pending &= entry->retained) {
+    std::optional<Extent> extent = retained_->FindExtent(entry->key, pending);
+    if (!extent) break;
+    extent->blocks = GetFirstRun(pending & ToBlockMask(extent->blocks));
+    pending &= ~ToBlockMask(extent->blocks);
+    const Status status =
+        co_await flash_->Write(*extent, GatherPages(*memory_, entry, extent->blocks));
+    SynchronizeStores(entry->key);
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
+}  // namespace tidepool

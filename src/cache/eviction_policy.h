@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "cache/cache_config.h"
+#include "cache/extent.h"
+
+namespace tidepool {
+
+struct PolicyOptions {
+  uint64_t capacity = 0;  // In bytes. It scales histories and queues; the caller enforces it.
+  uint64_t seed = 0;
+  // Reverses GetStableRank, so that two tiers retain opposite ends of a scanned dataset.
+  bool reverse_rank = false;
+};
+
+// Orders the chunks of a scanned dataset, higher ranks first to be retained. It is independent of
+// placement and of the read order, so misses spread evenly over hosts and time.
+constexpr uint64_t GetStableRank(const ChunkKey& key, bool reverse_rank) {
+  const uint64_t rank = MixBits(MixBits(key.high) + key.low);
+  return reverse_rank ? ~rank : rank;
+}
+
+// Decides which extents a cache admits and evicts. It does no I/O and is not thread-safe. On a miss
+// the caller calls RecordMiss, then Evict with the extent until it fits, then Insert if it does.
+class EvictionPolicy {
+ public:
+  virtual ~EvictionPolicy() = default;
+
+  // Counts a read of `fraction` of the resident `extent`, through the dataset that it names.
+  virtual void RecordHit(const Extent& extent, double fraction) = 0;
+  virtual void RecordMiss(const Extent& /*extent*/) {}
+
+  // Removes and returns the least valuable resident. Returns nullopt if there is none, or if
+  // `candidate` is not null and is less valuable still.
+  virtual std::optional<Extent> Evict(const Extent* candidate) = 0;
+  virtual void Insert(const Extent& extent) = 0;
+  // Removes and returns the resident with Extent::id() `id`, if there is one.
+  virtual std::optional<Extent> Remove(uint64_t id) = 0;
+
+  // Sets the fraction of each dataset that placement directs to this cache.
+  virtual void SetOwnedFraction(double /*fraction*/) {}
+};
+
+std::unique_ptr<EvictionPolicy> CreateEvictionPolicy(EvictionPolicyKind kind,
+                                                     PolicyOptions options);
+
+}  // namespace tidepool

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "format/chunk.h"
+
+namespace tidepool {
+
+// Consecutive blocks of one chunk that were admitted together: the unit of eviction and of flash
+// records. A scan makes one extent per chunk, and small reads make one per range.
+struct Extent {
+  ChunkKey key;
+  uint64_t dataset_tag = 0;  // Identifies the dataset and version.
+  uint64_t dataset_size = 0;
+  BlockRange blocks;
+  ChunkKind kind = ChunkKind::kData;
+
+  [[nodiscard]] uint64_t id() const { return MixBits(key.low + blocks.begin); }
+  // The space that the extent takes, in whole pages.
+  [[nodiscard]] uint64_t size() const { return uint64_t{blocks.size()} * kBlockSize; }
+};
+
+inline Extent MakeExtent(const Chunk& chunk, BlockRange blocks) {
+  return {.key = chunk.key,
+          .dataset_tag = MixBits(chunk.dataset_id ^ MixBits(chunk.version)),
+          .dataset_size = chunk.dataset_size,
+          .blocks = blocks,
+          .kind = chunk.kind};
+}
+
+// Returns how many extents a shard of `capacity` bytes tracks. The limit bounds the memory of the
+// bookkeeping, and binds only in caches above 512 MiB whose extents average below 512 KiB.
+constexpr uint64_t GetMaxExtentCount(uint64_t capacity) {
+  const uint64_t page_count = capacity / kBlockSize;
+  return std::min<uint64_t>(page_count, 32768 + (page_count / 32));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,210 @@
+#include "cache/memory_store.h"
+
+#include <algorithm>
+
+namespace tidepool {
+namespace {
+
+// How many idle entries one allocation evicts only to obtain contiguous pages.
+constexpr int kMaxDefragmentationCount = 4;
+
+// Returns the index in `entry.pages` that `block` has, or would have if it were present.
+uint32_t GetPagePosition(const MemoryEntry& entry, uint32_t block) {
+  return CountSetBlocks(entry.present & ToBlockMask({0, block}));
+}
+
+bool ContainsBlock(BlockMask mask, uint32_t block) { return ((mask >> block) & 1) != 0; }
+
+}  // namespace
+
+MemoryStore::MemoryStore(std::shared_ptr<Arena> arena, uint32_t shard_index, CacheStats& stats,
+                         ReleaseHandler on_release)
+    : arena_(std::move(arena)),
+      shard_(arena_->GetShard(shard_index)),
+      stats_(stats),
+      on_release_(std::move(on_release)),
+      allocator_(shard_.page_count),
+      is_uncommitted_(shard_.page_count) {}
+
+EntryPin MemoryStore::PinEntry(const ChunkKey& key) {
+  MemoryEntry& entry = entries_[key];
+  if (entry.is_pinned) return entry.pin.lock();
+  entry.key = key;
+  UnlinkEntry(entry);
+  entry.is_pinned = true;
+  LinkEntry(entry);
+  EntryPin pin(&entry,
+               [store = shared_from_this()](MemoryEntry* pinned) { store->UnpinEntry(*pinned); });
+  entry.pin = pin;
+  return pin;
+}
+
+const MemoryEntry* MemoryStore::FindBestRetainedEntry() const {
+  return retained_entries_.empty() ? nullptr : &entries_.at(retained_entries_.rbegin()->second);
+}
+
+BlockMask MemoryStore::GetPresentBlocks(const ChunkKey& key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? 0 : found->second.present;
+}
+
+Buffer MemoryStore::GetPages(const EntryPin& entry, BlockRange blocks) const {
+  const BlockRange run = GetFirstRun(entry->present & ToBlockMask(blocks));
+  if (run.empty() || run.begin != blocks.begin) return {};
+  const std::span pages(&entry->pages[GetPagePosition(*entry, run.begin)], run.size());
+  size_t count = 1;
+  while (count < pages.size() && pages[count] == pages[0] + count) ++count;
+  return {entry, {shard_.GetPage(pages[0]), count * kBlockSize}};
+}
+
+Buffer MemoryStore::AllocatePages(const EntryPin& entry, BlockRange blocks) {
+  PageRun run = {entry->base_page.value_or(0) + blocks.begin, blocks.size()};
+  if (!entry->base_page || !allocator_.TryAllocateRun(run)) {
+    // A fetch from block 0 usually continues to the end of the chunk.
+    const uint32_t run_length =
+        blocks.begin == 0 && blocks.size() > 1 ? kBlocksPerChunk : blocks.size();
+    MakeSpace(blocks.size(), run_length);
+    run = allocator_.Allocate(blocks.size(), run_length);
+    if (run.count == 0) return {};
+    entry->base_page = run.first - blocks.begin;
+  }
+  std::fill_n(is_uncommitted_.begin() + run.first, run.count, true);
+  buffer_page_count_ += run.count;
+  UpdateUsage();
+  // The pin keeps adopted pages from being reallocated while this Buffer exists.
+  std::shared_ptr<const void> owner(nullptr,
+                                    [this, entry, run](const void*) { FreeUncommittedPages(run); });
+  return {std::move(owner), {shard_.GetPage(run.first), size_t{run.count} * kBlockSize}};
+}
+
+bool MemoryStore::AdoptPages(MemoryEntry& entry, BlockRange blocks, const std::byte* bytes) {
+  const uintptr_t offset =
+      reinterpret_cast<uintptr_t>(bytes) - reinterpret_cast<uintptr_t>(shard_.pages);
+  if (offset % kBlockSize != 0 || offset / kBlockSize >= shard_.page_count) return false;
+  auto page = static_cast<uint32_t>(offset / kBlockSize);
+  if (!is_uncommitted_[page]) return false;
+  UnlinkEntry(entry);
+  for (uint32_t block = blocks.begin; block < blocks.end; ++block, ++page) {
+    if (ContainsBlock(entry.present, block)) continue;
+    entry.pages.insert(entry.pages.begin() + GetPagePosition(entry, block), page);
+    entry.present |= BlockMask{1} << block;
+    is_uncommitted_[page] = false;
+    --buffer_page_count_;
+    shard_.index.Insert(entry.key, block, page);
+  }
+  LinkEntry(entry);
+  return true;
+}
+
+void MemoryStore::SetRetained(const ChunkKey& key, BlockMask retained, uint64_t priority) {
+  const auto found = entries_.find(key);
+  if (found == entries_.end()) return;
+  MemoryEntry& entry = found->second;
+  UnlinkEntry(entry);
+  entry.retained = retained;
+  entry.priority = priority;
+  LinkEntry(entry);
+}
+
+uint32_t MemoryStore::TakePeakBufferPageCount() {
+  return std::exchange(peak_buffer_page_count_, buffer_page_count_);
+}
+
+void MemoryStore::UnpinEntry(MemoryEntry& entry) {
+  entry.pin.reset();  // It keeps the pin's deleter, and so the store, alive.
+  if (!on_release_) return;
+  const ChunkKey key = entry.key;
+  const bool has_retained_blocks = entry.retained != 0;
+  UnlinkEntry(entry);
+  entry.is_pinned = false;
+  LinkEntry(entry);
+  if (has_retained_blocks) on_release_(key);
+}
+
+// Every change to an entry happens between UnlinkEntry and LinkEntry.
+void MemoryStore::UnlinkEntry(MemoryEntry& entry) {
+  if (entry.is_pinned) {
+    buffer_page_count_ -= CountSetBlocks(entry.present & ~entry.retained);
+    return;
+  }
+  entry.unlink();
+  if ((entry.present & entry.retained) != 0) retained_entries_.erase({entry.priority, entry.key});
+}
+
+// Destroys `entry` if it is empty and unpinned.
+void MemoryStore::LinkEntry(MemoryEntry& entry) {
+  if (entry.is_pinned) {
+    buffer_page_count_ += CountSetBlocks(entry.present & ~entry.retained);
+  } else if (entry.present == 0) {
+    entries_.erase(ChunkKey(entry.key));
+  } else {
+    if ((entry.present & ~entry.retained) != 0) idle_entries_.push_back(entry);
+    if ((entry.present & entry.retained) != 0) retained_entries_.emplace(entry.priority, entry.key);
+  }
+  UpdateUsage();
+}
+
+void MemoryStore::MakeSpace(uint32_t page_count, uint32_t preferred_run_length) {
+  while (allocator_.free_count() < page_count && !idle_entries_.empty()) EvictIdleEntry();
+  for (int count = 0; count < kMaxDefragmentationCount && !idle_entries_.empty() &&
+                      allocator_.GetLongestFreeRun() < preferred_run_length;
+       ++count) {
+    EvictIdleEntry();
+  }
+  while (allocator_.free_count() < page_count && !retained_entries_.empty()) {
+    const ChunkKey key = retained_entries_.begin()->second;
+    MemoryEntry& entry = entries_.at(key);
+    stats_.reclaimed_bytes.Add(entry.pages.size() * kBlockSize);
+    EvictBlocks(entry, entry.present);
+    on_release_(key);
+  }
+}
+
+void MemoryStore::EvictIdleEntry() {
+  MemoryEntry& entry = idle_entries_.front();
+  EvictBlocks(entry, entry.present & ~entry.retained);
+}
+
+void MemoryStore::EvictBlocks(MemoryEntry& entry, BlockMask blocks) {
+  UnlinkEntry(entry);
+  PageRun freed;
+  size_t kept_count = 0;
+  size_t position = 0;
+  for (BlockMask rest = entry.present; rest != 0; rest &= rest - 1) {
+    const auto block = static_cast<uint32_t>(std::countr_zero(rest));
+    const uint32_t page = entry.pages[position++];
+    if (!ContainsBlock(blocks, block)) {
+      entry.pages[kept_count++] = page;
+      continue;
+    }
+    shard_.index.Erase(entry.key, block, page);
+    if (page != freed.first + freed.count || page % PageAllocator::kSlabPageCount == 0) {
+      if (freed.count > 0) allocator_.Free(freed);
+      freed = {page, 0};
+    }
+    ++freed.count;
+  }
+  allocator_.Free(freed);
+  entry.pages.resize(kept_count);
+  entry.present &= ~blocks;
+  LinkEntry(entry);
+}
+
+void MemoryStore::FreeUncommittedPages(PageRun run) {
+  if (!on_release_) return;
+  for (uint32_t page = run.first; page < run.first + run.count; ++page) {
+    if (!is_uncommitted_[page]) continue;
+    is_uncommitted_[page] = false;
+    allocator_.Free({page, 1});
+    --buffer_page_count_;
+  }
+  UpdateUsage();
+}
+
+void MemoryStore::UpdateUsage() {
+  peak_buffer_page_count_ = std::max(peak_buffer_page_count_, buffer_page_count_);
+  stats_.buffer_bytes.Set(int64_t{buffer_page_count_} * kBlockSize);
+  stats_.memory_bytes.Set(int64_t{allocator_.used_count()} * kBlockSize);
+}
+
+}  // namespace tidepool

@@ -1,0 +1,153 @@
+#include "cache/rate_ranked_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace tidepool {
+namespace {
+
+// Times are bytes read, in multiples of the capacity.
+constexpr double kCountHalfLife = 12;
+constexpr double kActivityHalfLife = 0.5;
+constexpr double kSkewAveragingTime = 0.5;
+constexpr double kMinIdleTime = 1.0 / 32;
+
+// The activity of a dataset whose reads have stopped, relative to its decayed read rate.
+constexpr double kIdleActivityFactor = 0.25;
+// The best stable rank scores this much above the worst. Datasets whose rates differ by less share
+// the cache, and do not displace each other as their rates fluctuate.
+constexpr double kRankSpread = 1;
+constexpr size_t kSampleCount = 64;
+constexpr size_t kHistoryEntriesPerResident = 8;
+constexpr double kMaxCountWeight = 2;
+
+}  // namespace
+
+// In a scan all extents have been read equally often, give or take one. Uniformly random reads
+// have a variance equal to their mean.
+bool RateRankedPolicy::Dataset::IsSkewed() const {
+  return prior_count_square_mean - (prior_count_mean * prior_count_mean) > 1 + prior_count_mean;
+}
+
+RateRankedPolicy::RateRankedPolicy(PolicyOptions options)
+    : options_(options), random_(options.seed) {}
+
+void RateRankedPolicy::RecordHit(const Extent& extent, double fraction) {
+  AdvanceTime(fraction * static_cast<double>(extent.size()));
+  Resident& resident = residents_[resident_indexes_.at(extent.id())];
+  resident = {extent, CountRead(extent, fraction, resident.read_count)};
+}
+
+void RateRankedPolicy::RecordMiss(const Extent& extent) {
+  AdvanceTime(static_cast<double>(extent.size()));
+  history_.Reserve(kHistoryEntriesPerResident * residents_.size());
+  history_.SetCount(extent.id(), CountRead(extent, 1, history_.GetCount(extent.id())));
+}
+
+std::optional<Extent> RateRankedPolicy::Evict(const Extent* candidate) {
+  double lowest_score = candidate == nullptr
+                            ? std::numeric_limits<double>::infinity()
+                            : ComputeScore(*candidate, history_.GetCount(candidate->id()));
+  const Resident* victim = nullptr;
+  const bool is_exhaustive = residents_.size() <= kSampleCount;
+  for (size_t index = 0; index < std::min(kSampleCount, residents_.size()); ++index) {
+    const Resident& resident = residents_[is_exhaustive ? index : random_() % residents_.size()];
+    const double score = ComputeScore(resident.extent, resident.read_count);
+    if (score < lowest_score) {
+      lowest_score = score;
+      victim = &resident;
+    }
+  }
+  return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
+}
+
+void RateRankedPolicy::Insert(const Extent& extent) {
+  resident_indexes_[extent.id()] = static_cast<uint32_t>(residents_.size());
+  residents_.push_back({extent, history_.GetCount(extent.id())});
+  history_.SetCount(extent.id(), 0);
+}
+
+std::optional<Extent> RateRankedPolicy::Remove(uint64_t id) {
+  const auto found = resident_indexes_.find(id);
+  if (found == resident_indexes_.end()) return std::nullopt;
+  const uint32_t index = found->second;
+  const Resident removed = std::exchange(residents_[index], Resident(residents_.back()));
+  resident_indexes_.at(residents_[index].extent.id()) = index;
+  residents_.pop_back();
+  resident_indexes_.erase(found);
+  history_.SetCount(id, removed.read_count);
+  return removed.extent;
+}
+
+float RateRankedPolicy::CountRead(const Extent& extent, double fraction, float read_count) {
+  const double byte_count = fraction * static_cast<double>(extent.size());
+  Dataset& dataset =
+      datasets_.try_emplace(extent.dataset_tag, Dataset{.last_read_time = time_}).first->second;
+  dataset.size = extent.dataset_size;
+  dataset.read_bytes += byte_count * count_weight_;
+  dataset.recent_read_bytes += byte_count * recent_weight_;
+  const double gap = time_ - std::exchange(dataset.last_read_time, time_);
+  dataset.longest_read_gap = std::max(dataset.longest_read_gap, gap * count_weight_);
+
+  const double prior_count = read_count / count_weight_;
+  const double averaged_bytes =
+      std::min(dataset.read_bytes / count_weight_,
+               kSkewAveragingTime * static_cast<double>(options_.capacity));
+  const double step = std::min(1.0, byte_count / averaged_bytes);
+  dataset.prior_count_mean = std::lerp(dataset.prior_count_mean, prior_count, step);
+  dataset.prior_count_square_mean =
+      std::lerp(dataset.prior_count_square_mean, prior_count * prior_count, step);
+  return read_count + static_cast<float>(fraction * count_weight_);
+}
+
+void RateRankedPolicy::AdvanceTime(double byte_count) {
+  const double elapsed = byte_count / static_cast<double>(options_.capacity);
+  time_ += elapsed;
+  count_weight_ *= std::exp2(elapsed / kCountHalfLife);
+  recent_weight_ *= std::exp2(elapsed / kActivityHalfLife);
+  if (count_weight_ < kMaxCountWeight) return;
+
+  // Rescale, so that the weights cannot overflow.
+  const auto count_factor = static_cast<float>(1 / count_weight_);
+  for (Resident& resident : residents_) resident.read_count *= count_factor;
+  history_.ScaleCounts(count_factor);
+  erase_if(datasets_,
+           [&](const auto& entry) { return time_ - entry.second.last_read_time > kCountHalfLife; });
+  for (auto& [tag, dataset] : datasets_) {
+    dataset.read_bytes /= count_weight_;
+    dataset.longest_read_gap /= count_weight_;
+    dataset.recent_read_bytes /= recent_weight_;
+  }
+  count_weight_ = recent_weight_ = 1;
+}
+
+// Returns the ratio of the dataset's recent read rate to its long-term rate, up to a common factor.
+double RateRankedPolicy::GetActivity(const Dataset& dataset) const {
+  const double idle_threshold = kMinIdleTime + (2 * dataset.longest_read_gap / count_weight_);
+  const bool is_idle = time_ - dataset.last_read_time > idle_threshold;
+  return (is_idle ? kIdleActivityFactor : 1) * dataset.recent_read_bytes / dataset.read_bytes;
+}
+
+double RateRankedPolicy::ComputeScore(const Extent& extent, float read_count) const {
+  const double rank =
+      static_cast<double>(GetStableRank(extent.key, options_.reverse_rank)) * 0x1p-64;
+  const auto found = datasets_.find(extent.dataset_tag);
+  if (found == datasets_.end()) return rank - 1;
+  const Dataset& dataset = found->second;
+  const double owned_size =
+      std::max<double>(static_cast<double>(dataset.size) * owned_fraction_, kBlockSize);
+  const double mean_count = dataset.read_bytes / count_weight_ / owned_size;
+  const double count = read_count / count_weight_;
+  if (dataset.IsSkewed()) {
+    // One read more or less than the dataset's mean is no evidence of popularity.
+    const double expected_count = std::clamp(mean_count, count - 1, count + 1);
+    return GetActivity(dataset) * expected_count * (1 + (kRankSpread / 2) + (rank * 1e-3));
+  }
+  // The mean of prior counts is the higher one if the reads cover only part of the dataset.
+  const double typical_count = std::max(mean_count, dataset.prior_count_mean);
+  const double expected_count = std::clamp(typical_count, count - 2, count + 2);
+  return GetActivity(dataset) * expected_count * (1 + (kRankSpread * rank));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <deque>
+#include <random>
+
+#include "cache/eviction_policy.h"
+#include "cache/read_history.h"
+
+namespace tidepool {
+
+// Retains the extents with the highest expected read rate. See docs/cache.md.
+//
+// The extents of a scanned dataset all have the dataset's recent reads per byte as their rate, and
+// GetStableRank breaks the tie, so the retained subset is fixed and spread evenly. In a dataset
+// with skewed reads, an extent's own read count decides. Time is measured in bytes read, so an idle
+// cache forgets nothing.
+class RateRankedPolicy final : public EvictionPolicy {
+ public:
+  explicit RateRankedPolicy(PolicyOptions options);
+
+  void RecordHit(const Extent& extent, double fraction) override;
+  void RecordMiss(const Extent& extent) override;
+  std::optional<Extent> Evict(const Extent* candidate) override;
+  void Insert(const Extent& extent) override;
+  std::optional<Extent> Remove(uint64_t id) override;
+  void SetOwnedFraction(double fraction) override { owned_fraction_ = fraction; }
+
+ private:
+  // Counts decay by forward weighting: a read adds the current weight, which grows exponentially
+  // with time, and a stored value divided by that weight is the decayed count.
+  struct Resident {
+    Extent extent;
+    float read_count = 0;  // Weighted by `count_weight_`.
+  };
+
+  struct Dataset {
+    uint64_t size = 0;
+    double read_bytes = 0;         // Weighted by `count_weight_`.
+    double recent_read_bytes = 0;  // Weighted by `recent_weight_`.
+    // Moving averages over reads of the count that the extent had before, and of its square.
+    double prior_count_mean = 0;
+    double prior_count_square_mean = 0;
+    double last_read_time = 0;
+    double longest_read_gap = 0;  // Weighted by `count_weight_`.
+
+    [[nodiscard]] bool IsSkewed() const;
+  };
+
+  // Returns the extent's new weighted count.
+  float CountRead(const Extent& extent, double fraction, float read_count);
+  void AdvanceTime(double byte_count);
+  [[nodiscard]] double GetActivity(const Dataset& dataset) const;
+  [[nodiscard]] double ComputeScore(const Extent& extent, float read_count) const;
+
+  PolicyOptions options_;
+  std::minstd_rand random_;
+  double owned_fraction_ = 1;
+  double time_ = 0;  // Bytes read, in multiples of the capacity.
+  double count_weight_ = 1;
+  double recent_weight_ = 1;
+  std::deque<Resident> residents_;
+  boost::unordered_flat_map<uint64_t, uint32_t> resident_indexes_;  // By extent id.
+  boost::unordered_flat_map<uint64_t, Dataset> datasets_;           // By tag.
+  ReadHistory history_;
+};
+
+}  // namespace tidepool

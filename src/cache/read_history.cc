@@ -1,0 +1,40 @@
+#include "cache/read_history.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+#include <utility>
+
+namespace tidepool {
+
+float ReadHistory::GetCount(uint64_t id) const {
+  const auto tag = static_cast<uint32_t>(id);
+  const Bucket& bucket = buckets_[tag % buckets_.size()];
+  const auto* entry = std::ranges::find(bucket, tag, &Entry::tag);
+  return entry == bucket.end() ? 0 : entry->count;
+}
+
+void ReadHistory::SetCount(uint64_t id, float count) {
+  const auto tag = static_cast<uint32_t>(id);
+  Bucket& bucket = buckets_[tag % buckets_.size()];
+  auto* entry = std::ranges::find(bucket, tag, &Entry::tag);
+  if (entry == bucket.end()) {
+    if (count == 0) return;
+    entry = std::ranges::min_element(bucket, {}, &Entry::count);
+  }
+  *entry = {tag, count};
+}
+
+void ReadHistory::ScaleCounts(float factor) {
+  for (Entry& entry : buckets_ | std::views::join) entry.count *= factor;
+}
+
+void ReadHistory::Reserve(size_t entry_count) {
+  const size_t bucket_count = std::bit_ceil((entry_count / std::tuple_size_v<Bucket>)+1);
+  if (bucket_count <= buckets_.size()) return;
+  const std::vector<Bucket> old_buckets =
+      std::exchange(buckets_, std::vector<Bucket>(bucket_count));
+  for (const Entry& entry : old_buckets | std::views::join) SetCount(entry.tag, entry.count);
+}
+
+}  // namespace tidepool

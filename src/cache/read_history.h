@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+namespace tidepool {
+
+// Remembers the read counts of extents that are not resident, in 8 bytes each. It is a
+// set-associative table that grows on demand; at its size limit a new entry replaces the smallest
+// count of its bucket.
+class ReadHistory {
+ public:
+  // Returns 0 for an unknown `id`.
+  [[nodiscard]] float GetCount(uint64_t id) const;
+  // A `count` of 0 removes the entry.
+  void SetCount(uint64_t id, float count);
+  void ScaleCounts(float factor);
+
+  // Grows the table to at least `entry_count` entries, and at most twice as many.
+  void Reserve(size_t entry_count);
+
+ private:
+  struct Entry {
+    uint32_t tag = 0;  // The low bits of the id, which also select the bucket.
+    float count = 0;
+  };
+  using Bucket = std::array<Entry, 8>;
+
+  std::vector<Bucket> buckets_{1};
+};
+
+}  // namespace tidepool

@@ -1,0 +1,192 @@
+#include "cache/retained_set.h"
+
+#include <utility>
+
+namespace tidepool {
+namespace {
+
+// Metadata is about 0.05% of large objects, but each small page of it takes a whole cache page.
+constexpr double kMetadataShare = 0.25;
+
+uint64_t GetShareSize(uint64_t capacity, double share) {
+  return static_cast<uint64_t>(static_cast<double>(capacity) * share);
+}
+
+}  // namespace
+
+RetainedSet::RetainedSet(const CacheConfig& config, PolicyOptions options, CacheStats& stats,
+                         ChangeHandler on_change)
+    : checkpoint_share_(config.checkpoint_share),
+      reverse_rank_(options.reverse_rank),
+      capacity_(options.capacity),
+      max_extent_count_(GetMaxExtentCount(options.capacity)),
+      stats_(stats),
+      on_change_(std::move(on_change)),
+      policy_(CreateEvictionPolicy(config.eviction_policy, options)) {}
+
+void RetainedSet::SetCapacity(uint64_t capacity) {
+  capacity_ = capacity;
+  MakeSpace(0, nullptr);
+}
+
+void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now) {
+  ExpireCheckpoints(now);
+  while (const std::optional<Extent> extent = FindExtent(chunk.key, blocks)) {
+    const BlockMask extent_blocks = ToBlockMask(extent->blocks);
+    RecordHit(MakeExtent(chunk, extent->blocks),
+              static_cast<double>(CountSetBlocks(blocks & extent_blocks)) / extent->blocks.size());
+    blocks &= ~extent_blocks;
+  }
+  while (blocks != 0) AdmitExtent(MakeExtent(chunk, PopFirstRun(blocks)));
+}
+
+bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
+  ExpireCheckpoints(now);
+  RemoveBlocks(chunk.key, ~BlockMask{0});
+  const Extent extent = MakeExtent(chunk, chunk.all_blocks());
+  const uint64_t share_size = GetShareSize(capacity_, checkpoint_share_);
+  while (checkpoints_.GetByteCount() + extent.size() > share_size) {
+    const std::optional<Extent> victim = checkpoints_.PopOldest(extent.dataset_tag);
+    if (!victim) {
+      checkpoints_.MarkIncomplete(extent.dataset_tag);
+      return false;
+    }
+    FinishEviction(*victim);
+  }
+  MakeSpace(extent.size(), nullptr);
+  checkpoints_.Add(extent, chunk.dataset_id, now);
+  TrackExtent(extent, Pool::kCheckpoint);
+  stats_.admitted_bytes.Add(extent.size());
+  on_change_(chunk.key);
+  return true;
+}
+
+void RetainedSet::RemoveBlocks(const ChunkKey& key, BlockMask blocks) {
+  while (const std::optional<Extent> extent = FindExtent(key, blocks)) {
+    const uint64_t id = extent->id();
+    if (!policy_->Remove(id) && !metadata_.Remove(id)) checkpoints_.Remove(id);
+    UntrackExtent(*extent);
+  }
+}
+
+BlockMask RetainedSet::GetBlocks(const ChunkKey& key) const {
+  const auto found = chunks_.find(key);
+  return found == chunks_.end() ? 0 : found->second.blocks;
+}
+
+std::optional<Extent> RetainedSet::FindExtent(const ChunkKey& key, BlockMask blocks) const {
+  const auto found = chunks_.find(key);
+  if (found == chunks_.end() || (found->second.blocks & blocks) == 0) return std::nullopt;
+  const RetainedChunk& chunk = found->second;
+  const BlockMask up_to_block = ToBlockMask({0, GetFirstRun(chunk.blocks & blocks).begin + 1});
+  const BlockMask later_boundaries = (chunk.extent_starts | ~chunk.blocks) & ~up_to_block;
+  return Extent{
+      .key = key,
+      .dataset_tag = chunk.dataset_tag,
+      .dataset_size = chunk.dataset_size,
+      .blocks = {static_cast<uint32_t>(std::bit_width(chunk.extent_starts & up_to_block) - 1),
+                 static_cast<uint32_t>(std::countr_zero(later_boundaries))},
+      .kind = chunk.pool == Pool::kMetadata ? ChunkKind::kMetadata : ChunkKind::kData};
+}
+
+uint64_t RetainedSet::GetPriority(const ChunkKey& key) const {
+  const auto found = chunks_.find(key);
+  if (found == chunks_.end()) return 0;
+  return (uint64_t{std::to_underlying(found->second.pool)} << 62) |
+         (GetStableRank(key, reverse_rank_) >> 2);
+}
+
+void RetainedSet::RecordHit(const Extent& extent, double fraction) {
+  if (metadata_.MoveToBack(extent.id()) || checkpoints_.RecordRead(extent)) return;
+  policy_->RecordHit(extent, fraction);
+}
+
+void RetainedSet::AdmitExtent(const Extent& extent) {
+  const bool is_metadata = extent.kind == ChunkKind::kMetadata;
+  if (is_metadata) {
+    while (metadata_.byte_count() + extent.size() > GetShareSize(capacity_, kMetadataShare)) {
+      const std::optional<Extent> victim = metadata_.PopOldest();
+      if (!victim) break;
+      FinishEviction(*victim);
+    }
+  } else {
+    policy_->RecordMiss(extent);
+  }
+  if (extent.size() > capacity_ || !MakeSpace(extent.size(), is_metadata ? nullptr : &extent)) {
+    stats_.rejected_bytes.Add(extent.size());
+    return;
+  }
+  InsertExtent(extent);
+  stats_.admitted_bytes.Add(extent.size());
+  on_change_(extent.key);
+}
+
+// Expired extents stay until the policy needs their space.
+void RetainedSet::ExpireCheckpoints(TimePoint now) {
+  while (const std::optional<Extent> extent = checkpoints_.PopExpired(now)) {
+    policy_->Insert(*extent);
+    chunks_.at(extent->key).pool = Pool::kPolicy;
+    stats_.checkpoint_bytes.Add(-static_cast<int64_t>(extent->size()));
+    on_change_(extent->key);
+  }
+}
+
+// Evicts until an extent of `size` bytes fits. With a `candidate`, it evicts only extents that the
+// policy values less; without one, it takes from the other pools once the policy has none left.
+bool RetainedSet::MakeSpace(uint64_t size, const Extent* candidate) {
+  while (byte_count_ + size > capacity_ || (size > 0 && extent_count_ >= max_extent_count_)) {
+    std::optional<Extent> victim = policy_->Evict(candidate);
+    if (!victim && candidate == nullptr) {
+      victim = checkpoints_.PopOldest(std::nullopt).or_else([&] { return metadata_.PopOldest(); });
+    }
+    if (!victim) return false;
+    FinishEviction(*victim);
+  }
+  return true;
+}
+
+void RetainedSet::InsertExtent(const Extent& extent) {
+  if (extent.kind == ChunkKind::kMetadata) {
+    metadata_.Push(extent);
+    TrackExtent(extent, Pool::kMetadata);
+  } else {
+    policy_->Insert(extent);
+    TrackExtent(extent, Pool::kPolicy);
+  }
+}
+
+// TrackExtent and UntrackExtent follow the change to the extent's pool.
+void RetainedSet::TrackExtent(const Extent& extent, Pool pool) {
+  RetainedChunk& chunk = chunks_[extent.key];
+  chunk.blocks |= ToBlockMask(extent.blocks);
+  chunk.extent_starts |= BlockMask{1} << extent.blocks.begin;
+  chunk.dataset_tag = extent.dataset_tag;
+  chunk.dataset_size = extent.dataset_size;
+  chunk.pool = pool;
+  byte_count_ += extent.size();
+  ++extent_count_;
+  UpdateGauges();
+}
+
+void RetainedSet::UntrackExtent(const Extent& extent) {
+  RetainedChunk& chunk = chunks_.at(extent.key);
+  chunk.blocks &= ~ToBlockMask(extent.blocks);
+  chunk.extent_starts &= chunk.blocks;
+  if (chunk.blocks == 0) chunks_.erase(extent.key);
+  byte_count_ -= extent.size();
+  --extent_count_;
+  UpdateGauges();
+  on_change_(extent.key);
+}
+
+void RetainedSet::FinishEviction(const Extent& extent) {
+  stats_.evicted_bytes.Add(extent.size());
+  UntrackExtent(extent);
+}
+
+void RetainedSet::UpdateGauges() {
+  stats_.retained_bytes.Set(static_cast<int64_t>(byte_count_));
+  stats_.checkpoint_bytes.Set(static_cast<int64_t>(checkpoints_.GetByteCount()));
+}
+
+}  // namespace tidepool

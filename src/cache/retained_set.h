@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "cache/block_mask.h"
+#include "cache/cache_stats.h"
+#include "cache/checkpoint_pool.h"
+#include "cache/eviction_policy.h"
+
+namespace tidepool {
+
+// Decides which blocks a shard retains, over its memory and flash together. It does no I/O and is
+// not thread-safe. Each extent is in one of three pools: metadata and checkpoints take precedence
+// up to their shares of the capacity, and the eviction policy manages the rest.
+class RetainedSet {
+ public:
+  // Called after the retained blocks of a chunk have changed. It must not modify the set.
+  using ChangeHandler = std::function<void(const ChunkKey&)>;
+
+  RetainedSet(const CacheConfig& config, PolicyOptions options, CacheStats& stats,
+              ChangeHandler on_change);
+
+  // Evicts down to `capacity` bytes.
+  void SetCapacity(uint64_t capacity);
+  void SetOwnedFraction(double fraction) { policy_->SetOwnedFraction(fraction); }
+
+  // Counts a read of `blocks`, and admits those that are not retained if they are worth it.
+  void RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now);
+  // Retains all of a newly published chunk, and returns false if the checkpoint share is full.
+  bool AddPublished(const Chunk& chunk, TimePoint now);
+  // Retains `extent` without evicting, counting a read or reporting a change.
+  void InsertExtent(const Extent& extent);
+  // Removes the extents of `key` that overlap `blocks`.
+  void RemoveBlocks(const ChunkKey& key, BlockMask blocks);
+
+  [[nodiscard]] BlockMask GetBlocks(const ChunkKey& key) const;
+  // Returns the first extent of `key` that overlaps `blocks`.
+  [[nodiscard]] std::optional<Extent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
+  // Returns a number that is highest for the chunks that most deserve to survive a restart.
+  [[nodiscard]] uint64_t GetPriority(const ChunkKey& key) const;
+
+ private:
+  enum class Pool : uint8_t { kPolicy, kCheckpoint, kMetadata };
+
+  struct RetainedChunk {
+    BlockMask blocks = 0;
+    BlockMask extent_starts = 0;  // The first block of each extent.
+    // These describe the latest extent.
+    uint64_t dataset_tag = 0;
+    uint64_t dataset_size = 0;
+    Pool pool = Pool::kPolicy;
+  };
+
+  void RecordHit(const Extent& extent, double fraction);
+  void AdmitExtent(const Extent& extent);
+  void ExpireCheckpoints(TimePoint now);
+  bool MakeSpace(uint64_t size, const Extent* candidate);
+  void TrackExtent(const Extent& extent, Pool pool);
+  void UntrackExtent(const Extent& extent);
+  void FinishEviction(const Extent& extent);
+  void UpdateGauges();
+
+  double checkpoint_share_;
+  bool reverse_rank_;
+  uint64_t capacity_;
+  uint64_t max_extent_count_;
+  CacheStats& stats_;
+  ChangeHandler on_change_;
+
+  uint64_t byte_count_ = 0;
+  uint64_t extent_count_ = 0;
+  boost::unordered_flat_map<ChunkKey, RetainedChunk, std::hash<ChunkKey>> chunks_;
+  ExtentQueue metadata_;  // Least recently used first.
+  CheckpointPool checkpoints_;
+  std::unique_ptr<EvictionPolicy> policy_;
+};
+
+}  // namespace tidepool
