@@ -104,9 +104,10 @@ class MetaClient {
   Task<Result<ClusterStatus>> GetClusterStatus();
 
  private:
-  Task<Result<ReadPlan>> OpenThroughNode(const OpenRequest& request);
-  Task<Result<ReadPlan>> OpenDirectly(const OpenRequest& request);
-  Task<> RestorePinsAfterRecovery();
+  Task<Result<ReadPlan>> OpenThroughNode(const wire::PinGroupT& request);
+  Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
+  Task<Status> RefreshMembers(MetaChannel& channel);
+  Task<> SynchronizeDirectPins();
 
   Runtime& runtime_;
   MetaClientOptions options_;

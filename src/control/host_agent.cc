@@ -1,0 +1,239 @@
+#include "control/host_agent.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/log.h"
+#include "control/member_cache.h"
+#include "control/pin_session.h"
+#include "control/state_file.h"
+
+namespace tidepool {
+namespace {
+
+// Shorter than a client's retry timeout, which continues with the metadata service directly.
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kHeartbeatTimeout = 3 * kHeartbeatInterval;
+constexpr Duration kMinHeartbeatInterval = 100ms;
+constexpr Duration kHeartbeatRetryDelay = 250ms;
+constexpr Duration kMemberFetchTimeout = 10s;
+constexpr Duration kLivenessInterval = 500ms;
+constexpr Duration kPinSynchronizationInterval = 10s;
+constexpr Duration kSaveTimeout = 250ms;
+constexpr Duration kLeaveTimeout = 2s;
+
+class HostAgentImpl final : public HostAgent {
+ public:
+  HostAgentImpl(Runtime& runtime, RpcClient& rpc, HostAgentOptions options)
+      : clock_(runtime.clock()),
+        rpc_(rpc),
+        options_(std::move(options)),
+        boot_id_(options_.processes->GetOwnIdentity().boot_id),
+        service_(runtime, rpc, options_.metadata, kRetryTimeout),
+        pins_(runtime.random(), service_, {.host = options_.member.name, .boot_id = boot_id_}),
+        pin_file_(runtime.disk(), options_.state_directory, "pins.state",
+                  [this] { return Serialize(pins_.ExportState()); }),
+        member_file_(runtime.disk(), options_.state_directory, "members.state",
+                     [this] { return Serialize(members_.MakeUpdate({})); }) {}
+
+  Task<> LoadAndStart() {
+    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>());
+    members_.ApplyUpdate(co_await member_file_.Load<wire::MemberUpdateT>());
+    tasks_.Spawn([this]() -> Task<> {
+      if (members_.list()->number != 0) NotifyMembersChanged();
+      co_return;
+    });
+    for (const Address& address : options_.metadata) heartbeats_.Spawn(SendHeartbeats(address));
+    tasks_.Spawn(MonitorHolders());
+    tasks_.Spawn(SynchronizePins());
+  }
+
+  void RegisterMethods(RpcServer& server) override {
+    RegisterControlPing(server);
+    RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this));
+    RegisterControlMethod(server, kReleaseProcessPins,
+                          std::bind_front(&HostAgentImpl::HandleRelease, this));
+    RegisterControlMethod(server, kGetMembers,
+                          [this](wire::MemberRequestT request,
+                                 const PeerIdentity&) -> Task<Result<wire::MemberUpdateT>> {
+                            co_return members_.MakeUpdate(request);
+                          });
+  }
+
+  Task<> WaitUntilJoined() override {
+    while (!IsListed()) co_await members_fetched_.Wait();
+  }
+
+  Task<> Leave() override {
+    options_.member.is_available = false;
+    heartbeats_.CancelAll();
+    for (const Address& address : options_.metadata) heartbeats_.Spawn(SendHeartbeats(address));
+    const TimePoint deadline = clock_.Now() + kLeaveTimeout;
+    while (!IsListed() && !options_.metadata.empty()) {
+      if (!co_await WaitUntil(clock_, deadline, members_fetched_)) break;
+    }
+  }
+
+  [[nodiscard]] MemberListPtr GetMembers() const override { return members_.list(); }
+
+ private:
+  [[nodiscard]] bool IsListed() const {
+    return has_fetched_members_ && std::ranges::contains(members_.list()->members, options_.member);
+  }
+
+  void NotifyMembersChanged() const {
+    if (options_.on_members_changed) options_.on_members_changed(members_.list());
+  }
+
+  void StartSave(StateFile& file) {
+    tasks_.Spawn([&file]() -> Task<> { std::ignore = co_await file.Save(); });
+  }
+
+  Task<Result<wire::LocalOpenReplyT>> HandleOpen(wire::PinGroupT request,
+                                                 const PeerIdentity& peer) {
+    if (request.holders.size() != 1) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "an open has 1 holder, not {}",
+                          request.holders.size());
+    }
+    // The kernel translates the PID of a client in a container into this node's namespace.
+    ProcessIdentity process = DecodeHolder(request.holders.front());
+    if (peer.process && peer.process->pid != 0) {
+      process = options_.processes->FindProcess(peer.process->pid).value_or(process);
+    }
+    // A sandbox can report a boot id of its own, which must not count as proof of a reboot.
+    if (std::exchange(process.boot_id, boot_id_) != boot_id_) process.pid_namespace = 0;
+    request.holders = {EncodeHolder(process, peer.name)};
+
+    Result<PinnedVersion> opened = co_await pins_.Open(std::move(request));
+    if (!opened) co_return std::unexpected(opened.error());
+    // A failing disk does not fail the open: a restarted node also finds the pin in the catalog.
+    StartSave(pin_file_);
+    std::ignore = co_await WithTimeout(clock_, kSaveTimeout, pin_file_.Save());
+    co_return wire::LocalOpenReplyT{.version = SerializeToString(opened->version),
+                                    .pin = std::move(opened->pin),
+                                    .member_list_number = members_.list()->number};
+  }
+
+  Task<Result<wire::EmptyT>> HandleRelease(wire::ReleaseRequestT request,
+                                           const PeerIdentity& peer) {
+    for (const std::string& pin : request.pins) {
+      const wire::HolderT* holder = pins_.FindHolder(pin);
+      if (holder == nullptr) {
+        co_return MakeError(ErrorCode::kUnavailable, "this node does not hold pin '{}'", pin);
+      }
+      Status status = CheckPinOwner(peer, holder->owner, pin);
+      StartSave(pin_file_);
+      if (status) status = co_await pins_.Release(request.dataset, pin);
+      if (!status) co_return std::unexpected(status.error());
+    }
+    co_return wire::EmptyT{};
+  }
+
+  void ReleaseExitedHolders(const wire::PinGroupT& group) {
+    for (const wire::HolderT& holder : group.holders) {
+      if (!options_.processes->HasExited(DecodeHolder(holder))) continue;
+      pins_.StartRelease(group, holder);
+      StartSave(pin_file_);
+    }
+  }
+
+  Task<> MonitorHolders() {
+    while (true) {
+      for (const auto& group : pins_.groups() | std::views::values) ReleaseExitedHolders(group);
+      co_await clock_.Sleep(kLivenessInterval);
+    }
+  }
+
+  Task<> SynchronizePins() {
+    co_await members_fetched_.Wait();
+    while (true) {
+      const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
+      if (direct_groups) {
+        for (const wire::PinGroupT& group : *direct_groups) ReleaseExitedHolders(group);
+        StartSave(pin_file_);
+      }
+      const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
+      co_await WaitUntil(clock_, clock_.Now() + delay, epoch_changed_);
+    }
+  }
+
+  Task<> SendHeartbeats(Address address) {
+    uint64_t list_number = 0;
+    while (true) {
+      const TimePoint start = clock_.Now();
+      const Result<uint64_t> result = co_await SendHeartbeat(address, list_number);
+      if (!result && (list_number != 0 || !result.error().IsRetryable())) {
+        LogWarning("heartbeat failed", {{"address", address}, {"error", result.error().message}});
+      }
+      if (!result && result.error().code == ErrorCode::kDeadlineExceeded &&
+          rpc_.GetProgress(address).last_receive_time < clock_.Now() - kRetryTimeout) {
+        rpc_.Disconnect(address);
+      }
+      list_number = result.value_or(0);
+      co_await clock_.SleepUntil(start + (result ? kMinHeartbeatInterval : kHeartbeatRetryDelay));
+    }
+  }
+
+  // `list_number` and the result are the numbers of the member list at `address`.
+  Task<Result<uint64_t>> SendHeartbeat(const Address& address, uint64_t list_number) {
+    wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(options_.member)),
+                               .boot_id = boot_id_,
+                               .metrics_address = options_.metrics_address,
+                               .member_list_number = list_number};
+    if (options_.get_activity) heartbeat.activity = options_.get_activity();
+    const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
+        address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
+    if (!reply) co_return std::unexpected(reply.error());
+    if (reply->epoch != pins_.epoch()) epoch_changed_.NotifyAll();
+    // The first request also replaces a saved list of another cluster.
+    if (member_fetch_.empty() && (list_number == 0 || !has_fetched_members_ ||
+                                  reply->member_list_number > members_.list()->number)) {
+      member_fetch_.Spawn(FetchMembers(address));
+    }
+    co_return reply->member_list_number;
+  }
+
+  Task<> FetchMembers(Address address) {
+    auto update = DecodeReply<wire::MemberUpdateT>(co_await rpc_.CallUnary(
+        address, kGetMembers.GetId(), {.header = Serialize(members_.MakeRequest())},
+        kMemberFetchTimeout));
+    if (!update) co_return;
+    if (members_.ApplyUpdate(std::move(*update))) {
+      NotifyMembersChanged();
+      StartSave(member_file_);
+    }
+    has_fetched_members_ = true;
+    members_fetched_.NotifyAll();
+  }
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  HostAgentOptions options_;
+  std::string boot_id_;
+  MetaChannel service_;
+  MemberCache members_;
+  bool has_fetched_members_ = false;
+  Signal members_fetched_;
+  Signal epoch_changed_;
+  PinSession pins_;
+  StateFile pin_file_;
+  StateFile member_file_;
+  TaskGroup tasks_;
+  TaskGroup member_fetch_;
+  TaskGroup heartbeats_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<HostAgent>>> HostAgent::Start(Runtime& runtime, RpcClient& rpc,
+                                                          HostAgentOptions options) {
+  if (options.member.name.empty() || options.member.addresses.empty()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a node needs a name and an address");
+  }
+  auto agent = std::make_unique<HostAgentImpl>(runtime, rpc, std::move(options));
+  co_await agent->LoadAndStart();
+  co_return std::move(agent);
+}
+
+}  // namespace tidepool

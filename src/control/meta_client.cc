@@ -1,0 +1,270 @@
+#include "control/meta_client.h"
+
+#include <ranges>
+#include <utility>
+
+#include "control/member_cache.h"
+#include "control/pin_session.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kDirectPinSynchronizationInterval = 5s;
+
+Timestamp DecodeTimestamp(int64_t milliseconds) {
+  return Timestamp(std::chrono::milliseconds(milliseconds));
+}
+
+VersionInfo DecodeVersion(const wire::VersionT& version) {
+  return {.dataset = version.dataset,
+          .number = version.number,
+          .object_count = version.object_count,
+          .total_bytes = version.total_bytes,
+          .published_at = DecodeTimestamp(version.published_at_ms),
+          .draft = version.draft,
+          .is_checkpoint = version.is_checkpoint};
+}
+
+DatasetInfo DecodeDataset(const wire::DatasetT& dataset) {
+  return {dataset.name, dataset.latest_version, dataset.version_count, dataset.retain_count};
+}
+
+PinInfo DecodePin(const wire::PinT& pin) {
+  return {.dataset = pin.dataset,
+          .version = pin.version,
+          .name = pin.name,
+          .is_named = !pin.id.empty(),
+          .holder = pin.holder,
+          .is_stale = pin.is_stale,
+          .held_bytes = pin.held_bytes,
+          .created_at = DecodeTimestamp(pin.created_at_ms)};
+}
+
+NodeInfo DecodeNode(const wire::NodeStatusT& node) {
+  const auto member = Deserialize<wire::MemberT>(AsBytes(node.member)).value_or(wire::MemberT{});
+  return {.name = member.name,
+          .is_regional = member.is_regional,
+          .is_alive = member.is_available,
+          .rack = member.rack,
+          .addresses = member.addresses,
+          .metrics_address = node.metrics_address,
+          .capacity_bytes = member.capacity,
+          .heartbeat_age = std::optional<std::chrono::milliseconds>(node.heartbeat_age_ms),
+          .activity = node.activity};
+}
+
+template <typename Element, typename Decoder>
+auto DecodeAll(const std::vector<Element>& elements, Decoder decode) {
+  return elements | std::views::transform(decode) | std::ranges::to<std::vector>();
+}
+
+ReadPlan MakePlan(const wire::VersionT& version, std::string pin, MemberListPtr members) {
+  return {DecodeVersion(version), version.manifest_root, version.source, std::move(pin),
+          std::move(members)};
+}
+
+template <typename T>
+bool IsFinal(const Result<T>& result) {
+  return result || !result.error().IsRetryable();
+}
+
+}  // namespace
+
+MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      service_(
+          std::make_unique<MetaChannel>(runtime, rpc, options_.metadata, options_.retry_timeout)),
+      members_(std::make_unique<MemberCache>()),
+      direct_pins_(std::make_unique<PinSession>(
+          runtime.random(), *service_,
+          PinSession::Options{
+              .host = options_.host, .boot_id = options_.process.boot_id, .is_direct = true})) {
+  if (!options_.node.empty()) {
+    node_ = std::make_unique<MetaChannel>(runtime, rpc, std::vector{options_.node}, 0s);
+  }
+}
+
+MetaClient::~MetaClient() = default;
+
+Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
+  const wire::PinGroupT group{.dataset = std::move(request.dataset),
+                              .version = request.version,
+                              .holders = {EncodeHolder(options_.process, {})},
+                              .named_pin = std::move(request.named_pin),
+                              .parent_pin = std::move(request.parent_pin)};
+  if (node_) {
+    Result<ReadPlan> plan =
+        co_await WithTimeout(runtime_.clock(), options_.retry_timeout, OpenThroughNode(group));
+    if (IsFinal(plan)) co_return plan;
+  }
+  co_return co_await OpenDirectly(group);
+}
+
+Task<Result<ReadPlan>> MetaClient::OpenThroughNode(const wire::PinGroupT& request) {
+  Result<wire::LocalOpenReplyT> reply = co_await node_->Call(kOpenLocally, request);
+  if (!reply) co_return std::unexpected(reply.error());
+  const auto version = Deserialize<wire::VersionT>(AsBytes(reply->version));
+  if (!version) co_return std::unexpected(version.error());
+  // Reads are correct with any member list, so a failed refresh does not fail the open.
+  if (reply->member_list_number > members_->list()->number) {
+    std::ignore = co_await RefreshMembers(*node_);
+  }
+  co_return MakePlan(*version, std::move(reply->pin), members_->list());
+}
+
+Task<Result<ReadPlan>> MetaClient::OpenDirectly(const wire::PinGroupT& request) {
+  if (const Status status = co_await RefreshMembers(*service_); !status) {
+    co_return std::unexpected(status.error());
+  }
+  if (tasks_.empty()) tasks_.Spawn(SynchronizeDirectPins());
+  Result<PinnedVersion> opened = co_await direct_pins_->Open(request);
+  if (!opened) co_return std::unexpected(opened.error());
+  co_return MakePlan(opened->version, std::move(opened->pin), members_->list());
+}
+
+Task<> MetaClient::SynchronizeDirectPins() {
+  while (true) {
+    co_await runtime_.clock().Sleep(kDirectPinSynchronizationInterval);
+    std::ignore = co_await direct_pins_->Synchronize();
+  }
+}
+
+Task<Status> MetaClient::Close(std::string dataset, std::string pin) {
+  if (node_ && direct_pins_->FindHolder(pin) == nullptr) {
+    const Result<wire::EmptyT> reply =
+        co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
+                             node_->Call(kReleaseProcessPins, {.dataset = dataset, .pins = {pin}}));
+    if (IsFinal(reply)) co_return DiscardValue(reply);
+  }
+  co_return co_await direct_pins_->Release(std::move(dataset), std::move(pin));
+}
+
+Task<Status> MetaClient::RefreshMembers(MetaChannel& channel) {
+  Result<wire::MemberUpdateT> update = co_await channel.Call(kGetMembers, members_->MakeRequest());
+  if (!update) co_return std::unexpected(update.error());
+  members_->ApplyUpdate(std::move(*update));
+  co_return {};
+}
+
+Task<Result<MemberListPtr>> MetaClient::GetMembers() {
+  co_return (co_await RefreshMembers(*service_)).transform([this] { return members_->list(); });
+}
+
+Task<Result<PinInfo>> MetaClient::CreatePin(std::string dataset, uint64_t version,
+                                            std::string name) {
+  wire::NamedPinRequestT request{.dataset = std::move(dataset),
+                                 .name = std::move(name),
+                                 .id = GenerateId(runtime_.random()),
+                                 .version = version};
+  co_return (co_await CreateNamedPin(*service_, std::move(request))).transform(DecodePin);
+}
+
+Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
+  if (dataset.empty() || name.empty()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a release needs a dataset and a pin name");
+  }
+  // Releasing by id keeps a retry from releasing a later pin of the same name.
+  const Result<wire::PinListT> list =
+      co_await service_->Call(kListPins, {.dataset = dataset, .name = name});
+  if (!list) co_return std::unexpected(list.error());
+  if (list->pins.empty()) {
+    co_return MakeError(ErrorCode::kNotFound, "dataset '{}' has no pin '{}'", dataset, name);
+  }
+  const std::string& id = list->pins.front().id;
+  if (id.empty()) co_return co_await Close(std::move(dataset), std::move(name));
+  co_return DiscardValue(co_await service_->Call(
+      kReleaseNamedPin,
+      {.dataset = dataset, .name = name, .id = id, .request_id = GenerateId(runtime_.random())}));
+}
+
+Task<Result<std::vector<PinInfo>>> MetaClient::ListPins(std::string dataset) {
+  const auto list = co_await service_->Call(kListPins, {.dataset = std::move(dataset)});
+  if (!list) co_return std::unexpected(list.error());
+  co_return DecodeAll(list->pins, DecodePin);
+}
+
+Task<Result<DraftInfo>> MetaClient::BeginDraft(DraftRequest request) {
+  if (request.name.empty()) request.name = GenerateId(runtime_.random());
+  if (request.token.empty()) request.token = GenerateId(runtime_.random());
+  return service_->Call(kBeginDraft, std::move(request));
+}
+
+Task<Result<DraftInfo>> MetaClient::JoinDraft(std::string dataset, std::string attempt) {
+  return service_->Call(kJoinDraft, {.dataset = std::move(dataset), .attempt = std::move(attempt)});
+}
+
+Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, std::string writer,
+                                      std::string fragment) {
+  co_return DiscardValue(co_await service_->Call(kFinishWriter, {.dataset = std::move(dataset),
+                                                                 .attempt = std::move(attempt),
+                                                                 .writer = std::move(writer),
+                                                                 .fragment = std::move(fragment)}));
+}
+
+Task<Result<VersionInfo>> MetaClient::Commit(std::string dataset, std::string attempt,
+                                             std::vector<std::string> writers) {
+  wire::CommitRequestT request{
+      .dataset = std::move(dataset), .attempt = std::move(attempt), .writers = std::move(writers)};
+  co_return (co_await service_->Call(kCommitDraft, std::move(request))).transform(DecodeVersion);
+}
+
+Task<Status> MetaClient::AbortDraft(std::string dataset, std::string attempt) {
+  co_return DiscardValue(co_await service_->Call(
+      kAbortDraft, {.dataset = std::move(dataset), .attempt = std::move(attempt)}));
+}
+
+Task<Result<std::vector<DatasetInfo>>> MetaClient::ListDatasets() {
+  const auto list = co_await service_->Call(kListDatasets, {});
+  if (!list) co_return std::unexpected(list.error());
+  co_return DecodeAll(list->datasets, DecodeDataset);
+}
+
+Task<Result<std::vector<VersionInfo>>> MetaClient::ListVersions(std::string dataset) {
+  const auto list = co_await service_->Call(kListVersions, {.dataset = std::move(dataset)});
+  if (!list) co_return std::unexpected(list.error());
+  co_return DecodeAll(list->versions, DecodeVersion);
+}
+
+Task<Status> MetaClient::DeleteVersion(std::string dataset, uint64_t version) {
+  co_return DiscardValue(
+      co_await service_->Call(kDeleteVersion, {.dataset = std::move(dataset),
+                                               .version = version,
+                                               .request_id = GenerateId(runtime_.random())}));
+}
+
+Task<Status> MetaClient::SetRetention(std::string dataset, uint64_t retain_count) {
+  co_return DiscardValue(
+      co_await service_->Call(kSetRetention, {.dataset = std::move(dataset),
+                                              .retain_count = retain_count,
+                                              .request_id = GenerateId(runtime_.random())}));
+}
+
+Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {
+  const auto reply = co_await service_->Call(kCollectGarbage, {.is_dry_run = is_dry_run});
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return CollectionReport{reply->version_count, reply->draft_count, reply->blob_count,
+                             reply->freed_bytes};
+}
+
+Task<Result<RecoveryReport>> MetaClient::Recover() {
+  const auto reply = co_await service_->Call(kRecoverCatalog, {});
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
+}
+
+Task<Status> MetaClient::ReleaseHost(std::string host) {
+  co_return DiscardValue(co_await service_->Call(kReleaseHost, {.host = std::move(host)}));
+}
+
+Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
+  const auto reply = co_await service_->Call(kGetClusterStatus, {});
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return ClusterStatus{.cluster_id = reply->cluster_id,
+                          .source = reply->source,
+                          .needs_recovery = reply->needs_recovery,
+                          .awaited_hosts = reply->awaited_hosts,
+                          .nodes = DecodeAll(reply->nodes, DecodeNode)};
+}
+
+}  // namespace tidepool

@@ -1,0 +1,184 @@
+#include "control/pin_session.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <utility>
+
+namespace tidepool {
+
+wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner) {
+  return {.boot_id = process.boot_id,
+          .pid_namespace = process.pid_namespace,
+          .pid = process.pid,
+          .start_time = process.start_time,
+          .owner = std::move(owner)};
+}
+
+ProcessIdentity DecodeHolder(const wire::HolderT& holder) {
+  return {holder.boot_id, holder.pid_namespace, holder.pid, holder.start_time};
+}
+
+Task<Result<wire::PinT>> CreateNamedPin(MetaChannel& service, wire::NamedPinRequestT request) {
+  while (true) {
+    Result<wire::PinListT> reply = co_await service.Call(kCreateNamedPin, request);
+    if (!reply) co_return std::unexpected(reply.error());
+    if (!reply->pins.empty()) co_return std::move(reply->pins.front());
+    request.release_count = reply->release_count;
+  }
+}
+
+PinSession::PinSession(Random& random, MetaChannel& service, Options options)
+    : random_(random),
+      service_(service),
+      options_(std::move(options)),
+      id_prefix_(std::format("{:016x}-", random())),
+      opens_(
+          {.max_weight = kMaxPinsPerRequest},
+          [this](const std::string&, const OpenBatcher::Batch& batch) { return OpenBatch(batch); }),
+      releases_({.max_weight = kMaxPinsPerRequest},
+                std::bind_front(&PinSession::ReleaseBatch, this)) {}
+
+Task<Result<PinnedVersion>> PinSession::Open(wire::PinGroupT request) {
+  std::string key =
+      std::format("{:?}{}{:?}{:?}{:?}", request.dataset, request.version, request.named_pin,
+                  request.parent_pin, request.holders.front().owner);
+  return opens_.Submit(std::move(key), std::move(request));
+}
+
+Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
+  wire::PinGroupT group = batch.front()->request;
+  group.id = id_prefix_ + std::to_string(++group_count_);
+  group.host = options_.host;
+  group.is_direct = options_.is_direct;
+  group.epoch = epoch_;
+  group.holders.resize(batch.size());
+  for (uint32_t index = 0; index < batch.size(); ++index) {
+    group.holders[index] = batch[index]->request.holders.front();
+    group.holders[index].index = index;
+  }
+
+  pending_epochs_[group.id] = epoch_;
+  const Result<wire::VersionT> version = co_await OpenGroup(group);
+  pending_epochs_.erase(group.id);
+  if (!version) co_return std::unexpected(version.error());
+
+  group.version = version->number;
+  for (const auto& [entry, holder] : std::views::zip(batch, group.holders)) {
+    entry->reply = PinnedVersion{*version, FormatProcessPinName(group.id, holder.index)};
+    if (entry->is_cancelled) StartRelease(group, holder);
+  }
+  groups_.emplace(group.id, group);
+  co_return {};
+}
+
+Task<Result<wire::VersionT>> PinSession::OpenGroup(const wire::PinGroupT& group) {
+  while (true) {
+    Result<wire::VersionT> version = co_await service_.Call(kOpenVersion, group);
+    if (version || group.named_pin.empty() || version.error().code != ErrorCode::kNotFound) {
+      co_return version;
+    }
+    const Result<wire::PinT> pin =
+        co_await CreateNamedPin(service_, {.dataset = group.dataset,
+                                           .name = group.named_pin,
+                                           .id = GenerateId(random_),
+                                           .version = group.version,
+                                           .owner = group.holders.front().owner});
+    if (!pin) co_return std::unexpected(pin.error());
+  }
+}
+
+Task<Status> PinSession::Release(std::string dataset, std::string pin) {
+  const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
+  if (!name) co_return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a process pin", pin);
+  if (const auto group = groups_.find(name->group_id); group != groups_.end()) {
+    std::erase_if(group->second.holders,
+                  [&](const wire::HolderT& holder) { return holder.index == name->index; });
+    if (group->second.holders.empty()) groups_.erase(group);
+  }
+  co_return co_await releases_.Submit(std::move(dataset), std::move(pin));
+}
+
+Task<Status> PinSession::ReleaseBatch(const std::string& dataset,
+                                      const ReleaseBatcher::Batch& batch) {
+  wire::ReleaseRequestT request{.dataset = dataset};
+  for (const auto& entry : batch) request.pins.push_back(entry->request);
+  co_return DiscardValue(co_await service_.Call(kReleaseProcessPins, std::move(request)));
+}
+
+void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT& holder) {
+  tasks_.Spawn([this, dataset = group.dataset,
+                pin = FormatProcessPinName(group.id, holder.index)]() -> Task<> {
+    std::ignore = co_await Release(dataset, pin);
+  });
+}
+
+Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
+  while (true) {
+    wire::HostPinsT request{.host = options_.host, .boot_id = options_.boot_id, .epoch = epoch_};
+    for (const wire::PinGroupT& group : groups_ | std::views::values) {
+      if (group.epoch < epoch_) request.groups.push_back(group);
+    }
+    // The reply to an older open may still deliver a pin that only the lost catalog held.
+    request.is_complete =
+        is_complete_ && std::ranges::none_of(pending_epochs_ | std::views::values,
+                                             [&](uint64_t epoch) { return epoch < epoch_; });
+    Result<wire::HostPinsT> reply = co_await service_.Call(kSynchronizePins, request);
+    if (!reply) co_return reply;
+    if (std::exchange(epoch_, reply->epoch) != reply->epoch) continue;
+    for (const wire::PinGroupT& restored : request.groups) {
+      if (const auto group = groups_.find(restored.id); group != groups_.end()) {
+        group->second.epoch = epoch_;
+      }
+    }
+    co_return reply;
+  }
+}
+
+Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
+  const std::map<std::string, wire::PinGroupT> earlier_groups = groups_;
+  Result<wire::HostPinsT> catalog = co_await ExchangePins();
+  if (!catalog) co_return std::unexpected(catalog.error());
+
+  std::vector<wire::PinGroupT> direct_groups;
+  for (wire::PinGroupT& group : catalog->groups) {
+    if (groups_.contains(group.id) || pending_epochs_.contains(group.id) ||
+        earlier_groups.contains(group.id)) {
+      continue;
+    }
+    if (group.id.starts_with(id_prefix_)) {
+      for (const wire::HolderT& holder : group.holders) StartRelease(group, holder);
+    } else if (group.is_direct) {
+      direct_groups.push_back(std::move(group));
+    } else if (!options_.is_direct) {
+      group.epoch = epoch_;
+      groups_.emplace(group.id, group);
+    }
+  }
+  is_complete_ = is_complete_ || (catalog->is_complete && !options_.is_direct);
+  co_return direct_groups;
+}
+
+wire::HostPinsT PinSession::ExportState() const {
+  return {.host = options_.host,
+          .epoch = epoch_,
+          .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
+          .is_complete = is_complete_};
+}
+
+void PinSession::ImportState(wire::HostPinsT state) {
+  if (state.host != options_.host) return;
+  epoch_ = state.epoch;
+  is_complete_ = state.is_complete;
+  for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
+}
+
+const wire::HolderT* PinSession::FindHolder(const std::string& pin) const {
+  const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
+  if (!name || !groups_.contains(name->group_id)) return nullptr;
+  const std::vector<wire::HolderT>& holders = groups_.at(name->group_id).holders;
+  const auto holder = std::ranges::find(holders, name->index, &wire::HolderT::index);
+  return holder == holders.end() ? nullptr : &*holder;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/batcher.h"
+#include "control/meta_channel.h"
+#include "control/process_identity.h"
+
+namespace tidepool {
+
+wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner);
+ProcessIdentity DecodeHolder(const wire::HolderT& holder);
+
+// Returns the named pin of `request`, creating it if necessary.
+Task<Result<wire::PinT>> CreateNamedPin(MetaChannel& service, wire::NamedPinRequestT request);
+
+struct PinnedVersion {
+  wire::VersionT version;
+  std::string pin;
+};
+
+// The process pins that one node, or one client without a node, holds in the catalog. Concurrent
+// opens of one version share a request and a catalog record. Not thread-safe.
+class PinSession {
+ public:
+  struct Options {
+    std::string host;
+    std::string boot_id;
+    bool is_direct = false;
+  };
+
+  PinSession(Random& random, MetaChannel& service, Options options);
+
+  // `request` selects a version and has one holder.
+  Task<Result<PinnedVersion>> Open(wire::PinGroupT request);
+  // If it fails, a later Synchronize() completes the release.
+  Task<Status> Release(std::string dataset, std::string pin);
+  // Runs Release() in the background.
+  void StartRelease(const wire::PinGroupT& group, const wire::HolderT& holder);
+
+  // Reconciles the session with the catalog: registers pins again after a recovery, adopts the
+  // pins of the node's previous process, and releases those left by failed or duplicated requests.
+  // Returns the groups that other clients on this machine created without a node.
+  Task<Result<std::vector<wire::PinGroupT>>> Synchronize();
+
+  [[nodiscard]] wire::HostPinsT ExportState() const;
+  void ImportState(wire::HostPinsT state);
+
+  [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
+  [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
+  [[nodiscard]] uint64_t epoch() const { return epoch_; }
+
+ private:
+  using OpenBatcher = Batcher<wire::PinGroupT, PinnedVersion>;
+  using ReleaseBatcher = Batcher<std::string, void>;
+
+  Task<Status> OpenBatch(const OpenBatcher::Batch& batch);
+  Task<Result<wire::VersionT>> OpenGroup(const wire::PinGroupT& group);
+  Task<Status> ReleaseBatch(const std::string& dataset, const ReleaseBatcher::Batch& batch);
+  // Repeats the exchange until the request and the reply have the same epoch.
+  Task<Result<wire::HostPinsT>> ExchangePins();
+
+  Random& random_;
+  MetaChannel& service_;
+  Options options_;
+  std::string id_prefix_;  // Of the groups that this object creates.
+  uint64_t group_count_ = 0;
+  uint64_t epoch_ = 0;
+  bool is_complete_ = false;
+  std::map<std::string, wire::PinGroupT> groups_;
+  std::map<std::string, uint64_t> pending_epochs_;  // Of the opens in progress, by group id.
+  OpenBatcher opens_;
+  ReleaseBatcher releases_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,61 @@
+#include "control/protocol.h"
+
+#include <charconv>
+#include <format>
+
+namespace tidepool {
+namespace {
+
+constexpr std::string_view kProcessPinPrefix = "process-";
+
+}  // namespace
+
+void RegisterControlPing(RpcServer& server) {
+  RegisterControlMethod(
+      server, kControlPing,
+      [](wire::EmptyT request, const PeerIdentity&) -> Task<Result<wire::EmptyT>> {
+        co_return request;
+      });
+}
+
+std::string FormatProcessPinName(std::string_view group_id, uint32_t index) {
+  return std::format("{}{}.{}", kProcessPinPrefix, group_id, index);
+}
+
+std::optional<ProcessPinName> ParseProcessPinName(std::string_view name) {
+  if (!name.starts_with(kProcessPinPrefix)) return std::nullopt;
+  name.remove_prefix(kProcessPinPrefix.size());
+  const size_t separator = name.rfind('.');
+  if (separator == std::string_view::npos) return std::nullopt;
+  ProcessPinName parsed{.group_id = std::string(name.substr(0, separator))};
+  const auto [end, error] = std::from_chars(name.begin() + separator + 1, name.end(), parsed.index);
+  if (error != std::errc() || end != name.end()) return std::nullopt;
+  return parsed;
+}
+
+Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin) {
+  if (peer.name == owner || peer.roles.Contains(Role::kAdmin)) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "pin '{}' belongs to '{}': only its owner or an administrator can release it",
+                   pin, owner);
+}
+
+wire::MemberT EncodeMember(const Member& member) {
+  return {.name = member.name,
+          .is_regional = member.role == NodeRole::kRegional,
+          .addresses = member.addresses,
+          .rack = member.rack,
+          .capacity = member.capacity,
+          .is_available = member.is_available};
+}
+
+Member DecodeMember(wire::MemberT member) {
+  return {.name = std::move(member.name),
+          .role = member.is_regional ? NodeRole::kRegional : NodeRole::kHost,
+          .addresses = std::move(member.addresses),
+          .rack = std::move(member.rack),
+          .capacity = member.capacity,
+          .is_available = member.is_available};
+}
+
+}  // namespace tidepool

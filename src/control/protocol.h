@@ -1,0 +1,126 @@
+// The methods of the metadata service and the host agent. Every method is idempotent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/serialization.h"
+#include "control/control_generated.h"
+#include "format/members.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace tidepool {
+
+inline constexpr Duration kHeartbeatInterval = 1s;
+inline constexpr size_t kMaxActivitySize = 4096;
+inline constexpr size_t kMaxPinsPerRequest = 32;
+
+inline constexpr RoleSet kPublisherRoles = {Role::kPublisher, Role::kAdmin};
+inline constexpr RoleSet kAdminRoles = {Role::kAdmin};
+inline constexpr RoleSet kNodeRoles = {Role::kNode};
+
+// A call of kUnbounded duration has no deadline for as long as its server answers pings.
+enum class CallDuration : uint8_t { kBounded, kUnbounded };
+
+template <typename Request, typename Reply>
+struct ControlMethod {
+  uint16_t index = 0;
+  RoleSet allowed_roles = kAllRoles;
+  CallDuration duration = CallDuration::kBounded;
+
+  [[nodiscard]] constexpr Method GetId() const {
+    return static_cast<Method>(kControlMethodBase + index);
+  }
+};
+
+// Served by both the metadata service and the host agent.
+inline constexpr ControlMethod<wire::EmptyT, wire::EmptyT> kControlPing{0};
+inline constexpr ControlMethod<wire::MemberRequestT, wire::MemberUpdateT> kGetMembers{1};
+inline constexpr ControlMethod<wire::ReleaseRequestT, wire::EmptyT> kReleaseProcessPins{2};
+
+// Served by the host agent. The request has one holder.
+inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLocally{3};
+
+// Served by the metadata service.
+inline constexpr ControlMethod<wire::HeartbeatT, wire::HeartbeatReplyT> kHeartbeat{4, kNodeRoles};
+inline constexpr ControlMethod<wire::PinGroupT, wire::VersionT> kOpenVersion{5};
+inline constexpr ControlMethod<wire::HostPinsT, wire::HostPinsT> kSynchronizePins{6};
+// The reply lists no pin if the request must be repeated with the reply's `release_count`.
+inline constexpr ControlMethod<wire::NamedPinRequestT, wire::PinListT> kCreateNamedPin{7};
+inline constexpr ControlMethod<wire::NamedReleaseRequestT, wire::EmptyT> kReleaseNamedPin{8};
+inline constexpr ControlMethod<wire::PinQueryT, wire::PinListT> kListPins{9};
+inline constexpr ControlMethod<wire::EmptyT, wire::DatasetListT> kListDatasets{10};
+inline constexpr ControlMethod<wire::DatasetRequestT, wire::VersionListT> kListVersions{11};
+inline constexpr ControlMethod<wire::EmptyT, wire::ClusterStatusT> kGetClusterStatus{12};
+inline constexpr ControlMethod<wire::DraftRequestT, wire::DraftT> kBeginDraft{13, kPublisherRoles};
+inline constexpr ControlMethod<wire::AttemptRequestT, wire::DraftT> kJoinDraft{14, kPublisherRoles};
+inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter{15,
+                                                                                 kPublisherRoles};
+inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraft{
+    16, kPublisherRoles, CallDuration::kUnbounded};
+inline constexpr ControlMethod<wire::AttemptRequestT, wire::EmptyT> kAbortDraft{17,
+                                                                                kPublisherRoles};
+inline constexpr ControlMethod<wire::DeleteRequestT, wire::EmptyT> kDeleteVersion{18,
+                                                                                  kPublisherRoles};
+inline constexpr ControlMethod<wire::RetentionRequestT, wire::EmptyT> kSetRetention{
+    19, kPublisherRoles};
+inline constexpr ControlMethod<wire::CollectRequestT, wire::CollectReplyT> kCollectGarbage{
+    20, kAdminRoles, CallDuration::kUnbounded};
+inline constexpr ControlMethod<wire::EmptyT, wire::RecoverReplyT> kRecoverCatalog{
+    21, kAdminRoles, CallDuration::kUnbounded};
+inline constexpr ControlMethod<wire::HostRequestT, wire::EmptyT> kReleaseHost{22, kAdminRoles};
+
+// `handler(Request, const PeerIdentity&)` returns a Task<Result<Reply>>.
+template <typename Request, typename Reply, typename Handler>
+void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> method,
+                           Handler handler) {
+  server.RegisterUnary(
+      method.GetId(), method.allowed_roles,
+      [handler = std::move(handler)](ServerCall& call) -> Task<Result<Message>> {
+        Result<Request> request = Deserialize<Request>(call.request().header.span());
+        if (!request) co_return std::unexpected(request.error());
+        const Result<Reply> reply = co_await handler(std::move(*request), call.peer());
+        if (!reply) co_return std::unexpected(reply.error());
+        co_return Message{.header = Serialize(*reply)};
+      });
+}
+
+void RegisterControlPing(RpcServer& server);
+
+template <typename Reply>
+Result<Reply> DecodeReply(const Result<Message>& reply) {
+  if (!reply) return std::unexpected(reply.error());
+  return Deserialize<Reply>(reply->header.span());
+}
+
+// Serializes a table for a string field of another table, or for the catalog.
+template <typename Object>
+std::string SerializeToString(const Object& object) {
+  return std::string(AsString(Serialize(object).span()));
+}
+
+template <typename T>
+Status DiscardValue(const Result<T>& result) {
+  return result.transform([](const T&) {});
+}
+
+struct ProcessPinName {
+  std::string group_id;
+  uint32_t index = 0;
+};
+
+// Process pins are named "process-GROUP_ID.INDEX". Named pins cannot have that form.
+std::string FormatProcessPinName(std::string_view group_id, uint32_t index);
+std::optional<ProcessPinName> ParseProcessPinName(std::string_view name);
+
+// Fails with kPermissionDenied unless `peer` is `owner` or an administrator.
+Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin);
+
+wire::MemberT EncodeMember(const Member& member);
+Member DecodeMember(wire::MemberT member);
+
+}  // namespace tidepool

@@ -1,0 +1,70 @@
+#include "control/state_file.h"
+
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kTrailerSize = 16;
+constexpr size_t kMaxFileSize = size_t{64} << 20;
+// Seeds the checksum, so a file of another format version is ignored.
+constexpr uint64_t kStateFormatVersion = 1;
+
+std::string MakeTrailer(ByteView content) {
+  return std::format("{:016x}", ComputeHash64(content, kStateFormatVersion));
+}
+
+}  // namespace
+
+StateFile::StateFile(Disk& disk, std::string directory, std::string_view name,
+                     std::function<Buffer()> serialize)
+    : disk_(disk),
+      directory_(std::move(directory)),
+      path_(std::format("{}/{}", directory_, name)),
+      serialize_(std::move(serialize)),
+      writes_({}, [this](const auto&, const auto&) { return WriteOrRemove(); }) {}
+
+Task<Result<Buffer>> StateFile::ReadContent() {
+  if (directory_.empty()) co_return Buffer();
+  const Result<std::unique_ptr<File>> file = co_await disk_.Open(path_, {});
+  if (!file) co_return std::unexpected(file.error());
+  const uint64_t size = (co_await (*file)->GetInfo()).value_or(FileInfo{}).size;
+  if (size >= kTrailerSize && size <= kMaxFileSize) {
+    const Buffer bytes = Buffer::AllocateAligned(size);
+    const Buffer content = bytes.Slice(0, size - kTrailerSize);
+    if (co_await (*file)->ReadAt(0, bytes) == size &&
+        AsString(bytes.span()).ends_with(MakeTrailer(content.span()))) {
+      co_return content;
+    }
+  }
+  co_return MakeError(ErrorCode::kMalformedData, "state file {} is corrupt", path_);
+}
+
+Task<Status> StateFile::WriteContent() {
+  if (Status created = co_await disk_.CreateDirectories(directory_); !created) co_return created;
+  const std::string temporary_path = path_ + ".new";
+  const Result<std::unique_ptr<File>> file =
+      co_await disk_.Open(temporary_path, {.create = true, .mode = 0600});
+  if (!file) co_return std::unexpected(file.error());
+  const Buffer content = serialize_();
+  const Buffer bytes =
+      Buffer::FromString(std::string(AsString(content.span())) + MakeTrailer(content.span()));
+  Status status = co_await (*file)->WriteAt(0, bytes);
+  if (status) status = co_await (*file)->Resize(bytes.size());
+  if (status) status = co_await disk_.Rename(temporary_path, path_, RenameMode::kReplace);
+  co_return status;
+}
+
+Task<Status> StateFile::WriteOrRemove() {
+  if (directory_.empty()) co_return {};
+  const Status status = co_await WriteContent();
+  if (!status && co_await disk_.Remove(path_)) {
+    LogWarning("cannot write state file", {{"path", path_}, {"error", status.error().message}});
+  }
+  co_return status;
+}
+
+}  // namespace tidepool

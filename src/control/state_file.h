@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <variant>
+
+#include "base/serialization.h"
+#include "control/batcher.h"
+#include "io/disk.h"
+
+namespace tidepool {
+
+// A checksummed file that carries one value across a restart of the process. It is replaced
+// atomically but never synced, because its content is irrelevant after a reboot.
+class StateFile {
+ public:
+  // `serialize` returns the current value. With an empty `directory`, nothing is stored.
+  StateFile(Disk& disk, std::string directory, std::string_view name,
+            std::function<Buffer()> serialize);
+
+  // Returns a default value if the file is missing or corrupt.
+  template <typename Object>
+  Task<Object> Load() {
+    const Buffer content = (co_await ReadContent()).value_or(Buffer());
+    co_return Deserialize<Object>(content.span()).value_or(Object{});
+  }
+
+  // Concurrent calls share one write. A failure removes the file, since it is outdated.
+  Task<Status> Save() { return writes_.Submit({}, {}); }
+
+ private:
+  Task<Result<Buffer>> ReadContent();
+  Task<Status> WriteContent();
+  Task<Status> WriteOrRemove();
+
+  Disk& disk_;
+  std::string directory_;
+  std::string path_;
+  std::function<Buffer()> serialize_;
+  Batcher<std::monostate, void> writes_;
+};
+
+}  // namespace tidepool
