@@ -44,7 +44,7 @@ struct ImportOptions {
 };
 
 // Streams one object of any size into a draft. Not thread-safe. An object whose writer is
-// destroyed before Close() is discarded.
+// destroyed before Close(), or whose Append() fails, is discarded.
 class ObjectWriter {
  public:
   class Impl;
@@ -59,8 +59,9 @@ class ObjectWriter {
 };
 
 // One writer's handle to an unpublished version. Thread-safe; copies share the writer. Writes are
-// buffered: only Finish() and Commit() promise durability. If a buffered write is lost, both fail,
-// so a partial version is never published. A forked child must join as a writer of its own.
+// buffered: only Finish() and Commit() promise durability. A refused upload stays buffered, so
+// Write, WriteFile, Finish and Commit may be repeated after a retryable error. A forked child must
+// join as a writer of its own.
 class Draft {
  public:
   class Impl;

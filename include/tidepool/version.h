@@ -23,7 +23,7 @@ inline constexpr uint64_t kToEnd = std::numeric_limits<uint64_t>::max();
 struct ObjectInfo {
   std::string key;
   uint64_t size = 0;
-  uint64_t checksum = 0;  // The CRC-64/NVME of the content.
+  uint64_t checksum = 0;  // The XXH3-64 of the content.
 };
 
 struct ListOptions {
@@ -100,8 +100,8 @@ class [[nodiscard]] PendingRead {
   // On return the buffer is no longer accessed, and the callback has either finished or never runs.
   void Cancel();
 
-  // Lets the read outlive this handle. The buffer must stay valid until the callback runs, or
-  // until the last handle of the client is destroyed, which cancels the read.
+  // Lets the read outlive this handle. The buffer must stay valid until the callback runs.
+  // Closing the version ends the read with kCancelled.
   void Detach();
 
  private:
@@ -117,7 +117,8 @@ class Version {
 
   [[nodiscard]] const VersionInfo& GetInfo() const;
 
-  [[nodiscard]] Result<ObjectInfo> Stat(std::string_view key) const;
+  [[nodiscard]] Result<ObjectInfo> Stat(std::string_view key,
+                                        const ReadOptions& options = {}) const;
   [[nodiscard]] Result<ListPage> List(const ListOptions& options = {}) const;
 
   // Fills `buffer` with verified bytes from `offset` and returns their count, which is smaller

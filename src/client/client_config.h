@@ -31,6 +31,11 @@ struct ClientConfig {
   SecurityConfig security;
   SourceConfig source;  // Credentials and overrides. The location comes from the read plan.
   ReadEngineConfig read;
+
+  // Empty without a node.
+  [[nodiscard]] Address GetNodeAddress() const {
+    return node_socket.empty() ? Address() : std::string(kUnixAddressPrefix) + node_socket;
+  }
 };
 
 ClientConfig ParseClientConfig(ConfigTable& table);

@@ -1,1 +1,1 @@
-tidepool_add_module(format DEPENDS tidepool_base tidepool_io)
+tidepool_add_module(format DEPENDS tidepool_base tidepool_io TEST_DEPENDS tidepool_sim)

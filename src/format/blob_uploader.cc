@@ -15,9 +15,8 @@ BlobUploader::BlobUploader(BlobSink sink, std::string prefix, size_t capacity)
 std::string BlobUploader::GenerateName() { return prefix_ + std::to_string(next_sequence_++); }
 
 void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {
-  if (!status_) return;
-  uploading_bytes_ += bytes.size();
-  uploads_.Spawn(UploadBlob(std::move(name), std::move(bytes), kind));
+  pending_bytes_ += bytes.size();
+  uploads_.Spawn(UploadBlob({.name = std::move(name), .bytes = std::move(bytes), .kind = kind}));
 }
 
 PageReference BlobUploader::AddPage(ByteView page) {
@@ -28,15 +27,20 @@ PageReference BlobUploader::AddPage(ByteView page) {
   return PageReference::FromBytes(page_blob_name_, offset, page);
 }
 
-Task<Status> BlobUploader::WaitForCapacity() {
-  while (status_ && !HasCapacity()) co_await upload_ended_.Wait();
-  co_return status_;
-}
+Task<Status> BlobUploader::WaitForCapacity() { return WaitForPendingBytesBelow(capacity_); }
 
 Task<Status> BlobUploader::Flush() {
   UploadPages();
-  while (status_ && uploading_bytes_ > 0) co_await upload_ended_.Wait();
-  co_return status_;
+  co_return co_await WaitForPendingBytesBelow(1);
+}
+
+Task<Status> BlobUploader::WaitForPendingBytesBelow(size_t limit) {
+  while (pending_bytes_ >= limit) {
+    for (Blob& blob : std::exchange(failed_blobs_, {})) uploads_.Spawn(UploadBlob(std::move(blob)));
+    co_await upload_ended_.Wait();
+    if (!failed_blobs_.empty()) co_return last_failure_;
+  }
+  co_return {};
 }
 
 void BlobUploader::UploadPages() {
@@ -45,12 +49,13 @@ void BlobUploader::UploadPages() {
               ChunkKind::kMetadata);
 }
 
-Task<> BlobUploader::UploadBlob(std::string name, Buffer bytes, ChunkKind kind) {
-  const Status status = co_await sink_(name, bytes, kind);
-  if (!status && status_) {
-    status_ = AddContext(status.error(), std::format("cannot store blob '{}'", name));
+Task<> BlobUploader::UploadBlob(Blob blob) {
+  if (const Status status = co_await sink_(blob.name, blob.bytes, blob.kind)) {
+    pending_bytes_ -= blob.bytes.size();
+  } else {
+    last_failure_ = AddContext(status.error(), std::format("cannot store blob '{}'", blob.name));
+    failed_blobs_.push_back(std::move(blob));
   }
-  uploading_bytes_ -= bytes.size();
   upload_ended_.NotifyAll();
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -15,8 +16,8 @@ namespace tidepool {
 using BlobSink = std::function<Task<Status>(std::string name, Buffer bytes, ChunkKind kind)>;
 
 // Names blobs, packs pages into them and uploads them in the background. Producers bound its
-// memory by awaiting WaitForCapacity() between writes. The first failed upload is returned by
-// every later wait, so nothing that references a lost blob is ever reported as durable.
+// memory by awaiting WaitForCapacity() between writes. A blob whose upload fails is kept: the wait
+// returns the error, and the next wait uploads it again.
 class BlobUploader {
  public:
   // `prefix` comes from GenerateBlobPrefix. `capacity` is the bytes being uploaded at a time.
@@ -27,14 +28,21 @@ class BlobUploader {
   // The page is readable after the next Flush().
   PageReference AddPage(ByteView page);
 
-  [[nodiscard]] bool HasCapacity() const { return status_ && uploading_bytes_ < capacity_; }
+  [[nodiscard]] bool HasCapacity() const { return pending_bytes_ < capacity_; }
   Task<Status> WaitForCapacity();
   // Waits until everything that was added is durable.
   Task<Status> Flush();
 
  private:
+  struct Blob {
+    std::string name;
+    Buffer bytes;
+    ChunkKind kind;
+  };
+
   void UploadPages();
-  Task<> UploadBlob(std::string name, Buffer bytes, ChunkKind kind);
+  Task<> UploadBlob(Blob blob);
+  Task<Status> WaitForPendingBytesBelow(size_t limit);
 
   BlobSink sink_;
   std::string prefix_;
@@ -42,8 +50,9 @@ class BlobUploader {
   uint64_t next_sequence_ = 0;
   std::string page_blob_name_;
   std::string page_blob_;
-  size_t uploading_bytes_ = 0;
-  Status status_;
+  size_t pending_bytes_ = 0;  // In blobs that are being uploaded or have failed.
+  std::vector<Blob> failed_blobs_;
+  Status last_failure_;
   Signal upload_ended_;
   TaskGroup uploads_;
 };

@@ -1,0 +1,1 @@
+tidepool_add_module(client DEPENDS tidepool_control tidepool_read tidepool_cache tidepool_source)

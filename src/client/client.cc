@@ -1,0 +1,106 @@
+#include "tidepool/client.h"
+
+#include <utility>
+
+#include "base/config.h"
+#include "client/client_impl.h"
+
+namespace tidepool {
+namespace {
+
+// Calls a MetaClient method on the I/O thread and blocks for its result.
+template <typename T, typename... Parameters>
+Result<T> CallMeta(Client::Impl& client, Task<Result<T>> (MetaClient::*method)(Parameters...),
+                   const auto&... arguments) {
+  return client.GetThread().and_then([&](IoThread* thread) {
+    return thread->Run([&] { return (thread->core().meta().*method)(Parameters(arguments)...); });
+  });
+}
+
+}  // namespace
+
+Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+Result<Client> Client::Connect(ClientOptions options) {
+  return ParseConfig(FindClientConfig(options.config_path).and_then(ConfigTable::LoadFile),
+                     ParseClientConfig)
+      .transform([&](ClientConfig config) {
+        return Client(std::make_shared<Impl>(std::move(config), std::move(options.is_interrupted)));
+      });
+}
+
+Result<Version> Client::Open(std::string_view dataset, const OpenOptions& options) const {
+  return OpenVersion(
+      impl_,
+      {.dataset = std::string(dataset), .version = options.version, .named_pin = options.pin},
+      options.pin);
+}
+
+Result<Version> Client::OpenHandle(std::string_view handle) const {
+  return OpenVersionHandle(impl_, handle);
+}
+
+Result<Draft> Client::Publish(std::string_view dataset, const PublishOptions& options) const {
+  return OpenDraft(impl_,
+                   [&](ClientCore& core) { return core.Publish(std::string(dataset), options); });
+}
+
+Result<Draft> Client::JoinDraft(std::string_view handle, std::string_view writer) const {
+  const Result<DatasetPath> path = ParseDatasetPath(handle);
+  if (!path || path->version != kLatestVersion || path->key.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a draft handle", handle);
+  }
+  return OpenDraft(impl_, [&](ClientCore& core) {
+    return core.JoinDraft(path->dataset, path->key, std::string(writer));
+  });
+}
+
+Result<std::vector<DatasetInfo>> Client::ListDatasets() const {
+  return CallMeta(*impl_, &MetaClient::ListDatasets);
+}
+
+Result<std::vector<VersionInfo>> Client::ListVersions(std::string_view dataset) const {
+  return CallMeta(*impl_, &MetaClient::ListVersions, dataset);
+}
+
+Result<PinInfo> Client::CreatePin(std::string_view dataset, uint64_t version,
+                                  std::string_view name) const {
+  return CallMeta(*impl_, &MetaClient::CreatePin, dataset, version, name);
+}
+
+Result<std::vector<PinInfo>> Client::ListPins(std::string_view dataset) const {
+  return CallMeta(*impl_, &MetaClient::ListPins, dataset);
+}
+
+Status Client::ReleasePin(std::string_view dataset, std::string_view name) const {
+  return CallMeta(*impl_, &MetaClient::ReleasePin, dataset, name);
+}
+
+Status Client::ReleaseHost(std::string_view host) const {
+  return CallMeta(*impl_, &MetaClient::ReleaseHost, host);
+}
+
+Status Client::DeleteVersion(std::string_view dataset, uint64_t version) const {
+  return CallMeta(*impl_, &MetaClient::DeleteVersion, dataset, version);
+}
+
+Status Client::SetRetention(std::string_view dataset, uint64_t retain_count) const {
+  return CallMeta(*impl_, &MetaClient::SetRetention, dataset, retain_count);
+}
+
+Result<CollectionReport> Client::CollectGarbage(bool is_dry_run) const {
+  return CallMeta(*impl_, &MetaClient::CollectGarbage, is_dry_run);
+}
+
+Result<RecoveryReport> Client::Recover() const { return CallMeta(*impl_, &MetaClient::Recover); }
+
+Result<ClusterStatus> Client::GetClusterStatus() const {
+  return CallMeta(*impl_, &MetaClient::GetClusterStatus);
+}
+
+ReadCounters Client::GetReadCounters() const {
+  const IoThread* thread = impl_->FindThread();
+  return thread == nullptr ? ReadCounters() : thread->core().GetReadCounters();
+}
+
+}  // namespace tidepool

@@ -1,0 +1,61 @@
+#include "client/client_config.h"
+
+#include <cstdlib>
+
+#include "base/config.h"
+#include "format/chunk.h"
+#include "tidepool/client.h"
+
+namespace tidepool {
+namespace {
+
+std::filesystem::path GetEnvironmentPath(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+}  // namespace
+
+ClientConfig ParseClientConfig(ConfigTable& table) {
+  ClientConfig config;
+  config.metadata = table.GetStrings("metadata");
+  if (config.metadata.empty()) table.Reject("metadata", "must list at least one HOST:PORT");
+  for (const Address& address : config.metadata) {
+    if (const auto parsed = ParseHostPort(address); !parsed) {
+      table.Reject("metadata", parsed.error().message);
+    }
+  }
+  config.node_socket = table.GetPath("node_socket");
+  config.node_name = table.GetString("node_name");
+  config.metadata_timeout = table.GetDuration("metadata_timeout", config.metadata_timeout);
+  config.manifest_cache = table.GetSize("manifest_cache", config.manifest_cache);
+  config.upload_buffer = table.GetSize("upload_buffer", config.upload_buffer);
+  if (config.upload_buffer < kChunkSize) table.Reject("upload_buffer", "must be at least 1 MiB");
+  config.read_ahead = table.GetSize("read_ahead", config.read_ahead);
+  config.security = table.ParseTable("security", ParseSecurityConfig);
+  config.source = table.ParseTable("source", ParseSourceConfig);
+  config.read = table.ParseTable("read", ParseReadEngineConfig);
+  return config;
+}
+
+std::filesystem::path GetDefaultDataDirectory() {
+  const std::filesystem::path state_directory = GetEnvironmentPath("XDG_STATE_HOME");
+  if (!state_directory.empty()) return state_directory / "tidepool";
+  return GetEnvironmentPath("HOME") / ".local/state/tidepool";
+}
+
+Result<std::filesystem::path> FindClientConfig(const std::filesystem::path& explicit_path) {
+  std::filesystem::path path = explicit_path;
+  if (path.empty()) path = GetEnvironmentPath("TIDEPOOL_CONFIG");
+  if (path.empty()) path = GetDefaultDataDirectory() / "client.toml";
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) path /= "client.toml";
+  if (std::filesystem::exists(path, error)) return std::filesystem::absolute(path, error);
+  if (error) return MakeSystemError(error.value(), path.string());
+  return MakeError(ErrorCode::kNotFound,
+                   "client configuration {:?} does not exist: start a cluster with `tidepool up`, "
+                   "or set TIDEPOOL_CONFIG to the path of a client.toml",
+                   path.string());
+}
+
+}  // namespace tidepool

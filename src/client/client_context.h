@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/client_config.h"
+#include "client/host_cache.h"
+#include "client/manifest_cache.h"
+#include "client/manifest_reader.h"
+#include "control/meta_client.h"
+#include "io/runtime.h"
+#include "read/read_engine.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// The parts of a ClientCore that its readers and writers use. The core must outlive them.
+struct ClientContext {
+  Runtime& runtime;
+  const ClientConfig& config;
+  const LoopPoster& post;
+  MetaClient& meta;
+  SourceStore& source;
+  ReadEngine& engine;
+  HostCache& host_cache;
+  ManifestCache& manifest_cache;
+
+  // Returns a reader that loads the metadata of `version` through the cache tiers.
+  [[nodiscard]] ManifestReader MakeManifestReader(const DatasetPath& version, ManifestPagePtr root,
+                                                  uint64_t job_id) const {
+    auto read_chunk = [&engine = engine, job_id](ChunkPtr chunk, MutableByteView output) {
+      return engine.Read(std::move(chunk), 0, output, {.job_id = job_id});
+    };
+    return {version, std::move(root), manifest_cache, read_chunk};
+  }
+};
+
+}  // namespace tidepool

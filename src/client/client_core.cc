@@ -1,0 +1,129 @@
+#include "client/client_core.h"
+
+#include <utility>
+
+namespace tidepool {
+namespace {
+
+// The host's node routes most reads, so the client's own member list may lag.
+constexpr Duration kMemberRefreshInterval = 5s;
+
+}  // namespace
+
+ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment environment)
+    : runtime_(runtime),
+      config_(std::move(config)),
+      environment_(std::move(environment)),
+      manifest_cache_(config_.manifest_cache),
+      rpc_(runtime, environment_.security),
+      meta_(runtime, rpc_,
+            {.metadata = config_.metadata,
+             .node = config_.GetNodeAddress(),
+             .host = environment_.host,
+             .process = environment_.process,
+             .retry_timeout = config_.metadata_timeout}),
+      host_cache_(runtime, rpc_, stats_, config_, environment_.post) {}
+
+Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest request,
+                                                              std::string job) {
+  if (const Status status = ValidateDatasetName(request.dataset); !status) {
+    co_return std::unexpected(status.error());
+  }
+  const Result<ReadPlan> plan = co_await meta_.Open(request);
+  if (!plan) co_return std::unexpected(plan.error());
+  const Result<ClientContext> context = GetContext(plan->source);
+  const Result<ManifestPagePtr> root = ManifestPage::ParseRoot(plan->manifest_root);
+  if (!context || !root) {
+    std::ignore = co_await meta_.Close(request.dataset, plan->pin);
+    co_return std::unexpected(context ? root.error() : context.error());
+  }
+  SetMembers(plan->members);
+  if (job.empty()) job = request.named_pin;
+  if (job.empty()) job = std::format("{}@{}", request.dataset, plan->version.number);
+  co_return std::make_shared<VersionReader>(*context, *plan, *root, ComputeHash64(AsBytes(job)));
+}
+
+Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::Publish(std::string dataset,
+                                                               PublishOptions options) {
+  if (const Status status = ValidateDatasetName(dataset); !status) {
+    co_return std::unexpected(status.error());
+  }
+  DraftRequest request;
+  request.dataset = std::move(dataset);
+  request.name = options.draft;
+  request.token = options.attempt_token;
+  request.base_version = options.base_version;
+  request.is_checkpoint = options.is_checkpoint;
+  co_return co_await StartWriter(meta_.BeginDraft(request), options.writer);
+}
+
+Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::JoinDraft(std::string dataset,
+                                                                 std::string attempt,
+                                                                 std::string writer) {
+  return StartWriter(meta_.JoinDraft(std::move(dataset), std::move(attempt)), std::move(writer));
+}
+
+ReadCounters ClientCore::GetReadCounters() const {
+  return {.memory_bytes = stats_.delivered_bytes(Tier::kMemory).value(),
+          .flash_bytes = stats_.delivered_bytes(Tier::kFlash).value(),
+          .peer_bytes = stats_.delivered_bytes(Tier::kPeer).value(),
+          .regional_bytes = stats_.delivered_bytes(Tier::kRegional).value(),
+          .source_bytes = stats_.delivered_bytes(Tier::kSource).value(),
+          .hedged_bytes = stats_.hedged_bytes.value()};
+}
+
+Result<ClientContext> ClientCore::GetContext(const std::string& source_location) {
+  if (!engine_) {
+    auto source =
+        ApplySourceLocation(config_.source, source_location).and_then([&](SourceConfig config) {
+          return OpenSourceStore(runtime_, std::move(config), environment_.security);
+        });
+    if (!source) return std::unexpected(source.error());
+    source_ = *std::move(source);
+    engine_ = std::make_unique<ReadEngine>(
+        runtime_, config_.read,
+        ReadEngineDependencies{
+            .rpc = rpc_, .source = *source_, .stats = stats_, .node_name = config_.node_name});
+    host_cache_.SetEngine(*engine_);
+    tasks_.Spawn([this]() -> Task<> {
+      while (true) {
+        co_await runtime_.clock().Sleep(kMemberRefreshInterval);
+        co_await RefreshMembers();
+      }
+    });
+  }
+  return ClientContext{.runtime = runtime_,
+                       .config = config_,
+                       .post = environment_.post,
+                       .meta = meta_,
+                       .source = *source_,
+                       .engine = *engine_,
+                       .host_cache = host_cache_,
+                       .manifest_cache = manifest_cache_};
+}
+
+Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::StartWriter(
+    Task<Result<DraftInfo>> open_draft, std::string writer) {
+  Result<DraftInfo> draft = co_await open_draft;
+  if (!draft) co_return std::unexpected(draft.error());
+  const Result<ClientContext> context = GetContext(draft->source);
+  if (!context) co_return std::unexpected(context.error());
+  Result<ManifestPagePtr> base_root;
+  if (draft->base_version != 0) base_root = ManifestPage::ParseRoot(draft->base_manifest_root);
+  if (!base_root) co_return std::unexpected(base_root.error());
+  if (!members_) co_await RefreshMembers();
+  co_return std::make_shared<DraftWriter>(*context, *std::move(draft), std::move(writer),
+                                          *std::move(base_root));
+}
+
+void ClientCore::SetMembers(MemberListPtr members) {
+  if (members == members_) return;
+  members_ = std::move(members);
+  engine_->SetPlacement(std::make_shared<const Placement>(members_));
+}
+
+Task<> ClientCore::RefreshMembers() {
+  if (Result<MemberListPtr> members = co_await meta_.GetMembers()) SetMembers(*std::move(members));
+}
+
+}  // namespace tidepool

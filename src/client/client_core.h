@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/client_config.h"
+#include "client/client_context.h"
+#include "client/draft_writer.h"
+#include "client/version_reader.h"
+#include "tidepool/client.h"
+
+namespace tidepool {
+
+// What a ClientCore takes from its process. The defaults suit a simulation.
+struct ClientEnvironment {
+  Security security;
+  std::string host = "unknown";
+  ProcessIdentity process;
+  LoopPoster post = [](std::move_only_function<void()> function) { function(); };
+};
+
+// The single-threaded client, which Client runs on its I/O thread and simulations run directly. It
+// must outlive the readers and writers that it returns.
+class ClientCore {
+ public:
+  ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment environment = {});
+
+  // Readers with the same `job` share one part of each queue. It defaults to the named pin, or else
+  // to the version.
+  Task<Result<std::shared_ptr<VersionReader>>> Open(OpenRequest request, std::string job = {});
+
+  Task<Result<std::shared_ptr<DraftWriter>>> Publish(std::string dataset,
+                                                     PublishOptions options = {});
+  Task<Result<std::shared_ptr<DraftWriter>>> JoinDraft(std::string dataset, std::string attempt,
+                                                       std::string writer);
+
+  MetaClient& meta() { return meta_; }
+
+  // Thread-safe.
+  [[nodiscard]] ReadCounters GetReadCounters() const;
+
+ private:
+  // Starts the read engine when the first plan or draft reveals where the source is.
+  Result<ClientContext> GetContext(const std::string& source_location);
+  Task<Result<std::shared_ptr<DraftWriter>>> StartWriter(Task<Result<DraftInfo>> open_draft,
+                                                         std::string writer);
+  void SetMembers(MemberListPtr members);
+  Task<> RefreshMembers();
+
+  Runtime& runtime_;
+  ClientConfig config_;
+  ClientEnvironment environment_;
+  ReadStats stats_;
+  ManifestCache manifest_cache_;
+  RpcClient rpc_;
+  MetaClient meta_;
+  std::unique_ptr<SourceStore> source_;
+  std::unique_ptr<ReadEngine> engine_;
+  MemberListPtr members_;
+  HostCache host_cache_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool

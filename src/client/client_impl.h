@@ -1,0 +1,39 @@
+// The state behind the public handles.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "client/io_thread.h"
+#include "client/process_local.h"
+#include "tidepool/client.h"
+
+namespace tidepool {
+
+class Client::Impl {
+ public:
+  Impl(ClientConfig config, std::function<bool()> is_interrupted)
+      : config_(std::move(config)), is_interrupted_(std::move(is_interrupted)) {}
+
+  // Returns this process's I/O thread, which starts on first use and lives as long as this object.
+  Result<IoThread*> GetThread() {
+    return thread_.GetOrCreate([&] { return IoThread::Start(config_, is_interrupted_); });
+  }
+  [[nodiscard]] IoThread* FindThread() const { return thread_.Find(); }
+
+ private:
+  ClientConfig config_;
+  std::function<bool()> is_interrupted_;
+  ProcessLocal<IoThread> thread_;
+};
+
+// `job` is as in ClientCore::Open.
+Result<Version> OpenVersion(std::shared_ptr<Client::Impl> client, const OpenRequest& request,
+                            std::string job);
+Result<Version> OpenVersionHandle(std::shared_ptr<Client::Impl> client, std::string_view handle);
+
+using DraftOpener = std::function<Task<Result<std::shared_ptr<DraftWriter>>>(ClientCore&)>;
+Result<Draft> OpenDraft(std::shared_ptr<Client::Impl> client, const DraftOpener& open_writer);
+
+}  // namespace tidepool

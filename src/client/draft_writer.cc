@@ -1,0 +1,173 @@
+#include "client/draft_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "format/blob_name.h"
+#include "source/manifest_io.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kFillConcurrency = 4;
+
+}  // namespace
+
+DraftWriter::DraftWriter(const ClientContext& context, DraftInfo info, std::string writer,
+                         ManifestPagePtr base_root)
+    : context_(context),
+      info_(std::move(info)),
+      writer_(std::move(writer)),
+      job_id_(ComputeHash64(AsBytes(info_.attempt))),
+      uploader_(std::bind_front(&DraftWriter::StoreBlob, this),
+                GenerateBlobPrefix(info_.dataset, info_.attempt, context.runtime.random()),
+                context.config.upload_buffer),
+      fragment_(uploader_) {
+  if (base_root) {
+    base_.emplace(context.MakeManifestReader(
+        {.dataset = info_.dataset, .version = info_.base_version}, std::move(base_root), job_id_));
+  }
+}
+
+Task<Status> DraftWriter::Write(std::string key, ByteView data) {
+  if (Status status = ValidateKey(key); !status) co_return status;
+  if (data.size() > kMaxPackedObjectSize) {
+    ObjectBuilder object(fragment_, std::move(key));
+    if (Status status = co_await Append(object, data); !status) co_return status;
+    co_return co_await CloseObject(object);
+  }
+  co_return (co_await WaitUntilWritable()).transform([&] {
+    fragment_.AddPackedObject(std::move(key), data);
+  });
+}
+
+Task<Status> DraftWriter::Remove(std::string key) {
+  return AddStoredObject({.key = std::move(key), .is_removal = true});
+}
+
+Result<std::unique_ptr<ObjectBuilder>> DraftWriter::CreateObject(std::string key) {
+  return ValidateKey(key).and_then([&] { return CheckWritable(); }).transform([&] {
+    return std::make_unique<ObjectBuilder>(fragment_, std::move(key));
+  });
+}
+
+Task<Status> DraftWriter::Append(ObjectBuilder& object, ByteView data) {
+  while (!data.empty()) {
+    if (Status status = co_await WaitUntilWritable(); !status) co_return status;
+    const ByteView piece = data.first(std::min<size_t>(kChunkSize, data.size()));
+    object.Append(piece);
+    data = data.subspan(piece.size());
+    // Yields, so that uploads and this client's reads proceed during a long copy.
+    if (!data.empty()) co_await context_.runtime.clock().Sleep(Duration::zero());
+  }
+  co_return {};
+}
+
+Task<Status> DraftWriter::CloseObject(ObjectBuilder& object) {
+  co_return (co_await WaitUntilWritable()).transform([&] { object.Finish(); });
+}
+
+Task<Status> DraftWriter::AddStoredObject(StoredObject object) {
+  if (Status status = ValidateKey(object.key); !status) co_return status;
+  co_return (co_await WaitUntilWritable()).transform([&] {
+    fragment_.AddStoredObject(std::move(object));
+  });
+}
+
+SegmentPtr DraftWriter::StoreImportedSegment(Segment segment) {
+  StoreChecksumTable(segment, uploader_);
+  return std::make_shared<const Segment>(std::move(segment));
+}
+
+Task<Result<std::optional<StoredObject>>> DraftWriter::FindBaseObject(std::string key,
+                                                                      uint64_t size) {
+  if (!base_) co_return std::nullopt;
+  StoredObject object{.key = std::move(key), .size = size};
+  uint64_t offset = 0;
+  while (true) {
+    const Result<ResolvedExtent> resolved = co_await base_->FindExtent(object.key, offset);
+    if (!resolved && resolved.error().code != ErrorCode::kNotFound) {
+      co_return std::unexpected(resolved.error());
+    }
+    if (!resolved || resolved->extent.object_size != size || !resolved->Contains(offset)) {
+      co_return std::nullopt;
+    }
+    const Extent& extent = resolved->extent;
+    if (offset == 0) object.segment_offset = extent.segment_offset;
+    object.checksum = extent.object_checksum;
+    object.segments.push_back(std::make_shared<const Segment>(*extent.segment));
+    offset += extent.length;
+    if (offset >= size) co_return object;
+  }
+}
+
+Task<Status> DraftWriter::RunAtomically(Task<Status> writes) {
+  if (Status status = CheckWritable(); !status) co_return status;
+  ++incomplete_batch_count_;
+  co_return (co_await writes).transform([&] { --incomplete_batch_count_; });
+}
+
+Task<Status> DraftWriter::Finish() {
+  const Permit permit = co_await finish_mutex_.Acquire();
+  if (is_finish_recorded_) co_return {};
+  if (incomplete_batch_count_ > 0) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "writer {:?} cannot finish: a directory or import is incomplete", writer_);
+  }
+  is_writable_ = false;
+  if (!finished_fragment_) {
+    Result<ManifestRoot> fragment = co_await fragment_.Finish(MakePageLoader(context_.source));
+    if (!fragment) co_return std::unexpected(fragment.error());
+    finished_fragment_ = *std::move(fragment);
+  }
+  Status status = co_await context_.meta.FinishWriter(info_.dataset, info_.attempt, writer_,
+                                                      *finished_fragment_);
+  is_finish_recorded_ = status.has_value();
+  co_return status;
+}
+
+Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers) {
+  if (const Status status = co_await Finish(); !status) co_return std::unexpected(status.error());
+  if (writers.empty()) writers.push_back(writer_);
+  co_return co_await context_.meta.Commit(info_.dataset, info_.attempt, std::move(writers));
+}
+
+Task<Status> DraftWriter::Abort() {
+  is_writable_ = false;
+  co_return co_await context_.meta.AbortDraft(info_.dataset, info_.attempt);
+}
+
+Status DraftWriter::CheckWritable() const {
+  if (is_writable_) return {};
+  return MakeError(ErrorCode::kConflict, "writer {:?} of draft {:?} has finished or was aborted",
+                   writer_, info_.name);
+}
+
+Task<Status> DraftWriter::WaitUntilWritable() {
+  co_return (co_await uploader_.WaitForCapacity()).and_then([&] { return CheckWritable(); });
+}
+
+Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind kind) {
+  const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_}};
+  Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
+  if (!status || !info_.is_checkpoint || kind != ChunkKind::kData) co_return status;
+  co_return co_await ForEachConcurrently(
+      (bytes.size() + kChunkSize - 1) / kChunkSize, kFillConcurrency,
+      std::bind_front(&DraftWriter::FillCache, this, name, bytes));
+}
+
+Task<Status> DraftWriter::FillCache(std::string blob_name, Buffer blob, size_t chunk_index) {
+  // The version has no number yet. The attempt's hash lets caches tell checkpoints apart.
+  Chunk chunk = MakeChunkPrototype(info_.dataset, job_id_, 0);
+  chunk.blob.key = std::move(blob_name);
+  chunk.offset = chunk_index * kChunkSize;
+  chunk.length = std::min<size_t>(kChunkSize, blob.size() - chunk.offset);
+  const Buffer bytes = blob.Slice(chunk.offset, chunk.length);
+  AppendBlockChecksums(bytes.span(), chunk.checksums);
+  const Result<ChunkPtr> made = MakeChunk(std::move(chunk));
+  // A failed fill only makes the restart read this chunk from the source.
+  if (made) std::ignore = co_await context_.engine.Fill(*made, bytes);
+  co_return {};
+}
+
+}  // namespace tidepool

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client_context.h"
+#include "format/fragment_writer.h"
+
+namespace tidepool {
+
+// The event-loop side of a Draft, whose methods it mirrors. It must outlive its tasks.
+//
+// An object joins the fragment in one step, after its last byte, so a failed or cancelled write
+// leaves no trace in the version.
+class DraftWriter {
+ public:
+  // `base_root` is null without a base version.
+  DraftWriter(const ClientContext& context, DraftInfo info, std::string writer,
+              ManifestPagePtr base_root);
+
+  [[nodiscard]] const DraftInfo& info() const { return info_; }
+  [[nodiscard]] const ClientContext& context() const { return context_; }
+
+  Task<Status> Write(std::string key, ByteView data);
+  Task<Status> Remove(std::string key);
+
+  // A streamed object must be discarded after Append fails or is cancelled.
+  Result<std::unique_ptr<ObjectBuilder>> CreateObject(std::string key);
+  Task<Status> Append(ObjectBuilder& object, ByteView data);
+  Task<Status> CloseObject(ObjectBuilder& object);
+
+  // Adds an object whose bytes are stored already: an imported one, or one of the base version.
+  Task<Status> AddStoredObject(StoredObject object);
+  // Completes an imported segment, whose checksums are all inline.
+  SegmentPtr StoreImportedSegment(Segment segment);
+  // Returns the base version's object with `key` if it has `size` bytes.
+  Task<Result<std::optional<StoredObject>>> FindBaseObject(std::string key, uint64_t size);
+
+  // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
+  Task<Status> RunAtomically(Task<Status> writes);
+
+  Task<Status> Finish();
+  Task<Result<VersionInfo>> Commit(std::vector<std::string> writers = {});
+  Task<Status> Abort();
+
+ private:
+  [[nodiscard]] Status CheckWritable() const;
+  // Applies backpressure. On success the writer is writable until the caller next suspends.
+  Task<Status> WaitUntilWritable();
+  Task<Status> StoreBlob(std::string name, Buffer bytes, ChunkKind kind);
+  Task<Status> FillCache(std::string blob_name, Buffer blob, size_t chunk_index);
+
+  ClientContext context_;
+  DraftInfo info_;
+  std::string writer_;
+  uint64_t job_id_;
+  std::optional<ManifestReader> base_;
+  bool is_writable_ = true;
+  size_t incomplete_batch_count_ = 0;
+  std::optional<ManifestRoot> finished_fragment_;
+  bool is_finish_recorded_ = false;
+  Semaphore finish_mutex_{1};
+  BlobUploader uploader_;
+  FragmentWriter fragment_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,228 @@
+#include "client/file_publisher.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <utility>
+
+#include "client/task_pool.h"
+#include "io/file_descriptor.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kFileConcurrency = 8;
+// Small files are read in batches, because a thread handoff costs more than reading one.
+constexpr size_t kMaxBatchFileCount = 256;
+constexpr size_t kReadSize = kMaxPackedObjectSize;
+
+// A file as it was when its directory was scanned.
+struct InputFile {
+  std::string key;
+  std::string path;
+  FileInfo info;
+};
+
+WallTime ToWallTime(const timespec& time) {
+  return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+// Fills `output` from `offset`, and then checks that the file has not changed since the scan.
+Status ReadUnchangedFile(const InputFile& file, uint64_t offset, MutableByteView output) {
+  auto make_error = [&] {
+    return MakeSystemError(errno, std::format("cannot read {:?}", file.path));
+  };
+  const FileDescriptor descriptor(open(file.path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!descriptor) return make_error();
+  while (!output.empty()) {
+    const ssize_t count =
+        pread(descriptor.get(), output.data(), output.size(), static_cast<off_t>(offset));
+    if (count < 0) return make_error();
+    if (count == 0) break;
+    offset += count;
+    output = output.subspan(count);
+  }
+  struct stat status{};
+  if (fstat(descriptor.get(), &status) != 0) return make_error();
+  if (!output.empty() || std::cmp_not_equal(status.st_size, file.info.size) ||
+      status.st_ino != file.info.inode ||
+      ToWallTime(status.st_mtim) != file.info.modification_time ||
+      ToWallTime(status.st_ctim) != file.info.change_time) {
+    return MakeError(ErrorCode::kConflict, "file {:?} changed while it was being published",
+                     file.path);
+  }
+  return {};
+}
+
+// Returns the concatenated contents of `files`.
+Result<Buffer> ReadSmallFiles(const std::vector<InputFile>& files, size_t total_size) {
+  const Buffer contents = Buffer::Allocate(total_size);
+  MutableByteView remaining = contents.span();
+  for (const InputFile& file : files) {
+    const Status status = ReadUnchangedFile(file, 0, remaining.first(file.info.size));
+    if (!status) return std::unexpected(status.error());
+    remaining = remaining.subspan(file.info.size);
+  }
+  return contents;
+}
+
+class FilePublisher {
+ public:
+  FilePublisher(DraftWriter& draft, ProgressCounters& progress)
+      : draft_(draft), runtime_(draft.context().runtime), progress_(progress) {}
+
+  // Publishes `path`, which must have `expected_type`.
+  Task<Status> Publish(std::string key, std::string path, FileType expected_type) {
+    const Result<FileInfo> info = co_await runtime_.disk().GetInfo(path);
+    if (!info) co_return std::unexpected(info.error());
+    const bool is_directory = expected_type == FileType::kDirectory;
+    if (info->type != expected_type) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a {}", path,
+                          is_directory ? "directory" : "regular file");
+    }
+    const InputFile input{.key = std::move(key), .path = std::move(path), .info = *info};
+    Task<Status> submit = is_directory ? SubmitDirectory(input) : SubmitFile(input);
+    Status status = co_await submit;
+    if (status) status = co_await SubmitBatch();
+    if (status) status = co_await pool_.Join();
+    co_return status;
+  }
+
+ private:
+  // `directory.key` is the prefix of its entries' keys. A cycle of symbolic links ends with an
+  // error when the kernel's limit on links in one path is reached.
+  Task<Status> SubmitDirectory(InputFile directory) {
+    const auto entries = co_await runtime_.disk().ListDirectory(directory.path);
+    if (!entries) co_return std::unexpected(entries.error());
+    for (const DirectoryEntry& entry : *entries) {
+      if (entry.info.type == FileType::kRegular) progress_.AddToTotals(entry.info.size);
+    }
+    if (!directory.path.ends_with('/')) directory.path += '/';
+    for (const DirectoryEntry& entry : *entries) {
+      InputFile input{.key = directory.key + entry.name,
+                      .path = directory.path + entry.name,
+                      .info = entry.info};
+      const bool is_directory = entry.info.type == FileType::kDirectory;
+      if (is_directory) input.key += '/';
+      Task<Status> submit =
+          is_directory ? SubmitDirectory(std::move(input)) : SubmitFile(std::move(input));
+      if (Status status = co_await submit; !status) co_return status;
+    }
+    co_return {};
+  }
+
+  Task<Status> SubmitFile(InputFile file) {
+    if (file.info.type != FileType::kRegular) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "{:?} is a special file, or a broken or cyclic symbolic link", file.path);
+    }
+    if (file.info.size > kMaxPackedObjectSize) {
+      co_return co_await pool_.Submit(WriteLargeFile(std::move(file)));
+    }
+    batch_size_ += file.info.size;
+    batch_.push_back(std::move(file));
+    if (batch_.size() < kMaxBatchFileCount && batch_size_ < kReadSize) co_return {};
+    co_return co_await SubmitBatch();
+  }
+
+  Task<Status> SubmitBatch() {
+    auto files = std::make_shared<const std::vector<InputFile>>(std::exchange(batch_, {}));
+    return pool_.Submit(WriteSmallFiles(std::move(files), std::exchange(batch_size_, 0)));
+  }
+
+  Task<Status> WriteSmallFiles(std::shared_ptr<const std::vector<InputFile>> files,
+                               size_t total_size) {
+    const Result<Buffer> contents =
+        co_await runtime_.RunBlocking([=] { return ReadSmallFiles(*files, total_size); });
+    if (!contents) co_return std::unexpected(contents.error());
+    ByteView remaining = contents->span();
+    for (const InputFile& file : *files) {
+      Status status = co_await WriteSmallFile(file.key, remaining.first(file.info.size));
+      if (!status) co_return status;
+      remaining = remaining.subspan(file.info.size);
+    }
+    progress_.object_count.Add(files->size());
+    progress_.byte_count.Add(total_size);
+    co_return {};
+  }
+
+  Task<Status> WriteSmallFile(const std::string& key, ByteView content) {
+    auto base = co_await draft_.FindBaseObject(key, content.size());
+    if (!base) co_return std::unexpected(base.error());
+    if (auto& object = *base; object && object->checksum == ComputeHash64(content)) {
+      co_return co_await draft_.AddStoredObject(*std::move(object));
+    }
+    co_return co_await draft_.Write(key, content);
+  }
+
+  Task<Status> WriteLargeFile(InputFile file) {
+    auto base = co_await draft_.FindBaseObject(file.key, file.info.size);
+    if (!base) co_return std::unexpected(base.error());
+    if (std::optional<StoredObject>& object = *base) {
+      ObjectHasher hasher;
+      Status status = co_await ReadPieces(file, [&](ByteView piece) -> Task<Status> {
+        hasher.Append(piece);
+        co_return {};
+      });
+      if (!status) co_return status;
+      if (hasher.GetChecksum() == object->checksum) {
+        progress_.object_count.Add();
+        progress_.byte_count.Add(file.info.size);
+        co_return co_await draft_.AddStoredObject(*std::move(object));
+      }
+    }
+    co_return co_await UploadLargeFile(file);
+  }
+
+  Task<Status> UploadLargeFile(const InputFile& file) {
+    const auto object = draft_.CreateObject(file.key);
+    if (!object) co_return std::unexpected(object.error());
+    Status status = co_await ReadPieces(file, [&](ByteView piece) {
+      progress_.byte_count.Add(piece.size());
+      return draft_.Append(**object, piece);
+    });
+    if (!status) co_return status;
+    progress_.object_count.Add();
+    co_return co_await draft_.CloseObject(**object);
+  }
+
+  Task<Status> ReadPieces(const InputFile& file, std::function<Task<Status>(ByteView)> consume) {
+    const Buffer buffer = Buffer::Allocate(kReadSize);
+    Status status;
+    for (uint64_t offset = 0; status && offset < file.info.size; offset += kReadSize) {
+      const Buffer piece = buffer.Slice(0, std::min(kReadSize, file.info.size - offset));
+      status = co_await runtime_.RunBlocking(
+          [=] { return ReadUnchangedFile(file, offset, piece.span()); });
+      if (status) status = co_await consume(piece.span());
+    }
+    co_return status;
+  }
+
+  DraftWriter& draft_;
+  Runtime& runtime_;
+  ProgressCounters& progress_;
+  std::vector<InputFile> batch_;
+  size_t batch_size_ = 0;
+  TaskPool pool_{kFileConcurrency};
+};
+
+}  // namespace
+
+Task<Status> PublishFile(DraftWriter& draft, std::string key, std::string path) {
+  ProgressCounters progress;
+  FilePublisher publisher(draft, progress);
+  co_return co_await publisher.Publish(std::move(key), std::move(path), FileType::kRegular);
+}
+
+Task<Status> PublishDirectory(DraftWriter& draft, std::string directory, std::string key_prefix,
+                              ProgressCounters& progress) {
+  FilePublisher publisher(draft, progress);
+  co_return co_await draft.RunAtomically(
+      publisher.Publish(std::move(key_prefix), std::move(directory), FileType::kDirectory));
+}
+
+}  // namespace tidepool

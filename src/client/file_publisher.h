@@ -1,0 +1,16 @@
+// Publishes files of the real file system, which it reads on the runtime's worker threads.
+#pragma once
+
+#include <string>
+
+#include "client/draft_writer.h"
+#include "client/progress_counters.h"
+
+namespace tidepool {
+
+// See Draft::WriteFile and Draft::WriteDirectory.
+Task<Status> PublishFile(DraftWriter& draft, std::string key, std::string path);
+Task<Status> PublishDirectory(DraftWriter& draft, std::string directory, std::string key_prefix,
+                              ProgressCounters& progress);
+
+}  // namespace tidepool

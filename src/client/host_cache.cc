@@ -1,0 +1,121 @@
+#include "client/host_cache.h"
+
+#include <utility>
+
+#include "base/log.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kReportInterval = 5ms;
+// Bounds the hints that are kept if prefetched chunks are never read or the event loop stalls.
+constexpr size_t kMaxTrackedChunkCount = 16384;
+
+}  // namespace
+
+HostCache::HostCache(Runtime& runtime, RpcClient& rpc, ReadStats& stats, const ClientConfig& config,
+                     LoopPoster post)
+    : runtime_(runtime),
+      rpc_(rpc),
+      stats_(stats),
+      post_(std::move(post)),
+      link_{.name = config.node_name} {
+  if (!config.node_socket.empty()) tasks_.Spawn(MaintainConnection(config.GetNodeAddress()));
+}
+
+void HostCache::SetEngine(ReadEngine& engine) {
+  engine_ = &engine;
+  engine_->SetHostNode(link_);
+}
+
+size_t HostCache::Read(const ChunkSlice& slice, MutableByteView output) {
+  const std::shared_ptr<const ArenaView> arena = arena_.load(std::memory_order_acquire);
+  const size_t length = arena ? arena->Read(*slice.chunk, slice.offset, output) : 0;
+  if (length > 0) RecordHit(slice, length);
+  return length;
+}
+
+bool HostCache::Contains(const ChunkSlice& slice) const {
+  const std::shared_ptr<const ArenaView> arena = arena_.load(std::memory_order_acquire);
+  return arena && arena->Contains(*slice.chunk, slice.blocks());
+}
+
+void HostCache::RecordPrefetch(const ChunkSlice& slice, Tier tier) {
+  const std::scoped_lock lock(mutex_);
+  if (prefetched_chunks_.size() == kMaxTrackedChunkCount) prefetched_chunks_.clear();
+  prefetched_chunks_[slice.chunk->key] = {.tier = tier, .end = slice.end()};
+  has_prefetched_chunks_ = true;
+}
+
+Task<> HostCache::MaintainConnection(Address address) {
+  while (true) {
+    Backoff backoff(20ms, 1s);
+    Result<PeerIdentity> node = co_await rpc_.Connect(address);
+    while (!node) {
+      co_await runtime_.clock().Sleep(backoff.GetNextDelay(runtime_.random()));
+      node = co_await rpc_.Connect(address);
+    }
+    AttachNode(address, *node);
+    co_await rpc_.WaitForDisconnect(address);
+    co_await runtime_.clock().Sleep(backoff.GetNextDelay(runtime_.random()));
+  }
+}
+
+void HostCache::AttachNode(const Address& address, const PeerIdentity& node) {
+  link_.addresses = {address};
+  link_.read_shared = nullptr;
+  if (node.shared_descriptor) {
+    if (const Result<ArenaView> arena = ArenaView::Map(*node.shared_descriptor)) {
+      for (uint32_t shard = 1; shard < arena->shard_count(); ++shard) {
+        link_.addresses.push_back(std::format("{}.{}", address, shard));
+      }
+      link_.read_shared = [view = *arena](const Chunk& chunk, uint32_t offset,
+                                          MutableByteView output) {
+        return view.Read(chunk, offset, output) == output.size();
+      };
+      arena_ = std::make_shared<const ArenaView>(*arena);
+    } else {
+      LogWarning("cannot map the node's memory cache", {{"error", arena.error().message}});
+    }
+  }
+  if (engine_ != nullptr) engine_->SetHostNode(link_);
+}
+
+void HostCache::RecordHit(const ChunkSlice& slice, size_t length) {
+  const size_t end = slice.offset + length;
+  bool is_consumed = end == slice.chunk->length;
+  bool should_start_reporting = false;
+  Tier tier = Tier::kMemory;
+  if (is_consumed || has_prefetched_chunks_.load(std::memory_order_relaxed)) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto entry = prefetched_chunks_.find(slice.chunk->key);
+        entry != prefetched_chunks_.end()) {
+      tier = entry->second.tier;
+      is_consumed = end >= entry->second.end;
+      if (is_consumed) prefetched_chunks_.erase(entry);
+      has_prefetched_chunks_.store(!prefetched_chunks_.empty(), std::memory_order_relaxed);
+    }
+    if (is_consumed && consumed_chunks_.size() < kMaxTrackedChunkCount) {
+      consumed_chunks_.push_back(slice.chunk->key);
+      should_start_reporting = !std::exchange(is_reporting_, true);
+    }
+  }
+  stats_.delivered_bytes(tier).Add(length);
+  if (should_start_reporting) post_([this] { tasks_.Spawn(ReportConsumedChunks()); });
+}
+
+Task<> HostCache::ReportConsumedChunks() {
+  while (true) {
+    std::vector<ChunkKey> keys;
+    {
+      const std::scoped_lock lock(mutex_);
+      keys.swap(consumed_chunks_);
+      is_reporting_ = !keys.empty();
+    }
+    if (keys.empty()) co_return;
+    engine_->ReportLocalHits(keys);
+    co_await runtime_.clock().Sleep(kReportInterval);
+  }
+}
+
+}  // namespace tidepool

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "cache/arena_view.h"
+#include "client/client_config.h"
+#include "client/manifest_reader.h"
+#include "io/runtime.h"
+#include "read/read_engine.h"
+#include "rpc/rpc_client.h"
+
+namespace tidepool {
+
+// Runs a function on the event loop's thread. Any thread may call it.
+using LoopPoster = std::function<void(std::move_only_function<void()>)>;
+
+// A client's access to the memory cache of its host's node. It maps the node's arena, again after
+// each restart of the node, and reports consumed chunks in batches.
+class HostCache {
+ public:
+  HostCache(Runtime& runtime, RpcClient& rpc, ReadStats& stats, const ClientConfig& config,
+            LoopPoster post);
+
+  // `engine` is then kept informed of the node. It must outlive this object's tasks.
+  void SetEngine(ReadEngine& engine);
+
+  // Copies the verified prefix of `slice` that is cached, and returns its length. Thread-safe. It
+  // makes no system call, except to wake an idle event loop for the first report of a burst.
+  size_t Read(const ChunkSlice& slice, MutableByteView output);
+
+  [[nodiscard]] bool Contains(const ChunkSlice& slice) const;
+
+  // Attributes later hits in `slice` to `tier`, and reports its chunk once its end is read.
+  void RecordPrefetch(const ChunkSlice& slice, Tier tier);
+
+ private:
+  struct PrefetchedChunk {
+    Tier tier;
+    uint32_t end;
+  };
+
+  Task<> MaintainConnection(Address address);
+  void AttachNode(const Address& address, const PeerIdentity& node);
+  void RecordHit(const ChunkSlice& slice, size_t length);
+  Task<> ReportConsumedChunks();
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  ReadStats& stats_;
+  LoopPoster post_;
+  ReadEngine* engine_ = nullptr;
+  HostNodeLink link_;
+  std::atomic<std::shared_ptr<const ArenaView>> arena_;
+
+  std::atomic<bool> has_prefetched_chunks_ = false;
+  std::mutex mutex_;  // Guards the next three members.
+  std::unordered_map<ChunkKey, PrefetchedChunk> prefetched_chunks_;
+  std::vector<ChunkKey> consumed_chunks_;
+  bool is_reporting_ = false;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,177 @@
+#include "client/importer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/import_log.h"
+#include "client/task_pool.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kObjectConcurrency = 64;
+// Each object that is being copied holds a partly filled blob.
+constexpr size_t kLargeCopyConcurrency = 8;
+// An object is read one window at a time, with concurrent requests inside the window.
+constexpr size_t kRequestSize = size_t{4} << 20;
+constexpr size_t kRequestsPerWindow = 8;
+constexpr size_t kWindowSize = kRequestSize * kRequestsPerWindow;
+constexpr size_t kMaxBufferedBytes = size_t{256} << 20;
+
+class Importer {
+ public:
+  Importer(DraftWriter& draft, ImportOptions options, ProgressCounters& progress)
+      : draft_(draft),
+        source_(draft.context().source),
+        options_(std::move(options)),
+        progress_(progress) {}
+
+  Task<Status> Import(SourceListing listing) {
+    if (!options_.resume_file.empty()) {
+      auto log = co_await ImportLog::Open(draft_.context().runtime.disk(), options_.resume_file);
+      if (!log) co_return std::unexpected(log.error());
+      log_ = *std::move(log);
+    }
+    bool is_empty = true;
+    while (!listing.is_finished) {
+      const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
+      if (!page) co_return std::unexpected(page.error());
+      is_empty = is_empty && page->empty();
+      if (Status status = co_await SubmitPage(listing, *page); !status) co_return status;
+    }
+    if (is_empty) {
+      co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}",
+                          listing.store + "/" + listing.prefix);
+    }
+    co_return co_await pool_.Join();
+  }
+
+ private:
+  struct Original {
+    std::string key;    // In the new version.
+    BlobLocation blob;  // Bound to one version of the content.
+    uint64_t size = 0;
+  };
+
+  Task<Status> SubmitPage(const SourceListing& listing, std::vector<SourceObject> page) {
+    std::erase_if(page, [&](const SourceObject& object) {
+      const bool is_directory_marker = object.key.ends_with('/') && object.size == 0;
+      return is_directory_marker ||
+             ComputeHash64(AsBytes(object.key)) % options_.shard_count != options_.shard_index;
+    });
+    for (const SourceObject& object : page) progress_.AddToTotals(object.size);
+    for (const SourceObject& object : page) {
+      const Original original{.key = object.key.substr(listing.prefix.size()),
+                              .blob = {.store = listing.store, .key = object.key}};
+      if (Status status = co_await pool_.Submit(ImportObject(original)); !status) co_return status;
+    }
+    co_return {};
+  }
+
+  Task<Status> ImportObject(Original original) {
+    const std::string context = std::format("cannot import {:?}", original.blob.key);
+    const Result<SourceObject> object = co_await source_.Stat(original.blob);
+    if (!object) co_return AddContext(object.error(), context);
+    original.blob.version = object->version;
+    original.size = object->size;
+    const bool is_in_place =
+        !options_.force_copy && (object->is_versioned || options_.allow_unversioned);
+    Task<Status> add_object = is_in_place ? ReferenceObject(original) : CopyObject(original);
+    if (const Status status = co_await add_object; !status) {
+      co_return AddContext(status.error(), context);
+    }
+    progress_.object_count.Add();
+    co_return {};
+  }
+
+  Task<Status> CopyObject(const Original& original) {
+    Permit permit;
+    if (original.size > kMaxPackedObjectSize) permit = co_await large_copies_.Acquire();
+    const auto object = draft_.CreateObject(original.key);
+    if (!object) co_return std::unexpected(object.error());
+    Status status = co_await ReadWindows(
+        original, [&](ByteView bytes) { return draft_.Append(**object, bytes); });
+    if (!status) co_return status;
+    co_return co_await draft_.CloseObject(**object);
+  }
+
+  Task<Status> ReferenceObject(const Original& original) {
+    const Result<ObjectChecksums> checksums = co_await GetChecksums(original);
+    if (!checksums) co_return std::unexpected(checksums.error());
+    StoredObject object{
+        .key = original.key, .size = original.size, .checksum = checksums->object_checksum};
+    for (uint64_t offset = 0; offset < original.size; offset += kMaxSegmentSize) {
+      const uint32_t length = std::min<uint64_t>(kMaxSegmentSize, original.size - offset);
+      const auto table =
+          std::span(checksums->block_checksums).subspan(offset / kBlockSize, CountBlocks(length));
+      object.segments.push_back(
+          draft_.StoreImportedSegment({.blob = original.blob,
+                                       .offset = offset,
+                                       .length = length,
+                                       .checksums = {table.begin(), table.end()}}));
+    }
+    co_return co_await draft_.AddStoredObject(std::move(object));
+  }
+
+  Task<Result<ObjectChecksums>> GetChecksums(const Original& original) {
+    if (log_) {
+      if (auto logged = co_await log_->Find(original.blob, original.size)) co_return *logged;
+    }
+    ObjectChecksums checksums;
+    ObjectHasher hasher;
+    Status status = co_await ReadWindows(original, [&](ByteView bytes) -> Task<Status> {
+      hasher.Append(bytes);
+      AppendBlockChecksums(bytes, checksums.block_checksums);
+      co_return {};
+    });
+    checksums.object_checksum = hasher.GetChecksum();
+    if (status && log_) status = co_await log_->Append(original.blob, original.size, checksums);
+    co_return status.transform([&] { return std::move(checksums); });
+  }
+
+  Task<Status> ReadWindows(const Original& original,
+                           std::function<Task<Status>(ByteView)> consume) {
+    for (uint64_t offset = 0; offset < original.size; offset += kWindowSize) {
+      const size_t size = std::min(kWindowSize, original.size - offset);
+      const Permit permit = co_await buffered_bytes_.Acquire(size);
+      const Buffer window = Buffer::Allocate(size);
+      auto read_piece = [&](size_t index) {
+        const size_t begin = index * kRequestSize;
+        return source_.Read(original.blob, offset + begin,
+                            window.Slice(begin, std::min(kRequestSize, size - begin)),
+                            {.urgency = {.priority = Priority::kPublish}});
+      };
+      Status status = co_await ForEachConcurrently((size + kRequestSize - 1) / kRequestSize,
+                                                   kRequestsPerWindow, read_piece);
+      if (status) status = co_await consume(window.span());
+      if (!status) co_return status;
+    }
+    co_return {};
+  }
+
+  DraftWriter& draft_;
+  SourceStore& source_;
+  ImportOptions options_;
+  ProgressCounters& progress_;
+  std::unique_ptr<ImportLog> log_;
+  Semaphore large_copies_{kLargeCopyConcurrency};
+  Semaphore buffered_bytes_{kMaxBufferedBytes};
+  TaskPool pool_{kObjectConcurrency};
+};
+
+}  // namespace
+
+Task<Status> ImportObjects(DraftWriter& draft, std::string location, ImportOptions options,
+                           ProgressCounters& progress) {
+  if (options.shard_index >= options.shard_count) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "shard_index {} must be less than shard_count {}", options.shard_index,
+                        options.shard_count);
+  }
+  Result<SourceListing> listing = ParseStoreUrl(location);
+  if (!listing) co_return std::unexpected(listing.error());
+  Importer importer(draft, std::move(options), progress);
+  co_return co_await draft.RunAtomically(importer.Import(*std::move(listing)));
+}
+
+}  // namespace tidepool

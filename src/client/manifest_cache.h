@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "format/manifest_page.h"
+
+namespace tidepool {
+
+// A thread-safe map of immutable values, bounded in bytes by CLOCK eviction. Lookups take a shared
+// lock, so they make no system call unless an insertion is in progress.
+template <typename Value>
+class ClockCache {
+ public:
+  explicit ClockCache(size_t capacity) : capacity_(capacity) {}
+
+  [[nodiscard]] std::shared_ptr<const Value> Find(const Hash128& id) const {
+    const std::shared_lock lock(mutex_);
+    const auto entry = entries_.find(id);
+    if (entry == entries_.end()) return nullptr;
+    entry->second.is_referenced.store(true, std::memory_order_relaxed);
+    return entry->second.value;
+  }
+
+  void Insert(const Hash128& id, std::shared_ptr<const Value> value, size_t size) {
+    const std::scoped_lock lock(mutex_);
+    if (!entries_.try_emplace(id, std::move(value), size).second) return;
+    eviction_queue_.push_back(id);
+    size_ += size;
+    while (size_ > capacity_) {
+      const auto entry = entries_.find(eviction_queue_.front());
+      eviction_queue_.pop_front();
+      if (entry->second.is_referenced.exchange(false, std::memory_order_relaxed)) {
+        eviction_queue_.push_back(entry->first);
+      } else {
+        size_ -= entry->second.size;
+        entries_.erase(entry);
+      }
+    }
+  }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const Value> value;
+    size_t size;
+    mutable std::atomic<bool> is_referenced;
+  };
+
+  size_t capacity_;
+  mutable std::shared_mutex mutex_;
+  size_t size_ = 0;
+  std::unordered_map<Hash128, Entry> entries_;
+  std::deque<Hash128> eviction_queue_;
+};
+
+using SegmentChunks = std::vector<ChunkPtr>;
+
+// The verified metadata that a process keeps in private memory, for all of its versions.
+struct ManifestCache {
+  explicit ManifestCache(size_t capacity) : pages(capacity / 2), segments(capacity / 2) {}
+
+  ClockCache<ManifestPage> pages;
+  ClockCache<SegmentChunks> segments;
+};
+
+}  // namespace tidepool

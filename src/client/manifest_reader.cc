@@ -1,0 +1,192 @@
+#include "client/manifest_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/task_group.h"
+
+namespace tidepool {
+namespace {
+
+size_t EstimateMemorySize(const SegmentChunks& chunks) {
+  constexpr size_t kAllocationOverhead = 96;
+  size_t size = 2 * kAllocationOverhead;
+  for (const ChunkPtr& chunk : chunks) {
+    size += sizeof(Chunk) + kAllocationOverhead + chunk->blob.store.size() +
+            chunk->blob.key.size() + std::span(chunk->checksums).size_bytes();
+  }
+  return size;
+}
+
+}  // namespace
+
+ChunkSlice ResolvedExtent::GetSlice(uint64_t begin, uint64_t end) const {
+  const uint64_t extent_offset = begin - extent.object_offset;
+  const uint64_t segment_offset = extent.segment_offset + extent_offset;
+  const uint32_t chunk_offset = segment_offset % kChunkSize;
+  const auto length =
+      std::min<uint64_t>({end - begin, extent.length - extent_offset, kChunkSize - chunk_offset});
+  return {.chunk = (*chunks)[segment_offset / kChunkSize],
+          .offset = chunk_offset,
+          .length = static_cast<uint32_t>(length),
+          .object_offset = begin};
+}
+
+Chunk MakeChunkPrototype(std::string_view dataset, uint64_t version, uint64_t total_bytes) {
+  return {.dataset_id = ComputeHash64(AsBytes(dataset)),
+          .version = version,
+          .dataset_size = total_bytes};
+}
+
+ManifestReader::ManifestReader(const DatasetPath& version, ManifestPagePtr root,
+                               ManifestCache& cache, ChunkReader read_chunk)
+    : name_(FormatDatasetPath(version)),
+      root_(std::move(root)),
+      prototype_(
+          MakeChunkPrototype(version.dataset, version.version, root_->summary().totals.byte_count)),
+      cache_(cache),
+      read_chunk_(std::move(read_chunk)) {}
+
+std::optional<ResolvedExtent> ManifestReader::FindCachedExtent(std::string_view key,
+                                                               uint64_t offset) const {
+  ManifestPagePtr page = root_;
+  if (DescendCachedPages(page, {key, offset}) != nullptr) return std::nullopt;
+  return ResolveInLeaf(std::move(page), {key, offset});
+}
+
+Task<Result<ResolvedExtent>> ManifestReader::FindExtent(std::string_view key, uint64_t offset) {
+  ManifestPagePtr page = root_;
+  while (const ChildPage* child = DescendCachedPages(page, {key, offset})) {
+    Result<ManifestPagePtr> loaded = co_await LoadPage(child->reference);
+    if (!loaded) co_return std::unexpected(loaded.error());
+    if (const Status status = (*loaded)->VerifySummary(*child); !status) {
+      co_return std::unexpected(status.error());
+    }
+    page = *std::move(loaded);
+  }
+  if (auto resolved = ResolveInLeaf(std::move(page), {key, offset})) co_return *std::move(resolved);
+  co_return MakeError(ErrorCode::kNotFound, "key {:?} does not exist in {}",
+                      key.substr(0, kMaxKeyLength), name_);
+}
+
+Task<Result<ResolvedExtent>> ManifestReader::LoadExtent(std::string_view key, uint64_t offset) {
+  Result<ResolvedExtent> resolved = co_await FindExtent(key, offset);
+  if (!resolved) co_return resolved;
+  if (!resolved->Contains(offset)) {
+    co_return MakeError(ErrorCode::kMalformedData, "key {:?} in {} has no extent at offset {}", key,
+                        name_, offset);
+  }
+  if (!resolved->chunks) {
+    auto chunks = co_await LoadChunks(*resolved->extent.segment);
+    if (!chunks) co_return std::unexpected(chunks.error());
+    resolved->chunks = *std::move(chunks);
+  }
+  co_return resolved;
+}
+
+Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_t offset,
+                                                   uint64_t length, size_t concurrency,
+                                                   SliceVisitor visit) {
+  const Result<ResolvedExtent> first = co_await FindExtent(key, offset);
+  if (!first) co_return std::unexpected(first.error());
+  const Extent& extent = first->extent;
+  if (offset > extent.object_size) {
+    co_return MakeError(ErrorCode::kOutOfRange,
+                        "offset {} is beyond the end of key {:?}, which has {} bytes", offset, key,
+                        extent.object_size);
+  }
+  length = std::min(length, extent.object_size - offset);
+
+  // Segments are whole multiples of kChunkSize, so the first extent fixes every chunk boundary.
+  const uint64_t skew = (extent.segment_offset + offset - extent.object_offset) % kChunkSize;
+  auto visit_chunk = [&](size_t index) {
+    const uint64_t begin = index == 0 ? 0 : (index * kChunkSize) - skew;
+    const uint64_t end = std::min(length, ((index + 1) * kChunkSize) - skew);
+    return VisitSlicesSerially(key, offset + begin, offset + end, visit);
+  };
+  const size_t chunk_count = (skew + length + kChunkSize - 1) / kChunkSize;
+  Task<Status> visit_all = chunk_count == 1
+                               ? visit_chunk(0)
+                               : ForEachConcurrently(chunk_count, concurrency, visit_chunk);
+  co_return (co_await visit_all).transform([&] { return length; });
+}
+
+Task<Status> ManifestReader::VisitSlicesSerially(std::string_view key, uint64_t begin, uint64_t end,
+                                                 const SliceVisitor& visit) {
+  while (begin < end) {
+    const Result<ResolvedExtent> resolved = co_await LoadExtent(key, begin);
+    if (!resolved) co_return std::unexpected(resolved.error());
+    ChunkSlice slice = resolved->GetSlice(begin, end);
+    begin += slice.length;
+    if (Status status = co_await visit(std::move(slice)); !status) co_return status;
+  }
+  co_return {};
+}
+
+Task<Result<ManifestPagePtr>> ManifestReader::LoadPage(PageReference reference) {
+  if (auto cached = cache_.pages.Find(reference.GetId())) co_return cached;
+  const Result<Buffer> bytes = co_await ReadPageBytes(reference);
+  if (!bytes) co_return std::unexpected(bytes.error());
+  // Concurrent loads share one fetch, and only the first parses the page.
+  if (auto cached = cache_.pages.Find(reference.GetId())) co_return cached;
+  Result<ManifestPagePtr> page = ManifestPage::Parse(reference, bytes->span());
+  if (page) cache_.pages.Insert(reference.GetId(), *page, (*page)->GetMemorySize());
+  co_return page;
+}
+
+Task<Result<std::shared_ptr<const SegmentChunks>>> ManifestReader::LoadChunks(
+    const Segment& segment) {
+  const Hash128 id = GetSegmentCacheId(segment);
+  Result<Buffer> table;
+  if (const std::optional<PageReference>& reference = segment.checksum_table) {
+    table = co_await ReadPageBytes(*reference);
+    if (auto cached = cache_.segments.Find(id)) co_return cached;
+    const Status status =
+        table.and_then([&](const Buffer& bytes) { return reference->VerifyBytes(bytes.span()); });
+    if (!status) co_return std::unexpected(status.error());
+  }
+  co_return segment.MakeChunks(table->span(), prototype_).transform([&](SegmentChunks chunks) {
+    auto shared = std::make_shared<const SegmentChunks>(std::move(chunks));
+    cache_.segments.Insert(id, shared, EstimateMemorySize(*shared));
+    return shared;
+  });
+}
+
+Task<Result<Buffer>> ManifestReader::ReadPageBytes(const PageReference& reference) {
+  Result<ChunkPtr> chunk = reference.ToChunk(prototype_);
+  if (!chunk) co_return std::unexpected(chunk.error());
+  Buffer bytes = Buffer::Allocate(reference.length);
+  const Status status = co_await read_chunk_(*std::move(chunk), bytes.span());
+  if (!status) co_return AddContext(status.error(), "cannot read the manifest of " + name_);
+  co_return bytes;
+}
+
+const ChildPage* ManifestReader::DescendCachedPages(ManifestPagePtr& page,
+                                                    ManifestPosition position) const {
+  while (const ChildPage* child = page->FindChild(position)) {
+    ManifestPagePtr cached = cache_.pages.Find(child->reference.GetId());
+    if (!cached) return child;
+    page = std::move(cached);
+  }
+  return nullptr;
+}
+
+std::optional<ResolvedExtent> ManifestReader::ResolveInLeaf(ManifestPagePtr leaf,
+                                                            ManifestPosition position) const {
+  const std::optional<Extent> extent = leaf->FindExtent(position);
+  if (!extent) return std::nullopt;
+  ResolvedExtent resolved{.leaf = std::move(leaf), .extent = *extent};
+  if (resolved.Contains(position.second)) {
+    resolved.chunks = cache_.segments.Find(GetSegmentCacheId(*extent->segment));
+  }
+  return resolved;
+}
+
+Hash128 ManifestReader::GetSegmentCacheId(const Segment& segment) const {
+  // Versions share segments, but their chunks carry different eviction inputs.
+  Hash128 id = segment.GetId();
+  id.low ^= MixBits(prototype_.dataset_id + prototype_.version);
+  return id;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,98 @@
+#include "client/prefetcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kMaxActivePrefetchCount = 64;
+constexpr size_t kMetadataLookahead = 32;
+
+}  // namespace
+
+Prefetcher::Prefetcher(const ClientContext& context, ManifestReader& manifest, uint64_t job_id)
+    : context_(context), manifest_(manifest), job_id_(job_id) {
+  dispatcher_.Spawn(DispatchRanges());
+}
+
+void Prefetcher::Announce(std::string key, ByteRange range, TimePoint needed_at) {
+  if (range.empty() || queue_.size() == kMaxQueuedRangeCount) return;
+  const Rank rank(needed_at, next_sequence_++);
+  const QueuedRange& queued = queue_[rank] = {.key = std::move(key), .range = range};
+  queue_by_position_.emplace(queued.key, range.begin, rank);
+  state_changed_.NotifyAll();
+}
+
+void Prefetcher::DiscardQueuedRange(const std::string& key, ByteRange range) {
+  // A range that is announced several times, as for several epochs, loses only its first turn.
+  while (!range.empty()) {
+    const auto entry = queue_by_position_.lower_bound({key, range.begin, {TimePoint::min(), 0}});
+    if (entry == queue_by_position_.end()) return;
+    const auto [queued_key, begin, rank] = *entry;
+    if (queued_key != key || begin >= range.end) return;
+    range.begin = queue_.at(rank).range.end;
+    AdvanceRange(rank, range.end);
+  }
+}
+
+void Prefetcher::CancelPrefetch(const ChunkSlice& slice) {
+  active_prefetches_.erase(active_prefetches_.upper_bound({slice.chunk->key, slice.offset}),
+                           active_prefetches_.upper_bound({slice.chunk->key, slice.end()}));
+  if (!queue_.empty()) state_changed_.NotifyAll();
+}
+
+Task<> Prefetcher::DispatchRanges() {
+  while (true) {
+    while (queue_.empty() || active_prefetches_.size() >= kMaxActivePrefetchCount) {
+      co_await state_changed_.Wait();
+    }
+    RequestUpcomingMetadata();
+    const Rank rank = queue_.begin()->first;
+    const QueuedRange next = queue_.begin()->second;
+    const Result<ResolvedExtent> resolved =
+        co_await manifest_.LoadExtent(next.key, next.range.begin);
+    if (!queue_.contains(rank) || queue_.at(rank).range != next.range) continue;
+    if (!resolved) {
+      AdvanceRange(rank, next.range.end);
+      continue;
+    }
+    ChunkSlice slice = resolved->GetSlice(next.range.begin, next.range.end);
+    queue_.at(rank).range.end = std::min(next.range.end, resolved->extent.object_size);
+    AdvanceRange(rank, next.range.begin + slice.length);
+    if (context_.host_cache.Contains(slice)) continue;
+    TaskGroup& prefetch = active_prefetches_[{slice.chunk->key, slice.end()}];
+    if (prefetch.empty()) prefetch.Spawn(PrefetchSlice(std::move(slice), rank.first));
+  }
+}
+
+void Prefetcher::RequestUpcomingMetadata() {
+  for (QueuedRange& queued : queue_ | std::views::values | std::views::take(kMetadataLookahead)) {
+    if (metadata_loads_.size() == kMetadataLookahead) return;
+    if (std::exchange(queued.is_metadata_requested, true)) continue;
+    metadata_loads_.Spawn([this, queued]() -> Task<> {
+      std::ignore = co_await manifest_.LoadExtent(queued.key, queued.range.begin);
+    });
+  }
+}
+
+void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {
+  QueuedRange& queued = queue_.at(rank);
+  queue_by_position_.erase({queued.key, queued.range.begin, rank});
+  queued.range.begin = begin;
+  if (queued.range.empty()) {
+    queue_.erase(rank);
+  } else {
+    queue_by_position_.emplace(queued.key, begin, rank);
+  }
+}
+
+Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint needed_at) {
+  const Urgency urgency{.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = needed_at};
+  const Status status = co_await context_.engine.Prefetch(slice.chunk, slice.blocks(), urgency);
+  if (status) context_.host_cache.RecordPrefetch(slice, Tier::kMemory);
+  active_prefetches_.erase({slice.chunk->key, slice.end()});
+  state_changed_.NotifyAll();
+}
+
+}  // namespace tidepool

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+namespace tidepool {
+
+// The bytes [begin, end) of an object.
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  [[nodiscard]] uint64_t size() const { return end - begin; }
+  [[nodiscard]] bool empty() const { return begin >= end; }
+  bool operator==(const ByteRange&) const = default;
+};
+
+// Detects sequential reads and chooses how far to read ahead of them. The window grows only when a
+// read misses, so a slow reader occupies little cache, and it stays closed for a reader that
+// pipelines its own reads, which is likely to stop at a boundary that only it knows.
+//
+// Lock-free. A race or a hash collision can only misjudge a window.
+class ReadAheadPolicy {
+ public:
+  explicit ReadAheadPolicy(uint64_t max_window) : max_window_(max_window) {}
+
+  // Returns the range to prefetch, which may be empty or extend beyond the object.
+  ByteRange RecordReadStart(std::string_view key, ByteRange range, bool is_local_hit);
+  // Called when a read that was not a local hit ends.
+  void RecordReadEnd(std::string_view key, ByteRange range);
+
+ private:
+  // A sequence of reads, stored under the hash of the position that would continue it.
+  struct Stream {
+    std::atomic<uint64_t> position_hash;
+    std::atomic<uint64_t> start;
+    std::atomic<uint64_t> window;
+    std::atomic<uint64_t> prefetch_end;
+    std::atomic<bool> is_read_pending;
+  };
+
+  uint64_t max_window_;
+  std::array<Stream, 256> streams_;
+};
+
+}  // namespace tidepool

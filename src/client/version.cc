@@ -1,0 +1,194 @@
+#include "tidepool/version.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/client_impl.h"
+#include "client/pending_read.h"
+
+namespace tidepool {
+namespace {
+
+// How long a destructor waits for a pin's release, which then continues in the background.
+constexpr Duration kReleaseTimeout = 2s;
+
+// A VersionReader with its pin, which destruction releases.
+struct PinnedReader {
+  PinnedReader(IoThread& thread, std::shared_ptr<VersionReader> reader)
+      : thread(thread), reader(std::move(reader)) {}
+  PinnedReader(PinnedReader&&) = delete;
+
+  ~PinnedReader() {
+    const OperationPtr release =
+        thread.Spawn([reader = std::move(reader), is_released = is_released.load()]() -> Task<> {
+          if (!is_released) std::ignore = co_await reader->Close();
+        });
+    if (!thread.IsCurrentThread()) release->WaitFor(kReleaseTimeout);
+  }
+
+  IoThread& thread;
+  std::shared_ptr<VersionReader> reader;
+  std::atomic<bool> is_released = false;
+};
+
+}  // namespace
+
+class Version::Impl {
+ public:
+  Impl(std::shared_ptr<Client::Impl> client, OpenRequest request, std::string job)
+      : client_(std::move(client)), request_(std::move(request)), job_(std::move(job)) {}
+
+  // Takes the first pin. Forked children then pin the same version from it.
+  Status Open() {
+    return GetReader().transform([&](const PinnedReader* pinned) {
+      info_ = pinned->reader->info();
+      request_ = {
+          .dataset = info_.dataset, .version = info_.number, .parent_pin = pinned->reader->pin()};
+    });
+  }
+
+  Result<PinnedReader*> GetReader() {
+    if (is_closed_.load(std::memory_order_relaxed)) {
+      return MakeError(ErrorCode::kCancelled, "the version was closed");
+    }
+    return pinned_.GetOrCreate([&] {
+      return client_->GetThread().and_then([&](IoThread* thread) {
+        return thread->Run([&] { return thread->core().Open(request_, job_); })
+            .transform([&](std::shared_ptr<VersionReader> reader) {
+              return std::make_unique<PinnedReader>(*thread, std::move(reader));
+            });
+      });
+    });
+  }
+
+  // Runs the task of `make_task(reader)` on the I/O thread.
+  auto Run(auto make_task) {
+    return GetReader().and_then([&](PinnedReader* pinned) {
+      return pinned->thread.Run([&] { return make_task(*pinned->reader); });
+    });
+  }
+
+  // The handle is "DATASET@VERSION/PIN/JOB".
+  [[nodiscard]] std::string GetHandle() const {
+    const PinnedReader* pinned = pinned_.Find();
+    const std::string& pin = pinned == nullptr ? request_.parent_pin : pinned->reader->pin();
+    return FormatDatasetPath(
+        {.dataset = info_.dataset, .version = info_.number, .key = pin + "/" + job_});
+  }
+
+  Status Close() {
+    is_closed_ = true;
+    PinnedReader* pinned = pinned_.Find();
+    if (pinned == nullptr || pinned->is_released) return {};
+    return pinned->thread.Run([&] { return pinned->reader->Close(); }).transform([&] {
+      pinned->is_released = true;
+    });
+  }
+
+  [[nodiscard]] const VersionInfo& info() const { return info_; }
+
+ private:
+  std::shared_ptr<Client::Impl> client_;
+  OpenRequest request_;
+  std::string job_;
+  VersionInfo info_;
+  std::atomic<bool> is_closed_ = false;
+  ProcessLocal<PinnedReader> pinned_;
+};
+
+Result<Version> OpenVersion(std::shared_ptr<Client::Impl> client, const OpenRequest& request,
+                            std::string job) {
+  auto impl = std::make_shared<Version::Impl>(std::move(client), request, std::move(job));
+  return impl->Open().transform([&] { return Version(impl); });
+}
+
+Result<Version> OpenVersionHandle(std::shared_ptr<Client::Impl> client, std::string_view handle) {
+  const Result<DatasetPath> path = ParseDatasetPath(handle);
+  if (!path || path->version == kLatestVersion || !path->key.contains('/')) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a version handle", handle);
+  }
+  const size_t slash = path->key.find('/');
+  return OpenVersion(std::move(client),
+                     {.dataset = path->dataset,
+                      .version = path->version,
+                      .parent_pin = path->key.substr(0, slash)},
+                     path->key.substr(slash + 1));
+}
+
+Version::Version(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+const VersionInfo& Version::GetInfo() const { return impl_->info(); }
+
+Result<ObjectInfo> Version::Stat(std::string_view key, const ReadOptions& options) const {
+  return impl_->GetReader().and_then([&](PinnedReader* pinned) -> Result<ObjectInfo> {
+    if (std::optional<ObjectInfo> info = pinned->reader->StatCached(key)) return *std::move(info);
+    return pinned->thread.Run([&] { return pinned->reader->Stat(std::string(key), options); });
+  });
+}
+
+Result<ListPage> Version::List(const ListOptions& options) const {
+  return impl_->Run([&](VersionReader& reader) { return reader.List(options); });
+}
+
+Result<size_t> Version::ReadInto(std::string_view key, uint64_t offset, std::span<std::byte> buffer,
+                                 const ReadOptions& options) const {
+  return impl_->GetReader().and_then([&](PinnedReader* pinned) -> Result<size_t> {
+    const LocalRead local = pinned->reader->ReadLocal(key, offset, buffer);
+    if (local.is_complete) return local.length;
+    return pinned->thread.Run([&] {
+      return pinned->reader->FinishRead(std::string(key), offset, buffer, local, options);
+    });
+  });
+}
+
+Result<std::vector<std::byte>> Version::Read(std::string_view key, uint64_t offset, uint64_t length,
+                                             const ReadOptions& options) const {
+  const TimePoint start = std::chrono::steady_clock::now();
+  const Result<ObjectInfo> object = Stat(key, options);
+  if (!object) return std::unexpected(object.error());
+  ReadOptions remaining = options;
+  if (remaining.timeout) *remaining.timeout -= std::chrono::steady_clock::now() - start;
+  std::vector<std::byte> bytes(std::min(length, object->size - std::min(offset, object->size)));
+  return ReadInto(key, offset, bytes, remaining).transform([&](size_t) {
+    return std::move(bytes);
+  });
+}
+
+PendingRead Version::ReadAsync(std::string_view key, uint64_t offset, std::span<std::byte> buffer,
+                               const ReadOptions& options, ReadCallback callback) const {
+  const Result<PinnedReader*> pinned = impl_->GetReader();
+  if (!pinned) return MakeCompletedRead(std::unexpected(pinned.error()), std::move(callback));
+  const LocalRead local = (*pinned)->reader->ReadLocal(key, offset, buffer);
+  if (local.is_complete) return MakeCompletedRead(local.length, std::move(callback));
+  auto finish_read = [reader = (*pinned)->reader, key = std::string(key), offset, buffer, local,
+                      options] { return reader->FinishRead(key, offset, buffer, local, options); };
+  return StartPendingRead(*this, (*pinned)->thread, std::move(finish_read), std::move(callback));
+}
+
+void Version::Prefetch(std::vector<PrefetchRange> ranges) const {
+  if (const Result<PinnedReader*> pinned = impl_->GetReader()) {
+    (*pinned)->thread.Post([reader = (*pinned)->reader, ranges = std::move(ranges)]() mutable {
+      reader->Prefetch(std::move(ranges));
+    });
+  }
+}
+
+Status Version::Warm(std::string_view prefix, const ProgressCallback& on_progress) const {
+  return impl_->GetReader().and_then([&](PinnedReader* pinned) {
+    return pinned->thread.RunWithProgress(
+        std::bind_front(&VersionReader::Warm, pinned->reader.get(), std::string(prefix)),
+        on_progress);
+  });
+}
+
+Result<std::vector<PlannedRange>> Version::Plan(std::string_view key, uint64_t offset,
+                                                uint64_t length) const {
+  return impl_->Run(
+      [&](VersionReader& reader) { return reader.Plan(std::string(key), offset, length); });
+}
+
+std::string Version::GetHandle() const { return impl_->GetHandle(); }
+
+Status Version::Close() { return impl_->Close(); }
+
+}  // namespace tidepool

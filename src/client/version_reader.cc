@@ -1,0 +1,214 @@
+#include "client/version_reader.h"
+
+#include <algorithm>
+#include <unordered_set>
+#include <utility>
+
+#include "client/object_listing.h"
+#include "client/task_pool.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kReadConcurrency = 64;
+constexpr size_t kWarmConcurrency = 128;
+constexpr size_t kWarmListLimit = 16384;
+// Longer timeouts and deadlines are clamped to this, so that time points cannot overflow.
+constexpr Duration kMaxDelay = std::chrono::years(10);
+
+template <typename T>
+Task<Result<T>> ApplyTimeout(Clock& clock, const ReadOptions& options, Task<Result<T>> task) {
+  if (!options.timeout) return task;
+  return WithTimeout(clock, std::clamp(*options.timeout, Duration::zero(), kMaxDelay),
+                     std::move(task));
+}
+
+ByteRange MakeRange(uint64_t offset, uint64_t length) {
+  return {offset, offset + std::min(length, kToEnd - offset)};
+}
+
+ObjectInfo DescribeObject(std::string_view key, const ResolvedExtent& resolved) {
+  return {.key = std::string(key),
+          .size = resolved.extent.object_size,
+          .checksum = resolved.extent.object_checksum};
+}
+
+PlannedRange PlanSlice(const ReadEngine& engine, const ChunkSlice& slice) {
+  const BlobLocation& blob = slice.chunk->blob;
+  PlannedRange range{.offset = slice.object_offset,
+                     .length = slice.length,
+                     .blob = blob.store.empty() ? blob.key : blob.store + "/" + blob.key,
+                     .blob_offset = slice.chunk->offset + slice.offset};
+  for (const RouteHop& hop : engine.GetRoute(*slice.chunk)) {
+    const std::string_view tier = hop.tier == Tier::kMemory ? "local" : GetTierName(hop.tier);
+    range.hops.push_back(
+        {.tier = std::string(tier), .node = hop.node_name, .address = hop.address});
+  }
+  return range;
+}
+
+Task<Status> WarmSlice(ReadEngine& engine, ChunkSlice slice, ProgressCounters& progress) {
+  Status status = co_await engine.Warm(slice.chunk);
+  progress.byte_count.Add(slice.length);
+  co_return status;
+}
+
+}  // namespace
+
+VersionReader::VersionReader(const ClientContext& context, const ReadPlan& plan,
+                             ManifestPagePtr root, uint64_t job_id)
+    : context_(context),
+      info_(plan.version),
+      pin_(plan.pin),
+      job_id_(job_id),
+      manifest_(context.MakeManifestReader({.dataset = info_.dataset, .version = info_.number},
+                                           std::move(root), job_id)),
+      read_ahead_(context.config.read_ahead),
+      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, job_id)) {}
+
+std::optional<ObjectInfo> VersionReader::StatCached(std::string_view key) const {
+  return manifest_.FindCachedExtent(key, 0).transform(std::bind_front(DescribeObject, key));
+}
+
+Task<Result<ObjectInfo>> VersionReader::Stat(std::string key, ReadOptions options) {
+  co_return (co_await ApplyTimeout(context_.runtime.clock(), options, manifest_.FindExtent(key, 0)))
+      .transform(std::bind_front(DescribeObject, key));
+}
+
+Task<Result<ListPage>> VersionReader::List(ListOptions options) {
+  return ListObjects(std::bind_front(&ManifestReader::LoadPage, &manifest_), manifest_.root(),
+                     std::move(options));
+}
+
+LocalRead VersionReader::ReadLocal(std::string_view key, uint64_t offset, MutableByteView buffer) {
+  const ByteRange range = MakeRange(offset, buffer.size());
+  LocalRead local;
+  std::optional<ResolvedExtent> resolved = manifest_.FindCachedExtent(key, offset);
+  const uint64_t object_size = resolved ? resolved->extent.object_size : kToEnd;
+  const uint64_t end = std::min(range.end, object_size);
+  while (resolved && resolved->chunks && offset + local.length < end) {
+    const uint64_t position = offset + local.length;
+    if (!resolved->Contains(position)) {
+      resolved = manifest_.FindCachedExtent(key, position);
+      continue;
+    }
+    const ChunkSlice slice = resolved->GetSlice(position, end);
+    const size_t length =
+        context_.host_cache.Read(slice, buffer.subspan(local.length, slice.length));
+    local.length += length;
+    if (length < slice.length) break;
+  }
+  local.is_complete = resolved && offset + local.length == end;
+
+  const ByteRange ahead = read_ahead_.RecordReadStart(key, range, local.is_complete);
+  if (!ahead.empty() && ahead.begin < object_size) StartReadAhead(key, ahead);
+  return local;
+}
+
+Task<Result<size_t>> VersionReader::FinishRead(std::string key, uint64_t offset,
+                                               MutableByteView buffer, LocalRead local,
+                                               ReadOptions options) {
+  if (closed_.is_set()) co_return co_await FailWhenClosed();
+  const ByteRange range = MakeRange(offset, buffer.size());
+  prefetcher_->DiscardQueuedRange(key, range);
+  auto read_slice = [&](ChunkSlice slice) {
+    const MutableByteView output = buffer.subspan(slice.object_offset - offset, slice.length);
+    return ReadSlice(std::move(slice), output);
+  };
+  Task<Result<size_t>> read =
+      WhenAny(manifest_.VisitSlices(key, offset + local.length, buffer.size() - local.length,
+                                    kReadConcurrency, read_slice),
+              FailWhenClosed());
+  const Result<size_t> length =
+      co_await ApplyTimeout(context_.runtime.clock(), options, std::move(read));
+  read_ahead_.RecordReadEnd(key, range);
+  co_return length.transform([&](size_t fetched) { return local.length + fetched; });
+}
+
+Task<Result<size_t>> VersionReader::Read(std::string key, uint64_t offset, MutableByteView buffer,
+                                         ReadOptions options) {
+  const LocalRead local = closed_.is_set() ? LocalRead() : ReadLocal(key, offset, buffer);
+  if (local.is_complete) co_return local.length;
+  co_return co_await FinishRead(std::move(key), offset, buffer, local, options);
+}
+
+Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output) {
+  Status status;
+  if (const size_t length = context_.host_cache.Read(slice, output); length < output.size()) {
+    const Urgency urgency{.job_id = job_id_, .needed_at = context_.runtime.clock().Now()};
+    status = co_await context_.engine.Read(slice.chunk, slice.offset + length,
+                                           output.subspan(length), urgency);
+  }
+  if (prefetcher_) prefetcher_->CancelPrefetch(slice);
+  co_return status;
+}
+
+Task<Result<size_t>> VersionReader::FailWhenClosed() {
+  co_await closed_.Wait();
+  co_return MakeError(ErrorCode::kCancelled, "the version was closed");
+}
+
+void VersionReader::StartReadAhead(std::string_view key, ByteRange range) {
+  context_.post([weak_reader = weak_from_this(), key = std::string(key), range] {
+    if (const auto reader = weak_reader.lock()) {
+      reader->Prefetch(
+          {{.key = key, .offset = range.begin, .length = range.size(), .needed_in = {}}});
+    }
+  });
+}
+
+void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {
+  if (!prefetcher_) return;
+  const TimePoint now = context_.runtime.clock().Now();
+  for (PrefetchRange& range : ranges) {
+    prefetcher_->Announce(std::move(range.key), MakeRange(range.offset, range.length),
+                          now + std::clamp(range.needed_in, Duration::zero(), kMaxDelay));
+  }
+}
+
+Task<Status> VersionReader::Warm(std::string prefix, ProgressCounters& progress) {
+  TaskPool pool(kWarmConcurrency);
+  std::unordered_set<ChunkKey> warmed_packs;
+  ListOptions options{.prefix = std::move(prefix), .limit = kWarmListLimit};
+  while (true) {
+    const Result<ListPage> page = co_await List(options);
+    if (!page) co_return std::unexpected(page.error());
+    for (const ObjectInfo& object : page->objects) progress.AddToTotals(object.size);
+    auto warm_slice = [&](ChunkSlice slice) -> Task<Status> {
+      if (slice.length == slice.chunk->length || warmed_packs.insert(slice.chunk->key).second) {
+        co_return co_await pool.Submit(WarmSlice(context_.engine, std::move(slice), progress));
+      }
+      progress.byte_count.Add(slice.length);
+      co_return {};
+    };
+    for (const ObjectInfo& object : page->objects) {
+      const auto length = co_await manifest_.VisitSlices(object.key, 0, kToEnd, 1, warm_slice);
+      if (!length) co_return std::unexpected(length.error());
+      progress.object_count.Add();
+    }
+    if (!page->next_start_after) co_return co_await pool.Join();
+    options.start_after = *page->next_start_after;
+    warmed_packs.clear();
+  }
+}
+
+Task<Result<std::vector<PlannedRange>>> VersionReader::Plan(std::string key, uint64_t offset,
+                                                            uint64_t length) {
+  std::vector<PlannedRange> ranges;
+  auto plan_slice = [&](ChunkSlice slice) -> Task<Status> {
+    ranges.push_back(PlanSlice(context_.engine, slice));
+    co_return {};
+  };
+  const Result<uint64_t> visited =
+      co_await manifest_.VisitSlices(key, offset, length, 1, plan_slice);
+  if (!visited) co_return std::unexpected(visited.error());
+  co_return ranges;
+}
+
+Task<Status> VersionReader::Close() {
+  closed_.Set();
+  prefetcher_.reset();
+  co_return co_await context_.meta.Close(info_.dataset, pin_);
+}
+
+}  // namespace tidepool

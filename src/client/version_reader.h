@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/prefetcher.h"
+#include "client/progress_counters.h"
+#include "client/read_ahead.h"
+#include "tidepool/version.h"
+
+namespace tidepool {
+
+// What VersionReader::ReadLocal could serve.
+struct LocalRead {
+  size_t length = 0;  // The verified prefix of the buffer.
+  bool is_complete = false;
+};
+
+// The event-loop side of a Version, whose methods it mirrors. Only the methods that say so are
+// thread-safe. It must outlive its tasks, and only Close() releases its pin.
+class VersionReader : public std::enable_shared_from_this<VersionReader> {
+ public:
+  VersionReader(const ClientContext& context, const ReadPlan& plan, ManifestPagePtr root,
+                uint64_t job_id);
+
+  [[nodiscard]] const VersionInfo& info() const { return info_; }
+  [[nodiscard]] const std::string& pin() const { return pin_; }
+
+  // Returns nullopt unless the key's page is cached. Thread-safe.
+  [[nodiscard]] std::optional<ObjectInfo> StatCached(std::string_view key) const;
+  Task<Result<ObjectInfo>> Stat(std::string key, ReadOptions options = {});
+  Task<Result<ListPage>> List(ListOptions options);
+
+  // A read has two steps. The first is thread-safe and copies what the host's memory cache holds.
+  // Unless that completes the read, the second fetches the rest.
+  LocalRead ReadLocal(std::string_view key, uint64_t offset, MutableByteView buffer);
+  Task<Result<size_t>> FinishRead(std::string key, uint64_t offset, MutableByteView buffer,
+                                  LocalRead local, ReadOptions options);
+  // Performs both steps.
+  Task<Result<size_t>> Read(std::string key, uint64_t offset, MutableByteView buffer,
+                            ReadOptions options = {});
+
+  void Prefetch(std::vector<PrefetchRange> ranges);
+  Task<Status> Warm(std::string prefix, ProgressCounters& progress);
+  Task<Result<std::vector<PlannedRange>>> Plan(std::string key, uint64_t offset, uint64_t length);
+
+  // Ends reads and prefetches in progress, then releases the pin.
+  Task<Status> Close();
+
+ private:
+  Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output);
+  Task<Result<size_t>> FailWhenClosed();
+  void StartReadAhead(std::string_view key, ByteRange range);
+
+  ClientContext context_;
+  VersionInfo info_;
+  std::string pin_;
+  uint64_t job_id_;
+  ManifestReader manifest_;
+  ReadAheadPolicy read_ahead_;
+  Event closed_;
+  std::unique_ptr<Prefetcher> prefetcher_;  // Null once closed.
+};
+
+}  // namespace tidepool

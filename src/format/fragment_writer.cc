@@ -1,0 +1,126 @@
+#include "format/fragment_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "format/manifest_builder.h"
+#include "format/manifest_merge.h"
+
+namespace tidepool {
+namespace {
+
+void AddExtents(const StoredObject& object, ManifestBuilder& builder) {
+  Extent extent{.object_size = object.size,
+                .object_checksum = object.checksum,
+                .segment_offset = object.segment_offset,
+                .is_removal = object.is_removal};
+  if (object.segments.empty()) builder.AddExtent(object.key, extent);
+  for (const SegmentPtr& segment : object.segments) {
+    extent.segment = segment.get();
+    extent.length = std::min<uint64_t>(segment->length - extent.segment_offset,
+                                       object.size - extent.object_offset);
+    builder.AddExtent(object.key, extent);
+    extent.object_offset += extent.length;
+    extent.segment_offset = 0;
+  }
+}
+
+size_t EstimateMemorySize(const StoredObject& object) {
+  constexpr size_t kSegmentMemorySize = 640;
+  size_t size = sizeof(object) + object.key.size();
+  for (const SegmentPtr& segment : object.segments) {
+    size += sizeof(segment) + (kSegmentMemorySize / segment.use_count());
+  }
+  return size;
+}
+
+}  // namespace
+
+FragmentWriter::FragmentWriter(BlobUploader& uploader, size_t max_run_size)
+    : uploader_(uploader), max_run_size_(max_run_size) {}
+
+void FragmentWriter::AddPackedObject(std::string key, ByteView bytes) {
+  StoredObject object{
+      .key = std::move(key), .size = bytes.size(), .checksum = ComputeHash64(bytes)};
+  if (!bytes.empty()) {
+    if (pack_ && pack_->free_size() < bytes.size()) SealPack();
+    if (!pack_) pack_.emplace(uploader_);
+    object.segments = {pack_->segment()};
+    object.segment_offset = pack_->size();
+    pack_->Append(bytes);
+  }
+  AddStoredObject(std::move(object));
+}
+
+void FragmentWriter::AddStoredObject(StoredObject object) {
+  run_size_ += EstimateMemorySize(object);
+  run_.push_back(std::move(object));
+  if (run_size_ >= max_run_size_) SpillRun();
+}
+
+Task<Result<ManifestRoot>> FragmentWriter::Finish(PageLoader loader) {
+  if (!run_.empty()) SpillRun();
+  if (const Status status = co_await uploader_.Flush(); !status) {
+    co_return std::unexpected(status.error());
+  }
+  if (spilled_runs_.size() == 1) co_return spilled_runs_.front();
+  const Result<MergedManifest> merged = co_await MergeRuns(loader, uploader_, spilled_runs_);
+  co_return merged.transform([](const MergedManifest& manifest) { return manifest.root; });
+}
+
+void FragmentWriter::SealPack() {
+  if (pack_) pack_->Seal();
+  pack_.reset();
+}
+
+void FragmentWriter::SpillRun() {
+  SealPack();
+  std::ranges::stable_sort(run_, {}, &StoredObject::key);
+  ManifestBuilder builder(uploader_);
+  for (size_t index = 0; index < run_.size(); ++index) {
+    const bool is_replaced = index + 1 < run_.size() && run_[index + 1].key == run_[index].key;
+    if (!is_replaced) AddExtents(run_[index], builder);
+  }
+  spilled_runs_.push_back(builder.Finish());
+  run_.clear();
+  run_size_ = 0;
+}
+
+ObjectBuilder::ObjectBuilder(FragmentWriter& fragment, std::string key)
+    : fragment_(fragment), object_{.key = std::move(key)} {}
+
+void ObjectBuilder::Append(ByteView bytes) {
+  object_.size += bytes.size();
+  if (object_.size <= kMaxPackedObjectSize) {
+    packable_bytes_ += AsString(bytes);
+    return;
+  }
+  AppendToSegments(AsBytes(std::exchange(packable_bytes_, {})));
+  AppendToSegments(bytes);
+}
+
+void ObjectBuilder::Finish() {
+  if (!segment_) {
+    fragment_.AddPackedObject(std::move(object_.key), AsBytes(packable_bytes_));
+    return;
+  }
+  segment_->Seal();
+  object_.checksum = hasher_.GetChecksum();
+  fragment_.AddStoredObject(std::move(object_));
+}
+
+void ObjectBuilder::AppendToSegments(ByteView bytes) {
+  while (!bytes.empty()) {
+    if (!segment_ || segment_->free_size() == 0) {
+      if (segment_) segment_->Seal();
+      segment_.emplace(fragment_.uploader());
+      object_.segments.push_back(segment_->segment());
+    }
+    const ByteView piece = bytes.first(std::min<size_t>(segment_->free_size(), bytes.size()));
+    segment_->Append(piece);
+    hasher_.Append(piece);
+    bytes = bytes.subspan(piece.size());
+  }
+}
+
+}  // namespace tidepool

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/blob_uploader.h"
+#include "format/manifest_page.h"
+#include "format/object_hasher.h"
+#include "format/segment_writer.h"
+
+namespace tidepool {
+
+// Objects up to this size share segments. Larger ones have segments of their own.
+inline constexpr size_t kMaxPackedObjectSize = size_t{4} << 20;
+
+// An object that starts at `segment_offset` of its first segment and continues through the others.
+struct StoredObject {
+  std::string key;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  std::vector<SegmentPtr> segments;
+  uint32_t segment_offset = 0;
+  bool is_removal = false;
+};
+
+// Turns one writer's objects, in any order, into blobs and a manifest fragment. The last entry for
+// a key wins. Entries are spilled as sorted runs, so memory does not grow with their number. Keys
+// must be valid, and the caller applies the uploader's backpressure between calls.
+class FragmentWriter {
+ public:
+  // `max_run_size` bounds the memory, in bytes, of the entries that are not yet spilled.
+  explicit FragmentWriter(BlobUploader& uploader, size_t max_run_size = size_t{16} << 20);
+
+  // `bytes` must not exceed kMaxPackedObjectSize.
+  void AddPackedObject(std::string key, ByteView bytes);
+  void AddStoredObject(StoredObject object);
+
+  // Returns the fragment once all of it is durable. It may be repeated after a failure.
+  Task<Result<ManifestRoot>> Finish(PageLoader loader);
+
+  [[nodiscard]] BlobUploader& uploader() const { return uploader_; }
+
+ private:
+  void SealPack();
+  void SpillRun();
+
+  BlobUploader& uploader_;
+  size_t max_run_size_;
+  std::optional<SegmentWriter> pack_;
+  std::vector<StoredObject> run_;
+  size_t run_size_ = 0;
+  std::vector<ManifestRoot> spilled_runs_;
+};
+
+// Streams one object of unknown size into a fragment, which it joins only in Finish().
+class ObjectBuilder {
+ public:
+  ObjectBuilder(FragmentWriter& fragment, std::string key);
+
+  void Append(ByteView bytes);
+  void Finish();
+
+ private:
+  void AppendToSegments(ByteView bytes);
+
+  FragmentWriter& fragment_;
+  StoredObject object_;
+  std::string packable_bytes_;  // The content, while it is small enough to be packed.
+  std::optional<SegmentWriter> segment_;
+  ObjectHasher hasher_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,81 @@
+// Helpers for tests that build and read manifests.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "format/fragment_writer.h"
+#include "format/manifest_merge.h"
+#include "sim/simulator.h"
+
+namespace tidepool {
+
+// Returns `size` pseudorandom bytes that depend only on `seed`.
+inline std::string GenerateContent(size_t size, uint64_t seed) {
+  std::vector<uint64_t> words((size / sizeof(uint64_t)) + 1);
+  for (size_t index = 0; index < words.size(); ++index)
+    words[index] = MixBits(MixBits(seed) + index);
+  return std::string(AsString(std::as_bytes(std::span(words)).first(size)));
+}
+
+template <typename T>
+std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
+}
+
+// Blobs in memory, each access to which takes one simulated round trip.
+struct MemoryBlobStore {
+  static constexpr Duration kRoundTrip = 10ms;
+  // An absent value stands for a removal.
+  using Changes = std::vector<std::pair<std::string, std::optional<std::string>>>;
+
+  Task<Status> StoreBlob(std::string name, Buffer bytes, ChunkKind /*kind*/) {
+    co_await simulator.clock().Sleep(kRoundTrip);
+    if (is_refusing_writes) co_return MakeError(ErrorCode::kOverloaded, "the queue is full");
+    blobs.emplace(std::move(name), AsString(bytes.span()));
+    co_return {};
+  }
+
+  Task<Status> ReadChunk(ChunkPtr chunk, MutableByteView output) {
+    ++read_count;
+    co_await simulator.clock().Sleep(kRoundTrip);
+    std::ranges::copy(AsBytes(blobs.at(chunk->blob.key)).subspan(chunk->offset, chunk->length),
+                      output.begin());
+    co_return chunk->VerifyBlocks(chunk->all_blocks(), output);
+  }
+
+  Task<Result<ManifestPagePtr>> LoadPage(PageReference reference) {
+    const Buffer bytes = Buffer::Allocate(reference.length);
+    const Status status = co_await ReadChunk(reference.ToChunk({}).value(), bytes.span());
+    co_return status.and_then([&] { return ManifestPage::Parse(reference, bytes.span()); });
+  }
+
+  ManifestRoot WriteFragment(const Changes& changes, size_t max_run_size = SIZE_MAX) {
+    FragmentWriter writer(uploader, max_run_size);
+    for (const auto& [key, content] : changes) {
+      if (content) {
+        ObjectBuilder object(writer, key);
+        object.Append(AsBytes(*content));
+        object.Finish();
+      } else {
+        writer.AddStoredObject({.key = key, .is_removal = true});
+      }
+    }
+    return simulator.Run(writer.Finish(loader)).value();
+  }
+
+  Result<MergedManifest> Merge(std::vector<WriterFragment> fragments,
+                               std::optional<ManifestRoot> base = std::nullopt) {
+    return simulator.Run(MergeFragments(loader, uploader, std::move(fragments), std::move(base)));
+  }
+
+  Simulator simulator;
+  std::map<std::string, std::string> blobs;
+  size_t read_count = 0;
+  bool is_refusing_writes = false;
+  PageLoader loader = std::bind_front(&MemoryBlobStore::LoadPage, this);
+  BlobUploader uploader{std::bind_front(&MemoryBlobStore::StoreBlob, this), "blob-"};
+};
+
+}  // namespace tidepool
