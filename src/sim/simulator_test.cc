@@ -1,0 +1,67 @@
+#include "sim/simulator.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "io/serve.h"
+
+namespace tidepool {
+namespace {
+
+using ::testing::ElementsAre;
+
+// Writes a file, syncs as requested, cuts the power, and returns the outcomes over 64 seeds.
+std::set<std::string> CollectPowerLossOutcomes(bool sync_file, bool sync_directory) {
+  std::set<std::string> outcomes;
+  for (uint64_t seed = 0; seed < 64; ++seed) {
+    Simulator simulator(seed);
+    SimMachine& machine = simulator.AddMachine("host");
+    Disk& disk = machine.AddProcess().disk();
+    auto file = simulator.Run(disk.Open("/file", {.create = true}));
+    EXPECT_TRUE(simulator.Run(file.value()->WriteAt(0, Buffer::FromString("data"))));
+    EXPECT_TRUE(!sync_file || simulator.Run(file.value()->Sync()));
+    EXPECT_TRUE(!sync_directory || simulator.Run(disk.SyncDirectory("/")));
+    machine.file_system().LosePower(simulator.random());
+    file = simulator.Run(disk.Open("/file", {}));
+    if (!file) {
+      outcomes.insert("missing");
+      continue;
+    }
+    const Buffer buffer = Buffer::Allocate(4);
+    const size_t size = simulator.Run((*file)->ReadAt(0, buffer)).value();
+    outcomes.insert(AsString(buffer.span().first(size)) == "data" ? "intact" : "damaged");
+  }
+  return outcomes;
+}
+
+TEST(SimulatorTest, OnlySyncedStateSurvivesEveryPowerLoss) {
+  EXPECT_THAT(CollectPowerLossOutcomes(true, true), ElementsAre("intact"));
+  EXPECT_THAT(CollectPowerLossOutcomes(true, false), ElementsAre("intact", "missing"));
+  EXPECT_THAT(CollectPowerLossOutcomes(false, true), ElementsAre("damaged", "intact"));
+}
+
+TEST(SimulatorTest, ConnectionsShareALinkEqually) {
+  constexpr size_t kSize = 10'000'000;
+  Simulator simulator;
+  SimProcess& server = simulator.AddMachine("server", kSize).AddProcess();
+  const Buffer bytes = Buffer::FromString(std::string(kSize, 'x'));
+  TaskGroup tasks;
+  tasks.Spawn(ServeConnections(
+      server.clock(), server.network().Listen("server:1", {}).value(), 8,
+      [&](Stream& stream) -> Task<> { EXPECT_TRUE(co_await stream.Write(bytes.span())); }));
+  const TimePoint start = simulator.clock().Now();
+  auto measure_download = [&](SimProcess& client) -> Task<double> {
+    const auto stream = (co_await client.network().Connect("server:1", {})).value();
+    EXPECT_TRUE(co_await stream->ReadExactly(bytes.span()));
+    co_return ToSeconds(client.clock().Now() - start);
+  };
+  std::vector<Task<double>> downloads;
+  downloads.push_back(measure_download(simulator.AddMachine("a", kSize).AddProcess()));
+  downloads.push_back(measure_download(simulator.AddMachine("b", kSize).AddProcess()));
+  EXPECT_THAT(simulator.Run(WhenAll(std::move(downloads))),
+              ::testing::Each(::testing::DoubleNear(2, 0.02)));
+}
+
+}  // namespace
+}  // namespace tidepool
