@@ -33,6 +33,8 @@ class HttpHeaders {
     return Find(name).value_or("");
   }
   [[nodiscard]] const std::vector<Field>& fields() const { return fields_; }
+  // Returns one CRLF-terminated line per field.
+  [[nodiscard]] std::string Serialize() const;
 
  private:
   std::vector<Field> fields_;

@@ -1,0 +1,1 @@
+tidepool_add_module(http DEPENDS tidepool_io)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "http/http_parser.h"
+#include "io/clock.h"
+#include "io/network.h"
+
+namespace tidepool {
+
+// Reads and writes the HTTP messages of one stream, for either side. Each operation fails with
+// kDeadlineExceeded after `idle_timeout` without traffic in either direction.
+class HttpConnection {
+ public:
+  // `on_receive` is optional, and is called whenever bytes arrive.
+  HttpConnection(Clock& clock, Stream& stream, Duration idle_timeout,
+                 std::function<void()> on_receive = {});
+  HttpConnection(Clock& clock, std::unique_ptr<Stream> stream, Duration idle_timeout,
+                 std::function<void()> on_receive);
+
+  // Starts the next message, whose head is then available from head().
+  Task<Status> ReadHead(HttpMessageKind kind);
+  // Fills `destination` unless the body ends first, and returns the byte count.
+  Task<Result<size_t>> ReadBody(MutableByteView destination,
+                                std::function<void(size_t)> on_progress = {});
+  Task<Result<std::string>> ReadWholeBody(size_t max_size);
+  // Reads until the peer closes the stream, with no timeout.
+  Task<Status> DiscardInput();
+
+  Task<Status> Write(std::vector<ByteView> parts);
+  // Writes concurrently with reading. A failure appears as a failure of the next read.
+  void StartWrite(std::vector<Buffer> parts);
+
+  [[nodiscard]] bool IsMessageComplete() const { return parser_->IsComplete(); }
+  // Returns whether the connection can carry another message.
+  [[nodiscard]] bool IsReusable() const;
+
+  [[nodiscard]] HttpHead& head() const { return parser_->head(); }
+  [[nodiscard]] const PeerIdentity& peer() const { return stream_.peer(); }
+  [[nodiscard]] TimePoint last_activity_time() const { return last_activity_time_; }
+
+ private:
+  Task<Status> WithIdleTimeout(Task<Status> operation);
+  Task<Status> WaitForIdleTimeout();
+  Task<Status> ParseHead();
+  Task<Status> ParseBody(MutableByteView& body, const std::function<void(size_t)>& on_progress);
+  // Each makes one step of progress, and advances `body` past the bytes that it stored.
+  Task<Status> ParseBuffered(MutableByteView& body);
+  Task<Status> ParseInPlace(MutableByteView& body, uint64_t max_size);
+  Task<Result<size_t>> Receive(MutableByteView destination);
+  Task<Status> WriteInBatches(std::vector<ByteView> parts);
+
+  Clock& clock_;
+  std::unique_ptr<Stream> owned_stream_;
+  Stream& stream_;
+  Duration idle_timeout_;
+  std::function<void()> on_receive_;
+  TimePoint last_activity_time_;
+  std::unique_ptr<HttpParser> parser_;
+  std::vector<std::byte> input_;
+  ByteView unparsed_;  // A part of `input_`.
+  bool has_unfinished_write_ = false;
+  TaskGroup write_task_;
+};
+
+}  // namespace tidepool

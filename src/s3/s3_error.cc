@@ -1,0 +1,82 @@
+#include "s3/s3_error.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "s3/xml.h"
+
+namespace tidepool {
+namespace {
+
+struct ErrorMapping {
+  ErrorCode error_code;
+  int status;
+  std::string_view s3_code;
+};
+
+// Lookups by any column take the first matching row.
+constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
+    {ErrorCode::kInvalidArgument, 400, "InvalidArgument"},
+    {ErrorCode::kPermissionDenied, 403, "AccessDenied"},
+    {ErrorCode::kNotFound, 404, "NoSuchKey"},
+    {ErrorCode::kConflict, 412, "PreconditionFailed"},
+    {ErrorCode::kAlreadyExists, 412, "PreconditionFailed"},
+    {ErrorCode::kOutOfRange, 416, "InvalidRange"},
+    {ErrorCode::kOverloaded, 503, "SlowDown"},
+    {ErrorCode::kUnavailable, 503, "ServiceUnavailable"},
+    {ErrorCode::kDeadlineExceeded, 503, "ServiceUnavailable"},
+    {ErrorCode::kStorageFull, 507, "InsufficientStorage"},
+    // A missing bucket is a configuration error, and must not look like a missing object.
+    {ErrorCode::kInvalidArgument, 404, "NoSuchBucket"},
+    {ErrorCode::kInvalidArgument, 501, "NotImplemented"},
+    {ErrorCode::kOverloaded, 429, "TooManyRequests"},
+    {ErrorCode::kUnavailable, 400, "BadDigest"},
+    {ErrorCode::kUnavailable, 400, "ExpiredToken"},
+    {ErrorCode::kUnavailable, 408, "RequestTimeout"},
+    {ErrorCode::kUnavailable, 409, "ConditionalRequestConflict"},
+});
+
+}  // namespace
+
+S3Error::S3Error(int status, std::string code, std::string message)
+    : status(status), code(std::move(code)), message(std::move(message)) {}
+
+S3Error::S3Error(const Error& error) : S3Error(500, "InternalError", error.message) {
+  const auto* mapping = std::ranges::find(kErrorMappings, error.code, &ErrorMapping::error_code);
+  if (mapping == kErrorMappings.end()) return;
+  status = mapping->status;
+  code = mapping->s3_code;
+}
+
+S3Error S3Error::ParseResponse(int status, std::string_view body) {
+  pugi::xml_document document;
+  document.load_buffer(body.data(), body.size());
+  const pugi::xml_node root = document.child("Error");
+  return {status, root.child_value("Code"), root.child_value("Message")};
+}
+
+HttpResponse S3Error::ToResponse() const {
+  pugi::xml_document document;
+  const pugi::xml_node root = document.append_child("Error");
+  AppendTextElement(root, "Code", code);
+  // XML 1.0 cannot represent control characters.
+  std::string text = message;
+  std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, '?');
+  AppendTextElement(root, "Message", text);
+  return MakeXmlResponse(document, status);
+}
+
+Error S3Error::ToError() const {
+  const auto* mapping = std::ranges::find(kErrorMappings, code, &ErrorMapping::s3_code);
+  if (mapping == kErrorMappings.end()) {
+    mapping = std::ranges::find(kErrorMappings, status, &ErrorMapping::status);
+  }
+  Error error{status >= 500 ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
+              std::format("HTTP status {}", status)};
+  if (mapping != kErrorMappings.end()) error.code = mapping->error_code;
+  if (!code.empty()) error.message += std::format(" ({}): {}", code, message);
+  return error;
+}
+
+}  // namespace tidepool
