@@ -17,7 +17,7 @@ enable_testing()
 
 # Each directory depends only on those before it.
 foreach(directory
-    src/base src/io src/sim src/format src/rpc src/http src/source src/cache src/read src/control
+    src/base src/io src/sim src/format src/rpc src/http src/s3 src/source src/cache src/read src/control
     src/client src/node src/meta src/source_server src/gateway src/mount src/cli
     python bench tests/simulation tests/fuzz tests/chaos)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)

@@ -52,4 +52,10 @@ class Buffer {
   MutableByteView bytes_;
 };
 
+inline size_t GetTotalSize(std::span<const Buffer> buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
 }  // namespace tidepool

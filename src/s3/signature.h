@@ -15,6 +15,8 @@ struct S3Credentials {
   std::string access_key_id;
   std::string secret_access_key;
   std::string session_token;
+
+  bool operator==(const S3Credentials&) const = default;
 };
 
 struct SigningContext {

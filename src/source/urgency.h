@@ -9,6 +9,9 @@ namespace tidepool {
 // Most urgent first. Values are part of the wire protocol.
 enum class Priority : uint8_t { kDemand, kPrefetch, kPublish };
 
+// A later `Urgency::needed_at` counts as this far ahead, so that no request waits without bound.
+inline constexpr Duration kMaxLeadTime = 60s;
+
 // What a queue needs to order a request.
 struct Urgency {
   Priority priority = Priority::kDemand;

@@ -1,0 +1,3 @@
+find_package(aws-c-auth CONFIG REQUIRED GLOBAL)
+
+tidepool_add_module(source DEPENDS tidepool_format tidepool_s3 AWS::aws-c-auth)

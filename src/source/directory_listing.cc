@@ -1,0 +1,90 @@
+#include "source/directory_listing.h"
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+namespace tidepool {
+namespace {
+
+// Below the kernel's limit of 40 symbolic links in a path, so that a cycle is reported.
+constexpr size_t kMaxDepth = 32;
+
+// One page of a depth-first walk. Directory names carry a trailing slash, which makes their order
+// the byte order of keys.
+struct PageWalk {
+  Disk& disk;
+  std::string root;
+  SourceListing& listing;
+  std::vector<SourceObject> objects;
+
+  Task<Status> OpenDirectory(const std::string& directory) {
+    if (listing.open_directories.contains(directory)) co_return {};
+    std::string path = root + "/" + directory;
+    if (path.size() > 1) path.pop_back();
+    auto entries = co_await disk.ListDirectory(std::move(path));
+    if (!entries && entries.error().code == ErrorCode::kNotFound) co_return {};
+    if (!entries) co_return std::unexpected(entries.error());
+    std::erase_if(*entries, [](const DirectoryEntry& entry) {
+      return entry.info.type == FileType::kOther || entry.name == kUploadDirectoryName;
+    });
+    for (DirectoryEntry& entry : *entries) {
+      if (entry.info.type == FileType::kDirectory) entry.name += '/';
+    }
+    std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+    listing.open_directories[directory] = std::move(*entries);
+    co_return {};
+  }
+
+  // Returns whether the file or whole directory at `key` precedes the page.
+  [[nodiscard]] bool PrecedesPage(const std::string& key) const {
+    if (key < listing.prefix) return true;
+    return key <= listing.start_after &&
+           !(key.ends_with('/') && listing.start_after.starts_with(key));
+  }
+
+  Task<Status> VisitDirectory(std::string directory, size_t depth) {
+    if (depth > kMaxDepth) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "{:?} is more than {} levels deep or is a cycle of symbolic links",
+                          directory, kMaxDepth);
+    }
+    if (Status status = co_await OpenDirectory(directory); !status) co_return status;
+    const std::vector<DirectoryEntry>& entries = listing.open_directories[directory];
+    auto entry = std::ranges::partition_point(
+        entries, [&](const DirectoryEntry& other) { return PrecedesPage(directory + other.name); });
+    for (; entry != entries.end(); ++entry) {
+      std::string key = directory + entry->name;
+      if (!key.starts_with(listing.prefix)) break;
+      if (entry->info.type == FileType::kRegular) {
+        objects.push_back(DescribeFile(std::move(key), entry->info));
+      } else if (Status status = co_await VisitDirectory(std::move(key), depth + 1); !status) {
+        co_return status;
+      }
+      if (objects.size() >= listing.page_size) co_return {};
+    }
+    listing.open_directories.erase(directory);
+    co_return {};
+  }
+};
+
+}  // namespace
+
+std::string GetFileVersion(const FileInfo& info) {
+  return std::format("\"{:x}-{:x}-{:x}\"", info.inode, info.size,
+                     info.modification_time.time_since_epoch().count());
+}
+
+SourceObject DescribeFile(std::string key, const FileInfo& info) {
+  return {std::move(key), info.size, info.modification_time, GetFileVersion(info)};
+}
+
+Task<Result<std::vector<SourceObject>>> ListFiles(Disk& disk, std::string root,
+                                                  SourceListing& listing) {
+  PageWalk walk{disk, std::move(root), listing};
+  const Status status =
+      co_await walk.VisitDirectory(listing.prefix.substr(0, listing.prefix.rfind('/') + 1), 0);
+  co_return status.transform([&] { return std::move(walk.objects); });
+}
+
+}  // namespace tidepool

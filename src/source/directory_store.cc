@@ -1,0 +1,234 @@
+#include "source/directory_store.h"
+
+#include <climits>
+#include <filesystem>
+#include <format>
+#include <ranges>
+#include <utility>
+
+#include "source/directory_listing.h"
+
+namespace tidepool {
+namespace {
+
+// A temporary file that has not changed for this long belongs to a writer that crashed.
+constexpr Duration kAbandonedUploadAge = 1h;
+constexpr int kMaxRenameAttemptCount = 16;
+
+std::string GetParentPath(const std::string& path) {
+  return std::filesystem::path(path).parent_path();
+}
+
+bool HasErrorCode(const Status& status, ErrorCode code) {
+  return !status && status.error().code == code;
+}
+
+Task<Status> CheckVersion(File& file, const std::string& key, const std::string& version) {
+  if (version.empty()) co_return {};
+  const auto info = co_await file.GetInfo();
+  if (!info) co_return std::unexpected(info.error());
+  if (GetFileVersion(*info) == version) co_return {};
+  co_return MakeError(ErrorCode::kConflict, "file {:?} has changed: its version is {}, not {}", key,
+                      GetFileVersion(*info), version);
+}
+
+}  // namespace
+
+Status ValidateSourceKey(std::string_view key) {
+  bool is_valid = !key.empty() && !key.contains('\0');
+  for (const auto range : std::views::split(key, '/')) {
+    const std::string_view segment(range);
+    is_valid = is_valid && !segment.empty() && segment.size() <= NAME_MAX && segment != "." &&
+               segment != ".." && segment != kUploadDirectoryName;
+  }
+  if (is_valid) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "source key {:?} has a path segment that is empty, longer than {} bytes, "
+                   "reserved (\".\", \"..\", {:?}) or contains NUL",
+                   key, NAME_MAX, kUploadDirectoryName);
+}
+
+DirectoryStore::Upload::Upload(DirectoryStore& store)
+    : store_(store),
+      path_(std::format("{}/{}/{}", store.root_, kUploadDirectoryName,
+                        GenerateId(store.runtime_.random()))) {}
+
+DirectoryStore::Upload::~Upload() {
+  if (path_.empty()) return;
+  store_.cleanup_tasks_.Spawn([&disk = store_.runtime_.disk(), path = path_]() -> Task<> {
+    std::ignore = co_await disk.Remove(path);
+  });
+}
+
+Task<Status> DirectoryStore::Upload::Append(Buffer bytes) {
+  if (Status status = co_await CreateFileOnce(); !status) co_return status;
+  const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+  co_return co_await file_->WriteAt(offset, std::move(bytes));
+}
+
+Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool if_absent) {
+  const auto path = store_.GetPath(key);
+  if (!path) co_return std::unexpected(path.error());
+  Status status = co_await CreateFileOnce();
+  if (status) status = co_await file_->Sync();
+  if (!status) co_return std::unexpected(status.error());
+
+  const Status renamed =
+      co_await RenameTo(*path, if_absent ? RenameMode::kFailIfExists : RenameMode::kReplace);
+  // The writer of an existing object may have crashed before it synced the directories.
+  if (renamed || HasErrorCode(renamed, ErrorCode::kAlreadyExists)) {
+    status = co_await store_.SyncAncestors(key);
+  }
+  if (status) status = renamed;
+  if (!status) co_return std::unexpected(status.error());
+  co_return (co_await file_->GetInfo()).transform(GetFileVersion);
+}
+
+Task<Status> DirectoryStore::Upload::CreateFileOnce() {
+  if (file_) co_return {};
+  if (Status status = co_await store_.PrepareForWrites(); !status) co_return status;
+  auto file = co_await store_.runtime_.disk().Open(path_, {.create = true, .exclusive = true});
+  if (!file) co_return std::unexpected(file.error());
+  file_ = std::move(*file);
+  co_return {};
+}
+
+Task<Status> DirectoryStore::Upload::RenameTo(std::string path, RenameMode mode) {
+  Disk& disk = store_.runtime_.disk();
+  Status status = co_await disk.Rename(path_, path, mode);
+  // A concurrent Delete() can remove the new directory while it is still empty.
+  for (int attempt = 1;
+       attempt < kMaxRenameAttemptCount && HasErrorCode(status, ErrorCode::kNotFound); ++attempt) {
+    status = co_await disk.CreateDirectories(GetParentPath(path));
+    if (status) status = co_await disk.Rename(path_, path, mode);
+  }
+  if (status) path_.clear();
+  co_return status;
+}
+
+DirectoryStore::DirectoryStore(Runtime& runtime, std::string root)
+    : runtime_(runtime), root_(std::move(root)) {
+  while (root_.ends_with('/')) root_.pop_back();
+}
+
+Task<Status> DirectoryStore::Read(BackendRead read) {
+  const auto file = co_await OpenObject(read.key, "");
+  if (!file) co_return std::unexpected(file.error());
+  const auto count = co_await (*file)->ReadAt(read.offset, read.destination);
+  last_response_time_ = runtime_.clock().Now();
+  if (!count) co_return std::unexpected(count.error());
+  // Checking afterwards also detects a write that overlaps the read.
+  if (Status status = co_await CheckVersion(**file, read.key, read.version); !status) {
+    co_return status;
+  }
+  if (*count < read.destination.size()) {
+    co_return MakeError(ErrorCode::kOutOfRange, "the file ends before offset {}",
+                        read.offset + read.destination.size());
+  }
+  read.on_progress(*count);
+  co_return {};
+}
+
+Task<Status> DirectoryStore::Put(std::string key, std::vector<Buffer> parts,
+                                 SourcePutOptions options) {
+  Upload upload(*this);
+  for (Buffer& part : parts) {
+    if (Status status = co_await upload.Append(std::move(part)); !status) co_return status;
+  }
+  co_return (co_await upload.Commit(key, options.if_absent)).transform([](const auto&) {});
+}
+
+Task<Result<SourceObject>> DirectoryStore::Stat(std::string key) {
+  const auto path = GetPath(key);
+  if (!path) co_return std::unexpected(path.error());
+  const auto info = co_await runtime_.disk().GetInfo(*path);
+  if (!info && info.error().code != ErrorCode::kNotFound) co_return std::unexpected(info.error());
+  if (!info || info->type != FileType::kRegular) {
+    co_return MakeError(ErrorCode::kNotFound, "object {:?} does not exist", key);
+  }
+  co_return DescribeFile(std::move(key), *info);
+}
+
+Task<Result<std::vector<SourceObject>>> DirectoryStore::List(SourceListing& listing) {
+  const size_t slash_index = listing.prefix.rfind('/');
+  if (slash_index != std::string::npos && !GetPath(listing.prefix.substr(0, slash_index))) {
+    co_return std::vector<SourceObject>();
+  }
+  co_return co_await ListFiles(runtime_.disk(), root_, listing);
+}
+
+Task<Status> DirectoryStore::Delete(std::string key) {
+  const auto path = GetPath(key);
+  if (!path) co_return std::unexpected(path.error());
+  const Status removed = co_await runtime_.disk().Remove(*path);
+  if (!removed && !HasErrorCode(removed, ErrorCode::kNotFound)) co_return removed;
+  const Status synced = co_await SyncAncestors(key);
+  for (const std::string& directory : GetAncestors(key)) {
+    // Prunes empty directories. The trailing slash keeps the call from removing a file.
+    if (!removed || directory == root_ || !co_await runtime_.disk().Remove(directory + "/")) break;
+  }
+  co_return synced;
+}
+
+Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenObject(std::string key,
+                                                               std::string version) {
+  const auto path = GetPath(key);
+  if (!path) co_return std::unexpected(path.error());
+  auto file = co_await runtime_.disk().Open(*path, {});
+  if (!file) co_return file;
+  const Status status = co_await CheckVersion(**file, key, version);
+  if (!status) co_return std::unexpected(status.error());
+  co_return file;
+}
+
+Task<Status> DirectoryStore::PrepareForWrites() {
+  if (is_prepared_) co_return {};
+  Disk& disk = runtime_.disk();
+  const std::string upload_directory = std::format("{}/{}", root_, kUploadDirectoryName);
+  if (Status status = co_await disk.CreateDirectories(upload_directory); !status) co_return status;
+  for (std::string path = upload_directory; path.size() > 1;) {
+    path = GetParentPath(path);
+    const Status status = co_await disk.SyncDirectory(path);
+    // An ancestor that is unreadable or on a read-only mount was not changed by creating the root.
+    if (!status && path == root_) co_return status;
+  }
+  const auto entries = co_await disk.ListDirectory(upload_directory);
+  if (!entries) co_return std::unexpected(entries.error());
+  for (const DirectoryEntry& entry : *entries) {
+    if (entry.info.modification_time + kAbandonedUploadAge < runtime_.clock().GetWallTime()) {
+      std::ignore = co_await disk.Remove(upload_directory + "/" + entry.name);
+    }
+  }
+  is_prepared_ = true;
+  co_return {};
+}
+
+Result<std::string> DirectoryStore::GetPath(std::string_view key) const {
+  if (root_.size() + 1 + key.size() >= PATH_MAX) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a source key of {} bytes exceeds the path limit of {}", key.size(), PATH_MAX);
+  }
+  return ValidateSourceKey(key).transform([&] { return std::format("{}/{}", root_, key); });
+}
+
+std::vector<std::string> DirectoryStore::GetAncestors(std::string_view key) const {
+  std::vector<std::string> ancestors;
+  while (key.contains('/')) {
+    key = key.substr(0, key.rfind('/'));
+    ancestors.push_back(std::format("{}/{}", root_, key));
+  }
+  ancestors.push_back(root_);
+  return ancestors;
+}
+
+// Every ancestor is synced, because another writer may have created it without syncing it yet.
+Task<Status> DirectoryStore::SyncAncestors(std::string_view key) {
+  const std::vector<std::string> ancestors = GetAncestors(key);
+  co_return co_await ForEachConcurrently(
+      ancestors.size(), ancestors.size(), [&](size_t index) -> Task<Status> {
+        const Status status = co_await runtime_.disk().SyncDirectory(ancestors[index]);
+        co_return HasErrorCode(status, ErrorCode::kNotFound) ? Status() : status;
+      });
+}
+
+}  // namespace tidepool

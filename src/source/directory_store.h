@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/task_group.h"
+#include "io/runtime.h"
+#include "source/source_backend.h"
+
+namespace tidepool {
+
+// Accepts a `key` only if it is a relative path that stays inside its directory.
+Status ValidateSourceKey(std::string_view key);
+
+// Stores each object as the file ROOT/KEY. Any number of processes and hosts may share the root. An
+// object is written to a temporary file, synced and renamed, and then its directories are synced.
+class DirectoryStore final : public SourceBackend {
+ public:
+  // An object being written. Destroying it before Commit() succeeds discards it.
+  class Upload {
+   public:
+    explicit Upload(DirectoryStore& store);
+    Upload(Upload&&) = delete;
+    ~Upload();
+
+    Task<Status> Append(Buffer bytes);
+    // Returns the object's version once it is durable.
+    Task<Result<std::string>> Commit(std::string key, bool if_absent);
+
+   private:
+    Task<Status> CreateFileOnce();
+    Task<Status> RenameTo(std::string path, RenameMode mode);
+
+    DirectoryStore& store_;
+    std::string path_;  // Empty after the rename.
+    std::unique_ptr<File> file_;
+    uint64_t size_ = 0;
+  };
+
+  DirectoryStore(Runtime& runtime, std::string root);
+
+  Task<Status> Read(BackendRead read) override;
+  Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override;
+  Task<Result<SourceObject>> Stat(std::string key) override;
+  Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override;
+  Task<Status> Delete(std::string key) override;
+  [[nodiscard]] TimePoint GetLastResponseTime() const override { return last_response_time_; }
+
+  // Opens an object for reading. Fails with kConflict unless `version` is empty or current.
+  Task<Result<std::unique_ptr<File>>> OpenObject(std::string key, std::string version);
+
+  // Durably creates the root, and removes the temporary files of writers that crashed.
+  Task<Status> PrepareForWrites();
+
+ private:
+  [[nodiscard]] Result<std::string> GetPath(std::string_view key) const;
+  // Returns the directories from the one that contains `key` up to the root.
+  [[nodiscard]] std::vector<std::string> GetAncestors(std::string_view key) const;
+  Task<Status> SyncAncestors(std::string_view key);
+
+  Runtime& runtime_;
+  std::string root_;  // Without a trailing slash.
+  bool is_prepared_ = false;
+  TimePoint last_response_time_;
+  TaskGroup cleanup_tasks_;
+};
+
+}  // namespace tidepool

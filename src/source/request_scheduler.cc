@@ -1,0 +1,70 @@
+#include "source/request_scheduler.h"
+
+#include <algorithm>
+#include <boost/scope/defer.hpp>
+#include <utility>
+
+#include "base/log.h"
+#include "base/random.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kInitialBackoff = 20ms;
+constexpr Duration kMaxBackoff = 1s;
+constexpr Duration kWarningInterval = 30s;
+constexpr int kFailureCountForWarning = 6;
+constexpr double kIncreasePerSuccess = 0.5;
+constexpr double kDecreaseFactor = 0.7;
+
+}  // namespace
+
+RequestScheduler::RequestScheduler(Runtime& runtime, std::string name, size_t max_concurrency,
+                                   SourceStatistics& statistics)
+    : runtime_(runtime),
+      name_(std::move(name)),
+      max_concurrency_(static_cast<double>(max_concurrency)),
+      concurrency_limit_(max_concurrency_),
+      statistics_(statistics),
+      queue_(runtime.clock(), max_concurrency) {}
+
+Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt attempt) {
+  Clock& clock = runtime_.clock();
+  statistics_.pending_count.Add(1);
+  const boost::scope::defer_guard decrement([this] { statistics_.pending_count.Add(-1); });
+  Backoff backoff(kInitialBackoff, kMaxBackoff);
+  TimePoint deadline = kNoDeadline;
+  for (int failure_count = 1;; ++failure_count) {
+    const auto permit = co_await queue_.Acquire(policy.urgency, 1, policy.demanded);
+    const TimePoint start_time = clock.Now();
+    statistics_.request_count.Add();
+    const Status status = co_await attempt();
+    if (status || !status.error().IsRetryable()) {
+      SetConcurrencyLimit(concurrency_limit_ + kIncreasePerSuccess);
+      co_return status;
+    }
+    DecreaseConcurrency(start_time);
+    if (policy.retry_timeout) deadline = std::min(deadline, clock.Now() + *policy.retry_timeout);
+    if (clock.Now() >= deadline) co_return status;
+    if (failure_count >= kFailureCountForWarning && clock.Now() >= next_warning_time_) {
+      next_warning_time_ = clock.Now() + kWarningInterval;
+      LogWarning("retrying source requests", {{"source", name_}, {"error", status.error().message}});
+    }
+    statistics_.retry_count.Add();
+    co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));
+  }
+}
+
+void RequestScheduler::SetConcurrencyLimit(double limit) {
+  concurrency_limit_ = std::clamp(limit, 1.0, max_concurrency_);
+  queue_.SetCapacity(static_cast<size_t>(concurrency_limit_));
+}
+
+void RequestScheduler::DecreaseConcurrency(TimePoint attempt_start_time) {
+  // Attempts that were in flight together fail together, and count as one signal.
+  if (attempt_start_time <= last_decrease_time_) return;
+  last_decrease_time_ = runtime_.clock().Now();
+  SetConcurrencyLimit(concurrency_limit_ * kDecreaseFactor);
+}
+
+}  // namespace tidepool

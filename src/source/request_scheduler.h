@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "io/runtime.h"
+#include "source/fair_queue.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+struct RequestPolicy {
+  Urgency urgency;
+  Event* demanded = nullptr;  // See FairQueue::Acquire.
+  // Counts from the first failure. Without it, a request is retried until it is cancelled.
+  std::optional<Duration> retry_timeout;
+};
+
+// Applies backpressure to the requests for one source endpoint. The concurrency limit decreases
+// multiplicatively on retryable errors and increases additively on successes. A request holds its
+// slot while it backs off, so the retry rate is bounded by the limit and not by the queue length.
+class RequestScheduler {
+ public:
+  using Attempt = std::function<Task<Status>()>;
+
+  // `name` identifies the endpoint in log lines.
+  RequestScheduler(Runtime& runtime, std::string name, size_t max_concurrency,
+                   SourceStatistics& statistics);
+
+  // Runs `attempt` until it succeeds, fails with an error that is not retryable, or times out.
+  Task<Status> RunWithRetries(RequestPolicy policy, Attempt attempt);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+
+ private:
+  void SetConcurrencyLimit(double limit);
+  void DecreaseConcurrency(TimePoint attempt_start_time);
+
+  Runtime& runtime_;
+  std::string name_;
+  double max_concurrency_;
+  double concurrency_limit_;
+  SourceStatistics& statistics_;
+  TimePoint last_decrease_time_ = TimePoint::min();
+  TimePoint next_warning_time_ = TimePoint::min();
+  FairQueue queue_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// A BlobLocation::version is an entity tag with its quotes, or this prefix and an S3 version id.
+inline constexpr std::string_view kVersionIdPrefix = "id:";
+
+struct BackendRead {
+  std::string key;
+  std::string version;
+  uint64_t offset = 0;
+  Buffer destination;  // Not empty.
+  Urgency urgency;
+  std::function<void(size_t)> on_progress;
+};
+
+// Makes single attempts of SourceStore's operations on one directory, bucket or server.
+class SourceBackend {
+ public:
+  virtual ~SourceBackend() = default;
+
+  virtual Task<Status> Read(BackendRead read) = 0;
+  virtual Task<Status> Put(std::string key, std::vector<Buffer> parts,
+                           SourcePutOptions options) = 0;
+  virtual Task<Result<SourceObject>> Stat(std::string key) = 0;
+  // Returns a full page unless the listing ends. Changes only `listing.open_directories`.
+  virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
+  virtual Task<Status> Delete(std::string key) = 0;
+  [[nodiscard]] virtual TimePoint GetLastResponseTime() const = 0;
+};
+
+}  // namespace tidepool

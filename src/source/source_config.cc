@@ -1,0 +1,119 @@
+#include "source/source_config.h"
+
+#include <cstdlib>
+#include <format>
+#include <initializer_list>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <utility>
+
+#include "base/config.h"
+#include "source/s3_endpoint.h"
+#include "source/store_url.h"
+
+namespace tidepool {
+
+// The serialized location. Credentials and local tuning are deliberately absent.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(S3Config, endpoint, region)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceConfig, endpoints, url, directory,
+                                                import_roots, s3)
+
+namespace {
+
+// Returns the value of the first of `names` that is set.
+std::string GetEnvironmentVariable(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    if (const char* value = std::getenv(name)) return value;
+  }
+  return "";
+}
+
+template <typename T>
+void RejectOnError(ConfigTable& table, std::string_view key, const Result<T>& result) {
+  if (!result) table.Reject(key, result.error().message);
+}
+
+template <typename T>
+void AssignIfEmpty(T& value, const T& default_value) {
+  if (value.empty()) value = default_value;
+}
+
+S3Config ParseS3Config(ConfigTable& table) {
+  S3Config config{
+      .endpoint = table.GetString(
+          "endpoint", GetEnvironmentVariable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"})),
+      .region =
+          table.GetString("region", GetEnvironmentVariable({"AWS_REGION", "AWS_DEFAULT_REGION"})),
+      .ca_file = table.GetPath("ca_file", GetEnvironmentVariable({"AWS_CA_BUNDLE"})),
+      .access_key_id = table.GetString("access_key_id"),
+      .secret_access_key = table.GetString("secret_access_key")};
+  RejectOnError(table, "endpoint", ResolveS3Endpoint(config, "bucket"));
+  if (!config.access_key_id.empty()) table.Require("secret_access_key");
+  if (!config.secret_access_key.empty()) table.Require("access_key_id");
+  return config;
+}
+
+void ValidateLocation(ConfigTable& table, const SourceConfig& config) {
+  for (const Address& address : config.endpoints) {
+    RejectOnError(table, "endpoints", ParseHostPort(address));
+  }
+  for (const std::string& root : config.import_roots) {
+    RejectOnError(table, "import_roots", NormalizeStoreUrl(root));
+  }
+  if (!config.url.empty() && !(config.url.starts_with(kS3Scheme) && NormalizeStoreUrl(config.url))) {
+    table.Reject("url", "must have the form s3://BUCKET[/PREFIX]");
+  }
+  if (!config.endpoints.empty() && !(config.url.empty() && config.directory.empty())) {
+    table.Reject("endpoints", "cannot be combined with url or directory");
+  } else if (!config.url.empty() && !config.directory.empty()) {
+    table.Reject("url", "cannot be combined with directory");
+  }
+}
+
+}  // namespace
+
+SourceConfig ParseSourceConfig(ConfigTable& table) {
+  SourceConfig config;
+  config.endpoints = table.GetStrings("endpoints");
+  config.url = table.GetString("url");
+  config.directory = table.GetPath("directory");
+  config.import_roots = table.GetStrings("import_roots");
+  config.s3 = table.ParseTable("s3", ParseS3Config);
+  config.max_concurrency = table.GetInteger("max_concurrency", config.max_concurrency, 1, 65536);
+  config.retry_timeout = table.GetDuration("retry_timeout", config.retry_timeout);
+  ValidateLocation(table, config);
+  return config;
+}
+
+std::string DescribeSource(const SourceConfig& config) {
+  if (config.endpoints.empty()) return config.url + config.directory;
+  return "tidepool source at " +
+         std::ranges::to<std::string>(std::views::join_with(config.endpoints, ','));
+}
+
+std::string SerializeSourceLocation(const SourceConfig& config) {
+  return nlohmann::json(config).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Result<SourceConfig> ApplySourceLocation(SourceConfig local, std::string_view location) {
+  SourceConfig shared;
+  try {
+    nlohmann::json::parse(location).get_to(shared);
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(ErrorCode::kMalformedData, "malformed source location: {}", error.what());
+  }
+  if (!local.has_location()) {
+    local.endpoints = std::move(shared.endpoints);
+    local.url = std::move(shared.url);
+    local.directory = std::move(shared.directory);
+    // The reader's AWS_ENDPOINT_URL and AWS_REGION may describe an unrelated store.
+    std::swap(local.s3.endpoint, shared.s3.endpoint);
+    std::swap(local.s3.region, shared.s3.region);
+  }
+  AssignIfEmpty(local.import_roots, shared.import_roots);
+  AssignIfEmpty(local.s3.endpoint, shared.s3.endpoint);
+  AssignIfEmpty(local.s3.region, shared.s3.region);
+  return local;
+}
+
+}  // namespace tidepool

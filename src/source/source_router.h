@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "source/request_scheduler.h"
+#include "source/source_backend.h"
+
+namespace tidepool {
+
+// A backend and its queues. Writes have a queue of their own, so that refused publishes and a full
+// disk do not reduce the concurrency of reads.
+struct SourceEndpoint {
+  SourceEndpoint(Runtime& runtime, std::unique_ptr<SourceBackend> backend, const std::string& name,
+                 size_t max_concurrency, SourceStatistics& statistics);
+
+  std::unique_ptr<SourceBackend> backend;
+  RequestScheduler reads;
+  RequestScheduler writes;
+};
+
+// How the keys of one store map to backends.
+struct StoreRoute {
+  [[nodiscard]] SourceEndpoint& SelectEndpoint(const std::string& key) const;
+
+  std::vector<SourceEndpoint*> endpoints;
+  std::string key_prefix;  // Precedes each key in the backend.
+};
+
+// Resolves a BlobLocation::store to its endpoints, which it opens on first use and then owns.
+class SourceRouter {
+ public:
+  SourceRouter(Runtime& runtime, SourceConfig config, Security security);
+
+  // Nodes fetch on behalf of readers with their own privileges, so a `store` other than the
+  // cluster's is kPermissionDenied unless `key_or_prefix` lies below an import root.
+  Result<StoreRoute> FindRoute(const std::string& store, const std::string& key_or_prefix);
+
+  [[nodiscard]] const SourceConfig& config() const { return config_; }
+  SourceStatistics& statistics() { return statistics_; }
+
+ private:
+  using BackendFactory = std::function<Result<std::unique_ptr<SourceBackend>>()>;
+
+  Result<StoreRoute> FindOwnRoute();
+  Result<StoreRoute> FindBucketRoute(const std::string& url);
+  Result<StoreRoute> OpenRoute(const std::string& name, const BackendFactory& create_backend,
+                               std::string key_prefix = {});
+
+  Runtime& runtime_;
+  SourceConfig config_;
+  Security security_;
+  SourceStatistics statistics_;
+  std::map<std::string, SourceEndpoint> endpoints_;
+};
+
+}  // namespace tidepool

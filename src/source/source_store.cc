@@ -1,0 +1,213 @@
+#include "source/source_store.h"
+
+#include <algorithm>
+#include <format>
+#include <optional>
+#include <utility>
+
+#include "base/units.h"
+#include "source/source_router.h"
+
+namespace tidepool {
+namespace {
+
+constexpr uint64_t kMaxGetSize = 64 * kMiB;
+
+// A key in the backend that holds it.
+struct Target {
+  SourceEndpoint* endpoint;
+  std::string key;
+
+  [[nodiscard]] SourceBackend& backend() const { return *endpoint->backend; }
+
+  // Prefixes an error with the operation and the object's location.
+  [[nodiscard]] Status Annotate(const Status& status, std::string_view verb) const {
+    if (status) return {};
+    return AddContext(status.error(),
+                      std::format("cannot {} {:?}", verb, endpoint->reads.name() + "/" + key));
+  }
+};
+
+class RetryingSourceStore final : public SourceStore {
+ public:
+  explicit RetryingSourceStore(std::unique_ptr<SourceRouter> router) : router_(std::move(router)) {}
+
+  Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
+                    SourceReadOptions options) override {
+    return ReadRange(std::move(blob), offset, std::move(destination),
+                     {options.urgency, options.demanded}, std::move(options.on_progress));
+  }
+
+  Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
+    const auto target = FindTarget({.key = key});
+    if (!target) co_return std::unexpected(target.error());
+    int attempt_count = 0;
+    Status status =
+        co_await target->endpoint->writes.RunWithRetries(MakeBoundedPolicy(options.urgency), [&] {
+          ++attempt_count;
+          return target->backend().Put(target->key, parts, options);
+        });
+    // An attempt whose response was lost may have created the object. `tidepool source` also
+    // reports an existing object when the caller's role may not overwrite it.
+    const bool may_be_repeated = attempt_count > 1 || !options.if_absent;
+    if (!status && status.error().code == ErrorCode::kAlreadyExists && may_be_repeated) {
+      const auto is_equal = co_await HasContent(key, parts);
+      if (!is_equal) co_return std::unexpected(is_equal.error());
+      if (*is_equal) status = {};
+    }
+    if (status) router_->statistics().written_bytes.Add(GetTotalSize(parts));
+    co_return target->Annotate(status, "write");
+  }
+
+  Task<Result<Buffer>> Get(std::string key) override {
+    const auto object = co_await Stat({.key = key});
+    if (!object) co_return std::unexpected(object.error());
+    if (object->size > kMaxGetSize) {
+      co_return MakeError(ErrorCode::kOutOfRange, "source object {:?} has {} bytes; the limit is {}",
+                          key, object->size, kMaxGetSize);
+    }
+    const Buffer content = Buffer::Allocate(object->size);
+    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
+                                             MakeBoundedPolicy());
+    co_return status.transform([&] { return content; });
+  }
+
+  Task<Result<SourceObject>> Stat(BlobLocation blob) override {
+    const auto target = FindTarget(blob);
+    if (!target) co_return std::unexpected(target.error());
+    auto object = co_await RunQuery<SourceObject>(
+        *target, "stat", [&] { return target->backend().Stat(target->key); });
+    if (object) object->key = std::move(blob.key);
+    co_return object;
+  }
+
+  Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override {
+    const auto route = router_->FindRoute(listing.store, listing.prefix);
+    if (!route) co_return std::unexpected(route.error());
+    SourceListing backend_listing{
+        .prefix = route->key_prefix + listing.prefix,
+        .start_after = listing.start_after.empty() ? "" : route->key_prefix + listing.start_after,
+        .page_size = std::max<size_t>(listing.page_size, 1),
+        .open_directories = std::exchange(listing.open_directories, {})};
+    auto objects = co_await ListEndpoints(*route, backend_listing);
+    if (!objects) co_return objects;
+    for (SourceObject& object : *objects) object.key.erase(0, route->key_prefix.size());
+    if (!objects->empty()) listing.start_after = objects->back().key;
+    listing.is_finished = objects->size() < backend_listing.page_size;
+    listing.open_directories = std::move(backend_listing.open_directories);
+    co_return objects;
+  }
+
+  Task<Status> Delete(std::string key) override {
+    const auto target = FindTarget({.key = std::move(key)});
+    if (!target) co_return std::unexpected(target.error());
+    const Status status = co_await target->endpoint->writes.RunWithRetries(
+        MakeBoundedPolicy({Priority::kPublish}),
+        [&] { return target->backend().Delete(target->key); });
+    co_return target->Annotate(status, "delete");
+  }
+
+  [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {
+    const auto target = FindTarget(blob);
+    return target ? target->backend().GetLastResponseTime() : TimePoint();
+  }
+
+  [[nodiscard]] const SourceStatistics& statistics() const override {
+    return router_->statistics();
+  }
+
+ private:
+  [[nodiscard]] Result<Target> FindTarget(const BlobLocation& blob) const {
+    return router_->FindRoute(blob.store, blob.key).transform([&](const StoreRoute& route) {
+      return Target{&route.SelectEndpoint(blob.key), route.key_prefix + blob.key};
+    });
+  }
+
+  [[nodiscard]] RequestPolicy MakeBoundedPolicy(Urgency urgency = {}) const {
+    return {.urgency = urgency, .retry_timeout = router_->config().retry_timeout};
+  }
+
+  // Retries `attempt`, a request without side effects that returns a value.
+  template <typename T>
+  Task<Result<T>> RunQuery(Target target, std::string_view verb,
+                           std::function<Task<Result<T>>()> attempt) {
+    T value;
+    const Status status =
+        co_await target.endpoint->reads.RunWithRetries(MakeBoundedPolicy(), [&]() -> Task<Status> {
+          co_return (co_await attempt()).transform([&](T result) { value = std::move(result); });
+        });
+    co_return target.Annotate(status, verb).transform([&] { return std::move(value); });
+  }
+
+  // A retry requests only the bytes that are still missing.
+  Task<Status> ReadRange(BlobLocation blob, uint64_t offset, Buffer destination,
+                         RequestPolicy policy, std::function<void(size_t)> on_progress = {}) {
+    const auto target = FindTarget(blob);
+    if (!target) co_return std::unexpected(target.error());
+    if (offset > INT64_MAX - destination.size()) {
+      co_return MakeError(ErrorCode::kOutOfRange, "offset {} exceeds every object's size", offset);
+    }
+    size_t filled_size = 0;
+    const auto attempt = [&]() -> Task<Status> {
+      const size_t start = filled_size;
+      if (start == destination.size()) co_return {};
+      BackendRead read{target->key, blob.version, offset + start, destination.Slice(start),
+                       policy.urgency};
+      if (policy.demanded != nullptr && policy.demanded->is_set()) {
+        read.urgency = {.job_id = policy.urgency.job_id};
+      }
+      read.on_progress = [&](size_t count) {
+        router_->statistics().read_bytes.Add(start + count - filled_size);
+        filled_size = start + count;
+        if (on_progress) on_progress(filled_size);
+      };
+      co_return co_await target->backend().Read(std::move(read));
+    };
+    co_return target->Annotate(co_await target->endpoint->reads.RunWithRetries(policy, attempt),
+                               "read");
+  }
+
+  // Returns the first page of the union of the endpoints' keys.
+  Task<Result<std::vector<SourceObject>>> ListEndpoints(const StoreRoute& route,
+                                                        SourceListing& listing) {
+    std::vector<SourceObject> objects;
+    for (SourceEndpoint* endpoint : route.endpoints) {
+      auto page = co_await RunQuery<std::vector<SourceObject>>(
+          {endpoint, listing.prefix}, "list", [&] { return endpoint->backend->List(listing); });
+      if (!page) co_return page;
+      std::ranges::move(*page, std::back_inserter(objects));
+    }
+    std::ranges::sort(objects, {}, &SourceObject::key);
+    objects.resize(std::min(objects.size(), listing.page_size));
+    co_return objects;
+  }
+
+  // Returns whether the object at `key` is the concatenation of `parts`.
+  Task<Result<bool>> HasContent(const std::string& key, const std::vector<Buffer>& parts) {
+    const auto object = co_await Stat({.key = key});
+    if (!object) co_return std::unexpected(object.error());
+    if (object->size != GetTotalSize(parts)) co_return false;
+    uint64_t offset = 0;
+    for (const Buffer& part : parts) {
+      const Buffer stored = Buffer::Allocate(part.size());
+      const Status status = co_await ReadRange({.key = key}, offset, stored, MakeBoundedPolicy());
+      if (!status) co_return std::unexpected(status.error());
+      if (!std::ranges::equal(stored.span(), part.span())) co_return false;
+      offset += part.size();
+    }
+    co_return true;
+  }
+
+  std::unique_ptr<SourceRouter> router_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SourceStore>> OpenSourceStore(Runtime& runtime, SourceConfig config,
+                                                     Security security) {
+  auto router = std::make_unique<SourceRouter>(runtime, std::move(config), std::move(security));
+  if (const auto route = router->FindRoute("", ""); !route) return std::unexpected(route.error());
+  return std::make_unique<RetryingSourceStore>(std::move(router));
+}
+
+}  // namespace tidepool
