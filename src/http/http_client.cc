@@ -79,11 +79,13 @@ Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request) {
 
 Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
   Clock& clock = runtime_.clock();
-  auto stream = co_await WithTimeout(
-      clock, options_.connect_timeout, runtime_.network().Connect(options_.address, options_.security));
+  auto stream =
+      co_await WithTimeout(clock, options_.connect_timeout,
+                           runtime_.network().Connect(options_.address, options_.security));
   if (!stream) co_return std::unexpected(stream.error());
-  co_return std::make_unique<HttpConnection>(clock, std::move(*stream), options_.idle_timeout,
-                                             [this] { last_receive_time_ = runtime_.clock().Now(); });
+  co_return std::make_unique<HttpConnection>(
+      clock, std::move(*stream), options_.idle_timeout,
+      [this] { last_receive_time_ = runtime_.clock().Now(); });
 }
 
 Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
@@ -95,7 +97,8 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
   while (true) {
     const Status status = co_await connection->ReadHead(kind);
     if (!status) co_return std::unexpected(status.error());
-    if (connection->head().status >= 200) co_return HttpResponseStream(*this, std::move(connection));
+    if (connection->head().status >= 200)
+      co_return HttpResponseStream(*this, std::move(connection));
   }
 }
 

@@ -106,7 +106,8 @@ Task<Status> HttpConnection::ParseBody(MutableByteView& body,
   while (!body.empty() && !parser_->IsComplete()) {
     const size_t previous_size = body.size();
     const auto remaining = parser_->GetRemainingLength();
-    auto step = remaining && unparsed_.empty() ? ParseInPlace(body, *remaining) : ParseBuffered(body);
+    auto step =
+        remaining && unparsed_.empty() ? ParseInPlace(body, *remaining) : ParseBuffered(body);
     if (Status status = co_await step; !status) co_return status;
     if (on_progress && body.size() < previous_size) on_progress(capacity - body.size());
   }

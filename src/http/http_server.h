@@ -44,8 +44,8 @@ class HttpExchange {
   // Adds Content-Length, and omits the body for a HEAD request.
   Task<Status> Respond(HttpResponse response);
 
-  // Sets the head of a streamed response. It is sent with the first WriteBody(), or when the handler
-  // returns, and can be replaced until then.
+  // Sets the head of a streamed response. It is sent with the first WriteBody(), or when the
+  // handler returns, and can be replaced until then.
   void SetResponseHead(int status, const HttpHeaders& headers, uint64_t content_length);
   Task<Status> WriteBody(ByteView bytes);
 

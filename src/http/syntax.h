@@ -23,7 +23,8 @@ std::vector<std::string_view> SplitList(std::string_view text, char separator);
 // Accepts decimal digits only, and no value that overflows.
 std::optional<uint64_t> ParseDecimal(std::string_view text);
 
-// Both percent-encode every byte except the unreserved characters of RFC 3986. A path keeps slashes.
+// Both percent-encode every byte except the unreserved characters of RFC 3986. A path keeps
+// slashes.
 std::string EncodeUrlPath(std::string_view text);
 std::string EncodeUrlComponent(std::string_view text);
 

@@ -12,7 +12,8 @@ bool IsVersion2(const HttpTarget& target) { return target.GetParameter("list-typ
 
 void AppendKeyElement(pugi::xml_node parent, const char* name, const std::string& key,
                       const HttpTarget& target) {
-  AppendTextElement(parent, name, target.query.contains("encoding-type") ? EncodeUrlPath(key) : key);
+  AppendTextElement(parent, name,
+                    target.query.contains("encoding-type") ? EncodeUrlPath(key) : key);
 }
 
 void AppendPagingElements(pugi::xml_node root, const HttpTarget& target, const S3ListPage& page) {

@@ -73,7 +73,8 @@ bool MatchesEtag(std::string_view field, std::string_view etag) {
 
 S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const S3ObjectInfo& object) {
   const HttpRequest& request = exchange.request();
-  if (!MatchesValidator(request.headers, "if-match", "if-unmodified-since", object).value_or(true)) {
+  if (!MatchesValidator(request.headers, "if-match", "if-unmodified-since", object)
+           .value_or(true)) {
     return MakeS3Error(412, "PreconditionFailed", "object {:?} has changed: its ETag is {}",
                        object.key, object.etag);
   }

@@ -64,10 +64,9 @@ std::string ComputeSignature(std::string_view method, const HttpTarget& target,
     // Each value is used once, so repeating a name cannot multiply the text.
     header_lines += std::format("{}:{}\n", name, std::exchange(headers[std::string(name)], {}));
   }
-  const std::string canonical_request =
-      std::format("{}\n{}\n{}\n{}\n{}\n{}", method, EncodeUrlPath(target.path),
-                  FormatHttpQuery(target), header_lines, parameters.signed_headers,
-                  parameters.payload_hash);
+  const std::string canonical_request = std::format(
+      "{}\n{}\n{}\n{}\n{}\n{}", method, EncodeUrlPath(target.path), FormatHttpQuery(target),
+      header_lines, parameters.signed_headers, parameters.payload_hash);
   const std::string scope = parameters.credential.substr(parameters.credential.find('/') + 1);
   const std::string string_to_sign =
       std::format("{}\n{}\n{}\n{}", kAlgorithm, parameters.timestamp, scope,

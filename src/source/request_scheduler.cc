@@ -48,7 +48,8 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
     if (clock.Now() >= deadline) co_return status;
     if (failure_count >= kFailureCountForWarning && clock.Now() >= next_warning_time_) {
       next_warning_time_ = clock.Now() + kWarningInterval;
-      LogWarning("retrying source requests", {{"source", name_}, {"error", status.error().message}});
+      LogWarning("retrying source requests",
+                 {{"source", name_}, {"error", status.error().message}});
     }
     statistics_.retry_count.Add();
     co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));

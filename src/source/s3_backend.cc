@@ -68,8 +68,10 @@ class S3Backend final : public SourceBackend {
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     uint64_t checksum = 0;
     for (const Buffer& part : parts) checksum = ComputeChecksum(part.span(), checksum);
-    Operation operation{"PUT", GetObjectTarget(key),
-                        {{kChecksumHeader, FormatChecksumHeader(checksum)}}, std::move(parts),
+    Operation operation{"PUT",
+                        GetObjectTarget(key),
+                        {{kChecksumHeader, FormatChecksumHeader(checksum)}},
+                        std::move(parts),
                         options.urgency};
     if (options.if_absent) operation.headers.Add("if-none-match", "*");
     const Status status = co_await DiscardResponse(Send(std::move(operation)));
@@ -120,9 +122,8 @@ class S3Backend final : public SourceBackend {
   }
 
   Task<Status> Delete(std::string key) override {
-    const Status status = co_await DiscardResponse(Send({.method = "DELETE",
-                                                         .target = GetObjectTarget(key),
-                                                         .urgency = {Priority::kPublish}}));
+    const Status status = co_await DiscardResponse(Send(
+        {.method = "DELETE", .target = GetObjectTarget(key), .urgency = {Priority::kPublish}}));
     co_return !status && status.error().code == ErrorCode::kNotFound ? Status() : status;
   }
 

@@ -18,7 +18,8 @@ Result<S3Endpoint> ResolveS3Endpoint(const S3Config& config, const std::string& 
   while (url.ends_with('/')) url.pop_back();
 
   endpoint.uses_tls = url.starts_with("https://");
-  if (endpoint.uses_tls || url.starts_with("http://")) endpoint.host = url.substr(url.find("//") + 2);
+  if (endpoint.uses_tls || url.starts_with("http://"))
+    endpoint.host = url.substr(url.find("//") + 2);
   const bool has_port = endpoint.host.contains(':') && !endpoint.host.ends_with(']');
   endpoint.address = endpoint.host;
   if (!has_port) endpoint.address += endpoint.uses_tls ? ":443" : ":80";

@@ -60,7 +60,8 @@ void ValidateLocation(ConfigTable& table, const SourceConfig& config) {
   for (const std::string& root : config.import_roots) {
     RejectOnError(table, "import_roots", NormalizeStoreUrl(root));
   }
-  if (!config.url.empty() && !(config.url.starts_with(kS3Scheme) && NormalizeStoreUrl(config.url))) {
+  if (!config.url.empty() &&
+      !(config.url.starts_with(kS3Scheme) && NormalizeStoreUrl(config.url))) {
     table.Reject("url", "must have the form s3://BUCKET[/PREFIX]");
   }
   if (!config.endpoints.empty() && !(config.url.empty() && config.directory.empty())) {

@@ -25,12 +25,13 @@ Urgency ParseUrgencyHeaders(const HttpHeaders& headers, Priority default_priorit
   const auto parse_header = [&](const char* name, uint64_t default_value, uint64_t max_value) {
     return std::min(ParseDecimal(headers.Get(name)).value_or(default_value), max_value);
   };
-  return {.priority = static_cast<Priority>(parse_header(kPriorityHeader,
-                                                         std::to_underlying(default_priority),
-                                                         std::to_underlying(Priority::kPublish))),
-          .job_id = parse_header(kJobHeader, 0, UINT64_MAX),
-          .needed_at =
-              now + std::chrono::milliseconds(parse_header(kLeadTimeHeader, 0, kMaxLeadTime / 1ms))};
+  return {
+      .priority =
+          static_cast<Priority>(parse_header(kPriorityHeader, std::to_underlying(default_priority),
+                                             std::to_underlying(Priority::kPublish))),
+      .job_id = parse_header(kJobHeader, 0, UINT64_MAX),
+      .needed_at =
+          now + std::chrono::milliseconds(parse_header(kLeadTimeHeader, 0, kMaxLeadTime / 1ms))};
 }
 
 }  // namespace tidepool

@@ -63,8 +63,9 @@ class RetryingSourceStore final : public SourceStore {
     const auto object = co_await Stat({.key = key});
     if (!object) co_return std::unexpected(object.error());
     if (object->size > kMaxGetSize) {
-      co_return MakeError(ErrorCode::kOutOfRange, "source object {:?} has {} bytes; the limit is {}",
-                          key, object->size, kMaxGetSize);
+      co_return MakeError(ErrorCode::kOutOfRange,
+                          "source object {:?} has {} bytes; the limit is {}", key, object->size,
+                          kMaxGetSize);
     }
     const Buffer content = Buffer::Allocate(object->size);
     const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
