@@ -1,0 +1,45 @@
+#include "http/monitoring.h"
+
+#include "http/http_server.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kMaxConnectionCount = 64;
+
+HttpResponse MakeTextResponse(int status, std::string body) {
+  return {.status = status,
+          .headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
+          .body = std::move(body)};
+}
+
+HttpResponse MakeResponse(const MonitoringOptions& options, std::string_view target) {
+  const std::string_view path = target.substr(0, target.find('?'));
+  if (path == "/metrics") {
+    MetricsWriter writer;
+    options.write_metrics(writer);
+    return MakeTextResponse(200, writer.Serialize());
+  }
+  if (path == "/readyz" && options.check_readiness) {
+    const Status readiness = options.check_readiness();
+    if (!readiness) return MakeTextResponse(503, readiness.error().message + "\n");
+  }
+  if (path == "/healthz" || path == "/readyz") return MakeTextResponse(200, "ok\n");
+  return MakeTextResponse(404, "expected /metrics, /healthz or /readyz\n");
+}
+
+}  // namespace
+
+Status StartMonitoring(Runtime& runtime, TaskGroup& tasks, MonitoringOptions options) {
+  if (options.listen.empty()) return {};
+  auto listener = runtime.network().Listen(options.listen, {.security = options.security});
+  if (!listener) return AddContext(listener.error(), "metrics_listen");
+  auto handler = [options = std::move(options)](HttpExchange& exchange) {
+    return exchange.Respond(MakeResponse(options, exchange.request().target));
+  };
+  tasks.Spawn(ServeHttp(runtime.clock(), std::move(*listener), std::move(handler),
+                        {.max_connection_count = kMaxConnectionCount}));
+  return {};
+}
+
+}  // namespace tidepool
