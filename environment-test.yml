@@ -27,7 +27,6 @@ dependencies:
   - ruff>=0.14
   - mypy>=1.15
   - minio-server>=2025
-  - nginx>=1.22
   - rclone>=1.70
   - shellcheck>=0.10
   - prometheus>=2.34

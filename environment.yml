@@ -12,6 +12,7 @@ dependencies:
   - libboost-headers=1.91.*
   - openssl=3.6.*
   - aws-crt-cpp>=0.30
+  - libcurl>=8
   - flatbuffers>=24
   - xxhash=0.8.*
   - isa-l=2.*

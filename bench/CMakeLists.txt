@@ -1,3 +1,5 @@
+add_subdirectory(reader)
+
 # Each micro/NAME.cc becomes the executable NAME, linked with every module and Google Benchmark.
 if(TIDEPOOL_BUILD_TESTS)
   find_package(benchmark CONFIG REQUIRED)

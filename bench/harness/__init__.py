@@ -1,0 +1,1 @@
+"""Runs a scenario: processes, networks, jobs, faults and results."""

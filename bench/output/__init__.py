@@ -1,0 +1,1 @@
+"""Presents results as text and as HTML."""

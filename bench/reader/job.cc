@@ -1,0 +1,150 @@
+#include "reader/job.h"
+
+#include <algorithm>
+#include <iostream>
+#include <limits>
+
+#include "reader/host_context.h"
+#include "reader/publisher.h"
+#include "reader/sampling.h"
+#include "reader/step_loop.h"
+
+namespace tidepool::bench {
+namespace {
+
+constexpr RangeSizes kWarmRangeSizes{.min_kib = 4096, .max_kib = 4096};
+constexpr uint64_t kMaxPreallocatedBytes = 256 << 20;
+
+// Allocates the buffers of the reads in flight and of those that await verification.
+void PreallocateBuffers(const JobSpec& job, ReadBufferPool& buffers) {
+  const auto allocate = [&](size_t dataset_index, uint64_t range_bytes, uint64_t count) {
+    const uint64_t largest_object = std::ranges::max(job.datasets[dataset_index].object_sizes);
+    const uint64_t size = range_bytes == 0 ? largest_object : std::min(range_bytes, largest_object);
+    for (uint64_t index = 0; index < std::min(count, kMaxPreallocatedBytes / size); ++index) {
+      buffers.ReleaseBuffer(std::vector<std::byte>(size));
+    }
+  };
+  const auto allocate_bulk = [&](const auto& spec) {
+    if (!spec) return;
+    allocate(spec->dataset_index, spec->range_sizes.max_kib * 1024,
+             ReadIssuer::kBulkReadsInFlight + 2);
+  };
+  for (const StreamSpec& stream : job.streams) {
+    allocate(stream.dataset_index, stream.range_bytes,
+             (job.prefetch_steps + 1) * job.reads_per_step);
+  }
+  allocate_bulk(job.restore);
+  allocate_bulk(job.follow);
+}
+
+void WarmDatasets(const HostContext& host) {
+  for (size_t index = 0; index < host.job.datasets.size(); ++index) {
+    std::vector<ObjectRange> ranges = host.job.datasets[index].SplitSlice(0, 1, kWarmRangeSizes, 0);
+    std::erase_if(ranges, [&](const ObjectRange& range) {
+      return range.object_index % host.job.host_count != host.rank;
+    });
+    host.issuer.ReadRanges(*host.PinDataset(index), ranges);
+  }
+}
+
+// Returns the step of this job's latest visible checkpoint, as rank 0 sees it.
+uint64_t FindResumeStep(const HostContext& host) {
+  if (host.job.earlier_incarnations.empty() || !host.job.publish) return 0;
+  VersionLabel label;
+  if (host.rank == 0) label = host.GetLatestLabel(host.job.publish->dataset_index);
+  const uint64_t step = label.job_index == host.job.job_index ? label.step : 0;
+  return host.step_barrier.ReduceMaximum(static_cast<int64_t>(step));
+}
+
+void RestoreSlice(const HostContext& host, const RestoreSpec& spec, Nanoseconds start_time) {
+  const uint64_t seed = DeriveSeed(host.job.seed, host.rank, host.job.earlier_incarnations.size());
+  const std::vector<ObjectRange> ranges = host.job.datasets[spec.dataset_index].SplitSlice(
+      host.rank % spec.slice_count, spec.slice_count, spec.range_sizes, seed);
+  host.clock.SleepUntil(start_time +
+                        FromMilliseconds(spec.start_spread_ms * ConvertToFraction(seed)));
+  host.issuer.ReadRanges(*host.PinDataset(spec.dataset_index), ranges);
+}
+
+void FollowDataset(const std::stop_token& stop_token, const HostContext& host, FollowSpec spec) {
+  const std::vector<ObjectRange> ranges = host.job.datasets[spec.dataset_index].SplitSlice(
+      0, 1, spec.range_sizes, DeriveSeed(host.job.seed, host.rank));
+  std::optional<VersionLabel> label;
+  const auto read_new_version = [&] {
+    if (host.GetLatestLabel(spec.dataset_index) == label) return;
+    const std::unique_ptr<PinnedVersion> version = host.PinDataset(spec.dataset_index);
+    host.issuer.ReadRanges(*version, ranges);
+    label = version->GetLabel();
+    host.recorder.RecordEvent("followed", {{"generation", label->generation},
+                                           {"time_s", ConvertToSeconds(host.clock.GetTime())}});
+  };
+  read_new_version();
+  while (SleepUnlessStopped(stop_token, FromMilliseconds(spec.poll_ms))) read_new_version();
+}
+
+void RunMeasuredJob(const HostContext& host, Nanoseconds start_time) {
+  const JobSpec& job = host.job;
+  std::jthread follower;
+  if (job.follow) follower = std::jthread(FollowDataset, std::cref(host), *job.follow);
+
+  const uint64_t first_step = FindResumeStep(host);
+  if (host.rank == 0) {
+    host.recorder.RecordEvent("resumed", {{"step", first_step}});
+    host.recorder.PrintMeasurements();
+  }
+  StepLoop steps(host, first_step);
+  if (job.restore) RestoreSlice(host, *job.restore, start_time);
+  if (first_step >= job.step_count) {
+    host.recorder.RecordEvent("loaded", {{"time_s", ConvertToSeconds(host.clock.GetTime())}});
+  }
+  steps.RunSteps();
+
+  if (job.follow) {
+    std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+    follower.request_stop();
+    follower.join();
+  }
+  host.recorder.RecordEvent("finished", {{"time_s", ConvertToSeconds(host.clock.GetTime())}});
+}
+
+}  // namespace
+
+void RunJob(const JobSpec& job, uint64_t rank, Store& store) {
+  ReadBufferPool buffers;
+  PreallocateBuffers(job, buffers);
+  const Barrier step_barrier(job.barrier_address, BarrierChannel::kSteps);
+  const Barrier publish_barrier(job.barrier_address, BarrierChannel::kPublish);
+
+  std::cout << "ready\n" << std::flush;
+  int64_t origin_ns = 0;
+  int64_t start_ns = 0;
+  if (!(std::cin >> origin_ns >> start_ns)) {
+    throw std::runtime_error("standard input ended before the start time");
+  }
+  const RunClock clock{Nanoseconds(origin_ns)};
+  Recorder recorder(store);
+  ReadIssuer issuer(store, buffers, recorder, clock);
+  const HostContext host{.job = job,
+                         .rank = rank,
+                         .clock = clock,
+                         .store = store,
+                         .recorder = recorder,
+                         .issuer = issuer,
+                         .step_barrier = step_barrier,
+                         .publish_barrier = publish_barrier};
+  clock.SleepUntil(Nanoseconds(start_ns));
+
+  switch (job.kind) {
+    case JobKind::kPublish:
+      for (const Dataset& dataset : job.datasets) PublishVersion(host, dataset, {});
+      break;
+    case JobKind::kWarm:
+      WarmDatasets(host);
+      break;
+    case JobKind::kMeasure:
+      RunMeasuredJob(host, Nanoseconds(start_ns));
+      break;
+  }
+  step_barrier.WaitForAllHosts();
+}
+
+}  // namespace tidepool::bench

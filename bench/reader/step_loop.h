@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "reader/host_context.h"
+#include "reader/read_schedule.h"
+
+namespace tidepool::bench {
+
+// The training steps of one host.
+//
+// A step starts at a time that all hosts agree on. Each host sends the barrier the time at which it
+// had the step's batch, and the next step starts `compute_ms` after the latest of those times. The
+// barrier's own messages therefore overlap the computation and add no stall unless they outlast it.
+class StepLoop {
+ public:
+  // Pins the latest version of each stream until destruction.
+  StepLoop(const HostContext& host, uint64_t first_step);
+
+  // Returns after the last step and the last checkpoint.
+  void RunSteps();
+
+ private:
+  struct Batch {
+    std::vector<ScheduledRead> reads;
+    bool is_issued = false;
+    bool is_announced = false;
+    ReadGroup group;
+  };
+
+  // Returns the time at which the next step starts.
+  Nanoseconds RunStep(uint64_t step, Nanoseconds start_time);
+  void IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time);
+  void StartCheckpointIfDue(uint64_t step);
+
+  const HostContext& host_;
+  const uint64_t first_step_;
+  const Nanoseconds compute_time_;
+  ReadSchedule schedule_;
+  std::vector<std::unique_ptr<PinnedVersion>> versions_;  // By stream.
+  std::deque<Batch> batches_;                             // From the current step on.
+  std::jthread checkpoint_;
+};
+
+}  // namespace tidepool::bench

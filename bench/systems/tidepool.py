@@ -1,0 +1,188 @@
+"""Tidepool, with its defaults apart from capacities and addresses."""
+
+import asyncio
+import contextlib
+import json
+import re
+from collections import Counter
+from typing import Any
+
+from bench.harness.errors import RunError, ScenarioError
+from bench.harness.layout import Endpoint, Port
+from bench.harness.scenario import MIB, Scenario
+from bench.harness.settings import Settings, format_toml, select_section
+from bench.harness.testbed import Service, Testbed, send_http_request
+from bench.systems.system import System
+
+_FLASH_MIB_S = 500
+_MIN_MEMORY_MIB = 4
+# The share of a regional node's capacity that is memory, which its transfers need as buffers.
+_REGIONAL_MEMORY_FRACTION = 1 / 8
+_MEMBER_COUNT_METRIC = "tidepool_node_members"
+_HEDGED_BYTES_METRIC = "tidepool_read_hedged_bytes_total"
+
+
+class TidepoolSystem(System):
+    setting_sections = ("read", "cache", "node", "regional", "client", "meta")
+
+    def __init__(self, testbed: Testbed) -> None:
+        super().__init__(testbed)
+        layout = testbed.layout
+        self._metadata = [endpoint.format_address(Port.METADATA) for endpoint in layout.metadata]
+        self._sources = [endpoint.format_address(Port.SOURCE) for endpoint in layout.sources]
+        self._saved_counters: Counter[str] = Counter()
+
+    @classmethod
+    def check_scenario(cls, scenario: Scenario) -> None:
+        for index, group in enumerate(scenario.hosts):
+            if group.memory_mib < _MIN_MEMORY_MIB and (group.memory_mib or group.flash_mib):
+                raise ScenarioError(
+                    f"hosts.{index}.memory_mib: a tidepool node needs at least {_MIN_MEMORY_MIB} MiB"
+                )
+
+    def describe_store(self, host: Endpoint) -> dict[str, Any]:
+        config: Settings = {"metadata": self._metadata}
+        # The datasets are published before any node runs.
+        if self.has_started_caches and self._has_node(host):
+            config |= {"node_socket": self._get_socket_path(host), "node_name": host.name}
+        config |= self._select_settings("client", shared_sections=("read.",))
+        path = self.testbed.write_config(f"{host.name}.client.toml", format_toml(config))
+        return {"kind": "tidepool", "config_path": str(path)}
+
+    async def start_metadata(self) -> None:
+        endpoints = self.testbed.select_local(self.testbed.layout.metadata)
+        await asyncio.gather(*map(self._start_metadata_endpoint, endpoints))
+
+    async def start_caches(self, hosts: list[Endpoint]) -> None:
+        await super().start_caches(hosts)
+        member_count = len(self.testbed.layout.regionals) + sum(map(self._has_node, hosts))
+        for node in self.testbed.find_services("cache", self.started_endpoints):
+            while (await _read_metrics(node))[_MEMBER_COUNT_METRIC] < member_count:
+                await asyncio.sleep(0.1)
+
+    def create_services(self, endpoint: Endpoint) -> list[Service]:
+        if not self._has_node(endpoint):
+            return []
+        config = {
+            "name": endpoint.name,
+            "role": endpoint.role,
+            "metadata": self._metadata,
+            "advertise_host": endpoint.host_name,
+            "metrics_listen": endpoint.format_listen_address(Port.METRICS),
+            "socket": self._get_socket_path(endpoint),
+            "state_directory": self.testbed.get_directory(endpoint),
+            "source.endpoints": self._sources,
+            "cache.flash_directory": self.testbed.get_flash_directory(endpoint),
+            **self._get_capacities(endpoint),
+        }
+        section, port = (
+            ("node", Port.PEER) if endpoint.role == "host" else ("regional", Port.REGIONAL)
+        )
+        config |= self._select_settings(section, shared_sections=("read.", "cache."))
+        return [self.testbed.add_tidepool_service("cache", endpoint, port, "node", config)]
+
+    async def select_metadata_to_kill(self) -> list[Service]:
+        """Returns the etcd leader and the metadata node beside it."""
+        for endpoint in self.testbed.select_local(self.testbed.layout.metadata):
+            status = await _read_etcd_status(endpoint)
+            if "leader" in status and status["leader"] == status["header"]["member_id"]:
+                return [
+                    service for service in self.testbed.services if service.endpoint == endpoint
+                ]
+        return []
+
+    async def read_counters(self) -> Counter[str]:
+        counters = self._saved_counters + await _sum_counters(self.testbed.services)
+        counters["hedged_bytes"] = counters[_HEDGED_BYTES_METRIC]
+        return counters
+
+    async def save_counters(self, services: list[Service]) -> None:
+        with contextlib.suppress(TimeoutError):  # A paused node must not delay its own kill.
+            self._saved_counters.update(await asyncio.wait_for(_sum_counters(services), 0.2))
+
+    def _has_node(self, endpoint: Endpoint) -> bool:
+        return self.get_capacity_mib(endpoint) > 0
+
+    def _get_socket_path(self, endpoint: Endpoint) -> str:
+        return str(self.testbed.socket_directory / endpoint.name)
+
+    def _get_capacities(self, endpoint: Endpoint) -> Settings:
+        if endpoint.role == "host":
+            group = self.host_groups[endpoint.index]
+            memory_mib, flash_mib, flash_mib_s = group.memory_mib, group.flash_mib, _FLASH_MIB_S
+        else:
+            capacity_mib = self.get_capacity_mib(endpoint)
+            memory_mib = max(capacity_mib * _REGIONAL_MEMORY_FRACTION, _MIN_MEMORY_MIB)
+            flash_mib, flash_mib_s = max(0, capacity_mib - memory_mib), 0
+        return {
+            "cache.memory_size": round(memory_mib * MIB),
+            "cache.flash_size": round(flash_mib * MIB),
+            "cache.flash_bandwidth": flash_mib_s * MIB,
+        }
+
+    def _select_settings(self, section: str, shared_sections: tuple[str, ...] = ()) -> Settings:
+        settings = self.testbed.settings
+        shared = {key: value for key, value in settings.items() if key.startswith(shared_sections)}
+        return shared | select_section(settings, section)
+
+    async def _start_metadata_endpoint(self, endpoint: Endpoint) -> None:
+        testbed = self.testbed
+        members = (
+            f"{member.name}=http://{member.ip}:{Port.ETCD_PEER}"
+            for member in testbed.layout.metadata
+        )
+        command = [
+            "etcd",
+            f"--name={endpoint.name}",
+            f"--data-dir={testbed.get_directory(endpoint)}/etcd",
+            f"--listen-client-urls=http://{endpoint.format_listen_address(Port.ETCD_CLIENT)}",
+            f"--advertise-client-urls=http://{endpoint.ip}:{Port.ETCD_CLIENT}",
+            f"--listen-peer-urls=http://{endpoint.format_listen_address(Port.ETCD_PEER)}",
+            f"--initial-advertise-peer-urls=http://{endpoint.ip}:{Port.ETCD_PEER}",
+            f"--initial-cluster={','.join(members)}",
+        ]
+        await testbed.add_service("etcd", endpoint, Port.ETCD_CLIENT, command).start_listening()
+        while "leader" not in await _read_etcd_status(endpoint):
+            await asyncio.sleep(0.1)
+        config = {
+            "source.endpoints": self._sources,
+            "etcd.endpoints": [
+                member.format_address(Port.ETCD_CLIENT) for member in testbed.layout.metadata
+            ],
+            **self._select_settings("meta"),
+        }
+        await testbed.add_tidepool_service(
+            "meta", endpoint, Port.METADATA, "meta", config
+        ).start_listening()
+
+
+async def _read_etcd_status(endpoint: Endpoint) -> dict[str, Any]:
+    """Returns an empty status if the member does not answer."""
+    try:
+        return dict(
+            json.loads(
+                await send_http_request(
+                    endpoint, Port.ETCD_CLIENT, "POST", "/v3/maintenance/status", "{}"
+                )
+            )
+        )
+    except RunError:
+        return {}
+
+
+async def _read_metrics(node: Service) -> Counter[str]:
+    """Returns the Prometheus samples by series, or none if the node does not answer."""
+    try:
+        text = (await send_http_request(node.endpoint, Port.METRICS, "GET", "/metrics")).decode()
+    except RunError:
+        return Counter()
+    samples = re.findall(r"^(tidepool_.*) (\d\S*)$", text, re.MULTILINE)
+    return Counter({series: round(float(value)) for series, value in samples})
+
+
+async def _sum_counters(services: list[Service]) -> Counter[str]:
+    nodes = [
+        service for service in services if service.name == "cache" and service.program.is_running
+    ]
+    totals = sum(await asyncio.gather(*map(_read_metrics, nodes)), Counter[str]())
+    return Counter({series: value for series, value in totals.items() if "_total" in series})
