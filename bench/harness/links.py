@@ -30,7 +30,8 @@ def check_network_support(scenario: Scenario, network: Network, ignore_link_limi
     for name, value in limits.items():
         if value and not network.interface and not ignore_link_limits:
             raise ScenarioError(
-                f"{name} requires network namespaces or --interface; pass --ignore-link-limits to run without it"
+                f"{name} requires network namespaces or --interface; "
+                "pass --ignore-link-limits to run without it"
             )
     for index, fault in enumerate(scenario.faults):
         if (fault.kind == "limit_peer_link" and not network.interface) or (
@@ -86,10 +87,11 @@ async def _shape_link(
         await testbed.run_command(endpoint, ["sysctl", *filters])
         command = ["tidepool_bench", "delay", _INGRESS_DEVICE, str(latency_ms)]
         await testbed.add_program("delay", endpoint, command).start_process()
+    ingress_queue = _INGRESS_QUEUE if rate_mib_s else _EGRESS_QUEUE
     redirection = f"u32 match u32 0 0 action mirred egress redirect dev {_INGRESS_DEVICE}"
     script = f"""
         qdisc add dev {interface} root handle 1: {bucket} {_EGRESS_QUEUE}
-        qdisc add dev {_INGRESS_DEVICE} root {bucket} {_INGRESS_QUEUE if rate_mib_s else _EGRESS_QUEUE}
+        qdisc add dev {_INGRESS_DEVICE} root {bucket} {ingress_queue}
         qdisc add dev {interface} ingress
         filter add dev {interface} ingress protocol ip {redirection}
     """

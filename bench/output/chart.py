@@ -64,7 +64,8 @@ class Chart:
     def _render_axes(self, x_axis: _Axis, y_axis: _Axis) -> list[str]:
         elements = [
             f'<text x="{(_LEFT + _RIGHT) / 2}" y="{_HEIGHT - 6}">{escape(self.x_label)}</text>',
-            f'<text transform="rotate(-90)" x="{-(_TOP + _BOTTOM) / 2}" y="14">{escape(self.y_label)}</text>',
+            f'<text transform="rotate(-90)" x="{-(_TOP + _BOTTOM) / 2}" y="14">'
+            f"{escape(self.y_label)}</text>",
         ]
         for tick in x_axis.ticks:
             x = x_axis.locate_value(tick)

@@ -22,15 +22,18 @@ def format_summary(result: Result) -> str:
     rows += [
         (
             "source",
-            f"{format_number(result['source_read_mib'])} MiB read, {result['source_request_count']:,} requests",
+            f"{format_number(result['source_read_mib'])} MiB read, "
+            f"{result['source_request_count']:,} requests",
         ),
         (
             "network",
-            f"{format_number(result['network_mib'])} MiB received, {format_number(result['hedged_mib'])} MiB hedged",
+            f"{format_number(result['network_mib'])} MiB received, "
+            f"{format_number(result['hedged_mib'])} MiB hedged",
         ),
         (
             "resources",
-            f"{format_number(result['cpu_s_per_gib'])} CPU s/GiB, {format_number(result['peak_resident_mib'])} MiB resident on the worst host",
+            f"{format_number(result['cpu_s_per_gib'])} CPU s/GiB, "
+            f"{format_number(result['peak_resident_mib'])} MiB resident on the worst host",
         ),
         *(
             (f"{name} / bound", f"{ratio:.3f}")

@@ -125,10 +125,17 @@ class NginxSystem(DirectSystem):
         largest_mib = max(map(self.get_capacity_mib, members))
         # Each unit of weight adds 160 points to the ring. More points balance the shares better.
         servers = "".join(
-            f"server {member.ip}:{port} weight={math.ceil(8 * self.get_capacity_mib(member) / largest_mib)} max_fails=2 fail_timeout=2s;\n"
+            f"server {member.ip}:{port} max_fails=2 fail_timeout=2s "
+            f"weight={math.ceil(8 * self.get_capacity_mib(member) / largest_mib)};\n"
             for member in members
         )
-        return f"upstream ring {{ hash {key} consistent; {servers} keepalive 1024; keepalive_requests 1000000000; }}"
+        return f"""
+            upstream ring {{
+                hash {key} consistent;
+                {servers}
+                keepalive 1024;
+                keepalive_requests 1000000000;
+            }}"""
 
     def _format_proxy(self, host: Endpoint) -> str:
         scenario = self.testbed.scenario
@@ -169,7 +176,8 @@ class NginxSystem(DirectSystem):
         return f"""
             {upstreams}
             proxy_cache_path flash levels=1 use_temp_path=off inactive=30d
-                keys_zone=slices:{math.ceil(8 + capacity_mib / 100)}m max_size={round(capacity_mib * 1024)}k;
+                keys_zone=slices:{math.ceil(8 + capacity_mib / 100)}m
+                max_size={round(capacity_mib * 1024)}k;
             map "$upstream_cache_status $remote_addr" $tier {{
                 "HIT {endpoint.ip}" flash;
                 ~^HIT {"peer" if endpoint.role == "host" else "regional"};

@@ -37,7 +37,7 @@ class TidepoolSystem(System):
         for index, group in enumerate(scenario.hosts):
             if group.memory_mib < _MIN_MEMORY_MIB and (group.memory_mib or group.flash_mib):
                 raise ScenarioError(
-                    f"hosts.{index}.memory_mib: a tidepool node needs at least {_MIN_MEMORY_MIB} MiB"
+                    f"hosts.{index}.memory_mib: tidepool needs at least {_MIN_MEMORY_MIB} MiB"
                 )
 
     def describe_store(self, host: Endpoint) -> dict[str, Any]:

@@ -1,10 +1,9 @@
 """Checkpoint distribution over BitTorrent, with libtorrent.
 
-Each host runs torrent_peer.py, which its reader uses as an HTTP proxy. The regional nodes, or host 0
-without them, seed the swarm from the source.
+Each host runs torrent_peer.py, which its reader uses as an HTTP proxy. The regional nodes, or
+host 0 without them, seed the swarm from the source.
 """
 
-import asyncio
 import hashlib
 import json
 import subprocess
