@@ -10,7 +10,7 @@ namespace {
 // Times are bytes read, in multiples of the capacity.
 constexpr double kCountHalfLife = 12;
 constexpr double kActivityHalfLife = 0.5;
-constexpr double kSkewAveragingTime = 0.5;
+constexpr double kAveragingTime = 0.5;
 constexpr double kMinIdleTime = 1.0 / 32;
 
 // The activity of a dataset whose reads have stopped, relative to its decayed read rate.
@@ -18,31 +18,33 @@ constexpr double kIdleActivityFactor = 0.25;
 // The best stable rank scores this much above the worst. Datasets whose rates differ by less share
 // the cache, and do not displace each other as their rates fluctuate.
 constexpr double kRankSpread = 1;
+constexpr double kMinSkew = 0.05;
+constexpr size_t kSkewSampleAttemptCount = 8;
 constexpr size_t kSampleCount = 64;
 constexpr size_t kHistoryEntriesPerResident = 8;
 constexpr double kMaxCountWeight = 2;
 
 }  // namespace
 
-// In a scan all extents have been read equally often, give or take one. Uniformly random reads
-// have a variance equal to their mean.
-bool RateRankedPolicy::Dataset::IsSkewed() const {
-  return prior_count_square_mean - (prior_count_mean * prior_count_mean) > 1 + prior_count_mean;
-}
-
 RateRankedPolicy::RateRankedPolicy(PolicyOptions options)
     : options_(options), random_(options.seed) {}
 
 void RateRankedPolicy::RecordHit(const Extent& extent, double fraction) {
-  AdvanceTime(fraction * static_cast<double>(extent.size()));
+  const double byte_count = fraction * static_cast<double>(extent.size());
+  AdvanceTime(byte_count);
   Resident& resident = residents_[resident_indexes_.at(extent.id())];
-  resident = {extent, CountRead(extent, fraction, resident.read_count)};
+  resident.extent = extent;
+  UpdateSkew(CountRead(extent, byte_count, resident.read_count), resident, byte_count);
+  resident.read_count += static_cast<float>(fraction * count_weight_);
 }
 
 void RateRankedPolicy::RecordMiss(const Extent& extent) {
-  AdvanceTime(static_cast<double>(extent.size()));
+  const auto byte_count = static_cast<double>(extent.size());
+  AdvanceTime(byte_count);
+  const float read_count = history_.GetCount(extent.id());
+  CountRead(extent, byte_count, read_count);
   history_.Reserve(kHistoryEntriesPerResident * residents_.size());
-  history_.SetCount(extent.id(), CountRead(extent, 1, history_.GetCount(extent.id())));
+  history_.SetCount(extent.id(), read_count + static_cast<float>(count_weight_));
 }
 
 std::optional<Extent> RateRankedPolicy::Evict(const Extent* candidate) {
@@ -80,8 +82,7 @@ std::optional<Extent> RateRankedPolicy::Remove(uint64_t id) {
   return removed.extent;
 }
 
-float RateRankedPolicy::CountRead(const Extent& extent, double fraction, float read_count) {
-  const double byte_count = fraction * static_cast<double>(extent.size());
+RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const Extent& extent, double byte_count, float prior_read_count) {
   Dataset& dataset =
       datasets_.try_emplace(extent.dataset_tag, Dataset{.last_read_time = time_}).first->second;
   dataset.size = extent.dataset_size;
@@ -89,16 +90,40 @@ float RateRankedPolicy::CountRead(const Extent& extent, double fraction, float r
   dataset.recent_read_bytes += byte_count * recent_weight_;
   const double gap = time_ - std::exchange(dataset.last_read_time, time_);
   dataset.longest_read_gap = std::max(dataset.longest_read_gap, gap * count_weight_);
+  if (!IsOutlier(dataset, prior_read_count)) {
+    dataset.ordinary_read_bytes += byte_count * count_weight_;
+    dataset.prior_count.Add(prior_read_count / count_weight_, GetSampleWeight(byte_count));
+  }
+  return dataset;
+}
 
-  const double prior_count = read_count / count_weight_;
-  const double averaged_bytes =
-      std::min(dataset.read_bytes / count_weight_,
-               kSkewAveragingTime * static_cast<double>(options_.capacity));
-  const double step = std::min(1.0, byte_count / averaged_bytes);
-  dataset.prior_count_mean = std::lerp(dataset.prior_count_mean, prior_count, step);
-  dataset.prior_count_square_mean =
-      std::lerp(dataset.prior_count_square_mean, prior_count * prior_count, step);
-  return read_count + static_cast<float>(fraction * count_weight_);
+// Compares the extent that was hit with a random one of its dataset. The spread of the counts
+// would be no evidence: interrupted epochs also leave unequal counts, which predict nothing.
+void RateRankedPolicy::UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count) {
+  if (IsOutlier(dataset, hit.read_count)) return;
+  for (size_t attempt = 0; attempt < kSkewSampleAttemptCount; ++attempt) {
+    const Resident& other = residents_[random_() % residents_.size()];
+    if (other.extent.dataset_tag != hit.extent.dataset_tag || IsOutlier(dataset, other.read_count)) {
+      continue;
+    }
+    const double difference = (hit.read_count - other.read_count) / count_weight_;
+    dataset.skew.Add(std::clamp(difference, -1.0, 1.0), GetSampleWeight(byte_count));
+    return;
+  }
+}
+
+// A few very popular extents, such as index files, must not make a scan look skewed.
+bool RateRankedPolicy::IsOutlier(const Dataset& dataset, float read_count) const {
+  return read_count / count_weight_ > (3 * dataset.prior_count.value) + 4;
+}
+
+double RateRankedPolicy::GetSampleWeight(double byte_count) const {
+  return byte_count / static_cast<double>(options_.capacity) / kAveragingTime;
+}
+
+void RateRankedPolicy::MovingAverage::Add(double sample, double sample_weight) {
+  weight = std::min(weight, 1.0) + sample_weight;
+  value = std::lerp(value, sample, sample_weight / weight);
 }
 
 void RateRankedPolicy::AdvanceTime(double byte_count) {
@@ -116,6 +141,7 @@ void RateRankedPolicy::AdvanceTime(double byte_count) {
            [&](const auto& entry) { return time_ - entry.second.last_read_time > kCountHalfLife; });
   for (auto& [tag, dataset] : datasets_) {
     dataset.read_bytes /= count_weight_;
+    dataset.ordinary_read_bytes /= count_weight_;
     dataset.longest_read_gap /= count_weight_;
     dataset.recent_read_bytes /= recent_weight_;
   }
@@ -135,17 +161,14 @@ double RateRankedPolicy::ComputeScore(const Extent& extent, float read_count) co
   const auto found = datasets_.find(extent.dataset_tag);
   if (found == datasets_.end()) return rank - 1;
   const Dataset& dataset = found->second;
+  const double count = read_count / count_weight_;
+  if (dataset.skew.value > kMinSkew) return GetActivity(dataset) * count * (1 + (kRankSpread / 2));
+
   const double owned_size =
       std::max<double>(static_cast<double>(dataset.size) * owned_fraction_, kBlockSize);
-  const double mean_count = dataset.read_bytes / count_weight_ / owned_size;
-  const double count = read_count / count_weight_;
-  if (dataset.IsSkewed()) {
-    // One read more or less than the dataset's mean is no evidence of popularity.
-    const double expected_count = std::clamp(mean_count, count - 1, count + 1);
-    return GetActivity(dataset) * expected_count * (1 + (kRankSpread / 2) + (rank * 1e-3));
-  }
+  const double mean_count = dataset.ordinary_read_bytes / count_weight_ / owned_size;
   // The mean of prior counts is the higher one if the reads cover only part of the dataset.
-  const double typical_count = std::max(mean_count, dataset.prior_count_mean);
+  const double typical_count = std::max(mean_count, dataset.prior_count.value);
   const double expected_count = std::clamp(typical_count, count - 2, count + 2);
   return GetActivity(dataset) * expected_count * (1 + (kRankSpread * rank));
 }

@@ -35,21 +35,30 @@ class RateRankedPolicy final : public EvictionPolicy {
     float read_count = 0;  // Weighted by `count_weight_`.
   };
 
-  struct Dataset {
-    uint64_t size = 0;
-    double read_bytes = 0;         // Weighted by `count_weight_`.
-    double recent_read_bytes = 0;  // Weighted by `recent_weight_`.
-    // Moving averages over reads of the count that the extent had before, and of its square.
-    double prior_count_mean = 0;
-    double prior_count_square_mean = 0;
-    double last_read_time = 0;
-    double longest_read_gap = 0;  // Weighted by `count_weight_`.
+  // An exponential average over the latest samples whose weights sum to about 1.
+  struct MovingAverage {
+    double value = 0;
+    double weight = 0;
 
-    [[nodiscard]] bool IsSkewed() const;
+    void Add(double sample, double sample_weight);
   };
 
-  // Returns the extent's new weighted count.
-  float CountRead(const Extent& extent, double fraction, float read_count);
+  struct Dataset {
+    uint64_t size = 0;
+    double last_read_time = 0;
+    double recent_read_bytes = 0;  // Weighted by `recent_weight_`.
+    // These three are weighted by `count_weight_`.
+    double read_bytes = 0;
+    double ordinary_read_bytes = 0;  // Excludes outliers, as do the averages.
+    double longest_read_gap = 0;
+    MovingAverage prior_count;  // The count that an extent has before a read.
+    MovingAverage skew;         // Positive if extents with higher counts are hit more often.
+  };
+
+  Dataset& CountRead(const Extent& extent, double byte_count, float prior_read_count);
+  void UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count);
+  [[nodiscard]] bool IsOutlier(const Dataset& dataset, float read_count) const;
+  [[nodiscard]] double GetSampleWeight(double byte_count) const;
   void AdvanceTime(double byte_count);
   [[nodiscard]] double GetActivity(const Dataset& dataset) const;
   [[nodiscard]] double ComputeScore(const Extent& extent, float read_count) const;
