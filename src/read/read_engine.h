@@ -37,13 +37,16 @@ struct ReadEngineDependencies {
   ActivityRecorder* activity = nullptr;
 };
 
+// Copies and verifies the bytes at `offset` of a chunk, and returns false on a miss.
+using SharedMemoryReader =
+    std::function<bool(const Chunk&, uint32_t offset, MutableByteView destination)>;
+
 // How a client reaches the node of its own host.
 struct HostNodeLink {
   std::string name;                // The member name; empty if unknown.
   std::vector<Address> addresses;  // One per shard; empty if there is no node.
-  // Copies and verifies bytes at `offset` of the chunk from the node's shared memory, and returns
-  // false on a miss. If it is set, the node sends no payload for blocks that are in that memory.
-  std::function<bool(const Chunk&, uint32_t offset, MutableByteView destination)> read_shared;
+  // If it is set, the node sends no payload for blocks that are in its shared memory.
+  SharedMemoryReader read_shared;
 };
 
 struct RouteHop {
@@ -69,15 +72,15 @@ class ReadEngine {
   // Serves clients and peers through `server`, which must be destroyed before the engine.
   void RegisterMethods(RpcServer& server);
 
-  // Fills `destination` from byte `offset` of `chunk`. It writes only verified bytes, as they
-  // arrive. Overlapping reads share one fetch.
+  // Fills `destination` from byte `offset` of `chunk`. It writes only verified bytes.
+  // Overlapping reads share one fetch.
   Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
                     Urgency urgency = {});
 
   // Buffers `blocks` in the host's node, or in this engine if no node is configured. It first waits
-  // for buffer space, and ends when the blocks have arrived. They are kept until they are read or
-  // some seconds after `urgency.needed_at`.
-  Task<Status> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency);
+  // for buffer space, and returns the tier that held the blocks. They are kept until they are read
+  // or some seconds after `urgency.needed_at`.
+  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency);
 
   // Tells the host's node that these chunks were read from its shared memory, so that it releases
   // their prefetch buffers.

@@ -1,0 +1,90 @@
+#include "read/hedge_policy.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+namespace tidepool {
+namespace {
+
+constexpr double kInitialBudgetBytes = 4 << 20;
+constexpr double kMaxBudgetBytes = 32 << 20;
+
+constexpr size_t kMinSampleCount = 16;
+constexpr size_t kMaxSampleCount = 128;
+constexpr Duration kSampleLifetime = 2500ms;
+
+constexpr Duration kMinHedgeDelay = 20ms;
+// Bypassing the host's node opens connections from every local process, so it starts later.
+constexpr Duration kMinHostNodeHedgeDelay = 40ms;
+constexpr Duration kMinFailoverDelay = 300ms;
+constexpr Duration kMaxFailoverDelay = 500ms;
+
+size_t GetWindowIndex(HopKind kind) {
+  if (kind == HopKind::kHostNode) return 0;
+  return kind == HopKind::kRegional ? 2 : 1;
+}
+
+}  // namespace
+
+HedgePolicy::HedgePolicy(HedgingMode mode, double budget_fraction)
+    : mode_(mode), budget_fraction_(budget_fraction), budget_bytes_(kInitialBudgetBytes) {}
+
+void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
+  auto& [samples, new_sample_count, quantile] = windows_[GetWindowIndex(kind)];
+  const bool follows_idle_period = !samples.empty() && now - samples.back().time > 100ms;
+  samples.push_back({now, latency});
+  while (samples.size() > kMaxSampleCount ||
+         (samples.size() > kMinSampleCount && now - samples.front().time > kSampleLifetime)) {
+    samples.pop_front();
+  }
+  if (++new_sample_count <= samples.size() / kMinSampleCount && !follows_idle_period) return;
+
+  new_sample_count = 0;
+  auto latencies =
+      samples | std::views::transform(&Sample::latency) | std::ranges::to<std::vector>();
+  const size_t index = latencies.size() * (mode_ == HedgingMode::kPercentile ? 95 : 90) / 100;
+  std::ranges::nth_element(latencies, latencies.begin() + static_cast<ptrdiff_t>(index));
+  quantile = latencies[index];
+}
+
+Duration HedgePolicy::GetHedgeDelay(HopKind kind) const {
+  const Duration quantile = windows_[GetWindowIndex(kind)].quantile;
+  if (mode_ == HedgingMode::kPercentile) return quantile;
+  if (mode_ == HedgingMode::kNone) return GetFailoverDelay(kind);
+  return std::clamp(3 * quantile,
+                    kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay,
+                    GetFailoverDelay(kind));
+}
+
+Duration HedgePolicy::GetFailoverDelay(HopKind kind) const {
+  return std::clamp(6 * windows_[GetWindowIndex(kind)].quantile, kMinFailoverDelay,
+                    kMaxFailoverDelay);
+}
+
+void HedgePolicy::EarnBudget(uint64_t requested_bytes) {
+  budget_bytes_ = std::min(
+      kMaxBudgetBytes, budget_bytes_ + (budget_fraction_ * static_cast<double>(requested_bytes)));
+}
+
+bool HedgePolicy::TrySpendBudget(uint64_t hedged_bytes) {
+  const auto cost = static_cast<double>(hedged_bytes);
+  if (mode_ == HedgingMode::kNone || cost > budget_bytes_) return false;
+  budget_bytes_ -= cost;
+  return true;
+}
+
+Duration GetProgressTimeout(HopKind kind) {
+  switch (kind) {
+    case HopKind::kHostNode:
+      return 920ms;
+    case HopKind::kTreeParent:
+      return 850ms;
+    case HopKind::kOwner:
+      return 750ms;
+    default:
+      return 600ms;
+  }
+}
+
+}  // namespace tidepool

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "read/protocol.h"
+#include "read/read_context.h"
+#include "rpc/rpc_client.h"
+
+namespace tidepool {
+
+struct NodeReply {
+  wire::FetchReplyT fields;
+  Buffer payload;
+};
+
+// One fetch request to a node. It verifies the replies and measures the node's progress.
+class NodeRequest {
+ public:
+  // `chunk` and `hop` must outlive the request.
+  NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& hop,
+              const wire::FetchRequestT& request, PayloadAllocator allocate_payload = {});
+
+  // Returns the next reply, or nothing after the last.
+  Task<Result<std::optional<NodeReply>>> ReceiveReply();
+  void RaiseToDemand() { call_.SendUpdate({}); }
+
+  // Accounts for the bytes that the connection has received, since this request's blocks may be
+  // queued behind those of other requests. Call it before the two getters.
+  void SampleConnection();
+  // Returns since when the node has owed a reply. It is in the future while the node is waiting for
+  // its upstream and its next status is not yet due.
+  [[nodiscard]] TimePoint GetStallStartTime() const;
+  // Returns when this request, or the upstream fetch that it waits for, last made progress.
+  [[nodiscard]] TimePoint progress_time() const { return progress_time_; }
+
+ private:
+  Status VerifyReply(const NodeReply& reply);
+  void RecordReply(const wire::FetchReplyT& reply);
+
+  ReadContext& context_;
+  const Chunk& chunk_;
+  const Hop& hop_;
+  bool accepts_shared_blocks_;
+  ClientCall call_;
+  bool is_server_waiting_ = false;
+  TimePoint activity_time_;
+  uint64_t connection_bytes_;  // Received on the connection at `activity_time_`.
+  TimePoint progress_time_ = kNever;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/result.h"
+#include "cache/block_mask.h"
+#include "format/chunk.h"
+#include "read/read_generated.h"
+#include "rpc/method.h"
+#include "source/urgency.h"
+
+namespace tidepool {
+
+// FetchRequest, answered by a stream of FetchReply. Any update raises it to Priority::kDemand.
+inline constexpr Method kFetchMethod{kReadMethodBase + 0};
+// A ChunkDescriptor with the chunk's bytes as the payload.
+inline constexpr Method kFillMethod{kReadMethodBase + 1};
+inline constexpr Method kProbeMethod{kReadMethodBase + 2};
+// LocalHitReport.
+inline constexpr Method kReportLocalHitsMethod{kReadMethodBase + 3};
+
+// The progress time of a request that has made no progress.
+inline constexpr TimePoint kNever = TimePoint::min();
+
+// A server sends a status reply for every unfinished request at this interval.
+inline constexpr Duration kStatusInterval = 100ms;
+// The largest payload of a reply, and so the unit of cut-through.
+inline constexpr uint32_t kMaxReplyBlocks = 16;
+
+wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk);
+Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor);
+
+wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const Urgency& urgency,
+                                     TimePoint now);
+
+// A validated request.
+struct FetchRequest {
+  wire::FetchRequestT fields;  // Without `chunk`.
+  ChunkPtr chunk;
+  Urgency urgency;
+};
+
+Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now);
+// Validates the block range and tier of the reply against `chunk`.
+Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk);
+
+inline BlockRange GetReplyBlocks(const wire::FetchReplyT& reply) {
+  return {reply.first_block, uint32_t{reply.first_block} + reply.block_count};
+}
+
+// Returns the size of `blocks`, with a short last block rounded up.
+constexpr uint64_t CountMaskBytes(BlockMask blocks) {
+  return uint64_t{CountSetBlocks(blocks)} * kBlockSize;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,24 @@
+#include "read/read_context.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cache/chunk_cache.h"
+
+namespace tidepool {
+
+ReadContext::ReadContext(Runtime& runtime, const ReadEngineConfig& config,
+                         ReadEngineDependencies dependencies)
+    : ReadEngineDependencies(std::move(dependencies)),
+      clock(runtime.clock()),
+      random(runtime.random()),
+      config(config),
+      buffer_limit(cache != nullptr ? cache->GetBufferLimit() : config.max_inflight_bytes),
+      router(config.relay, node_name, cache != nullptr ? std::optional(role) : std::nullopt),
+      hedge_policy(config.hedging, config.hedge_budget),
+      herd_tracker(std::min(buffer_limit / 2, config.max_inflight_bytes)),
+      peer_health(clock, rpc, stats.suspected_peers),
+      source_window(clock, std::min(buffer_limit, 2 * config.max_inflight_bytes)),
+      transfers(cache) {}
+
+}  // namespace tidepool

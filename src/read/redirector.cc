@@ -1,0 +1,113 @@
+#include "read/redirector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "read/router.h"
+
+namespace tidepool {
+namespace {
+
+// A record expires this long after its last request, when relays may have evicted the chunk.
+constexpr Duration kRecordLifetime = 2s;
+constexpr size_t kMaxRecordCount = 4096;
+constexpr size_t kRelaySampleSize = 16;
+// With fewer hosts, owners share the uploads evenly enough.
+constexpr size_t kMinHerdHostCount = 8;
+constexpr uint64_t kChildCost = 4;
+constexpr uint64_t kDepthCost = 2;
+
+// Small replies cost little to send, so their trees are wide and shallow.
+uint32_t GetFanOut(uint64_t byte_count) {
+  return static_cast<uint32_t>(std::clamp<uint64_t>(kChunkSize / 2 / byte_count, 3, 16));
+}
+
+void AppendRelay(wire::FetchReplyT& reply, const std::string& name, int depth) {
+  reply.relays.push_back(std::make_unique<wire::RelayT>(
+      wire::RelayT{.name = name, .depth = static_cast<uint8_t>(depth)}));
+}
+
+}  // namespace
+
+std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& request,
+                                                          size_t host_count, TimePoint now) {
+  const wire::FetchRequestT& fields = request.fields;
+  if (mode_ == RelayMode::kNone || !fields.accepts_redirect) return std::nullopt;
+  ChunkRecord& record = GetRecord(request.chunk->key, now);
+  const uint64_t byte_count = CountMaskBytes(fields.blocks);
+  record.requested_bytes += byte_count;
+
+  // Short chunks are excluded because every host also reads the small index of a sliced checkpoint.
+  record.is_herd |= fields.is_tree_root || record.requested_bytes > host_count * kChunkSize / 2;
+  std::optional<wire::FetchReplyT> reply;
+  if (record.is_herd && !fields.knows_herd && mode_ != RelayMode::kRedirect &&
+      request.chunk->kind == ChunkKind::kData && host_count >= kMinHerdHostCount) {
+    reply.emplace().kind = wire::ReplyKind::Herd;
+    return reply;
+  }
+
+  const uint32_t fan_out = GetFanOut(byte_count);
+  Requester* parent =
+      record.served_count < fan_out ? nullptr : SelectRelay(record, fields, nullptr);
+  const int depth = parent == nullptr ? 0 : parent->depth + 1;
+  if (parent == nullptr) {
+    ++record.served_count;
+  } else {
+    reply.emplace().kind = wire::ReplyKind::Redirect;
+    AppendRelay(*reply, parent->name, parent->depth);
+    if (const Requester* backup = SelectRelay(record, fields, parent)) {
+      AppendRelay(*reply, backup->name, backup->depth);
+    }
+    parent->upload_backlog += kChildCost * byte_count;
+    // A requester that cannot relay adds no capacity, so it must not use up its parent.
+    if (!fields.relay_name.empty() && ++parent->child_count >= fan_out) {
+      std::swap(*parent, record.relays.back());
+      record.relays.pop_back();
+    }
+  }
+  if (!fields.relay_name.empty() && depth <= kMaxRedirectDepth &&
+      record.relays.size() < host_count) {
+    record.relays.push_back({.name = fields.relay_name,
+                             .blocks = fields.blocks,
+                             .upload_backlog = fields.upload_backlog,
+                             .depth = depth});
+  }
+  return reply;
+}
+
+Redirector::ChunkRecord& Redirector::GetRecord(const ChunkKey& key, TimePoint now) {
+  const auto has_expired = [&](const ChunkRecord& record) {
+    return now - record.last_request_time > kRecordLifetime;
+  };
+  while (!insertion_order_.empty() && (insertion_order_.size() >= kMaxRecordCount ||
+                                       has_expired(records_.at(insertion_order_.front())))) {
+    records_.erase(insertion_order_.front());
+    insertion_order_.pop_front();
+  }
+  const auto [entry, is_new] = records_.try_emplace(key);
+  if (is_new) insertion_order_.push_back(key);
+  if (has_expired(entry->second)) entry->second = {};
+  entry->second.last_request_time = now;
+  return entry->second;
+}
+
+// A backup is no deeper than `primary`, so it is never a descendant of the requester.
+Redirector::Requester* Redirector::SelectRelay(ChunkRecord& record,
+                                               const wire::FetchRequestT& request,
+                                               const Requester* primary) {
+  const auto get_cost = [&](const Requester& relay) {
+    return relay.upload_backlog + (kDepthCost * relay.depth * CountMaskBytes(request.blocks));
+  };
+  const size_t relay_count = record.relays.size();
+  Requester* best = nullptr;
+  for (size_t draw = 0; draw < std::min(relay_count, kRelaySampleSize); ++draw) {
+    Requester& relay =
+        record.relays[relay_count > kRelaySampleSize ? random_() % relay_count : draw];
+    if ((request.blocks & ~relay.blocks) != 0 || relay.name == request.relay_name) continue;
+    if (primary != nullptr && (&relay == primary || relay.depth > primary->depth)) continue;
+    if (best == nullptr || get_cost(relay) < get_cost(*best)) best = &relay;
+  }
+  return best;
+}
+
+}  // namespace tidepool

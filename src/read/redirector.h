@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/random.h"
+#include "read/protocol.h"
+#include "read/read_config.h"
+
+namespace tidepool {
+
+// Protects the uplink of a chunk's owner. It remembers who recently requested each chunk, lets the
+// owner serve the first few, and sends later ones to earlier ones. It performs no I/O.
+class Redirector {
+ public:
+  Redirector(RelayMode mode, Random& random) : mode_(mode), random_(random) {}
+
+  // Records `request`, and returns a Redirect or Herd reply, or nothing if the owner serves it.
+  std::optional<wire::FetchReplyT> RouteRequest(const FetchRequest& request, size_t host_count,
+                                                TimePoint now);
+
+ private:
+  struct Requester {
+    std::string name;
+    BlockMask blocks = 0;
+    uint64_t upload_backlog = 0;  // As reported, plus the bytes of children assigned since.
+    uint32_t child_count = 0;
+    int depth = 0;  // 0 if the owner serves it.
+  };
+  struct ChunkRecord {
+    TimePoint last_request_time;
+    uint64_t requested_bytes = 0;
+    uint32_t served_count = 0;
+    bool is_herd = false;
+    std::vector<Requester> relays;  // The requesters that can take another child.
+  };
+
+  ChunkRecord& GetRecord(const ChunkKey& key, TimePoint now);
+  // Returns the least loaded of a sample of the relays that cover `request`, or null.
+  Requester* SelectRelay(ChunkRecord& record, const wire::FetchRequestT& request,
+                         const Requester* primary);
+
+  RelayMode mode_;
+  Random& random_;
+  std::unordered_map<ChunkKey, ChunkRecord> records_;
+  std::deque<ChunkKey> insertion_order_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,55 @@
+#include "read/relay_tree.h"
+
+#include <bit>
+
+namespace tidepool {
+namespace {
+
+// The children of a failed host spread their requests over at least this many backups. Near the
+// root there are fewer, and they use the chunks' owners instead.
+constexpr size_t kMinBackupCount = 16;
+
+}  // namespace
+
+// Positions 1 to host_count are numbered in order: the height of a position is its count of
+// trailing zeros. The second tree shifts hosts by one position, which swaps leaves and interiors.
+std::vector<TreeParent> GetBinaryTreeParents(const Chunk& chunk, size_t host_index,
+                                             size_t host_count) {
+  const size_t shift = chunk.offset / kChunkSize % 2;
+  const size_t position = ((host_index + shift) % host_count) + 1;
+  if (position == std::bit_floor(host_count)) return {};
+  const auto make_parent = [&](size_t parent_position) {
+    return TreeParent{(parent_position - 1 + host_count - shift) % host_count,
+                      kMaxTreeDepth - std::countr_zero(parent_position)};
+  };
+
+  size_t parent_position = position;
+  do {
+    const size_t lowest_bit = size_t{1} << std::countr_zero(parent_position);
+    parent_position = (parent_position ^ lowest_bit) | (lowest_bit << 1);
+  } while (parent_position > host_count);
+  std::vector parents = {make_parent(parent_position)};
+
+  const size_t stride = size_t{2} << std::countr_zero(position);
+  if (const size_t higher_count = host_count / stride; higher_count >= kMinBackupCount) {
+    size_t backup_position = stride * (1 + MixBits(chunk.key.low + position) % (higher_count - 1));
+    if (backup_position >= parent_position) backup_position += stride;
+    parents.push_back(make_parent(backup_position));
+  }
+  return parents;
+}
+
+std::vector<TreeParent> GetRadixTreeParents(const Chunk& chunk, size_t host_index,
+                                            size_t host_count) {
+  const size_t root_index =
+      (ComputeHash64(AsBytes(chunk.blob.key)) + (chunk.offset / kChunkSize)) % host_count;
+  size_t distance = (host_index + host_count - root_index) % host_count;
+  std::vector<TreeParent> parents;
+  while (distance != 0 && parents.size() < 2) {
+    distance &= distance - 1;
+    parents.push_back({(root_index + distance) % host_count, std::popcount(distance)});
+  }
+  return parents;
+}
+
+}  // namespace tidepool

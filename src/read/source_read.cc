@@ -1,0 +1,76 @@
+#include "read/source_read.h"
+
+#include <bit>
+#include <utility>
+
+#include "read/activity.h"
+#include "read/protocol.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+namespace {
+
+// Adds the blocks of `bytes` that are correct to `transfer`, so that a corrupt block fails only the
+// reads that need it. Returns the error of a corrupt block.
+Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffer& bytes) {
+  const Chunk& chunk = transfer.chunk();
+  const auto slice_blocks = [&](BlockRange part) {
+    return bytes.Slice(part.byte_offset() - blocks.byte_offset(), chunk.GetByteCount(part));
+  };
+  Status result;
+  BlockMask verified = 0;
+  for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
+    const BlockRange block{index, index + 1};
+    if (Status status = chunk.VerifyBlocks(block, slice_blocks(block).span())) {
+      verified |= ToBlockMask(block);
+    } else {
+      result = std::move(status);
+    }
+  }
+  while (verified != 0) {
+    const BlockRange run = PopFirstRun(verified);
+    transfer.AddRun({run, slice_blocks(run), Tier::kSource}, {});
+  }
+  return result;
+}
+
+}  // namespace
+
+Task<Status> ReadFromSource(ReadContext& context, ChunkTransfer& transfer, BlockMask blocks,
+                            Urgency urgency, Event& demanded) {
+  const auto tracked_read = context.activity != nullptr
+                                ? context.activity->TrackSourceRead(context.clock.Now())
+                                : nullptr;
+  const FairQueue::Permit permit =
+      co_await context.source_window.Acquire(urgency, CountMaskBytes(blocks), &demanded);
+  blocks &= ~transfer.GetAvailableBlocks();
+  if (blocks == 0) co_return Status{};
+
+  const Chunk& chunk = transfer.chunk();
+  const BlockRange range{GetFirstRun(blocks).begin, static_cast<uint32_t>(std::bit_width(blocks))};
+  const Buffer bytes = transfer.AllocateBlocks(range);
+  Status verification;
+  uint32_t next_block = range.begin;
+  const auto add_received_blocks = [&](size_t received_size) {
+    const bool is_complete = received_size == bytes.size();
+    const BlockRange received{
+        next_block,
+        is_complete ? range.end : range.begin + static_cast<uint32_t>(received_size / kBlockSize)};
+    if (received.empty() || (!is_complete && received.size() < kMaxReplyBlocks / 2)) return;
+    next_block = received.end;
+    context.stats.source_received_bytes.Add(chunk.GetByteCount(received));
+    const Buffer suffix = bytes.Slice(received.byte_offset() - range.byte_offset());
+    if (Status status = AddVerifiedBlocks(transfer, received, suffix); !status) {
+      context.stats.checksum_failures.Add();
+      verification = AddContext(status.error(), "the source tier returned corrupt data");
+    }
+  };
+  const Status status = co_await context.source.Read(
+      chunk.blob, chunk.offset + range.byte_offset(), bytes,
+      {.urgency = urgency, .demanded = &demanded, .on_progress = add_received_blocks});
+  if (!status) co_return status;
+  add_received_blocks(bytes.size());
+  co_return verification;
+}
+
+}  // namespace tidepool

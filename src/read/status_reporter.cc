@@ -1,0 +1,67 @@
+#include "read/status_reporter.h"
+
+#include <algorithm>
+
+#include "base/serialization.h"
+
+namespace tidepool {
+namespace {
+
+// Older progress is of no use to a requester.
+constexpr Duration kMaxProgressAge = 1s;
+
+}  // namespace
+
+StatusReporter::Registration::Registration(StatusReporter& reporter, ServerCall& call,
+                                           const Subscription& subscription)
+    : reporter_(reporter), call_(call), subscription_(subscription) {
+  reporter.registrations_.push_back(*this);
+  if (reporter.timer_.empty()) reporter.timer_.Spawn(reporter.SendPeriodically());
+}
+
+// Each hop's timer ages the reported progress. Once it is two intervals old, newer progress is
+// forwarded at once, which bounds its age in a tree of any depth.
+void StatusReporter::Registration::ReportWaiting() {
+  is_sending_ = false;
+  if (!reported_progress_time_ ||
+      (*reported_progress_time_ + 2 * kStatusInterval < reporter_.clock_.Now() &&
+       *reported_progress_time_ + kStatusInterval / 2 < GetProgressTime())) {
+    SendStatus();
+  }
+}
+
+void StatusReporter::Registration::RecordSend() {
+  is_sending_ = true;
+  reported_progress_time_.reset();
+  reporter_.latest_progress_time_ = reporter_.clock_.Now();
+}
+
+TimePoint StatusReporter::Registration::GetProgressTime() const {
+  return subscription_.has_fetches() ? subscription_.GetProgressTime()
+                                     : reporter_.latest_progress_time_;
+}
+
+void StatusReporter::Registration::SendStatus() {
+  wire::FetchReplyT reply;
+  reply.kind = is_sending_ ? wire::ReplyKind::Sending : wire::ReplyKind::Waiting;
+  if (!is_sending_) {
+    const TimePoint progress_time = GetProgressTime();
+    reported_progress_time_ = progress_time;
+    if (const TimePoint now = reporter_.clock_.Now(); progress_time + kMaxProgressAge > now) {
+      reply.progress_age_ms = static_cast<uint32_t>((now - progress_time) / 1ms);
+    }
+  }
+  call_.Notify(Serialize(reply));
+}
+
+Task<> StatusReporter::SendPeriodically() {
+  while (!registrations_.empty()) {
+    co_await clock_.Sleep(kStatusInterval);
+    for (Registration& registration : registrations_) {
+      latest_progress_time_ = std::max(latest_progress_time_, registration.GetProgressTime());
+      registration.SendStatus();
+    }
+  }
+}
+
+}  // namespace tidepool

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/task_group.h"
+#include "read/protocol.h"
+#include "read/subscription.h"
+#include "rpc/rpc_server.h"
+
+namespace tidepool {
+
+// Sends a status reply for every unfinished request each kStatusInterval, so that requesters can
+// tell a saturated upstream from a stalled node. One timer serves all requests, which lets the
+// transport batch the replies of a connection.
+class StatusReporter {
+ public:
+  // Reports on one request for as long as it exists.
+  class Registration : public ListNode {
+   public:
+    Registration(StatusReporter& reporter, ServerCall& call, const Subscription& subscription);
+
+    // Tells the requester that the request is waiting, unless it was told so recently.
+    void ReportWaiting();
+    // Records that blocks are queued for the network.
+    void RecordSend();
+
+   private:
+    friend class StatusReporter;
+    [[nodiscard]] TimePoint GetProgressTime() const;
+    void SendStatus();
+
+    StatusReporter& reporter_;
+    ServerCall& call_;
+    const Subscription& subscription_;
+    bool is_sending_ = false;
+    std::optional<TimePoint> reported_progress_time_;  // Of the latest reply, if it was Waiting.
+  };
+
+  explicit StatusReporter(Clock& clock) : clock_(clock) {}
+
+ private:
+  Task<> SendPeriodically();
+
+  Clock& clock_;
+  IntrusiveList<Registration> registrations_;
+  // Of any request. It stands for the progress of those that are queued behind the others.
+  TimePoint latest_progress_time_ = kNever;
+  TaskGroup timer_;
+};
+
+}  // namespace tidepool
