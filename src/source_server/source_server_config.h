@@ -21,7 +21,7 @@ struct SourceLimits {
   Duration latency_median{};
   Duration latency_p99{};
   double error_fraction = 0;  // The share of requests that are refused with 503.
-  // Reads beyond this many requests in progress, and writes beyond half of it, get 503.
+  // Requests beyond this many in progress get 503. Writes, and a single job, are limited to half.
   size_t max_pending_requests = 8192;
 };
 

@@ -1,0 +1,1 @@
+tidepool_add_module(source_server DEPENDS tidepool_source TEST_DEPENDS tidepool_sim)

@@ -1,0 +1,82 @@
+#include "source_server/shared_limiter.h"
+
+#include <cmath>
+#include <utility>
+
+namespace tidepool {
+namespace {
+
+// Lets a thread that is scheduled late catch up, so that the configured rate is reached.
+constexpr Duration kBurst = 20ms;
+// The 0.99 quantile of the standard normal distribution.
+constexpr double kNormalP99 = 2.3263;
+
+}  // namespace
+
+void SharedLimiter::SetLimits(const SourceLimits& limits) {
+  const std::scoped_lock lock(mutex_);
+  limits_ = limits;
+  buckets_ = {TokenBucket(limits.read_rate, kBurst), TokenBucket(limits.write_rate, kBurst),
+              TokenBucket(limits.shared_rate, kBurst), TokenBucket(limits.request_rate, kBurst)};
+}
+
+Status SharedLimiter::AdmitRequest(const Urgency& urgency, Random& random) {
+  const std::scoped_lock lock(mutex_);
+  counters_.request_count.Add();
+  const bool has_capacity = HasCapacityFor(urgency);
+  if (!has_capacity || std::bernoulli_distribution(limits_.error_fraction)(random)) {
+    counters_.refused_count.Add();
+    return MakeError(ErrorCode::kOverloaded, "refused by limits.{} with {} requests pending",
+                     has_capacity ? "error_fraction" : "max_pending_requests",
+                     counters_.pending_count.value());
+  }
+  counters_.pending_count.Add(1);
+  ++pending_count_by_job_[urgency.job_id];
+  return {};
+}
+
+void SharedLimiter::FinishRequest(const Urgency& urgency) {
+  const std::scoped_lock lock(mutex_);
+  counters_.pending_count.Add(-1);
+  if (--pending_count_by_job_[urgency.job_id] == 0) pending_count_by_job_.erase(urgency.job_id);
+}
+
+// Above half of the limit, a job may hold only as many requests as there are free slots. Jobs that
+// flood the server therefore leave slots for the others.
+bool SharedLimiter::HasCapacityFor(const Urgency& urgency) const {
+  const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
+  if (pending_count < limits_.max_pending_requests / 2) return true;
+  if (urgency.priority == Priority::kPublish) return false;
+  const auto job = pending_count_by_job_.find(urgency.job_id);
+  const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
+  return pending_count + job_pending_count < limits_.max_pending_requests;
+}
+
+Duration SharedLimiter::SampleLatency(Random& random) const {
+  const std::scoped_lock lock(mutex_);
+  const double median = ToSeconds(limits_.latency_median);
+  const double p99 = ToSeconds(limits_.latency_p99);
+  if (median <= 0 || p99 <= median) return limits_.latency_median;
+  return FromSeconds(
+      std::lognormal_distribution(std::log(median), std::log(p99 / median) / kNormalP99)(random));
+}
+
+TimePoint SharedLimiter::Reserve(RateKind kind, uint64_t amount, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  return buckets_.at(std::to_underlying(kind)).Reserve(static_cast<double>(amount), now);
+}
+
+void SharedLimiter::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("tidepool_source_server_read_bytes_total", "Object bytes sent.",
+                    counters_.read_bytes.value());
+  writer.AddCounter("tidepool_source_server_written_bytes_total", "Object bytes received.",
+                    counters_.written_bytes.value());
+  writer.AddCounter("tidepool_source_server_requests_total", "S3 requests received.",
+                    counters_.request_count.value());
+  writer.AddCounter("tidepool_source_server_refused_requests_total",
+                    "Requests refused with status 503.", counters_.refused_count.value());
+  writer.AddGauge("tidepool_source_server_pending_requests", "Requests queued or in progress.",
+                  counters_.pending_count.value());
+}
+
+}  // namespace tidepool

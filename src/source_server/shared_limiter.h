@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <mutex>
+
+#include "base/metrics.h"
+#include "base/random.h"
+#include "base/result.h"
+#include "base/token_bucket.h"
+#include "source/urgency.h"
+#include "source_server/source_server_config.h"
+
+namespace tidepool {
+
+// The rates of SourceLimits.
+enum class RateKind : uint8_t { kRead, kWrite, kShared, kRequest };
+inline constexpr size_t kRateKindCount = 4;
+
+struct SourceServerCounters {
+  Counter read_bytes;
+  Counter written_bytes;
+  Counter request_count;       // Includes refused requests, but not those below /_admin.
+  Counter read_request_count;  // Admitted GET requests for objects.
+  Counter refused_count;
+  Gauge pending_count;
+};
+
+// The limits and counters that the threads of one source server share. It does no I/O. Thread-safe.
+class SharedLimiter {
+ public:
+  explicit SharedLimiter(const SourceLimits& limits) { SetLimits(limits); }
+
+  void SetLimits(const SourceLimits& limits);
+
+  // Fails with kOverloaded. A successful call must be paired with FinishRequest().
+  Status AdmitRequest(const Urgency& urgency, Random& random);
+  void FinishRequest(const Urgency& urgency);
+
+  Duration SampleLatency(Random& random) const;
+  // See TokenBucket::Reserve.
+  TimePoint Reserve(RateKind kind, uint64_t amount, TimePoint now);
+
+  void WriteMetrics(MetricsWriter& writer) const;
+  SourceServerCounters& counters() { return counters_; }
+
+ private:
+  [[nodiscard]] bool HasCapacityFor(const Urgency& urgency) const;
+
+  SourceServerCounters counters_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  SourceLimits limits_;
+  std::array<TokenBucket, kRateKindCount> buckets_;
+  std::map<uint64_t, size_t> pending_count_by_job_;
+};
+
+}  // namespace tidepool
