@@ -89,8 +89,8 @@ void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {
 
 Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint needed_at) {
   const Urgency urgency{.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = needed_at};
-  const Status status = co_await context_.engine.Prefetch(slice.chunk, slice.blocks(), urgency);
-  if (status) context_.host_cache.RecordPrefetch(slice, Tier::kMemory);
+  const Result<Tier> tier = co_await context_.engine.Prefetch(slice.chunk, slice.blocks(), urgency);
+  if (tier) context_.host_cache.RecordPrefetch(slice, *tier);
   active_prefetches_.erase({slice.chunk->key, slice.end()});
   state_changed_.NotifyAll();
 }

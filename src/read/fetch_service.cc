@@ -82,7 +82,7 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
   if (!request) co_return std::unexpected(request.error());
   const wire::FetchRequestT& fields = request->fields;
   if (fields.mode == wire::FetchMode::Prefetch) {
-    co_return co_await local_reader_.Prefetch(request->chunk, fields.blocks, request->urgency);
+    co_return co_await ServePrefetch(call, *request);
   }
 
   Subscription subscription(context_, request->chunk, fields.blocks, fields.level,
@@ -101,6 +101,16 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
     co_return co_await subscription.WaitForBlocks();
   }
   co_return co_await StreamToPeer(call, subscription);
+}
+
+Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& request) {
+  const Result<Tier> tier =
+      co_await local_reader_.Prefetch(request.chunk, request.fields.blocks, request.urgency);
+  if (!tier) co_return std::unexpected(tier.error());
+  wire::FetchReplyT reply = MakeReply(wire::ReplyKind::Prefetched);
+  reply.tier = std::to_underlying(*tier);
+  call.SetLastReply({Serialize(reply)}, kNoDeadline);
+  co_return Status{};
 }
 
 Task<Status> FetchService::ServeLocalClient(ServerCall& call, Subscription& subscription,

@@ -20,6 +20,7 @@ class FetchService {
   Task<Result<Message>> HandleFill(ServerCall& call);
   Task<Result<Message>> HandleLocalHits(ServerCall& call);
 
+  Task<Status> ServePrefetch(ServerCall& call, const FetchRequest& request);
   Task<Status> ServeLocalClient(ServerCall& call, Subscription& subscription, wire::FetchMode mode);
   // Returns the last reply if this node redirects or declines `request`.
   std::optional<wire::FetchReplyT> AdmitPeerRequest(const FetchRequest& request,

@@ -17,7 +17,7 @@ void WriteReadMetrics(MetricsWriter& writer, const ReadStats& stats) {
                     stats.peer_sent_bytes.value());
   writer.AddCounter("tidepool_source_received_bytes_total", "Bytes fetched from the source.",
                     stats.source_received_bytes.value());
-  writer.AddCounter("tidepool_hedged_bytes_total", "Bytes requested again by a hedge.",
+  writer.AddCounter("tidepool_read_hedged_bytes_total", "Bytes requested again by a hedge.",
                     stats.hedged_bytes.value());
   writer.AddCounter("tidepool_failover_bytes_total",
                     "Bytes requested again after a node failed or stalled.",
