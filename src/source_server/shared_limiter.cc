@@ -61,6 +61,11 @@ Duration SharedLimiter::SampleLatency(Random& random) const {
       std::lognormal_distribution(std::log(median), std::log(p99 / median) / kNormalP99)(random));
 }
 
+bool SharedLimiter::IsLimited(RateKind kind) const {
+  const std::scoped_lock lock(mutex_);
+  return buckets_.at(std::to_underlying(kind)).rate() > 0;
+}
+
 TimePoint SharedLimiter::Reserve(RateKind kind, uint64_t amount, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   return buckets_.at(std::to_underlying(kind)).Reserve(static_cast<double>(amount), now);

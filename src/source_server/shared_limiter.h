@@ -40,6 +40,7 @@ class SharedLimiter {
   void FinishRequest(const Urgency& urgency);
 
   Duration SampleLatency(Random& random) const;
+  [[nodiscard]] bool IsLimited(RateKind kind) const;
   // See TokenBucket::Reserve.
   TimePoint Reserve(RateKind kind, uint64_t amount, TimePoint now);
 

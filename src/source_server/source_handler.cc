@@ -53,10 +53,11 @@ S3Result<uint64_t> GetUploadSize(const HttpHeaders& headers) {
 
 }  // namespace
 
-SourceHandler::SourceHandler(Runtime& runtime, std::string directory, SharedLimiter& limiter)
+SourceHandler::SourceHandler(Runtime& runtime, std::string directory, SharedLimiter& limiter,
+                             RateWaiter wait_for_rate)
     : runtime_(runtime),
       limiter_(limiter),
-      throttle_(runtime, limiter),
+      wait_for_rate_(std::move(wait_for_rate)),
       store_(runtime, std::move(directory)) {}
 
 Task<> SourceHandler::Serve(std::unique_ptr<Listener> listener) {
@@ -77,7 +78,9 @@ Task<S3Status> SourceHandler::HandleRequest(HttpExchange& exchange, const S3Requ
       runtime_.clock().Now());
   if (Status status = limiter_.AdmitRequest(urgency, runtime_.random()); !status) co_return status;
   const boost::scope::defer_guard finish([&] { limiter_.FinishRequest(urgency); });
-  co_await throttle_.WaitForRequest(urgency);
+  co_await wait_for_rate_(RateKind::kRequest, urgency, 1);
+  const Duration latency = limiter_.SampleLatency(runtime_.random());
+  if (latency > 0s) co_await runtime_.clock().Sleep(latency);
   co_return co_await RunOperation(exchange, request, urgency);
 }
 
@@ -109,7 +112,7 @@ Task<S3Status> SourceHandler::GetObject(HttpExchange& exchange, std::string key,
   for (uint64_t sent_size = 0; sent_size < range->length; sent_size += kGrantSize) {
     const HttpRange grant{range->offset + sent_size,
                           std::min(kGrantSize, range->length - sent_size)};
-    co_await throttle_.WaitForBytes(RateKind::kRead, urgency, grant.length);
+    co_await WaitForBytes(RateKind::kRead, urgency, grant.length);
     if (Status status = co_await SendRange(exchange, *object, grant); !status) co_return status;
   }
   co_return {};
@@ -157,8 +160,7 @@ Task<Result<uint64_t>> SourceHandler::ReceiveBody(HttpExchange& exchange, uint64
   uint64_t checksum = 0;
   for (uint64_t offset = 0; offset < size; offset += kTransferBufferSize) {
     if (offset % kGrantSize == 0) {
-      co_await throttle_.WaitForBytes(RateKind::kWrite, urgency,
-                                      std::min(kGrantSize, size - offset));
+      co_await WaitForBytes(RateKind::kWrite, urgency, std::min(kGrantSize, size - offset));
     }
     const Buffer part = Buffer::Allocate(std::min(kTransferBufferSize, size - offset));
     Status status = (co_await exchange.ReadBody(part.span())).transform([](size_t) {});
@@ -194,6 +196,11 @@ Task<S3Status> SourceHandler::ListObjects(HttpExchange& exchange, const S3Reques
   }
   co_return co_await exchange.Respond(
       MakeListResponse(request.bucket, request.target, *query, page));
+}
+
+Task<> SourceHandler::WaitForBytes(RateKind direction, Urgency urgency, uint64_t byte_count) {
+  co_await wait_for_rate_(direction, urgency, byte_count);
+  co_await wait_for_rate_(RateKind::kShared, urgency, byte_count);
 }
 
 }  // namespace tidepool

@@ -14,7 +14,8 @@ namespace tidepool {
 // every bucket exists.
 class SourceHandler {
  public:
-  SourceHandler(Runtime& runtime, std::string directory, SharedLimiter& limiter);
+  SourceHandler(Runtime& runtime, std::string directory, SharedLimiter& limiter,
+                RateWaiter wait_for_rate);
 
   // Runs until it is cancelled.
   Task<> Serve(std::unique_ptr<Listener> listener);
@@ -29,10 +30,12 @@ class SourceHandler {
   Task<Result<uint64_t>> ReceiveBody(HttpExchange& exchange, uint64_t size, Urgency urgency,
                                      DirectoryStore::Upload& upload);
   Task<S3Status> ListObjects(HttpExchange& exchange, const S3Request& request);
+  // Applies the rate of `direction`, which is kRead or kWrite, and the shared rate.
+  Task<> WaitForBytes(RateKind direction, Urgency urgency, uint64_t byte_count);
 
   Runtime& runtime_;
   SharedLimiter& limiter_;
-  Throttle throttle_;
+  RateWaiter wait_for_rate_;
   DirectoryStore store_;
 };
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "http/monitoring.h"
 #include "http/server_threads.h"
 
 namespace tidepool {
@@ -30,7 +31,8 @@ SourceServer::SourceServer(Runtime& runtime, const SourceServerConfig& config,
                            std::unique_ptr<Listener> listener)
     : address_(listener->address()),
       limiter_(config.limits),
-      handler_(runtime, config.directory, limiter_) {
+      throttle_(runtime.clock(), limiter_),
+      handler_(runtime, config.directory, limiter_, throttle_.MakeWaiter()) {
   tasks_.Spawn(handler_.Serve(std::move(listener)));
 }
 
@@ -41,12 +43,21 @@ Status RunSourceServer(const SourceServerConfig& config) {
   if (!security) return std::unexpected(security.error());
 
   SharedLimiter limiter(config.limits);
+  Throttle throttle(loop->clock(), limiter);
   const auto serve = [&](EventLoop& thread_loop, std::unique_ptr<Listener> listener) -> Task<> {
-    SourceHandler handler(thread_loop, config.directory, limiter);
+    SourceHandler handler(thread_loop, config.directory, limiter,
+                          throttle.MakeRemoteWaiter(*loop, thread_loop));
     co_await handler.Serve(std::move(listener));
   };
   const auto server = StartServerThreads(config.listen, *security, config.thread_count, serve);
   if (!server) return std::unexpected(server.error());
+  TaskGroup tasks;
+  const Status status =
+      StartMonitoring(*loop, tasks,
+                      {.listen = config.metrics_listen,
+                       .security = *security,
+                       .write_metrics = std::bind_front(&SharedLimiter::WriteMetrics, &limiter)});
+  if (!status) return status;
   LogInfo("source server started", {{"address", server->address}, {"directory", config.directory}});
   loop->Run(std::move(shutdown));
   return {};

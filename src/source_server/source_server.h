@@ -27,6 +27,7 @@ class SourceServer {
  private:
   Address address_;
   SharedLimiter limiter_;
+  Throttle throttle_;
   SourceHandler handler_;
   TaskGroup tasks_;
 };

@@ -1,31 +1,56 @@
 #include "source_server/throttle.h"
 
+#include <boost/scope/defer.hpp>
 #include <utility>
 
 namespace tidepool {
 
-Throttle::Throttle(Runtime& runtime, SharedLimiter& limiter)
-    : runtime_(runtime),
+struct Throttle::RemoteCall {
+  RateKind kind;
+  Urgency urgency;
+  uint64_t amount;
+  Event granted;  // Belongs to the caller's thread.
+  Event ended;    // Belongs to the throttle's thread.
+};
+
+Throttle::Throttle(Clock& clock, SharedLimiter& limiter)
+    : clock_(clock),
       limiter_(limiter),
-      queues_{FairQueue(runtime.clock(), 1), FairQueue(runtime.clock(), 1),
-              FairQueue(runtime.clock(), 1), FairQueue(runtime.clock(), 1)} {}
+      queues_{FairQueue(clock, 1), FairQueue(clock, 1), FairQueue(clock, 1), FairQueue(clock, 1)} {}
 
-Task<> Throttle::WaitForRequest(Urgency urgency) {
-  co_await WaitForRate(RateKind::kRequest, urgency, 1);
-  const Duration latency = limiter_.SampleLatency(runtime_.random());
-  if (latency > 0s) co_await runtime_.clock().Sleep(latency);
-}
+RateWaiter Throttle::MakeWaiter() { return std::bind_front(&Throttle::WaitForRate, this); }
 
-Task<> Throttle::WaitForBytes(RateKind direction, Urgency urgency, uint64_t byte_count) {
-  co_await WaitForRate(direction, urgency, byte_count);
-  co_await WaitForRate(RateKind::kShared, urgency, byte_count);
+RateWaiter Throttle::MakeRemoteWaiter(EventLoop& own_loop, EventLoop& caller_loop) {
+  return std::bind_front(&Throttle::WaitRemotely, this, std::ref(own_loop), std::ref(caller_loop));
 }
 
 Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount) {
   const auto permit = co_await queues_.at(std::to_underlying(kind)).Acquire(urgency, amount);
-  const TimePoint now = runtime_.clock().Now();
+  const TimePoint now = clock_.Now();
   const TimePoint available_time = limiter_.Reserve(kind, amount, now);
-  if (available_time > now) co_await runtime_.clock().SleepUntil(available_time);
+  if (available_time > now) co_await clock_.SleepUntil(available_time);
+}
+
+Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind,
+                              Urgency urgency, uint64_t amount) {
+  if (!limiter_.IsLimited(kind)) co_return;
+  const auto call = std::make_shared<RemoteCall>(kind, urgency, amount);
+  own_loop.Post(
+      [this, &caller_loop, call] { remote_calls_.Spawn(ServeRemoteCall(caller_loop, call)); });
+  const boost::scope::defer_guard cancel([&] {
+    if (!call->granted.is_set()) own_loop.Post([call] { call->ended.Set(); });
+  });
+  co_await call->granted.Wait();
+}
+
+Task<> Throttle::ServeRemoteCall(EventLoop& caller_loop, std::shared_ptr<RemoteCall> call) {
+  TaskGroup wait;
+  wait.Spawn([&]() -> Task<> {
+    co_await WaitForRate(call->kind, call->urgency, call->amount);
+    caller_loop.Post([call] { call->granted.Set(); });
+    call->ended.Set();
+  });
+  co_await call->ended.Wait();
 }
 
 }  // namespace tidepool

@@ -2,30 +2,41 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
-#include "io/runtime.h"
+#include "io/event_loop.h"
 #include "source/fair_queue.h"
 #include "source_server/shared_limiter.h"
 
 namespace tidepool {
 
-// Delays the requests of one thread according to a SharedLimiter. Each rate has a fair queue whose
+// Waits until `amount` units of a rate are available to a request.
+using RateWaiter = std::function<Task<>(RateKind, Urgency, uint64_t amount)>;
+
+// Orders all requests of a server that wait for a limited rate. Each rate has a fair queue whose
 // head alone holds a reservation, so a later, more urgent request can overtake the rest.
 class Throttle {
  public:
-  Throttle(Runtime& runtime, SharedLimiter& limiter);
+  Throttle(Clock& clock, SharedLimiter& limiter);
 
-  // Applies the request rate and the first-byte latency.
-  Task<> WaitForRequest(Urgency urgency);
-  // Applies the rate of `direction`, which is kRead or kWrite, and the shared rate.
-  Task<> WaitForBytes(RateKind direction, Urgency urgency, uint64_t byte_count);
+  // Returns a waiter for the throttle's own thread.
+  RateWaiter MakeWaiter();
+  // Returns a waiter for the thread of `caller_loop`. The throttle runs on `own_loop`, which must
+  // stop running before `caller_loop` is destroyed.
+  RateWaiter MakeRemoteWaiter(EventLoop& own_loop, EventLoop& caller_loop);
 
  private:
-  Task<> WaitForRate(RateKind kind, Urgency urgency, uint64_t amount);
+  struct RemoteCall;
 
-  Runtime& runtime_;
+  Task<> WaitForRate(RateKind kind, Urgency urgency, uint64_t amount);
+  Task<> WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind, Urgency urgency,
+                      uint64_t amount);
+  Task<> ServeRemoteCall(EventLoop& caller_loop, std::shared_ptr<RemoteCall> call);
+
+  Clock& clock_;
   SharedLimiter& limiter_;
   std::array<FairQueue, kRateKindCount> queues_;
+  TaskGroup remote_calls_;
 };
 
 }  // namespace tidepool
