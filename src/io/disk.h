@@ -64,7 +64,7 @@ class Disk {
   virtual Task<Result<std::unique_ptr<File>>> Open(std::string path, FileOptions options) = 0;
   // Follows symbolic links.
   virtual Task<Result<FileInfo>> GetInfo(std::string path) = 0;
-  // Returns the entries sorted by name.
+  // Returns the entries sorted by name. Symbolic links are followed, and a dangling one is kOther.
   virtual Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) = 0;
   // Creates `path` and its missing parents. Succeeds if it exists.
   virtual Task<Status> CreateDirectories(std::string path) = 0;

@@ -97,7 +97,9 @@ TEST_F(EventLoopTest, RefusesPlaintextListenersOutsideLoopback) {
 }
 
 TEST_F(EventLoopTest, UnixSocketPassesDescriptorAndReplacesOnlyAStaleFile) {
-  const Address address = "unix:" + directory_ + "/socket";
+  const std::string long_directory = directory_ + "/" + std::string(200, 'd');
+  std::filesystem::create_directory(long_directory);
+  const Address address = "unix:" + long_directory + "/socket";
   StartEchoServer(address, {});
   EXPECT_FALSE(loop_->network().Listen(address, {}));
   servers_.CancelAll();

@@ -54,6 +54,8 @@ Result<std::vector<DirectoryEntry>> ListEntries(const std::string& path) {
       entries.push_back({.name = entry->path().filename(), .info = *info});
     } else if (info.error().code != ErrorCode::kNotFound) {
       return std::unexpected(info.error());
+    } else if (std::error_code ignored; entry->is_symlink(ignored)) {
+      entries.push_back({.name = entry->path().filename(), .info = {.type = FileType::kOther}});
     }
   }
   if (error) return MakeSystemError(error.value(), std::format("cannot list '{}'", path));

@@ -37,13 +37,26 @@ int StartConnect(int descriptor, const Endpoint& endpoint) {
   return connect(descriptor, endpoint.data(), endpoint.size()) == 0 ? 0 : errno;
 }
 
-Result<Endpoint> ParseUnixEndpoint(const Address& address) {
-  const std::string path = address.substr(kUnixAddressPrefix.size());
-  if (path.empty() || path.size() >= sizeof(sockaddr_un::sun_path)) {
-    return MakeError(ErrorCode::kInvalidArgument, "socket path '{}' must have 1 to {} bytes", path,
-                     sizeof(sockaddr_un::sun_path) - 1);
+struct UnixEndpoint {
+  Endpoint endpoint;
+  FileDescriptor directory;  // Open if `endpoint` refers to it.
+};
+
+// A path that does not fit in sockaddr_un is reached through a descriptor of its directory.
+Result<UnixEndpoint> ResolveUnixAddress(const Address& address) {
+  constexpr size_t kMaxPathSize = sizeof(sockaddr_un::sun_path) - 1;
+  std::filesystem::path path = address.substr(kUnixAddressPrefix.size());
+  FileDescriptor directory;
+  if (path.native().size() > kMaxPathSize) {
+    // If the directory is missing, so is the resulting path, and bind() or connect() reports it.
+    directory.reset(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
+    path = std::format("/proc/self/fd/{}", directory.get()) / path.filename();
   }
-  return asio::local::stream_protocol::endpoint(path);
+  if (path.empty() || path.native().size() > kMaxPathSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the file name of socket '{}' must have 1 to 80 bytes", address);
+  }
+  return UnixEndpoint{asio::local::stream_protocol::endpoint(path.native()), std::move(directory)};
 }
 
 Address FormatEndpoint(const TcpEndpoint& endpoint) {
@@ -127,9 +140,9 @@ class SocketNetwork final : public Network {
  private:
   Task<Result<Socket>> ConnectAddress(const Address& address) {
     if (address.starts_with(kUnixAddressPrefix)) {
-      const auto endpoint = ParseUnixEndpoint(address);
-      if (!endpoint) co_return std::unexpected(endpoint.error());
-      co_return co_await ConnectEndpoint(*endpoint, address);
+      const auto resolved = ResolveUnixAddress(address);
+      if (!resolved) co_return std::unexpected(resolved.error());
+      co_return co_await ConnectEndpoint(resolved->endpoint, address);
     }
     const auto endpoints = co_await ResolveAddress(address);
     if (!endpoints) co_return std::unexpected(endpoints.error());
@@ -184,17 +197,18 @@ class SocketNetwork final : public Network {
   }
 
   Result<Socket> BindUnix(const Address& address, const ListenOptions& options) {
-    const auto endpoint = ParseUnixEndpoint(address);
-    if (!endpoint) return std::unexpected(endpoint.error());
+    const auto resolved = ResolveUnixAddress(address);
+    if (!resolved) return std::unexpected(resolved.error());
+    const Endpoint& endpoint = resolved->endpoint;
     const std::string path = address.substr(kUnixAddressPrefix.size());
     // A socket file that refuses connections was left by a process that has exited.
     if (std::error_code ignored;
         std::filesystem::is_socket(path, ignored) &&
-        StartConnect(OpenSocket(*endpoint).get(), *endpoint) == ECONNREFUSED) {
+        StartConnect(OpenSocket(endpoint).get(), endpoint) == ECONNREFUSED) {
       unlink(path.c_str());
     }
-    FileDescriptor descriptor = OpenSocket(*endpoint);
-    if (!descriptor || bind(descriptor.get(), endpoint->data(), endpoint->size()) != 0 ||
+    FileDescriptor descriptor = OpenSocket(endpoint);
+    if (!descriptor || bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0 ||
         chmod(path.c_str(), options.socket_mode) != 0) {
       return MakeSystemError(errno, "bind");
     }
