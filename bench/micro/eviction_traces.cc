@@ -34,7 +34,8 @@ std::vector<Workload> MakeWorkloads(uint32_t chunk_count, uint64_t seed) {
       {"Fixed order", MakeScanTrace(0, chunk_count, 5, ScanOrder::kFixed, random)},
       {"Reshuffled", scan},
       {"Second epoch of a new dataset", ConcatenateTraces(scan, make_scan(1, 2)), 6},
-      {"Scan of half a dataset", MakeScanTrace(0, chunk_count / 2, 10, ScanOrder::kReshuffled, random)},
+      {"Scan of half a dataset",
+       MakeScanTrace(0, chunk_count / 2, 10, ScanOrder::kReshuffled, random)},
       {"Scan after three interrupted epochs", ConcatenateTraces(interrupted_epochs, scan), 2},
       {"Two scans", InterleaveTraces(scan, make_scan(1, 5), chunk_count / 100), 2},
       {"Zipf 0.6", make_zipf(0, 5, 0.6)},
@@ -73,8 +74,10 @@ int main(int argc, char** argv) {
   double cache_fraction = 0.3;
   uint64_t seed = 1;
   CLI::App app("Compares eviction policies on synthetic traces");
-  app.add_option("--chunk-count", chunk_count, "Chunks in each dataset")->check(CLI::Range(100, 10'000'000));
-  app.add_option("--cache-fraction", cache_fraction, "Cache size over dataset size")->check(CLI::Range(0.01, 1.0));
+  app.add_option("--chunk-count", chunk_count, "Chunks in each dataset")
+      ->check(CLI::Range(100, 10'000'000));
+  app.add_option("--cache-fraction", cache_fraction, "Cache size over dataset size")
+      ->check(CLI::Range(0.01, 1.0));
   app.add_option("--seed", seed, "Seed of the traces");
   CLI11_PARSE(app, argc, argv);
   tidepool::PrintComparison(chunk_count, cache_fraction, seed);

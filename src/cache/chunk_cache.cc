@@ -64,10 +64,10 @@ Task<Status> ChunkCache::OpenFlash() {
   co_return {};
 }
 
-Task<> ChunkCache::FlushFlash() {
-  if (!flash_) co_return;
+Task<Status> ChunkCache::FlushFlash() {
+  if (!flash_) co_return {};
   co_await flash_writers_.Join();
-  co_await flash_->SaveIndex();
+  co_return co_await flash_->SaveIndex();
 }
 
 ChunkHandle ChunkCache::Open(ChunkPtr chunk) {

@@ -45,7 +45,7 @@ class ChunkCache {
   // After an error the cache works without flash; kConflict means that another node uses the files.
   Task<Status> OpenFlash();
   // Finishes pending flash writes and saves the flash index, as before a shutdown.
-  Task<> FlushFlash();
+  Task<Status> FlushFlash();
 
   // Pins the cached blocks of `chunk`, if any. Allocates no page and counts no read.
   ChunkHandle Open(ChunkPtr chunk);

@@ -81,7 +81,7 @@ Task<> FlashStore::LoadIndex() {
   stats_.flash_bytes.Set(static_cast<int64_t>(index_.used_size()));
 }
 
-Task<> FlashStore::SaveIndex() {
+Task<Status> FlashStore::SaveIndex() {
   const Permit lock = co_await index_write_lock_.Acquire();
   stats_.flash_bytes.Set(static_cast<int64_t>(index_.used_size()));
   while (const auto write = index_.TakeDirtySectors()) {
@@ -89,15 +89,16 @@ Task<> FlashStore::SaveIndex() {
     if (status) continue;
     index_.MarkDirty(*write);
     ReportError(status.error());
-    break;
+    co_return status;
   }
+  co_return {};
 }
 
 Task<> FlashStore::SaveIndexPeriodically() {
   for (;;) {
     co_await runtime_.clock().SleepUntil(
         std::max(runtime_.clock().Now() + kIndexSaveInterval, write_resume_time_));
-    co_await SaveIndex();
+    std::ignore = co_await SaveIndex();
   }
 }
 

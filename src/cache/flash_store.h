@@ -38,7 +38,7 @@ class FlashStore {
   Task<Status> Write(Extent extent, Buffer pages);
 
   // Writes the changed part of the index. The store also does so periodically.
-  Task<> SaveIndex();
+  Task<Status> SaveIndex();
 
   [[nodiscard]] bool IsReadable() const;
   [[nodiscard]] bool IsWritable() const;

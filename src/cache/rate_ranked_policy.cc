@@ -18,7 +18,7 @@ constexpr double kIdleActivityFactor = 0.25;
 // The best stable rank scores this much above the worst. Datasets whose rates differ by less share
 // the cache, and do not displace each other as their rates fluctuate.
 constexpr double kRankSpread = 1;
-constexpr double kMinSkew = 0.05;
+constexpr double kMinSkew = 0.005;
 constexpr size_t kSkewSampleAttemptCount = 8;
 constexpr size_t kSampleCount = 64;
 constexpr size_t kHistoryEntriesPerResident = 8;
@@ -42,7 +42,8 @@ void RateRankedPolicy::RecordMiss(const Extent& extent) {
   const auto byte_count = static_cast<double>(extent.size());
   AdvanceTime(byte_count);
   const float read_count = history_.GetCount(extent.id());
-  CountRead(extent, byte_count, read_count);
+  // Without this decay, a scan that is ranked by count would get no hit that could correct that.
+  CountRead(extent, byte_count, read_count).skew.Add(0, GetSampleWeight(byte_count));
   history_.Reserve(kHistoryEntriesPerResident * residents_.size());
   history_.SetCount(extent.id(), read_count + static_cast<float>(count_weight_));
 }
@@ -82,7 +83,8 @@ std::optional<Extent> RateRankedPolicy::Remove(uint64_t id) {
   return removed.extent;
 }
 
-RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const Extent& extent, double byte_count, float prior_read_count) {
+RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const Extent& extent, double byte_count,
+                                                       float prior_read_count) {
   Dataset& dataset =
       datasets_.try_emplace(extent.dataset_tag, Dataset{.last_read_time = time_}).first->second;
   dataset.size = extent.dataset_size;
@@ -103,7 +105,8 @@ void RateRankedPolicy::UpdateSkew(Dataset& dataset, const Resident& hit, double 
   if (IsOutlier(dataset, hit.read_count)) return;
   for (size_t attempt = 0; attempt < kSkewSampleAttemptCount; ++attempt) {
     const Resident& other = residents_[random_() % residents_.size()];
-    if (other.extent.dataset_tag != hit.extent.dataset_tag || IsOutlier(dataset, other.read_count)) {
+    if (other.extent.dataset_tag != hit.extent.dataset_tag ||
+        IsOutlier(dataset, other.read_count)) {
       continue;
     }
     const double difference = (hit.read_count - other.read_count) / count_weight_;

@@ -70,7 +70,8 @@ struct ReplayResult {
   double worst_miss_ratio = 0;  // Over windows of a twentieth of an epoch.
 };
 
-inline ReplayResult ReplayTrace(const Trace& trace, EvictionPolicyKind policy, ReplayOptions options) {
+inline ReplayResult ReplayTrace(const Trace& trace, EvictionPolicyKind policy,
+                                ReplayOptions options) {
   CacheStats stats;
   RetainedSet retained({.eviction_policy = policy},
                        {.capacity = uint64_t{options.cache_chunk_count} * kChunkSize, .seed = 1},

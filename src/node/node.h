@@ -8,12 +8,14 @@
 #include "control/process_identity.h"
 #include "io/runtime.h"
 #include "node/node_config.h"
+#include "read/placement.h"
 #include "read/read_stats.h"
 
 namespace tidepool {
 
 class EventLoop;
 class HostAgent;
+class RpcClient;
 class ShardRunner;
 struct NodeContext;
 
@@ -50,13 +52,20 @@ class Node {
   Status CreateContext(NodeConfig config, bool is_threaded);
   Task<Status> StartShards(EventLoop* event_loop);
   Task<Status> StartAgent(const ProcessTable* processes);
+  Status ServeMetrics();
+  Task<Status> ListenLocally();
+  [[nodiscard]] Status CheckReadiness() const;
   void ApplyMembers(const MemberListPtr& members);
 
   Runtime& runtime_;
   std::unique_ptr<NodeContext> context_;
   Member member_;
+  PlacementPtr placement_ = std::make_shared<const Placement>();
+  std::unique_ptr<RpcClient> control_rpc_;
+  std::unique_ptr<HostAgent> agent_;
   std::vector<std::unique_ptr<ShardRunner>> shards_;
-  HostAgent* agent_ = nullptr;  // Owned by the first shard.
+  bool is_draining_ = false;
+  TaskGroup tasks_;
 };
 
 // Runs a node until SIGINT or SIGTERM, then drains it.

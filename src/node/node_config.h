@@ -28,7 +28,8 @@ struct NodeConfig {
   Address listen = "127.0.0.1:7500";
   // A network interface, such as "eth1", whose address replaces the host of `listen`.
   std::string interface;
-  // The host to which peers connect. Defaults to that of `listen` or, for a wildcard, the host name.
+  // The host to which peers connect. Defaults to that of `listen` or, for a wildcard, the host
+  // name.
   std::string advertise_host;
   Address metrics_listen;
 

@@ -1,0 +1,195 @@
+#include "node/node.h"
+
+#include <algorithm>
+#include <ranges>
+#include <thread>
+#include <utility>
+
+#include "base/log.h"
+#include "control/host_agent.h"
+#include "http/monitoring.h"
+#include "io/local_address.h"
+#include "node/node_address.h"
+#include "node/shard_runner.h"
+
+namespace tidepool {
+namespace {
+
+// Calls `function` on all `shards` concurrently, and returns the first error once all have
+// finished.
+Task<Status> CallShards(std::span<const std::unique_ptr<ShardRunner>> shards,
+                        ShardRunner::Function function) {
+  std::vector<Task<Status>> calls;
+  for (const auto& shard : shards) calls.push_back(shard->Call(function));
+  for (const Status& status : co_await WhenAll(std::move(calls))) {
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
+// Returns the fraction of its tier's chunks that `member` owns, also if `list` lacks it so far.
+double ComputeOwnedFraction(const Member& member, const MemberList& list) {
+  auto tier_capacity = static_cast<double>(member.capacity);
+  for (const Member& other : list.members) {
+    if (other.role == member.role && other.name != member.name) {
+      tier_capacity += static_cast<double>(other.capacity);
+    }
+  }
+  return static_cast<double>(member.capacity) / tier_capacity;
+}
+
+Task<Status> ServeUntilShutdown(EventLoop& loop, NodeConfig config) {
+  Task<> shutdown = loop.WaitForShutdownSignal();
+  const auto node = co_await Node::Start(loop, std::move(config), {.event_loop = &loop});
+  if (!node) co_return std::unexpected(node.error());
+  const Member& member = (*node)->member();
+  LogInfo("node started", {{"name", member.name},
+                           {"address", member.addresses.front()},
+                           {"shard_count", member.addresses.size()}});
+  co_await shutdown;
+  LogInfo("draining");
+  co_await (*node)->Drain();
+  co_return {};
+}
+
+}  // namespace
+
+Node::Node(Runtime& runtime) : runtime_(runtime), context_(std::make_unique<NodeContext>()) {}
+
+Node::~Node() = default;
+
+Task<Result<std::unique_ptr<Node>>> Node::Start(Runtime& runtime, NodeConfig config,
+                                                NodeEnvironment environment) {
+  std::unique_ptr<Node> node(new Node(runtime));
+  Status status = node->CreateContext(std::move(config), environment.event_loop != nullptr);
+  if (status) status = co_await node->StartShards(environment.event_loop);
+  if (status) status = co_await node->StartAgent(environment.processes);
+  if (status) status = co_await node->ListenLocally();
+  if (status) status = node->ServeMetrics();
+  co_return status.transform([&] { return std::move(node); });
+}
+
+Status Node::CreateContext(NodeConfig config, bool is_threaded) {
+  auto security = LoadSecurity(config.security);
+  if (!security) return std::unexpected(security.error());
+  context_->security = std::move(*security);
+
+  const uint32_t shard_count =
+      GetShardCount(config, is_threaded ? std::thread::hardware_concurrency() : 1);
+  auto arena = is_threaded ? Arena::CreateShared(config.cache.memory_size, shard_count)
+                           : Arena::CreatePrivate(config.cache.memory_size, shard_count);
+  if (!arena) return std::unexpected(arena.error());
+  context_->arena = std::move(*arena);
+
+  if (config.name.empty()) config.name = GetHostName();
+  member_ = {.name = config.name,
+             .role = config.role,
+             .rack = config.rack,
+             .capacity = config.cache.memory_size + config.cache.flash_size};
+  context_->config = std::move(config);
+  return {};
+}
+
+Task<Status> Node::StartShards(EventLoop* event_loop) {
+  for (uint32_t index = 0; index < context_->arena->shard_count(); ++index) {
+    shards_.push_back(index == 0 || event_loop == nullptr
+                          ? ShardRunner::CreateInline(runtime_, *context_, index)
+                          : ShardRunner::CreateThreaded(*event_loop, *context_, index));
+  }
+  const Status status = co_await CallShards(shards_, &NodeShard::Start);
+  for (const auto& runner : shards_)
+    member_.addresses.push_back(runner->shard().advertised_address());
+  co_return status;
+}
+
+Task<Status> Node::StartAgent(const ProcessTable* processes) {
+  const NodeConfig& config = context_->config;
+  HostAgentOptions options = {
+      .metadata = config.metadata,
+      .member = member_,
+      .metrics_address = GetAdvertisedAddress(config, config.metrics_listen).value_or(""),
+      .state_directory = config.state_directory,
+      .processes = processes,
+      .get_activity = [this] { return context_->activity.Serialize(runtime_.clock().Now()); },
+      .on_members_changed = [this](const MemberListPtr& members) { ApplyMembers(members); }};
+  control_rpc_ = std::make_unique<RpcClient>(runtime_, context_->security);
+  auto agent = co_await HostAgent::Start(runtime_, *control_rpc_, std::move(options));
+  if (!agent) co_return std::unexpected(agent.error());
+  agent_ = std::move(*agent);
+  ApplyMembers(agent_->GetMembers());
+  co_return {};
+}
+
+// The first shard listens last, so a client that reaches it finds all the others.
+Task<Status> Node::ListenLocally() {
+  shards_.front()->Post(
+      [this](NodeShard& shard) { agent_->RegisterMethods(shard.local_server()); });
+  for (const auto& runner : shards_ | std::views::reverse) {
+    const Status status = co_await runner->Call(
+        [](NodeShard& shard) -> Task<Status> { co_return shard.ListenLocally(); });
+    if (!status) co_return AddContext(status.error(), "socket");
+  }
+  co_return {};
+}
+
+Status Node::ServeMetrics() {
+  return StartMonitoring(runtime_, tasks_,
+                         {.listen = context_->config.metrics_listen,
+                          .security = context_->security,
+                          .write_metrics = [this](MetricsWriter& writer) { WriteMetrics(writer); },
+                          .check_readiness = [this] { return CheckReadiness(); }});
+}
+
+Status Node::CheckReadiness() const {
+  if (is_draining_) return MakeError(ErrorCode::kUnavailable, "the node is draining");
+  const Member* listed = placement_->FindMember(member_.name);
+  if (listed == nullptr || *listed != member_) {
+    return MakeError(ErrorCode::kUnavailable, "the node has not joined the cluster");
+  }
+  return {};
+}
+
+void Node::ApplyMembers(const MemberListPtr& members) {
+  placement_ = std::make_shared<const Placement>(members);
+  const double owned_fraction = ComputeOwnedFraction(member_, *members);
+  for (const auto& runner : shards_) {
+    runner->Post([placement = placement_, owned_fraction](NodeShard& shard) {
+      shard.SetPlacement(placement, owned_fraction);
+    });
+  }
+}
+
+Task<> Node::WaitUntilJoined() { return agent_->WaitUntilJoined(); }
+
+Task<> Node::Drain() {
+  is_draining_ = true;
+  co_await agent_->Leave();
+  const Status status = co_await CallShards(shards_, &NodeShard::Drain);
+  if (!status) LogWarning("cannot save the flash index", {{"error", status.error().message}});
+}
+
+const ReadStats& Node::read_stats() const { return context_->read_stats; }
+
+const CacheStats& Node::GetCacheStats(size_t shard_index) const {
+  return shards_.at(shard_index)->shard().cache_stats();
+}
+
+void Node::WriteMetrics(MetricsWriter& writer) const {
+  WriteReadMetrics(writer, context_->read_stats);
+  writer.AddGauge("tidepool_node_members", "Available members in this node's list.",
+                  std::ranges::count_if(placement_->member_list().members, &Member::is_available));
+  const CacheConfig& cache = context_->config.cache;
+  for (const auto& [tier, size] :
+       {std::pair("memory", cache.memory_size), {"flash", cache.flash_size}}) {
+    writer.AddGauge("tidepool_cache_capacity_bytes", "Configured cache size.", size,
+                    {{"tier", tier}});
+  }
+  for (const auto& runner : shards_) runner->shard().WriteMetrics(writer);
+}
+
+Status RunNode(const NodeConfig& config) {
+  const std::unique_ptr<EventLoop> loop = CreateShardEventLoop();
+  return loop->Run(ServeUntilShutdown(*loop, config));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,74 @@
+#include "node/node_config.h"
+
+#include <algorithm>
+
+#include "base/config.h"
+#include "cache/arena.h"
+
+namespace tidepool {
+namespace {
+
+constexpr uint64_t kMaxDefaultShardCount = 8;
+
+Address ParseListenAddress(ConfigTable& table, std::string_view key, const Address& default_value) {
+  Address address = table.GetString(key, default_value);
+  if (address == default_value) return address;
+  if (const auto parsed = ParseHostPort(address); !parsed)
+    table.Reject(key, parsed.error().message);
+  return address;
+}
+
+void ValidateNodeConfig(const NodeConfig& config, ConfigTable& table) {
+  table.Require("metadata");
+  for (const Address& address : config.metadata) {
+    if (const auto parsed = ParseHostPort(address); !parsed) {
+      table.Reject("metadata", parsed.error().message);
+    }
+  }
+  if (!config.source.has_location()) {
+    table.Reject("source", "must set one of endpoints, url and directory");
+  }
+  if (config.thread_count * kMinShardMemorySize > config.cache.memory_size) {
+    table.Reject("thread_count", std::format("needs a cache.memory_size of {} for each thread",
+                                             FormatSize(kMinShardMemorySize)));
+  }
+}
+
+}  // namespace
+
+NodeConfig ParseNodeConfig(ConfigTable& table) {
+  NodeConfig config;
+  config.name = table.GetString("name");
+  config.role = table.GetChoice("role", config.role,
+                                {{"host", NodeRole::kHost}, {"regional", NodeRole::kRegional}});
+  config.rack = table.GetString("rack");
+  config.metadata = table.GetStrings("metadata");
+  config.listen = ParseListenAddress(table, "listen", config.listen);
+  config.interface = table.GetString("interface");
+  config.advertise_host = table.GetString("advertise_host");
+  config.metrics_listen = ParseListenAddress(table, "metrics_listen", {});
+  config.socket = table.GetPath("socket");
+  config.socket_mode = table.GetInteger("socket_mode", config.socket_mode, 0, 0777);
+  config.state_directory = table.GetPath("state_directory");
+  config.thread_count = table.GetInteger("thread_count", config.thread_count, 0, kMaxShardCount);
+  config.drain_timeout = table.GetDuration("drain_timeout", config.drain_timeout);
+  config.cache = table.ParseTable("cache", ParseCacheConfig);
+  config.read = table.ParseTable("read", ParseReadEngineConfig);
+  config.source = table.ParseTable("source", ParseSourceConfig);
+  config.security = table.ParseTable("security", ParseSecurityConfig);
+  ValidateNodeConfig(config, table);
+  return config;
+}
+
+// A host leaves most cores to the job, and each of its shards needs memory for relay and prefetch
+// windows. A regional node has the machine to itself, and only buffers transfers.
+uint32_t GetShardCount(const NodeConfig& config, uint32_t core_count) {
+  if (config.thread_count != 0) return config.thread_count;
+  const bool is_host = config.role == NodeRole::kHost;
+  const uint64_t core_limit = is_host ? core_count / 4 : core_count;
+  const uint64_t memory_limit = config.cache.memory_size / ((is_host ? 256 : 32) * kMiB);
+  return static_cast<uint32_t>(
+      std::clamp<uint64_t>(std::min(core_limit, memory_limit), 1, kMaxDefaultShardCount));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cache/chunk_cache.h"
+#include "node/node_config.h"
+#include "read/activity.h"
+#include "read/read_engine.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// What the shards of a node share. Each member is immutable or thread-safe.
+struct NodeContext {
+  NodeConfig config;
+  Security security;
+  std::shared_ptr<Arena> arena;
+  ReadStats read_stats;
+  ActivityRecorder activity;
+};
+
+// The cache, read engine and listeners for the chunks that GetShardIndex assigns to one shard. Not
+// thread-safe, except that any thread may use the const methods once Start has finished.
+class NodeShard {
+ public:
+  NodeShard(Runtime& runtime, NodeContext& context, uint32_t index);
+
+  // Opens the source and the flash tier, and starts serving peers.
+  Task<Status> Start();
+  // Starts serving local clients, if the node has a socket.
+  Status ListenLocally();
+
+  // `owned_fraction` is the fraction of all chunks that `placement` assigns to the node.
+  void SetPlacement(PlacementPtr placement, double owned_fraction);
+
+  // Finishes running calls and pending flash writes, each within the drain timeout.
+  Task<Status> Drain();
+
+  [[nodiscard]] RpcServer& local_server() { return local_server_; }
+  [[nodiscard]] const Address& advertised_address() const { return advertised_address_; }
+  [[nodiscard]] const CacheStats& cache_stats() const { return cache_.stats(); }
+  void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  void CreateEngine();
+  Status ListenForPeers();
+
+  Runtime& runtime_;
+  NodeContext& context_;
+  uint32_t index_;
+  Address advertised_address_;
+  ChunkCache cache_;
+  std::unique_ptr<SourceStore> source_;
+  RpcClient rpc_;
+  std::unique_ptr<ReadEngine> engine_;
+  RpcServer peer_server_;
+  RpcServer local_server_;
+};
+
+}  // namespace tidepool
