@@ -7,7 +7,7 @@ namespace tidepool {
 // Bounds the work per read. Beyond it, the oldest publish expires.
 constexpr size_t kMaxPublishCount = 32;
 
-void CheckpointPool::Add(const Extent& extent, uint64_t dataset_id, TimePoint now) {
+void CheckpointPool::Add(const CacheExtent& extent, uint64_t dataset_id, TimePoint now) {
   auto publish = std::ranges::find(publishes_, extent.dataset_tag, &Publish::attempt_tag);
   if (publish == publishes_.end()) {
     publish = publishes_.emplace(publish, dataset_id, extent.dataset_tag, now + kLifetime);
@@ -24,7 +24,7 @@ void CheckpointPool::MarkIncomplete(uint64_t attempt_tag) {
   if (publish != publishes_.end()) publish->is_incomplete = true;
 }
 
-bool CheckpointPool::RecordRead(const Extent& extent) {
+bool CheckpointPool::RecordRead(const CacheExtent& extent) {
   for (Publish& publish : publishes_) {
     if (!publish.extents.Contains(extent.id())) continue;
     publish.last_read = extent;
@@ -34,18 +34,18 @@ bool CheckpointPool::RecordRead(const Extent& extent) {
   return false;
 }
 
-std::optional<Extent> CheckpointPool::Remove(uint64_t id) {
+std::optional<CacheExtent> CheckpointPool::Remove(uint64_t id) {
   for (Publish& publish : publishes_) {
     if (auto extent = publish.extents.Remove(id)) return extent;
   }
   return std::nullopt;
 }
 
-std::optional<Extent> CheckpointPool::PopExpired(TimePoint now) {
+std::optional<CacheExtent> CheckpointPool::PopExpired(TimePoint now) {
   publishes_.remove_if([](const Publish& publish) { return publish.extents.empty(); });
   for (Publish& publish : publishes_) {
     if (publish.expiry_time > now) continue;
-    std::optional<Extent> extent = publish.extents.PopOldest();
+    std::optional<CacheExtent> extent = publish.extents.PopOldest();
     if (extent && publish.last_read) {
       extent->dataset_tag = publish.last_read->dataset_tag;
       extent->dataset_size = publish.last_read->dataset_size;
@@ -55,7 +55,7 @@ std::optional<Extent> CheckpointPool::PopExpired(TimePoint now) {
   return std::nullopt;
 }
 
-std::optional<Extent> CheckpointPool::PopOldest(std::optional<uint64_t> protected_tag) {
+std::optional<CacheExtent> CheckpointPool::PopOldest(std::optional<uint64_t> protected_tag) {
   for (Publish& publish : publishes_) {
     if (publish.attempt_tag == protected_tag) break;
     if (auto extent = publish.extents.PopOldest()) return extent;

@@ -20,20 +20,20 @@ class CheckpointPool {
   static constexpr Duration kLifetime = 2h;
 
   // Adds an extent of the publish attempt `extent.dataset_tag`.
-  void Add(const Extent& extent, uint64_t dataset_id, TimePoint now);
+  void Add(const CacheExtent& extent, uint64_t dataset_id, TimePoint now);
   // Records that the pool lacked space for an extent of that attempt.
   void MarkIncomplete(uint64_t attempt_tag);
 
   // Counts a read, and returns whether `extent` is in the pool. A publish that is incomplete
   // expires on its first read, since the part that came first is not spread evenly over it.
-  bool RecordRead(const Extent& extent);
-  std::optional<Extent> Remove(uint64_t id);
+  bool RecordRead(const CacheExtent& extent);
+  std::optional<CacheExtent> Remove(uint64_t id);
 
   // Removes an extent of a publish that is superseded or has expired. If the publish has been read,
   // the extent names the version that it was read as.
-  std::optional<Extent> PopExpired(TimePoint now);
+  std::optional<CacheExtent> PopExpired(TimePoint now);
   // Removes an extent of the oldest publish, unless that is the attempt `protected_tag`.
-  std::optional<Extent> PopOldest(std::optional<uint64_t> protected_tag);
+  std::optional<CacheExtent> PopOldest(std::optional<uint64_t> protected_tag);
 
   [[nodiscard]] uint64_t GetByteCount() const;
 
@@ -43,7 +43,7 @@ class CheckpointPool {
     uint64_t attempt_tag = 0;
     TimePoint expiry_time;
     bool is_incomplete = false;
-    std::optional<Extent> last_read;
+    std::optional<CacheExtent> last_read;
     ExtentQueue extents;
   };
 

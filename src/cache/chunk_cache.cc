@@ -54,7 +54,7 @@ Task<Status> ChunkCache::OpenFlash() {
   }
   flash_ = std::move(*flash);
   CreateRetainedSet();
-  flash_->index().ForEachExtent([&](const Extent& extent) {
+  flash_->index().ForEachExtent([&](const CacheExtent& extent) {
     if (GetShardIndex(extent.key, shard_count) == shard_.index) {
       retained_->InsertExtent(extent);
     } else {
@@ -73,6 +73,11 @@ Task<Status> ChunkCache::FlushFlash() {
 ChunkHandle ChunkCache::Open(ChunkPtr chunk) {
   EntryPin entry = memory_->PinEntry(chunk->key);
   return {*this, std::move(chunk), std::move(entry)};
+}
+
+void ChunkCache::RecordSharedMemoryHit(const ChunkKey& key) {
+  const EntryPin entry = memory_->PinEntry(key);
+  retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present, runtime_.clock().Now()));
 }
 
 void ChunkCache::SetOwnedFraction(double fraction) { retained_->SetOwnedFraction(fraction); }
@@ -148,7 +153,7 @@ Task<> ChunkCache::RunFlashWriter() {
 Task<Status> ChunkCache::WriteToFlash(EntryPin entry) {
   for (BlockMask pending = entry->retained & entry->present; pending != 0;
        pending &= entry->retained) {
-    std::optional<Extent> extent = retained_->FindExtent(entry->key, pending);
+    std::optional<CacheExtent> extent = retained_->FindExtent(entry->key, pending);
     if (!extent) break;
     extent->blocks = GetFirstRun(pending & ToBlockMask(extent->blocks));
     pending &= ~ToBlockMask(extent->blocks);

@@ -50,6 +50,9 @@ class ChunkCache {
   // Pins the cached blocks of `chunk`, if any. Allocates no page and counts no read.
   ChunkHandle Open(ChunkPtr chunk);
 
+  // Counts a read of the chunk's present blocks that a client made through its ArenaView.
+  void RecordSharedMemoryHit(const ChunkKey& key);
+
   // Sets the fraction of all chunks that placement assigns to this shard, in (0, 1].
   void SetOwnedFraction(double fraction);
 

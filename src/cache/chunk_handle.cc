@@ -11,9 +11,6 @@
 namespace tidepool {
 namespace {
 
-// Reads of a block within this time count once, so a herd is one read to the eviction policy.
-constexpr Duration kReadWindow = 3s;
-
 // Returns at most the first `size` bytes of `buffer`.
 Buffer TruncateBuffer(const Buffer& buffer, size_t size) {
   return buffer.Slice(0, std::min(buffer.size(), size));
@@ -84,13 +81,8 @@ void ChunkHandle::Commit(BlockRange blocks, const Buffer& bytes) const {
 
 bool ChunkHandle::RecordRead(BlockRange blocks) const {
   const TimePoint now = cache_->runtime_.clock().Now();
-  if (entry_->counted_reads == 0 || now - entry_->read_window_start >= kReadWindow) {
-    entry_->counted_reads = 0;
-    entry_->read_window_start = now;
-  }
   const BlockMask mask = ToBlockMask(blocks);
-  if (const BlockMask uncounted = mask & ~entry_->counted_reads; uncounted != 0) {
-    entry_->counted_reads |= uncounted;
+  if (const BlockMask uncounted = entry_->recent_reads.AddRead(mask, now); uncounted != 0) {
     cache_->UpdateRetainedCapacity();
     cache_->retained_->RecordRead(*chunk_, uncounted, now);
   }

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "cache/cache_config.h"
-#include "cache/extent.h"
+#include "cache/cache_extent.h"
 
 namespace tidepool {
 
@@ -30,15 +30,15 @@ class EvictionPolicy {
   virtual ~EvictionPolicy() = default;
 
   // Counts a read of `fraction` of the resident `extent`, through the dataset that it names.
-  virtual void RecordHit(const Extent& extent, double fraction) = 0;
-  virtual void RecordMiss(const Extent& /*extent*/) {}
+  virtual void RecordHit(const CacheExtent& extent, double fraction) = 0;
+  virtual void RecordMiss(const CacheExtent& /*extent*/) {}
 
   // Removes and returns the least valuable resident. Returns nullopt if there is none, or if
   // `candidate` is not null and is less valuable still.
-  virtual std::optional<Extent> Evict(const Extent* candidate) = 0;
-  virtual void Insert(const Extent& extent) = 0;
-  // Removes and returns the resident with Extent::id() `id`, if there is one.
-  virtual std::optional<Extent> Remove(uint64_t id) = 0;
+  virtual std::optional<CacheExtent> Evict(const CacheExtent* candidate) = 0;
+  virtual void Insert(const CacheExtent& extent) = 0;
+  // Removes and returns the resident with CacheExtent::id() `id`, if there is one.
+  virtual std::optional<CacheExtent> Remove(uint64_t id) = 0;
 
   // Sets the fraction of each dataset that placement directs to this cache.
   virtual void SetOwnedFraction(double /*fraction*/) {}

@@ -5,26 +5,26 @@
 #include <list>
 #include <optional>
 
-#include "cache/extent.h"
+#include "cache/cache_extent.h"
 
 namespace tidepool {
 
-// A FIFO queue of distinct extents, with constant-time removal by Extent::id().
+// A FIFO queue of distinct extents, with constant-time removal by CacheExtent::id().
 class ExtentQueue {
  public:
-  void Push(const Extent& extent) {
+  void Push(const CacheExtent& extent) {
     positions_[extent.id()] = extents_.insert(extents_.end(), extent);
     byte_count_ += extent.size();
   }
 
-  std::optional<Extent> PopOldest() {
+  std::optional<CacheExtent> PopOldest() {
     return extents_.empty() ? std::nullopt : Remove(extents_.front().id());
   }
 
-  std::optional<Extent> Remove(uint64_t id) {
+  std::optional<CacheExtent> Remove(uint64_t id) {
     const auto found = positions_.find(id);
     if (found == positions_.end()) return std::nullopt;
-    const Extent extent = *found->second;
+    const CacheExtent extent = *found->second;
     extents_.erase(found->second);
     positions_.erase(found);
     byte_count_ -= extent.size();
@@ -44,8 +44,8 @@ class ExtentQueue {
   [[nodiscard]] uint64_t byte_count() const { return byte_count_; }
 
  private:
-  std::list<Extent> extents_;
-  boost::unordered_flat_map<uint64_t, std::list<Extent>::iterator> positions_;
+  std::list<CacheExtent> extents_;
+  boost::unordered_flat_map<uint64_t, std::list<CacheExtent>::iterator> positions_;
   uint64_t byte_count_ = 0;
 };
 

@@ -34,7 +34,7 @@ uint64_t ComputeSlotChecksum(const StoredSlot& slot) {
 }
 
 void EncodeSlot(const FlashRecord& record, std::byte* output) {
-  const Extent& extent = record.extent;
+  const CacheExtent& extent = record.extent;
   StoredSlot slot = {.format_version = kFormatVersion,
                      .kind = std::to_underlying(extent.kind),
                      .begin_block = static_cast<uint8_t>(extent.blocks.begin),
@@ -117,7 +117,7 @@ bool FlashIndex::HasSpace(uint32_t page_count) const {
          (!free_slots_.empty() || slots_.size() < max_slot_count_);
 }
 
-std::optional<FlashRecord> FlashIndex::Reserve(Extent extent) {
+std::optional<FlashRecord> FlashIndex::Reserve(CacheExtent extent) {
   if (!HasSpace(extent.blocks.size())) return std::nullopt;
   const PageRun pages = allocator_.Allocate(extent.blocks.size());
   extent.blocks.end = extent.blocks.begin + pages.count;
@@ -177,13 +177,13 @@ PageRun FlashIndex::FindPages(const ChunkKey& key, BlockRange blocks) const {
   return run;
 }
 
-void FlashIndex::ForEachExtent(const std::function<void(Extent)>& visit) const {
+void FlashIndex::ForEachExtent(const std::function<void(CacheExtent)>& visit) const {
   for (const FlashRecord& record : slots_) {
     if (!record.extent.blocks.empty()) visit(record.extent);
   }
 }
 
-bool FlashIndex::OverlapsStoredBlocks(const Extent& extent) const {
+bool FlashIndex::OverlapsStoredBlocks(const CacheExtent& extent) const {
   return (GetBlocks(extent.key) & ToBlockMask(extent.blocks)) != 0;
 }
 

@@ -10,14 +10,14 @@
 #include <vector>
 
 #include "cache/block_mask.h"
-#include "cache/extent.h"
+#include "cache/cache_extent.h"
 #include "cache/page_allocator.h"
 
 namespace tidepool {
 
 // An extent that is stored in consecutive pages of the data file.
 struct FlashRecord {
-  Extent extent;
+  CacheExtent extent;
   uint32_t first_page = 0;
 
   [[nodiscard]] PageRun pages() const { return {first_page, extent.blocks.size()}; }
@@ -49,7 +49,7 @@ class FlashIndex {
 
   [[nodiscard]] bool HasSpace(uint32_t page_count) const;
   // Reserves pages for a prefix of `extent`. Pass the result to Insert or CancelReservation.
-  std::optional<FlashRecord> Reserve(Extent extent);
+  std::optional<FlashRecord> Reserve(CacheExtent extent);
   void CancelReservation(const FlashRecord& record) { allocator_.Free(record.pages()); }
   // Cancels the reservation instead if a block is already stored or no slot is free.
   void Insert(const FlashRecord& record);
@@ -60,7 +60,7 @@ class FlashIndex {
   // Returns the pages of the longest prefix of `blocks` that is stored consecutively.
   [[nodiscard]] PageRun FindPages(const ChunkKey& key, BlockRange blocks) const;
   // `visit` may call Erase.
-  void ForEachExtent(const std::function<void(Extent)>& visit) const;
+  void ForEachExtent(const std::function<void(CacheExtent)>& visit) const;
 
   [[nodiscard]] uint64_t capacity() const { return uint64_t{allocator_.page_count()} * kBlockSize; }
   [[nodiscard]] uint64_t used_size() const {
@@ -71,7 +71,7 @@ class FlashIndex {
  private:
   static constexpr size_t kSlotsPerSector = kSectorSize / kSlotSize;
 
-  [[nodiscard]] bool OverlapsStoredBlocks(const Extent& extent) const;
+  [[nodiscard]] bool OverlapsStoredBlocks(const CacheExtent& extent) const;
   [[nodiscard]] const FlashRecord* FindRecord(const ChunkKey& key, uint32_t block) const;
 
   PageAllocator allocator_;

@@ -146,7 +146,7 @@ Task<Result<Buffer>> FlashStore::ReadQueued(ChunkKey key, BlockRange blocks,
   co_return operation->pages;
 }
 
-Task<Status> FlashStore::Write(Extent extent, Buffer pages) {
+Task<Status> FlashStore::Write(CacheExtent extent, Buffer pages) {
   while (!extent.blocks.empty()) {
     const std::optional<FlashRecord> record = index_.Reserve(extent);
     if (!record) co_return MakeError(ErrorCode::kStorageFull, "the flash cache is full");

@@ -35,7 +35,7 @@ class FlashStore {
   Task<Result<Buffer>> Read(ChunkKey key, BlockRange blocks, std::function<Buffer()> allocate);
 
   // Stores `pages`, the aligned whole pages of `extent`. After an error only a prefix is stored.
-  Task<Status> Write(Extent extent, Buffer pages);
+  Task<Status> Write(CacheExtent extent, Buffer pages);
 
   // Writes the changed part of the index. The store also does so periodically.
   Task<Status> SaveIndex();

@@ -9,11 +9,11 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
 #include "cache/arena.h"
 #include "cache/block_mask.h"
 #include "cache/cache_stats.h"
 #include "cache/page_allocator.h"
+#include "cache/read_window.h"
 
 namespace tidepool {
 
@@ -30,10 +30,7 @@ struct MemoryEntry : ListNode {
   std::optional<uint32_t> base_page;
   std::weak_ptr<MemoryEntry> pin;
   bool is_pinned = false;
-
-  // The blocks whose read has been counted since `read_window_start`.
-  BlockMask counted_reads = 0;
-  TimePoint read_window_start;
+  ReadWindow recent_reads;
 };
 
 // While one exists, the entry exists and keeps its blocks.

@@ -29,7 +29,7 @@ constexpr double kMaxCountWeight = 2;
 RateRankedPolicy::RateRankedPolicy(PolicyOptions options)
     : options_(options), random_(options.seed) {}
 
-void RateRankedPolicy::RecordHit(const Extent& extent, double fraction) {
+void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
   const double byte_count = fraction * static_cast<double>(extent.size());
   AdvanceTime(byte_count);
   Resident& resident = residents_[resident_indexes_.at(extent.id())];
@@ -38,7 +38,7 @@ void RateRankedPolicy::RecordHit(const Extent& extent, double fraction) {
   resident.read_count += static_cast<float>(fraction * count_weight_);
 }
 
-void RateRankedPolicy::RecordMiss(const Extent& extent) {
+void RateRankedPolicy::RecordMiss(const CacheExtent& extent) {
   const auto byte_count = static_cast<double>(extent.size());
   AdvanceTime(byte_count);
   const float read_count = history_.GetCount(extent.id());
@@ -48,7 +48,7 @@ void RateRankedPolicy::RecordMiss(const Extent& extent) {
   history_.SetCount(extent.id(), read_count + static_cast<float>(count_weight_));
 }
 
-std::optional<Extent> RateRankedPolicy::Evict(const Extent* candidate) {
+std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate) {
   double lowest_score = candidate == nullptr
                             ? std::numeric_limits<double>::infinity()
                             : ComputeScore(*candidate, history_.GetCount(candidate->id()));
@@ -65,13 +65,13 @@ std::optional<Extent> RateRankedPolicy::Evict(const Extent* candidate) {
   return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
 }
 
-void RateRankedPolicy::Insert(const Extent& extent) {
+void RateRankedPolicy::Insert(const CacheExtent& extent) {
   resident_indexes_[extent.id()] = static_cast<uint32_t>(residents_.size());
   residents_.push_back({extent, history_.GetCount(extent.id())});
   history_.SetCount(extent.id(), 0);
 }
 
-std::optional<Extent> RateRankedPolicy::Remove(uint64_t id) {
+std::optional<CacheExtent> RateRankedPolicy::Remove(uint64_t id) {
   const auto found = resident_indexes_.find(id);
   if (found == resident_indexes_.end()) return std::nullopt;
   const uint32_t index = found->second;
@@ -83,7 +83,7 @@ std::optional<Extent> RateRankedPolicy::Remove(uint64_t id) {
   return removed.extent;
 }
 
-RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const Extent& extent, double byte_count,
+RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent, double byte_count,
                                                        float prior_read_count) {
   Dataset& dataset =
       datasets_.try_emplace(extent.dataset_tag, Dataset{.last_read_time = time_}).first->second;
@@ -158,7 +158,7 @@ double RateRankedPolicy::GetActivity(const Dataset& dataset) const {
   return (is_idle ? kIdleActivityFactor : 1) * dataset.recent_read_bytes / dataset.read_bytes;
 }
 
-double RateRankedPolicy::ComputeScore(const Extent& extent, float read_count) const {
+double RateRankedPolicy::ComputeScore(const CacheExtent& extent, float read_count) const {
   const double rank =
       static_cast<double>(GetStableRank(extent.key, options_.reverse_rank)) * 0x1p-64;
   const auto found = datasets_.find(extent.dataset_tag);

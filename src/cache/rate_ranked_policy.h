@@ -20,18 +20,18 @@ class RateRankedPolicy final : public EvictionPolicy {
  public:
   explicit RateRankedPolicy(PolicyOptions options);
 
-  void RecordHit(const Extent& extent, double fraction) override;
-  void RecordMiss(const Extent& extent) override;
-  std::optional<Extent> Evict(const Extent* candidate) override;
-  void Insert(const Extent& extent) override;
-  std::optional<Extent> Remove(uint64_t id) override;
+  void RecordHit(const CacheExtent& extent, double fraction) override;
+  void RecordMiss(const CacheExtent& extent) override;
+  std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
+  void Insert(const CacheExtent& extent) override;
+  std::optional<CacheExtent> Remove(uint64_t id) override;
   void SetOwnedFraction(double fraction) override { owned_fraction_ = fraction; }
 
  private:
   // Counts decay by forward weighting: a read adds the current weight, which grows exponentially
   // with time, and a stored value divided by that weight is the decayed count.
   struct Resident {
-    Extent extent;
+    CacheExtent extent;
     float read_count = 0;  // Weighted by `count_weight_`.
   };
 
@@ -55,13 +55,13 @@ class RateRankedPolicy final : public EvictionPolicy {
     MovingAverage skew;         // Positive if extents with higher counts are hit more often.
   };
 
-  Dataset& CountRead(const Extent& extent, double byte_count, float prior_read_count);
+  Dataset& CountRead(const CacheExtent& extent, double byte_count, float prior_read_count);
   void UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count);
   [[nodiscard]] bool IsOutlier(const Dataset& dataset, float read_count) const;
   [[nodiscard]] double GetSampleWeight(double byte_count) const;
   void AdvanceTime(double byte_count);
   [[nodiscard]] double GetActivity(const Dataset& dataset) const;
-  [[nodiscard]] double ComputeScore(const Extent& extent, float read_count) const;
+  [[nodiscard]] double ComputeScore(const CacheExtent& extent, float read_count) const;
 
   PolicyOptions options_;
   std::minstd_rand random_;

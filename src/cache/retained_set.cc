@@ -31,22 +31,32 @@ void RetainedSet::SetCapacity(uint64_t capacity) {
 
 void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now) {
   ExpireCheckpoints(now);
-  while (const std::optional<Extent> extent = FindExtent(chunk.key, blocks)) {
-    const BlockMask extent_blocks = ToBlockMask(extent->blocks);
-    RecordHit(MakeExtent(chunk, extent->blocks),
-              static_cast<double>(CountSetBlocks(blocks & extent_blocks)) / extent->blocks.size());
-    blocks &= ~extent_blocks;
+  if (const auto found = chunks_.find(chunk.key); found != chunks_.end()) {
+    // Versions share chunks, and a chunk ranks with the version that read it last.
+    found->second.dataset_tag = GetDatasetTag(chunk);
+    found->second.dataset_size = chunk.dataset_size;
+    RecordHits(chunk.key, blocks);
+    blocks &= ~found->second.blocks;
   }
-  while (blocks != 0) AdmitExtent(MakeExtent(chunk, PopFirstRun(blocks)));
+  while (blocks != 0) AdmitExtent(MakeCacheExtent(chunk, PopFirstRun(blocks)));
+}
+
+void RetainedSet::RecordHits(const ChunkKey& key, BlockMask blocks) {
+  while (const std::optional<CacheExtent> extent = FindExtent(key, blocks)) {
+    const double read_block_count = CountSetBlocks(blocks & ToBlockMask(extent->blocks));
+    blocks &= ~ToBlockMask(extent->blocks);
+    if (metadata_.MoveToBack(extent->id()) || checkpoints_.RecordRead(*extent)) continue;
+    policy_->RecordHit(*extent, read_block_count / extent->blocks.size());
+  }
 }
 
 bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
   ExpireCheckpoints(now);
   RemoveBlocks(chunk.key, ~BlockMask{0});
-  const Extent extent = MakeExtent(chunk, chunk.all_blocks());
+  const CacheExtent extent = MakeCacheExtent(chunk, chunk.all_blocks());
   const uint64_t share_size = GetShareSize(capacity_, checkpoint_share_);
   while (checkpoints_.GetByteCount() + extent.size() > share_size) {
-    const std::optional<Extent> victim = checkpoints_.PopOldest(extent.dataset_tag);
+    const std::optional<CacheExtent> victim = checkpoints_.PopOldest(extent.dataset_tag);
     if (!victim) {
       checkpoints_.MarkIncomplete(extent.dataset_tag);
       return false;
@@ -62,7 +72,7 @@ bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
 }
 
 void RetainedSet::RemoveBlocks(const ChunkKey& key, BlockMask blocks) {
-  while (const std::optional<Extent> extent = FindExtent(key, blocks)) {
+  while (const std::optional<CacheExtent> extent = FindExtent(key, blocks)) {
     const uint64_t id = extent->id();
     if (!policy_->Remove(id) && !metadata_.Remove(id)) checkpoints_.Remove(id);
     UntrackExtent(*extent);
@@ -74,13 +84,13 @@ BlockMask RetainedSet::GetBlocks(const ChunkKey& key) const {
   return found == chunks_.end() ? 0 : found->second.blocks;
 }
 
-std::optional<Extent> RetainedSet::FindExtent(const ChunkKey& key, BlockMask blocks) const {
+std::optional<CacheExtent> RetainedSet::FindExtent(const ChunkKey& key, BlockMask blocks) const {
   const auto found = chunks_.find(key);
   if (found == chunks_.end() || (found->second.blocks & blocks) == 0) return std::nullopt;
   const RetainedChunk& chunk = found->second;
   const BlockMask up_to_block = ToBlockMask({0, GetFirstRun(chunk.blocks & blocks).begin + 1});
   const BlockMask later_boundaries = (chunk.extent_starts | ~chunk.blocks) & ~up_to_block;
-  return Extent{
+  return CacheExtent{
       .key = key,
       .dataset_tag = chunk.dataset_tag,
       .dataset_size = chunk.dataset_size,
@@ -96,16 +106,11 @@ uint64_t RetainedSet::GetPriority(const ChunkKey& key) const {
          (GetStableRank(key, reverse_rank_) >> 2);
 }
 
-void RetainedSet::RecordHit(const Extent& extent, double fraction) {
-  if (metadata_.MoveToBack(extent.id()) || checkpoints_.RecordRead(extent)) return;
-  policy_->RecordHit(extent, fraction);
-}
-
-void RetainedSet::AdmitExtent(const Extent& extent) {
+void RetainedSet::AdmitExtent(const CacheExtent& extent) {
   const bool is_metadata = extent.kind == ChunkKind::kMetadata;
   if (is_metadata) {
     while (metadata_.byte_count() + extent.size() > GetShareSize(capacity_, kMetadataShare)) {
-      const std::optional<Extent> victim = metadata_.PopOldest();
+      const std::optional<CacheExtent> victim = metadata_.PopOldest();
       if (!victim) break;
       FinishEviction(*victim);
     }
@@ -123,7 +128,7 @@ void RetainedSet::AdmitExtent(const Extent& extent) {
 
 // Expired extents stay until the policy needs their space.
 void RetainedSet::ExpireCheckpoints(TimePoint now) {
-  while (const std::optional<Extent> extent = checkpoints_.PopExpired(now)) {
+  while (const std::optional<CacheExtent> extent = checkpoints_.PopExpired(now)) {
     policy_->Insert(*extent);
     chunks_.at(extent->key).pool = Pool::kPolicy;
     stats_.checkpoint_bytes.Add(-static_cast<int64_t>(extent->size()));
@@ -133,9 +138,9 @@ void RetainedSet::ExpireCheckpoints(TimePoint now) {
 
 // Evicts until an extent of `size` bytes fits. With a `candidate`, it evicts only extents that the
 // policy values less; without one, it takes from the other pools once the policy has none left.
-bool RetainedSet::MakeSpace(uint64_t size, const Extent* candidate) {
+bool RetainedSet::MakeSpace(uint64_t size, const CacheExtent* candidate) {
   while (byte_count_ + size > capacity_ || (size > 0 && extent_count_ >= max_extent_count_)) {
-    std::optional<Extent> victim = policy_->Evict(candidate);
+    std::optional<CacheExtent> victim = policy_->Evict(candidate);
     if (!victim && candidate == nullptr) {
       victim = checkpoints_.PopOldest(std::nullopt).or_else([&] { return metadata_.PopOldest(); });
     }
@@ -145,7 +150,7 @@ bool RetainedSet::MakeSpace(uint64_t size, const Extent* candidate) {
   return true;
 }
 
-void RetainedSet::InsertExtent(const Extent& extent) {
+void RetainedSet::InsertExtent(const CacheExtent& extent) {
   if (extent.kind == ChunkKind::kMetadata) {
     metadata_.Push(extent);
     TrackExtent(extent, Pool::kMetadata);
@@ -156,7 +161,7 @@ void RetainedSet::InsertExtent(const Extent& extent) {
 }
 
 // TrackExtent and UntrackExtent follow the change to the extent's pool.
-void RetainedSet::TrackExtent(const Extent& extent, Pool pool) {
+void RetainedSet::TrackExtent(const CacheExtent& extent, Pool pool) {
   RetainedChunk& chunk = chunks_[extent.key];
   chunk.blocks |= ToBlockMask(extent.blocks);
   chunk.extent_starts |= BlockMask{1} << extent.blocks.begin;
@@ -168,7 +173,7 @@ void RetainedSet::TrackExtent(const Extent& extent, Pool pool) {
   UpdateGauges();
 }
 
-void RetainedSet::UntrackExtent(const Extent& extent) {
+void RetainedSet::UntrackExtent(const CacheExtent& extent) {
   RetainedChunk& chunk = chunks_.at(extent.key);
   chunk.blocks &= ~ToBlockMask(extent.blocks);
   chunk.extent_starts &= chunk.blocks;
@@ -179,7 +184,7 @@ void RetainedSet::UntrackExtent(const Extent& extent) {
   on_change_(extent.key);
 }
 
-void RetainedSet::FinishEviction(const Extent& extent) {
+void RetainedSet::FinishEviction(const CacheExtent& extent) {
   stats_.evicted_bytes.Add(extent.size());
   UntrackExtent(extent);
 }

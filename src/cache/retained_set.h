@@ -29,16 +29,18 @@ class RetainedSet {
 
   // Counts a read of `blocks`, and admits those that are not retained if they are worth it.
   void RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now);
+  // Counts a read of those of `blocks` that are retained.
+  void RecordHits(const ChunkKey& key, BlockMask blocks);
   // Retains all of a newly published chunk, and returns false if the checkpoint share is full.
   bool AddPublished(const Chunk& chunk, TimePoint now);
   // Retains `extent` without evicting, counting a read or reporting a change.
-  void InsertExtent(const Extent& extent);
+  void InsertExtent(const CacheExtent& extent);
   // Removes the extents of `key` that overlap `blocks`.
   void RemoveBlocks(const ChunkKey& key, BlockMask blocks);
 
   [[nodiscard]] BlockMask GetBlocks(const ChunkKey& key) const;
   // Returns the first extent of `key` that overlaps `blocks`.
-  [[nodiscard]] std::optional<Extent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
+  [[nodiscard]] std::optional<CacheExtent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
   // Returns a number that is highest for the chunks that most deserve to survive a restart.
   [[nodiscard]] uint64_t GetPriority(const ChunkKey& key) const;
 
@@ -48,19 +50,18 @@ class RetainedSet {
   struct RetainedChunk {
     BlockMask blocks = 0;
     BlockMask extent_starts = 0;  // The first block of each extent.
-    // These describe the latest extent.
+    // These describe the latest read or insertion.
     uint64_t dataset_tag = 0;
     uint64_t dataset_size = 0;
     Pool pool = Pool::kPolicy;
   };
 
-  void RecordHit(const Extent& extent, double fraction);
-  void AdmitExtent(const Extent& extent);
+  void AdmitExtent(const CacheExtent& extent);
   void ExpireCheckpoints(TimePoint now);
-  bool MakeSpace(uint64_t size, const Extent* candidate);
-  void TrackExtent(const Extent& extent, Pool pool);
-  void UntrackExtent(const Extent& extent);
-  void FinishEviction(const Extent& extent);
+  bool MakeSpace(uint64_t size, const CacheExtent* candidate);
+  void TrackExtent(const CacheExtent& extent, Pool pool);
+  void UntrackExtent(const CacheExtent& extent);
+  void FinishEviction(const CacheExtent& extent);
   void UpdateGauges();
 
   double checkpoint_share_;

@@ -14,10 +14,10 @@ class S3FifoPolicy final : public EvictionPolicy {
   explicit S3FifoPolicy(uint64_t capacity)
       : small_capacity_(capacity / 10), ghost_capacity_(capacity - small_capacity_) {}
 
-  void RecordHit(const Extent& extent, double fraction) override;
-  std::optional<Extent> Evict(const Extent* candidate) override;
-  void Insert(const Extent& extent) override;
-  std::optional<Extent> Remove(uint64_t id) override;
+  void RecordHit(const CacheExtent& extent, double fraction) override;
+  std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
+  void Insert(const CacheExtent& extent) override;
+  std::optional<CacheExtent> Remove(uint64_t id) override;
 
  private:
   uint64_t small_capacity_;

@@ -8,7 +8,7 @@ namespace tidepool {
 
 // Consecutive blocks of one chunk that were admitted together: the unit of eviction and of flash
 // records. A scan makes one extent per chunk, and small reads make one per range.
-struct Extent {
+struct CacheExtent {
   ChunkKey key;
   uint64_t dataset_tag = 0;  // Identifies the dataset and version.
   uint64_t dataset_size = 0;
@@ -20,9 +20,13 @@ struct Extent {
   [[nodiscard]] uint64_t size() const { return uint64_t{blocks.size()} * kBlockSize; }
 };
 
-inline Extent MakeExtent(const Chunk& chunk, BlockRange blocks) {
+inline uint64_t GetDatasetTag(const Chunk& chunk) {
+  return MixBits(chunk.dataset_id ^ MixBits(chunk.version));
+}
+
+inline CacheExtent MakeCacheExtent(const Chunk& chunk, BlockRange blocks) {
   return {.key = chunk.key,
-          .dataset_tag = MixBits(chunk.dataset_id ^ MixBits(chunk.version)),
+          .dataset_tag = GetDatasetTag(chunk),
           .dataset_size = chunk.dataset_size,
           .blocks = blocks,
           .kind = chunk.kind};

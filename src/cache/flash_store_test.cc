@@ -1,0 +1,163 @@
+#include "cache/flash_store.h"
+
+#include "cache/cache_fixture.h"
+
+namespace tidepool {
+namespace {
+
+constexpr int kChunkCount = 12;
+
+// Starts with a dataset on flash and nothing in memory. Every read checks its bytes.
+class FlashTest : public CacheFixture {
+ protected:
+  void SetUp() override {
+    config_.flash_size = 16 * kMiB;
+    StartCache();
+    ASSERT_EQ(ScanDataset(), 0);
+    StartCache();
+  }
+
+  int ScanDataset() { return ScanChunks(0, kChunkCount); }
+  SimDiskConditions& disk_conditions() { return machine_.file_system().conditions(); }
+  SimFileContents& GetContents(const std::string& extension) {
+    return machine_.file_system().Find("/flash/shard-0." + extension).value()->contents;
+  }
+
+  void ExpectMissesThenRepair() {
+    EXPECT_LT(ScanDataset(), kChunkCount);
+    ScanDataset();
+    StartCache();
+    EXPECT_EQ(ScanDataset(), kChunkCount);
+  }
+};
+
+TEST_F(FlashTest, ContentsSurviveAKill) {
+  EXPECT_EQ(ScanDataset(), kChunkCount);
+  EXPECT_EQ(stats().flash_read_bytes.value(), kChunkCount * kMiB);
+  EXPECT_EQ(stats().flash_written_bytes.value(), 0);
+}
+
+TEST_F(FlashTest, FlushKeepsTheLatestBlocks) {
+  const TestChunk data = MakeTestChunk(100, {.length = 40'000});
+  ReadBlocks(data, {1, 3});
+  ASSERT_TRUE(simulator_.Run(cache_->FlushFlash()));
+  StartCache();
+  EXPECT_TRUE(ReadBlocks(data, {2, 3}));
+  EXPECT_FALSE(ReadBlocks(data, {0, 3}));
+}
+
+TEST_F(FlashTest, CorruptDataIsDroppedAndRewritten) {
+  GetContents("data").Corrupt(0.005, simulator_.random());
+  const int hit_count = ScanDataset();
+  EXPECT_LT(hit_count, kChunkCount);
+  EXPECT_EQ(stats().flash_checksum_errors.value(), kChunkCount - hit_count);
+  StartCache();
+  EXPECT_EQ(ScanDataset(), kChunkCount);
+}
+
+TEST_F(FlashTest, SwappedExtentsAreMisses) {
+  const Buffer bytes = Buffer::Allocate(2 * kMiB);
+  GetContents("data").Read(0, bytes.span());
+  std::ranges::rotate(bytes.span(), bytes.span().begin() + kMiB);
+  GetContents("data").Write(0, bytes.span());
+  EXPECT_EQ(ScanDataset(), kChunkCount - 2);
+}
+
+TEST_F(FlashTest, SwappedFilesAreMisses) {
+  std::swap(GetContents("data"), GetContents("index"));
+  StartCache();
+  ExpectMissesThenRepair();
+}
+
+TEST_F(FlashTest, DataFileTruncatedWhileRunning) {
+  GetContents("data").Resize((5 * kMiB) + 12'345);
+  ExpectMissesThenRepair();
+}
+
+TEST_F(FlashTest, TruncatedIndexKeepsItsWholeRecords) {
+  GetContents("index").Resize((5 * FlashIndex::kSlotSize) + 17);
+  StartCache();
+  EXPECT_EQ(ScanDataset(), 5);
+}
+
+TEST_F(FlashTest, StaleIndexCausesOnlyMisses) {
+  const SimFileContents old_index = GetContents("index");
+  ScanChunks(100, 40);
+  GetContents("index") = old_index;
+  StartCache();
+  ExpectMissesThenRepair();
+}
+
+TEST_F(FlashTest, PowerLossCausesOnlyMisses) {
+  cache_.reset();
+  machine_.file_system().LosePower(simulator_.random());
+  StartCache();
+  ExpectMissesThenRepair();
+}
+
+TEST_F(FlashTest, RecreatedDatasetWithTheSameLocationIsAMiss) {
+  const TestChunk recreated = MakeTestChunk(100, {.blob = MakeTestChunk(0).chunk->blob});
+  EXPECT_FALSE(ReadBlocks(recreated, recreated.chunk->all_blocks()));
+  EXPECT_EQ(stats().flash_read_bytes.value(), 0);
+}
+
+TEST_F(FlashTest, FullDiskStillServesReadsAndRecovers) {
+  disk_conditions().is_full = true;
+  ScanChunks(100, 4);
+  EXPECT_GT(stats().flash_errors.value(), 0);
+  EXPECT_EQ(ScanDataset(), kChunkCount);
+
+  disk_conditions().is_full = false;
+  ScanChunks(100, 4);
+  StartCache();
+  EXPECT_EQ(ScanChunks(100, 4), 4);
+}
+
+TEST_F(FlashTest, HungDiskIsBypassedAndLosesNothing) {
+  disk_conditions().latency = 1h;
+  const TestChunk data = MakeTestChunk(0);
+  const TimePoint start_time = simulator_.clock().Now();
+  EXPECT_FALSE(ReadBlocks(data, {0, 1}));
+  EXPECT_FALSE(ReadBlocks(data, {1, 2}));
+  EXPECT_EQ(simulator_.clock().Now() - start_time, kFlashReadTimeout);
+
+  disk_conditions().latency = 100us;
+  simulator_.RunFor(1s);
+  EXPECT_EQ(ScanDataset(), kChunkCount);
+}
+
+TEST_F(FlashTest, FailingDiskIsBypassedBeforeItsContentsAreDropped) {
+  disk_conditions().error_probability = 1;
+  EXPECT_EQ(ScanDataset(), 0);
+  disk_conditions().error_probability = 0;
+  EXPECT_GE(ScanDataset(), kChunkCount - 2);
+}
+
+TEST_F(FlashTest, SmallerCapacityKeepsWhatFits) {
+  config_.flash_size = 5 * kMiB;
+  StartCache();
+  EXPECT_EQ(stats().retained_bytes.value(), 5 * kMiB);
+  EXPECT_EQ(GetContents("data").size(), 5 * kMiB);
+}
+
+TEST_F(FlashTest, ChangedShardCountDropsForeignChunksAndFiles) {
+  const auto arena = Arena::CreatePrivate(8 * kMiB, 2);
+  config_.flash_size = 32 * kMiB;
+  StartCache({.arena = arena, .index = 0});
+  for (uint64_t seed = 0; seed < kChunkCount; ++seed) {
+    const ChunkPtr chunk = MakeTestChunk(seed).chunk;
+    EXPECT_EQ(cache_->Open(chunk).GetFlashBlocks() != 0, GetShardIndex(chunk->key, 2) == 0);
+  }
+  StartCache({.arena = arena, .index = 1});
+  EXPECT_EQ(machine_.file_system().ListFiles().size(), 4);
+  StartCache();
+  EXPECT_EQ(machine_.file_system().ListFiles().size(), 2);
+}
+
+TEST_F(FlashTest, RefusesFilesThatAnotherNodeUses) {
+  ChunkCache other(machine_.AddProcess(), config_);
+  EXPECT_EQ(simulator_.Run(other.OpenFlash()).error().code, ErrorCode::kConflict);
+}
+
+}  // namespace
+}  // namespace tidepool

@@ -1,0 +1,139 @@
+#include "cache/retained_set.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace tidepool {
+namespace {
+
+constexpr BlockMask kAllBlocks = ~BlockMask{0};
+
+// Returns chunk descriptions without content.
+std::vector<Chunk> MakeDataset(uint64_t dataset_id, uint64_t version, uint64_t chunk_count,
+                               ChunkKind kind = ChunkKind::kData) {
+  std::vector<Chunk> chunks;
+  for (uint64_t index = 0; index < chunk_count; ++index) {
+    chunks.push_back(
+        {.checksums = std::vector<uint64_t>(kBlocksPerChunk),
+         .kind = kind,
+         .dataset_id = dataset_id,
+         .version = version,
+         .dataset_size = chunk_count * kChunkSize,
+         .key = ComputeHash128(AsBytes(std::format("{}@{}/{}", dataset_id, version, index)))});
+  }
+  return chunks;
+}
+
+// A retained set of 100 chunks.
+struct TestTier {
+  explicit TestTier(bool reverse_rank = false)
+      : retained({}, {.capacity = 100 * kMiB, .reverse_rank = reverse_rank}, stats,
+                 [](const ChunkKey&) {}) {}
+
+  // Returns the chunks that were misses.
+  std::vector<Chunk> ReadChunks(const std::vector<Chunk>& chunks) {
+    std::vector<Chunk> misses;
+    for (const Chunk& chunk : chunks) {
+      if (retained.GetBlocks(chunk.key) == 0) misses.push_back(chunk);
+      retained.RecordRead(chunk, kAllBlocks, now);
+    }
+    return misses;
+  }
+
+  void PublishChunks(const std::vector<Chunk>& chunks) {
+    for (const Chunk& chunk : chunks) retained.AddPublished(chunk, now);
+  }
+
+  [[nodiscard]] int64_t CountRetained(std::span<const Chunk> chunks) const {
+    return std::ranges::count_if(
+        chunks, [&](const Chunk& chunk) { return retained.GetBlocks(chunk.key) != 0; });
+  }
+
+  TimePoint now;
+  CacheStats stats;
+  RetainedSet retained;
+};
+
+class RetainedSetTest : public testing::Test {
+ protected:
+  TestTier tier_;
+  std::vector<Chunk> tokens_ = MakeDataset(1, 1, 400);
+};
+
+TEST_F(RetainedSetTest, RangesOfOneChunkAreSeparateExtents) {
+  const Chunk& chunk = tokens_[0];
+  RetainedSet& retained = tier_.retained;
+  retained.RecordRead(chunk, ToBlockMask({8, 16}), {});
+  retained.RecordRead(chunk, ToBlockMask({4, 64}), {});
+  retained.RemoveBlocks(chunk.key, ToBlockMask({15, 16}));
+  EXPECT_EQ(retained.GetBlocks(chunk.key), ToBlockMask({4, 8}) | ToBlockMask({16, 64}));
+  retained.RemoveBlocks(chunk.key, ToBlockMask({63, 64}));
+  EXPECT_EQ(tier_.stats.retained_bytes.value(), 4 * kBlockSize);
+}
+
+TEST_F(RetainedSetTest, RegionalTierAddsItsCapacityAfterOneEpoch) {
+  TestTier regional(/*reverse_rank=*/true);
+  regional.ReadChunks(tier_.ReadChunks(tokens_));
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    EXPECT_LE(regional.ReadChunks(tier_.ReadChunks(tokens_)).size(), 204);
+  }
+}
+
+TEST_F(RetainedSetTest, MetadataOutranksDataUpToItsShare) {
+  const std::vector<Chunk> pages = MakeDataset(2, 1, 60, ChunkKind::kMetadata);
+  tier_.ReadChunks(tokens_);
+  tier_.ReadChunks(pages);
+  tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(pages), 25);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 75);
+}
+
+TEST_F(RetainedSetTest, ColdRestoreDisplacesOnlyItsOwnSizeAndOnlyForAWhile) {
+  tier_.ReadChunks(tokens_);
+  tier_.ReadChunks(MakeDataset(2, 1, 10));
+  EXPECT_GE(tier_.CountRetained(tokens_), 90);
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 100);
+}
+
+TEST_F(RetainedSetTest, OnlyTheNewestCheckpointOfEachDatasetSurvivesAScan) {
+  const std::vector<Chunk> older = MakeDataset(2, 1, 8);
+  const std::vector<Chunk> newer = MakeDataset(2, 2, 8);
+  const std::vector<Chunk> other_job = MakeDataset(3, 1, 8);
+  for (const auto& checkpoint : {older, other_job, newer}) tier_.PublishChunks(checkpoint);
+  tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(older), 8) << "the newer publish may still fail";
+
+  tier_.now += CheckpointPool::kSettleTime;
+  tier_.ReadChunks(newer);
+  tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(older), 0);
+  EXPECT_EQ(tier_.CountRetained(newer), 8);
+  EXPECT_EQ(tier_.CountRetained(other_job), 8);
+
+  tier_.now += CheckpointPool::kLifetime;
+  tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 100);
+}
+
+TEST_F(RetainedSetTest, NewCheckpointReplacesAnOldOneWithinTheShare) {
+  const std::vector<Chunk> newer = MakeDataset(2, 2, 20);
+  tier_.ReadChunks(tokens_);
+  tier_.PublishChunks(MakeDataset(2, 1, 20));
+  tier_.PublishChunks(newer);
+  EXPECT_EQ(tier_.CountRetained(newer), 20);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 75);
+}
+
+TEST_F(RetainedSetTest, PublishLargerThanTheShareLeavesItWhenRead) {
+  tier_.PublishChunks(tokens_);
+  EXPECT_EQ(tier_.stats.checkpoint_bytes.value(), 25 * kMiB);
+  EXPECT_EQ(tier_.ReadChunks(tokens_).size(), 375);
+  EXPECT_EQ(tier_.stats.checkpoint_bytes.value(), 0);
+  EXPECT_LT(tier_.CountRetained(std::span(tokens_).first(25)), 15);
+}
+
+}  // namespace
+}  // namespace tidepool
