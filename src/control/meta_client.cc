@@ -169,7 +169,7 @@ Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
       co_await service_->Call(kListPins, {.dataset = dataset, .name = name});
   if (!list) co_return std::unexpected(list.error());
   if (list->pins.empty()) {
-    co_return MakeError(ErrorCode::kNotFound, "dataset '{}' has no pin '{}'", dataset, name);
+    co_return MakeMissingPinError(dataset, name);
   }
   const std::string& id = list->pins.front().id;
   if (id.empty()) co_return co_await Close(std::move(dataset), std::move(name));

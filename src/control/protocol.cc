@@ -33,6 +33,10 @@ std::optional<ProcessPinName> ParseProcessPinName(std::string_view name) {
   return parsed;
 }
 
+std::unexpected<Error> MakeMissingPinError(std::string_view dataset, std::string_view pin) {
+  return MakeError(ErrorCode::kNotFound, "dataset '{}' has no pin '{}'", dataset, pin);
+}
+
 Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin) {
   if (peer.name == owner || peer.roles.Contains(Role::kAdmin)) return {};
   return MakeError(ErrorCode::kPermissionDenied,

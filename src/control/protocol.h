@@ -117,6 +117,8 @@ struct ProcessPinName {
 std::string FormatProcessPinName(std::string_view group_id, uint32_t index);
 std::optional<ProcessPinName> ParseProcessPinName(std::string_view name);
 
+std::unexpected<Error> MakeMissingPinError(std::string_view dataset, std::string_view pin);
+
 // Fails with kPermissionDenied unless `peer` is `owner` or an administrator.
 Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin);
 

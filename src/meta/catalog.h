@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+
+namespace tidepool {
+
+// etcd's default limit on the conditions, and on the operations, of one transaction.
+inline constexpr size_t kMaxTransactionSize = 128;
+// Keys that a caller may put in a transaction, leaving capacity for the layers below it.
+inline constexpr size_t kMaxKeysPerTransaction = 120;
+
+// Increases with each transaction that writes.
+using Revision = int64_t;
+
+struct CatalogEntry {
+  std::string key;
+  std::string value;
+  Revision revision = 0;  // Of the last write.
+
+  bool operator==(const CatalogEntry&) const = default;
+};
+
+struct KeyRange {
+  std::string begin;
+  std::string end;  // Exclusive. If it is empty, the range is the key `begin`.
+  // For reads only.
+  size_t limit = 0;  // 0 is unlimited.
+  Revision min_revision = 0;
+};
+
+KeyRange MakePrefixRange(std::string prefix, Revision min_revision = 0);
+
+struct CatalogCondition {
+  std::string key;
+  Revision revision = 0;             // 0 requires that the key is absent.
+  std::optional<std::string> value;  // If set, it is compared instead of `revision`.
+};
+
+// If all conditions hold, the operations run atomically in the order of these fields. No key may be
+// written twice.
+struct CatalogTransaction {
+  std::vector<CatalogCondition> conditions;
+  std::vector<KeyRange> reads;
+  std::vector<CatalogEntry> puts;
+  std::vector<KeyRange> deletes;
+};
+
+struct CatalogReply {
+  bool succeeded = false;
+  Revision revision = 0;
+  std::vector<std::vector<CatalogEntry>> reads;  // One per read if `succeeded`, sorted by key.
+
+  // Returns the result of a single-key read, which has revision 0 if the key is absent.
+  [[nodiscard]] CatalogEntry GetEntry(size_t read_index) const;
+};
+
+// A linearizable key-value store: the subset of etcd that the metadata service uses.
+class Catalog {
+ public:
+  virtual ~Catalog() = default;
+
+  // A transaction may be submitted more than once. It may therefore have been applied even if the
+  // result is an error or has `succeeded` false, and callers read again to find out.
+  virtual Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) = 0;
+
+  // Discards the history before `revision`.
+  virtual Task<Status> Compact(Revision revision) = 0;
+
+  Task<Result<CatalogEntry>> ReadEntry(std::string key);
+
+  // Visits the keys below `prefix` in order and in pages. It is not a snapshot, but it visits
+  // every key that exists for the whole scan.
+  Task<Status> ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit);
+};
+
+}  // namespace tidepool

@@ -1,0 +1,44 @@
+// The layout of the catalog.
+#pragma once
+
+#include <format>
+#include <string>
+#include <string_view>
+
+namespace tidepool {
+
+inline constexpr const char* kClusterKey = "tidepool/cluster";
+inline constexpr const char* kWatermarkKey = "tidepool/watermark";
+inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
+
+// Each function returns the prefix of its keys if the last argument is omitted.
+inline std::string GetMemberKey(std::string_view name = {}) {
+  return std::format("tidepool/members/{}", name);
+}
+
+inline std::string GetAwaitedHostKey(std::string_view host = {}) {
+  return std::format("tidepool/awaited-hosts/{}", host);
+}
+
+inline std::string GetDatasetHeadKey(std::string_view dataset = {}) {
+  return std::format("tidepool/heads/{}", dataset);
+}
+
+inline constexpr const char* kAllRecordsPrefix = "tidepool/records/";
+inline constexpr const char* kAllPinGroupsPrefix = "tidepool/pins/";
+inline constexpr const char* kAllWritersPrefix = "tidepool/writers/";
+
+// `path` is "KIND/ID".
+inline std::string GetRecordKey(std::string_view dataset, std::string_view path = {}) {
+  return std::format("{}{}/{}", kAllRecordsPrefix, dataset, path);
+}
+
+inline std::string GetPinGroupKey(std::string_view dataset, std::string_view group_id = {}) {
+  return std::format("{}{}/{}", kAllPinGroupsPrefix, dataset, group_id);
+}
+
+inline std::string GetWriterKey(std::string_view attempt, std::string_view writer = {}) {
+  return std::format("{}{}/{}", kAllWritersPrefix, attempt, writer);
+}
+
+}  // namespace tidepool

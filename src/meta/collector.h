@@ -1,0 +1,66 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/control_generated.h"
+#include "meta/mark_set.h"
+#include "meta/service_context.h"
+
+namespace tidepool {
+
+enum class CollectionMode : uint8_t {
+  kDryRun,
+  // Sweeps only datasets with a version or draft to collect.
+  kBackground,
+  // Sweeps every dataset, which also finds blobs that fenced writers uploaded late.
+  kFull,
+};
+
+// The mark-and-sweep garbage collector.
+//
+// Its safety needs no lock and no clock, because garbage stays garbage. A version becomes
+// kCollecting in a transaction that finds it unpinned, and can never be pinned afterwards. An
+// attempt that is not open never opens again. A future version references only blobs of its own
+// attempt and of a base that was marked. A collector may therefore pause for any time, and several
+// may run at once.
+class Collector {
+ public:
+  explicit Collector(ServiceContext& context) : context_(context) {}
+
+  // An error in one dataset is returned after the others have been collected.
+  Task<Result<wire::CollectReplyT>> Collect(CollectionMode mode);
+
+  [[nodiscard]] uint64_t freed_bytes() const { return freed_bytes_; }
+
+ private:
+  // What one collection of one dataset removes.
+  struct Plan {
+    // Starts with the versions and attempts whose removal is already decided.
+    explicit Plan(DatasetStatePtr snapshot);
+
+    DatasetStatePtr state;
+    std::set<uint64_t> versions;
+    std::set<std::string> attempts;
+  };
+
+  Task<Status> CollectDataset(DatasetStatePtr state, CollectionMode mode,
+                              wire::CollectReplyT& report);
+  Task<Result<Plan>> ProposePlan(DatasetStatePtr state);
+  Task<Result<bool>> IsAbandoned(const std::string& dataset, const DraftRecord& draft);
+  // Fails if the source has records of `dataset` that the catalog lacks.
+  Task<Status> VerifyRecords(const std::string& dataset);
+  // Makes the decisions permanent in the catalog and the source, and returns those that still held.
+  Task<Result<Plan>> CommitPlan(const Plan& proposal);
+  Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
+  Task<Status> SweepBlobs(const Plan& plan, const MarkSet& marks, CollectionMode mode,
+                          wire::CollectReplyT& report);
+  Task<Status> FinishPlan(const Plan& plan);
+
+  ServiceContext& context_;
+  Semaphore lock_{1};  // Bounds memory to one mark set.
+  uint64_t freed_bytes_ = 0;
+};
+
+}  // namespace tidepool

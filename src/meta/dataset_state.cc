@@ -1,0 +1,92 @@
+#include "meta/dataset_state.h"
+
+#include <utility>
+
+#include "tidepool/dataset_path.h"
+
+namespace tidepool {
+namespace {
+
+template <typename Record>
+Status DecodeInto(DatasetState& state, std::string_view text) {
+  return DecodeRecord<Record>(text).transform([&](const Record& record) {
+    state.SetRecord(record.GetId(), std::make_shared<const Record>(record));
+  });
+}
+
+}  // namespace
+
+Status DatasetState::LoadRecord(const CatalogEntry& entry) {
+  const std::string path = entry.key.substr(GetRecordKey(name).size());
+  if (path.starts_with(VersionRecord::kKind)) return DecodeInto<VersionRecord>(*this, entry.value);
+  if (path.starts_with(DraftRecord::kKind)) return DecodeInto<DraftRecord>(*this, entry.value);
+  return DecodeInto<NamedPinRecord>(*this, entry.value);
+}
+
+Status DatasetState::CheckExists() const {
+  if (head.last_version != 0) return {};
+  return MakeError(ErrorCode::kNotFound, "dataset '{}' does not exist", name);
+}
+
+const VersionRecord* DatasetState::FindVersion(uint64_t number) const {
+  return FindRecord<VersionRecord>(FormatSequenceNumber(number));
+}
+
+Result<const VersionRecord*> DatasetState::ResolveVersion(uint64_t number) const {
+  const VersionRecord* version = number == kLatestVersion
+                                     ? FindLastRecord<VersionRecord>(&VersionRecord::IsVisible)
+                                     : FindVersion(number);
+  if (version != nullptr && version->IsVisible()) return version;
+  if (const Status exists = CheckExists(); !exists) return std::unexpected(exists.error());
+  if (number == kLatestVersion)
+    return MakeError(ErrorCode::kNotFound, "dataset '{}' has no versions", name);
+  if (number > head.last_version || (version != nullptr && version->IsPending())) {
+    return MakeError(ErrorCode::kNotFound, "dataset '{}' has no version {}", name, number);
+  }
+  return MakeError(ErrorCode::kNotFound, "version {} of dataset '{}' was deleted", number, name);
+}
+
+const NamedPinRecord* DatasetState::FindNamedPin(std::string_view pin_name) const {
+  return FindLastRecord<NamedPinRecord>(
+      [&](const NamedPinRecord& pin) { return pin.name == pin_name && !pin.IsTombstone(); });
+}
+
+DatasetTransaction::DatasetTransaction(DatasetStatePtr snapshot,
+                                       std::map<std::string, CatalogEntry> entries, WallTime now)
+    : snapshot_(std::move(snapshot)),
+      entries_(std::move(entries)),
+      now_ms_(ToUnixMilliseconds(now)) {}
+
+DatasetState& DatasetTransaction::MutateState() {
+  if (!changed_state_) changed_state_ = std::make_shared<DatasetState>(*snapshot_);
+  return *changed_state_;
+}
+
+const std::string& DatasetTransaction::GetValue(const std::string& key) const {
+  const auto write = writes_.find(key);
+  return write != writes_.end() ? write->second : entries_.at(key).value;
+}
+
+CatalogTransaction DatasetTransaction::MakeCatalogTransaction() const {
+  const std::string head_key = GetDatasetHeadKey(snapshot_->name);
+  CatalogTransaction transaction{.conditions = {{head_key, snapshot_->revision}},
+                                 .deletes = deleted_ranges_};
+  for (const auto& [key, entry] : entries_) transaction.conditions.push_back({key, entry.revision});
+  if (changed_state_) transaction.puts.push_back({head_key, EncodeRecord(changed_state_->head)});
+  for (const auto& [key, value] : writes_) {
+    if (value.empty()) {
+      transaction.deletes.push_back({.begin = key});
+    } else {
+      transaction.puts.push_back({key, value});
+    }
+  }
+  return transaction;
+}
+
+DatasetStatePtr DatasetTransaction::Finish(Revision revision) {
+  if (!changed_state_) return snapshot_;
+  changed_state_->revision = revision;
+  return changed_state_;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,128 @@
+#include "meta/dataset_store.h"
+
+#include "tidepool/dataset_path.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kKeyBatchConcurrency = 4;
+
+DatasetStatePtr MakeEmptyState(const std::string& dataset) {
+  auto state = std::make_shared<DatasetState>();
+  state->name = dataset;
+  return state;
+}
+
+}  // namespace
+
+DatasetStore::DatasetStore(Clock& clock, Catalog& catalog)
+    : clock_(clock),
+      catalog_(catalog),
+      record_updates_({kMaxKeysPerTransaction, 1}, std::bind_front(&DatasetStore::RunBatch, this)),
+      key_updates_({kMaxKeysPerTransaction, kKeyBatchConcurrency},
+                   std::bind_front(&DatasetStore::RunBatch, this)) {}
+
+Task<Result<DatasetStatePtr>> DatasetStore::ReadState(std::string dataset) {
+  return UpdateKeys(std::move(dataset), {},
+                    [](DatasetTransaction& transaction) -> Result<DatasetStatePtr> {
+                      return transaction.snapshot();
+                    });
+}
+
+Task<Result<std::vector<DatasetStatePtr>>> DatasetStore::ReadAllStates() {
+  const std::string prefix = GetDatasetHeadKey();
+  std::map<std::string, Revision> revisions;
+  const Status status = co_await catalog_.ScanPrefix(prefix, [&](CatalogEntry& head) -> Status {
+    revisions[head.key.substr(prefix.size())] = head.revision;
+    return {};
+  });
+  if (!status) co_return std::unexpected(status.error());
+  std::vector<DatasetStatePtr> states;
+  for (const auto& [dataset, revision] : revisions) {
+    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision);
+    if (!state) co_return std::unexpected(state.error());
+    states.push_back(std::move(*state));
+  }
+  co_return states;
+}
+
+Task<Status> DatasetStore::RunBatch(const std::string& dataset,
+                                    const RequestBatcher::Batch& batch) {
+  if (Status valid = ValidateDatasetName(dataset); !valid) co_return valid;
+  while (true) {
+    Result<DatasetTransaction> transaction = co_await BeginTransaction(dataset, batch);
+    if (!transaction) co_return std::unexpected(transaction.error());
+    for (const auto& entry : batch) {
+      if (!entry->is_cancelled) entry->request.apply(*transaction);
+    }
+    if (!transaction->HasWrites()) co_return {};
+    const Result<CatalogReply> reply =
+        co_await catalog_.Execute(transaction->MakeCatalogTransaction());
+    if (!reply) co_return std::unexpected(reply.error());
+    if (reply->succeeded) {
+      CacheState(transaction->Finish(reply->revision));
+      co_return {};
+    }
+  }
+}
+
+Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(
+    const std::string& dataset, const RequestBatcher::Batch& batch) {
+  CatalogTransaction query{.reads = {{.begin = GetDatasetHeadKey(dataset)}}};
+  for (const auto& entry : batch) {
+    for (const std::string& key : entry->request.keys) query.reads.push_back({.begin = key});
+  }
+  while (true) {
+    const Result<CatalogReply> reply = co_await catalog_.Execute(query);
+    if (!reply) co_return std::unexpected(reply.error());
+    const Revision revision = reply->GetEntry(0).revision;
+    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision);
+    if (!state) co_return std::unexpected(state.error());
+    // The keys and the records must be from one point in time.
+    if ((*state)->revision != revision && query.reads.size() > 1) continue;
+    std::map<std::string, CatalogEntry> entries;
+    for (size_t index = 1; index < query.reads.size(); ++index) {
+      entries[query.reads[index].begin] = reply->GetEntry(index);
+    }
+    co_return DatasetTransaction(std::move(*state), std::move(entries), clock_.GetWallTime());
+  }
+}
+
+Task<Result<DatasetStatePtr>> DatasetStore::RefreshState(const std::string& dataset,
+                                                         Revision revision) {
+  DatasetStatePtr base = GetCachedState(dataset);
+  while (base->revision < revision) {
+    const Result<CatalogReply> reply = co_await catalog_.Execute(
+        {.reads = {{.begin = GetDatasetHeadKey(dataset)},
+                   MakePrefixRange(GetRecordKey(dataset), base->revision + 1)}});
+    if (!reply) co_return std::unexpected(reply.error());
+    const Result<DatasetHead> head = DecodeRecord<DatasetHead>(reply->GetEntry(0).value);
+    if (!head) co_return std::unexpected(head.error());
+    if (base->revision != 0 && head->erase_count != base->head.erase_count) {
+      base = MakeEmptyState(dataset);
+      continue;
+    }
+    auto state = std::make_shared<DatasetState>(*base);
+    state->revision = reply->GetEntry(0).revision;
+    state->head = *head;
+    for (const CatalogEntry& entry : reply->reads[1]) {
+      if (const Status status = state->LoadRecord(entry); !status)
+        co_return AddContext(status.error(), entry.key);
+    }
+    base = std::move(state);
+    CacheState(base);
+  }
+  co_return base;
+}
+
+DatasetStatePtr DatasetStore::GetCachedState(const std::string& dataset) const {
+  const auto cached = cache_.find(dataset);
+  return cached == cache_.end() ? MakeEmptyState(dataset) : cached->second;
+}
+
+void DatasetStore::CacheState(DatasetStatePtr state) {
+  DatasetStatePtr& cached = cache_[state->name];
+  if (!cached || cached->revision < state->revision) cached = std::move(state);
+}
+
+}  // namespace tidepool

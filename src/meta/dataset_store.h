@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "control/batcher.h"
+#include "io/clock.h"
+#include "meta/dataset_state.h"
+
+namespace tidepool {
+
+// Runs linearizable operations on datasets with optimistic concurrency: read a snapshot, apply a
+// batch of operations to it, and write their changes if nothing that was read has changed.
+// Metadata nodes need no other coordination.
+//
+// An operation takes a DatasetTransaction& and returns a Result. It runs again after a conflict,
+// possibly on top of its own earlier effect, and it must change nothing if it returns an error.
+class DatasetStore {
+ public:
+  template <typename Operation>
+  using OperationResult = std::invoke_result_t<Operation, DatasetTransaction&>;
+
+  DatasetStore(Clock& clock, Catalog& catalog);
+
+  // For operations that change up to `write_count` records. Their batches run one at a time.
+  template <typename Operation>
+  Task<OperationResult<Operation>> UpdateRecords(std::string dataset, size_t write_count,
+                                                 Operation operation) {
+    return Submit(record_updates_, std::move(dataset), {}, write_count, std::move(operation));
+  }
+
+  // For operations that read and write the separate `keys`. They leave the dataset's revision
+  // unchanged, so their batches run concurrently without conflicts.
+  template <typename Operation>
+  Task<OperationResult<Operation>> UpdateKeys(std::string dataset, std::vector<std::string> keys,
+                                              Operation operation) {
+    const size_t weight = keys.size();
+    return Submit(key_updates_, std::move(dataset), std::move(keys), weight, std::move(operation));
+  }
+
+  Task<Result<DatasetStatePtr>> ReadState(std::string dataset);
+  Task<Result<std::vector<DatasetStatePtr>>> ReadAllStates();
+
+ private:
+  struct Request {
+    std::vector<std::string> keys;
+    std::function<void(DatasetTransaction&)> apply;
+  };
+  using RequestBatcher = Batcher<Request, void>;
+
+  template <typename Operation>
+  static Task<OperationResult<Operation>> Submit(RequestBatcher& batcher, std::string dataset,
+                                                 std::vector<std::string> keys, size_t weight,
+                                                 Operation operation) {
+    OperationResult<Operation> result;
+    Request request{std::move(keys),
+                    [&](DatasetTransaction& transaction) { result = operation(transaction); }};
+    const Status status = co_await batcher.Submit(std::move(dataset), std::move(request), weight);
+    if (!status) co_return std::unexpected(status.error());
+    co_return result;
+  }
+
+  Task<Status> RunBatch(const std::string& dataset, const RequestBatcher::Batch& batch);
+  Task<Result<DatasetTransaction>> BeginTransaction(const std::string& dataset,
+                                                    const RequestBatcher::Batch& batch);
+  // Returns the state at `revision` or later.
+  Task<Result<DatasetStatePtr>> RefreshState(const std::string& dataset, Revision revision);
+  [[nodiscard]] DatasetStatePtr GetCachedState(const std::string& dataset) const;
+  void CacheState(DatasetStatePtr state);
+
+  Clock& clock_;
+  Catalog& catalog_;
+  std::map<std::string, DatasetStatePtr> cache_;
+  RequestBatcher record_updates_;
+  RequestBatcher key_updates_;
+};
+
+}  // namespace tidepool

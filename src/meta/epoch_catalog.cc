@@ -1,0 +1,148 @@
+#include "meta/epoch_catalog.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "meta/catalog_keys.h"
+#include "meta/source_records.h"
+
+namespace tidepool {
+namespace {
+
+// Returns the cluster record that follows `stored`, which is `stored` itself once it is ready.
+Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, SourceStore& source,
+                                                 Random& random) {
+  const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
+  if (!cluster) co_return cluster;
+  if (cluster->state == ClusterState::kActivating) {
+    const auto created =
+        co_await CreateSourceRecord(source, GetEpochPath(cluster->epoch.number), cluster->epoch);
+    if (!created) co_return std::unexpected(created.error());
+  }
+  const Result<std::optional<EpochRecord>> current = co_await ReadCurrentEpoch(source);
+  if (!current) co_return AddContext(current.error(), "cannot read the source");
+  const EpochRecord source_epoch = current->value_or(EpochRecord{});
+
+  if (stored.revision == 0) {
+    if (source_epoch.number != 0)
+      co_return MakeError(ErrorCode::kConflict, "the catalog is empty and the source is not");
+    co_return ClusterRecord{ClusterState::kActivating, {GenerateId(random), 1, GenerateId(random)}};
+  }
+  if (source_epoch.cluster_id != cluster->epoch.cluster_id) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "the catalog belongs to cluster {} and the source does not",
+                        cluster->epoch.cluster_id);
+  }
+  if (cluster->state == ClusterState::kRecovering) {
+    co_return MakeError(ErrorCode::kConflict, "a recovery of the catalog has not finished");
+  }
+  if (cluster->state == ClusterState::kOutdated || source_epoch != cluster->epoch) {
+    co_return MakeError(ErrorCode::kConflict, "the catalog is older than the source");
+  }
+  co_return ClusterRecord{ClusterState::kReady, cluster->epoch};
+}
+
+}  // namespace
+
+Task<Result<EpochRecord>> EstablishEpoch(Catalog& catalog, SourceStore& source, Random& random) {
+  while (true) {
+    const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
+    if (!stored) co_return std::unexpected(stored.error());
+    const Result<ClusterRecord> next = co_await GetNextClusterRecord(*stored, source, random);
+    // A mismatch counts only if no other node changed the catalog while the source was read.
+    CatalogTransaction transaction{.conditions = {{kClusterKey, stored->revision}}};
+    if (next && EncodeRecord(*next) != stored->value)
+      transaction.puts = {{kClusterKey, EncodeRecord(*next)}};
+    const Result<CatalogReply> reply = co_await catalog.Execute(std::move(transaction));
+    if (!reply) co_return std::unexpected(reply.error());
+    if (!reply->succeeded) continue;
+    if (!next) co_return std::unexpected(next.error());
+    if (next->state == ClusterState::kReady) co_return next->epoch;
+  }
+}
+
+EpochCatalog::EpochCatalog(Catalog& catalog, SourceStore& source, ClusterRecord cluster)
+    : catalog_(catalog),
+      source_(source),
+      cluster_(std::move(cluster)),
+      cluster_condition_{.key = kClusterKey, .value = EncodeRecord(cluster_)} {}
+
+Task<Result<CatalogReply>> EpochCatalog::Execute(CatalogTransaction transaction) {
+  if (ended_.is_set()) co_return EndEpoch();
+  if (is_outdated_) co_return co_await MarkOutdated("detected by an earlier transaction");
+  const bool is_unconditional = transaction.conditions.empty();
+  const Revision min_revision = latest_revision_;
+  transaction.conditions.push_back(cluster_condition_);
+  Result<CatalogReply> reply = co_await catalog_.Execute(std::move(transaction));
+  if (!reply) co_return reply;
+  if (reply->revision < min_revision) {
+    co_return co_await MarkOutdated(
+        std::format("its revision decreased from {} to {}", min_revision, reply->revision));
+  }
+  if (!reply->succeeded && is_unconditional) co_return EndEpoch();
+  latest_revision_ = std::max(latest_revision_, reply->revision);
+  co_return reply;
+}
+
+Task<Status> EpochCatalog::VerifySource() {
+  const Result<std::optional<EpochRecord>> current = co_await ReadCurrentEpoch(source_);
+  if (!current) co_return std::unexpected(current.error());
+  if (*current != epoch()) co_return EndEpoch();
+  const auto stored =
+      co_await ReadSourceRecord<WatermarkRecord>(source_, GetWatermarkPath(epoch()));
+  if (!stored && stored.error().code != ErrorCode::kNotFound)
+    co_return std::unexpected(stored.error());
+  const Result<Watermark> watermark = co_await ReadWatermark(stored ? stored->number : 0);
+  if (!watermark) co_return std::unexpected(watermark.error());
+  co_return {};
+}
+
+Task<Result<EpochCatalog::Watermark>> EpochCatalog::ReadWatermark(uint64_t min_number) {
+  const Result<CatalogReply> reply = co_await Execute({.reads = {{.begin = kWatermarkKey}}});
+  if (!reply) co_return std::unexpected(reply.error());
+  const CatalogEntry entry = reply->GetEntry(0);
+  const Result<WatermarkRecord> record = DecodeRecord<WatermarkRecord>(entry.value);
+  if (!record) co_return std::unexpected(record.error());
+  if (record->number < min_number) {
+    co_return co_await MarkOutdated(
+        std::format("its watermark is {} and the source's is {}", record->number, min_number));
+  }
+  co_return Watermark{record->number, entry.revision, entry.revision == reply->revision};
+}
+
+Task<Status> EpochCatalog::AdvanceWatermark() {
+  const Permit lock = co_await watermark_lock_.Acquire();
+  Result<Watermark> watermark = co_await ReadWatermark(source_watermark_);
+  if (!watermark) co_return std::unexpected(watermark.error());
+  if (!watermark->is_latest_write) {
+    // If the condition fails, another node has advanced it.
+    const Result<CatalogReply> reply = co_await Execute(
+        {.conditions = {{kWatermarkKey, watermark->revision}},
+         .puts = {{kWatermarkKey, EncodeRecord(WatermarkRecord{watermark->number + 1})}}});
+    if (!reply) co_return std::unexpected(reply.error());
+    watermark = co_await ReadWatermark(watermark->number + 1);
+    if (!watermark) co_return std::unexpected(watermark.error());
+  }
+  if (watermark->number == source_watermark_) co_return {};
+  const Status status = co_await WriteSourceRecord(source_, GetWatermarkPath(epoch()),
+                                                   WatermarkRecord{watermark->number});
+  if (status) source_watermark_ = watermark->number;
+  co_return status;
+}
+
+Task<std::unexpected<Error>> EpochCatalog::MarkOutdated(std::string evidence) {
+  LogError("the catalog has lost writes; run `tidepool recover`", {{"evidence", evidence}});
+  is_outdated_ = true;
+  const Result<CatalogReply> reply = co_await catalog_.Execute(
+      {.conditions = {cluster_condition_},
+       .puts = {{kClusterKey, EncodeRecord(ClusterRecord{ClusterState::kOutdated, epoch()})}}});
+  co_return reply ? EndEpoch() : std::unexpected(reply.error());
+}
+
+std::unexpected<Error> EpochCatalog::EndEpoch() {
+  ended_.Set();
+  return MakeError(ErrorCode::kUnavailable, "catalog epoch {} has ended", epoch().number);
+}
+
+}  // namespace tidepool

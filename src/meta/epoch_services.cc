@@ -1,0 +1,140 @@
+#include "meta/epoch_services.h"
+
+#include <algorithm>
+#include <type_traits>
+#include <utility>
+
+#include "base/log.h"
+#include "control/protocol.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kWatermarkInterval = 1s;
+constexpr Duration kRollForwardInterval = 5s;
+constexpr Duration kCompactionInterval = 1min;
+
+bool HasPendingChanges(const DatasetState& state) {
+  return state.head.retention.is_pending ||
+         std::ranges::any_of(state.GetRecords<VersionRecord>(), &VersionRecord::IsPending) ||
+         std::ranges::any_of(state.GetRecords<NamedPinRecord>(), &NamedPinRecord::IsPending);
+}
+
+template <typename Record>
+Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) {
+  std::vector<const Record*> expired;
+  for (const Record& record : state.GetRecords<Record>()) {
+    if (record.IsTombstone()) expired.push_back(&record);
+  }
+  co_return co_await ForEachConcurrently(expired.size(), kMaxKeysPerTransaction, [&](size_t index) {
+    return datasets.UpdateRecords(
+        state.name, 2, [record = expired[index]](DatasetTransaction& transaction) -> Status {
+          if (transaction.state().FindRecord<Record>(record->GetId()) == nullptr) return {};
+          transaction.EraseRecord(*record);
+          if constexpr (std::is_same_v<Record, DraftRecord>)
+            transaction.DeletePrefix(GetWriterKey(record->attempt));
+          return {};
+        });
+  });
+}
+
+}  // namespace
+
+EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog& catalog,
+                             SourceStore& source, EpochRecord epoch)
+    : context{.runtime = runtime,
+              .config = config,
+              .source = source,
+              .catalog = {catalog, source, {ClusterState::kReady, std::move(epoch)}}} {}
+
+Task<Status> EpochServices::Start() {
+  Status status = co_await context.catalog.VerifySource();
+  if (status) status = co_await hosts.Load();
+  if (status) status = co_await membership.Refresh();
+  if (!status) co_return status;
+  tasks_.Spawn(membership.MaintainList());
+  tasks_.Spawn(RunPeriodically("watermark", kWatermarkInterval,
+                               [this] { return context.catalog.AdvanceWatermark(); }));
+  tasks_.Spawn(
+      RunPeriodically("roll-forward", kRollForwardInterval, [this] { return RollForwardAll(); }));
+  tasks_.Spawn(RunPeriodically("tombstone expiry", kTombstoneLifetime,
+                               [this] { return EraseOldTombstones(); }));
+  tasks_.Spawn(
+      RunPeriodically("compaction", kCompactionInterval, [this] { return CompactCatalog(); }));
+  if (context.config.gc_interval > 0s) {
+    tasks_.Spawn(RunPeriodically("collection", context.config.gc_interval,
+                                 [this] { return CollectInBackground(); }));
+  }
+  co_return {};
+}
+
+Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat) {
+  const Result<Member> member =
+      Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
+  if (!member) co_return std::unexpected(member.error());
+  if (const Status status = membership.RecordHeartbeat(*member, heartbeat); !status)
+    co_return std::unexpected(status.error());
+  if (member->role == NodeRole::kHost) hosts.AddHost(member->name);
+  const uint64_t list_number = co_await membership.WaitForChange(heartbeat.member_list_number);
+  co_return wire::HeartbeatReplyT{.epoch = context.catalog.epoch().number,
+                                  .member_list_number = list_number};
+}
+
+Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
+                                      std::function<Task<Status>()> run) {
+  // Jitter keeps the metadata nodes from doing the same work at the same time.
+  std::uniform_int_distribution<Duration::rep> jitter(0, interval.count() / 4);
+  for (bool was_failing = false;;) {
+    co_await context.runtime.clock().Sleep(interval + Duration(jitter(context.runtime.random())));
+    const Status status = co_await run();
+    if (!status && !was_failing)
+      LogWarning("background task failed", {{"task", name}, {"error", status.error().message}});
+    was_failing = !status;
+  }
+}
+
+Task<Status> EpochServices::RollForwardAll() {
+  const auto states = co_await context.datasets.ReadAllStates();
+  if (!states) co_return std::unexpected(states.error());
+  Status result;
+  for (const DatasetStatePtr& state : *states) {
+    if (!HasPendingChanges(*state)) continue;
+    if (const Status status = co_await context.records.RollForward(state->name); !status)
+      result = status;
+  }
+  co_return result;
+}
+
+Task<Status> EpochServices::EraseOldTombstones() {
+  Status status;
+  for (const DatasetStatePtr& state : std::exchange(previous_states_, {})) {
+    if (status) status = co_await EraseTombstones<VersionRecord>(context.datasets, *state);
+    if (status) status = co_await EraseTombstones<DraftRecord>(context.datasets, *state);
+    if (status) status = co_await EraseTombstones<NamedPinRecord>(context.datasets, *state);
+  }
+  Result<std::vector<DatasetStatePtr>> states = co_await context.datasets.ReadAllStates();
+  if (!states) co_return std::unexpected(states.error());
+  previous_states_ = std::move(*states);
+  co_return status;
+}
+
+Task<Status> EpochServices::CollectInBackground() {
+  const Result<wire::CollectReplyT> report =
+      co_await collector.Collect(CollectionMode::kBackground);
+  if (report && report->blob_count != 0) {
+    LogInfo("collected garbage",
+            {{"blob_count", report->blob_count}, {"freed_bytes", report->freed_bytes}});
+  }
+  co_return DiscardValue(report);
+}
+
+// The service never reads at an old revision, so it needs no history.
+Task<Status> EpochServices::CompactCatalog() {
+  const Revision revision = context.catalog.latest_revision();
+  if (revision == compacted_revision_) co_return {};
+  const Status status = co_await context.catalog.Compact(revision);
+  if (status) compacted_revision_ = revision;
+  co_return status;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "meta/collector.h"
+#include "meta/draft_service.h"
+#include "meta/named_pin_service.h"
+#include "meta/process_pin_service.h"
+#include "meta/version_service.h"
+
+namespace tidepool {
+
+// Tombstones answer the retries of finished requests. They outlast any client's retry timeout.
+inline constexpr Duration kTombstoneLifetime = 10min;
+
+// The parts of a metadata node, and their background work, for one epoch. A recovery replaces the
+// whole object, so no cache outlives the catalog that it was read from.
+class EpochServices {
+ public:
+  EpochServices(Runtime& runtime, const MetaConfig& config, Catalog& catalog, SourceStore& source,
+                EpochRecord epoch);
+
+  // Verifies the catalog against the source, loads the caches and starts the background work.
+  Task<Status> Start();
+
+  Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
+
+  ServiceContext context;
+  Membership membership{context};
+  HostRegistry hosts{context};
+  DraftService drafts{context};
+  VersionService versions{context};
+  ProcessPinService process_pins{context, hosts};
+  NamedPinService named_pins{context, membership};
+  Collector collector{context};
+
+ private:
+  Task<> RunPeriodically(std::string_view name, Duration interval,
+                         std::function<Task<Status>()> run);
+  Task<Status> RollForwardAll();
+  // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
+  Task<Status> EraseOldTombstones();
+  Task<Status> CollectInBackground();
+  Task<Status> CompactCatalog();
+
+  std::vector<DatasetStatePtr> previous_states_;
+  Revision compacted_revision_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool

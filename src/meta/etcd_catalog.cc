@@ -1,0 +1,160 @@
+#include "meta/etcd_catalog.h"
+
+#include <algorithm>
+#include <deque>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/base64.h"
+#include "http/http_client.h"
+
+namespace tidepool {
+namespace {
+
+using Json = nlohmann::json;
+
+// etcd holds a request that it forwarded to a dead leader for 7 s, so attempts time out sooner.
+// The timeout follows the observed latency, which lets a slow cluster make progress.
+constexpr Duration kMinAttemptTimeout = 400ms;
+constexpr Duration kMaxAttemptTimeout = 8s;
+constexpr Duration kRetryTimeout = 5s;
+constexpr Duration kRetryDelay = 25ms;
+
+Json EncodeRange(const KeyRange& range) {
+  Json json = {{"key", EncodeBase64(range.begin)}};
+  if (!range.end.empty()) json["range_end"] = EncodeBase64(range.end);
+  if (range.limit != 0) json["limit"] = range.limit;
+  if (range.min_revision != 0) json["min_mod_revision"] = range.min_revision;
+  return json;
+}
+
+Json EncodeCondition(const CatalogCondition& condition) {
+  const std::string key = EncodeBase64(condition.key);
+  if (condition.value) {
+    return {{"key", key}, {"target", "VALUE"}, {"value", EncodeBase64(*condition.value)}};
+  }
+  return {{"key", key}, {"target", "MOD"}, {"mod_revision", condition.revision}};
+}
+
+Json EncodeTransaction(const CatalogTransaction& transaction) {
+  Json json = Json::object();
+  for (const CatalogCondition& condition : transaction.conditions) {
+    json["compare"].push_back(EncodeCondition(condition));
+  }
+  for (const KeyRange& range : transaction.reads) {
+    json["success"].push_back({{"request_range", EncodeRange(range)}});
+  }
+  for (const CatalogEntry& put : transaction.puts) {
+    json["success"].push_back(
+        {{"request_put", {{"key", EncodeBase64(put.key)}, {"value", EncodeBase64(put.value)}}}});
+  }
+  for (const KeyRange& range : transaction.deletes) {
+    json["success"].push_back({{"request_delete_range", EncodeRange(range)}});
+  }
+  return json;
+}
+
+// The gateway omits fields that have default values, and encodes 64-bit integers as strings.
+std::vector<CatalogEntry> DecodeEntries(const Json& range) {
+  std::vector<CatalogEntry> entries;
+  if (!range.contains("kvs")) return entries;
+  for (const Json& entry : range["kvs"]) {
+    entries.emplace_back(DecodeBase64(entry.value("key", "")),
+                         DecodeBase64(entry.value("value", "")),
+                         std::stoll(entry.value("mod_revision", "")));
+  }
+  return entries;
+}
+
+Result<CatalogReply> DecodeTransactionReply(const std::string& body, size_t read_count) try {
+  const Json json = Json::parse(body);
+  CatalogReply reply{.succeeded = json.value("succeeded", false),
+                     .revision = std::stoll(json.at("header").value("revision", ""))};
+  for (size_t index = 0; reply.succeeded && index < read_count; ++index) {
+    reply.reads.push_back(DecodeEntries(json.at("responses").at(index).at("response_range")));
+  }
+  return reply;
+} catch (const std::exception& error) {
+  return MakeError(ErrorCode::kUnavailable, "malformed reply from etcd: {}", error.what());
+}
+
+class EtcdCatalog final : public Catalog {
+ public:
+  EtcdCatalog(Runtime& runtime, const std::vector<Address>& endpoints, const Security& security)
+      : clock_(runtime.clock()) {
+    for (const Address& address : endpoints) {
+      clients_.emplace_back(
+          runtime, HttpClientOptions{
+                       .address = address, .security = security, .max_body_size = size_t{1} << 30});
+    }
+  }
+
+  Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override {
+    const Result<std::string> body =
+        co_await PostWithRetries("/v3/kv/txn", EncodeTransaction(transaction).dump());
+    if (!body) co_return std::unexpected(body.error());
+    co_return DecodeTransactionReply(*body, transaction.reads.size());
+  }
+
+  Task<Status> Compact(Revision revision) override {
+    const Json request = {{"revision", revision}};
+    const Result<std::string> body = co_await PostWithRetries("/v3/kv/compaction", request.dump());
+    if (body || body.error().message.contains("has been compacted")) co_return {};
+    co_return std::unexpected(body.error());
+  }
+
+ private:
+  Task<Result<std::string>> PostWithRetries(std::string path, std::string body) {
+    const HttpRequest request{
+        .method = "POST", .target = std::move(path), .body = {Buffer::FromString(std::move(body))}};
+    const TimePoint deadline = clock_.Now() + kRetryTimeout;
+    Duration timeout = attempt_timeout_;
+    while (true) {
+      const size_t index = client_index_;
+      const TimePoint start = clock_.Now();
+      Result<std::string> reply = co_await PostOnce(clients_[index], request, timeout);
+      if (reply) {
+        attempt_timeout_ =
+            std::clamp(3 * (clock_.Now() - start), kMinAttemptTimeout, kMaxAttemptTimeout);
+        co_return reply;
+      }
+      if (reply.error().code == ErrorCode::kDeadlineExceeded) {
+        attempt_timeout_ = timeout = std::min(timeout * 3 / 2, kMaxAttemptTimeout);
+      }
+      if (client_index_ == index) client_index_ = (index + 1) % clients_.size();
+      if (!reply.error().IsRetryable() || clock_.Now() >= deadline) {
+        // Always retryable for the caller, because an earlier attempt may have been applied.
+        co_return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}",
+                            clients_[index].options().address, reply.error().message);
+      }
+      co_await clock_.Sleep(kRetryDelay);
+    }
+  }
+
+  Task<Result<std::string>> PostOnce(HttpClient& client, const HttpRequest& request,
+                                     Duration timeout) {
+    Result<HttpResponse> response = co_await WithTimeout(clock_, timeout, client.Send(request));
+    if (!response) co_return std::unexpected(response.error());
+    if (response->status == 200) co_return std::move(response->body);
+    co_return MakeError(
+        response->status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
+        "HTTP status {}: {:.300}", response->status, response->body);
+  }
+
+  Clock& clock_;
+  std::deque<HttpClient> clients_;
+  size_t client_index_ = 0;
+  Duration attempt_timeout_ = kMinAttemptTimeout;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Catalog>> OpenEtcdCatalog(Runtime& runtime, const EtcdConfig& config) {
+  if (config.endpoints.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "etcd.endpoints is empty");
+  const Result<Security> security = LoadSecurity(config.security);
+  if (!security) return AddContext(security.error(), "etcd credentials");
+  return std::make_unique<EtcdCatalog>(runtime, config.endpoints, *security);
+}
+
+}  // namespace tidepool

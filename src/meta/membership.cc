@@ -1,0 +1,232 @@
+#include "meta/membership.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "base/log.h"
+#include "control/protocol.h"
+
+namespace tidepool {
+namespace {
+
+// Every member fetches every new list, so larger clusters batch their changes for longer.
+constexpr Duration kMinUpdateInterval = 200ms;
+constexpr Duration kMaxUpdateInterval = 1s;
+constexpr Duration kUpdateIntervalPerMember = 250us;
+constexpr int kMaxContradictionCount = 8;
+constexpr size_t kMaxAddressCount = 256;
+// Keeps a transaction of members with many long addresses below etcd's limit of 1.5 MiB.
+constexpr size_t kMaxTransactionBytes = size_t{1} << 20;
+
+bool IsListed(const Member& member) { return !member.addresses.empty(); }
+
+Status ValidateHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
+  if (!IsListed(member) || member.addresses.size() > kMaxAddressCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "a node has 1 to {} addresses, not {}",
+                     kMaxAddressCount, member.addresses.size());
+  }
+  if (heartbeat.activity.size() > kMaxActivitySize) {
+    return MakeError(ErrorCode::kInvalidArgument, "a heartbeat's activity exceeds {} bytes",
+                     kMaxActivitySize);
+  }
+  Status status = ValidateLabel("node name", member.name);
+  if (status && !member.rack.empty()) status = ValidateLabel("rack", member.rack);
+  for (const Address& address : member.addresses) {
+    if (status) status = ValidateLabel("address", address);
+  }
+  return status;
+}
+
+}  // namespace
+
+MemberHead MakeInitialMemberHead(uint64_t epoch_number) {
+  constexpr uint64_t kListsPerEpoch = 1'000'000'000;
+  const uint64_t number = (epoch_number - 1) * kListsPerEpoch;
+  return {.number = number, .last_removal_number = number};
+}
+
+Task<Status> Membership::Refresh() {
+  const Result<CatalogEntry> entry = co_await context_.catalog.ReadEntry(kMemberHeadKey);
+  if (!entry || entry->revision == head_revision_) co_return DiscardValue(entry);
+  for (Revision base_revision = head_revision_;; base_revision = 0) {
+    const Result<CatalogReply> reply = co_await context_.catalog.Execute(
+        {.reads = {{.begin = kMemberHeadKey}, MakePrefixRange(GetMemberKey(), base_revision + 1)}});
+    if (!reply) co_return std::unexpected(reply.error());
+    const Result<MemberHead> head = DecodeRecord<MemberHead>(reply->GetEntry(0).value);
+    if (!head) co_return std::unexpected(head.error());
+    // An incremental read does not show deleted keys.
+    if (base_revision != 0 && head->last_removal_number > head_.number) continue;
+    if (Status status = ApplyEntries(*head, reply->reads[1], base_revision == 0); !status)
+      co_return status;
+    if (head_revision_ == 0) min_base_number_ = head->last_removal_number;
+    head_ = *head;
+    head_revision_ = reply->GetEntry(0).revision;
+    co_return {};
+  }
+}
+
+Status Membership::ApplyEntries(const MemberHead& head, const std::vector<CatalogEntry>& entries,
+                                bool is_whole_list) {
+  std::set<std::string> names;
+  for (const CatalogEntry& entry : entries) {
+    Result<MemberRecord> record = DecodeRecord<MemberRecord>(entry.value);
+    if (!record) return AddContext(record.error(), entry.key);
+    names.insert(record->member.name);
+    Node& node = nodes_[record->member.name];
+    if (record->list_number == node.listed.list_number) continue;
+    if (record->member.is_available || !IsListed(node.listed.member)) {
+      if (IsListed(node.listed.member) && !IsRecent(node.evidence_time)) {
+        node.contradiction_count = std::min(node.contradiction_count + 1, kMaxContradictionCount);
+      }
+      node.evidence_time = observed_time_;
+    }
+    if (node.unlisted_report == record->member) node.unlisted_report.reset();
+    node.listed = std::move(*record);
+  }
+  if (!is_whole_list) return {};
+  for (auto& [name, node] : nodes_) {
+    if (IsListed(node.listed.member) && !names.contains(name))
+      node = {.listed = {{.name = name}, head.number}};
+  }
+  return {};
+}
+
+Task<> Membership::MaintainList() {
+  Clock& clock = context_.runtime.clock();
+  while (true) {
+    const TimePoint start = clock.Now();
+    const uint64_t previous_number = head_.number;
+    while (co_await Refresh() && (co_await WriteChanges()).value_or(false)) {
+    }
+    if (head_.number != previous_number) list_changed_.NotifyAll();
+    std::erase_if(heartbeat_times_by_boot_id_,
+                  [&](const auto& entry) { return !IsRecent(entry.second); });
+    const Duration interval = std::clamp<Duration>(kUpdateIntervalPerMember * nodes_.size(),
+                                                   kMinUpdateInterval, kMaxUpdateInterval);
+    co_await clock.Sleep(interval);
+    observed_time_ += std::min(clock.Now() - start, 2 * interval);
+  }
+}
+
+std::optional<Member> Membership::GetChange(const Node& node) const {
+  if (node.unlisted_report) return node.unlisted_report;
+  const Member& member = node.listed.member;
+  if (!IsListed(member)) return std::nullopt;
+  // Measured to the latest heartbeat of any node: a metadata node that receives none is more
+  // likely to be partitioned itself, and changes nothing.
+  const Duration silence = last_heartbeat_time_ - node.evidence_time;
+  const Duration absence_timeout =
+      context_.config.absence_timeout * (1 << node.contradiction_count);
+  if (silence <= absence_timeout) return std::nullopt;
+  if (member.is_available) {
+    Member absent = member;
+    absent.is_available = false;
+    return absent;
+  }
+  if (silence > absence_timeout + context_.config.member_timeout)
+    return Member{.name = member.name};
+  return std::nullopt;
+}
+
+Task<Result<bool>> Membership::WriteChanges() {
+  MemberHead head = head_;
+  ++head.number;
+  CatalogTransaction transaction{.conditions = {{kMemberHeadKey, head_revision_}}};
+  size_t byte_count = 0;
+  size_t change_count = 0;
+  for (const auto& [name, node] : nodes_) {
+    std::optional<Member> member = GetChange(node);
+    if (!member) continue;
+    if (IsListed(*member)) {
+      transaction.puts.push_back(
+          {GetMemberKey(name), EncodeRecord(MemberRecord{std::move(*member), head.number})});
+      byte_count += transaction.puts.back().value.size();
+    } else {
+      transaction.deletes.push_back({.begin = GetMemberKey(name)});
+      head.last_removal_number = head.number;
+    }
+    if (++change_count == kMaxKeysPerTransaction || byte_count > kMaxTransactionBytes) break;
+  }
+  if (change_count == 0) co_return false;
+  transaction.puts.push_back({kMemberHeadKey, EncodeRecord(head)});
+  const Result<CatalogReply> reply = co_await context_.catalog.Execute(std::move(transaction));
+  if (!reply) co_return std::unexpected(reply.error());
+  if (reply->succeeded)
+    LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});
+  co_return true;
+}
+
+Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
+  if (Status valid = ValidateHeartbeat(member, heartbeat); !valid) return valid;
+  if (observed_time_ - last_heartbeat_time_ > 2 * kHeartbeatInterval) {
+    // A partition of this metadata node has ended, and the other nodes need time to reconnect.
+    for (Node& node : nodes_ | std::views::values) node.evidence_time = observed_time_;
+  }
+  Node& node = nodes_[member.name];
+  node.unlisted_report = member == node.listed.member ? std::nullopt : std::optional(member);
+  node.heartbeat = heartbeat;
+  node.heartbeat_time = node.evidence_time = last_heartbeat_time_ = observed_time_;
+  node.contradiction_count = 0;
+  heartbeat_times_by_boot_id_[heartbeat.boot_id] = observed_time_;
+  return {};
+}
+
+Task<uint64_t> Membership::WaitForChange(uint64_t number) {
+  Clock& clock = context_.runtime.clock();
+  if (number == head_.number)
+    co_await WaitUntil(clock, clock.Now() + kHeartbeatInterval, list_changed_);
+  co_return head_.number;
+}
+
+wire::MemberUpdateT Membership::MakeUpdate(const wire::MemberRequestT& request) const {
+  wire::MemberUpdateT update{.cluster_id = context_.catalog.epoch().cluster_id,
+                             .number = head_.number};
+  if (request.cluster_id == update.cluster_id && request.number >= min_base_number_)
+    update.base_number = request.number;
+  if (update.base_number >= head_.number) return update;
+  for (const Node& node : nodes_ | std::views::values) {
+    if (node.listed.list_number > update.base_number &&
+        (update.base_number != 0 || IsListed(node.listed.member))) {
+      update.members.push_back(EncodeMember(node.listed.member));
+    }
+  }
+  return update;
+}
+
+std::vector<wire::NodeStatusT> Membership::GetNodeStatuses() const {
+  std::vector<wire::NodeStatusT> statuses;
+  for (const Node& node : nodes_ | std::views::values) {
+    if (!IsListed(node.listed.member)) continue;
+    wire::MemberT member = EncodeMember(node.listed.member);
+    member.is_available = member.is_available && IsRecent(node.evidence_time);
+    statuses.push_back({.member = SerializeToString(member),
+                        .heartbeat_age_ms = node.heartbeat_time.transform(
+                            [&](Duration time) { return (observed_time_ - time) / 1ms; }),
+                        .metrics_address = node.heartbeat.metrics_address,
+                        .activity = node.heartbeat.activity});
+  }
+  return statuses;
+}
+
+bool Membership::IsStale(const wire::PinGroupT& group) const {
+  if (IsRecent(Duration::zero())) return false;  // This node has just started.
+  const std::string& boot_id = group.holders.front().boot_id;
+  if (group.is_direct) return !heartbeat_times_by_boot_id_.contains(boot_id);
+  const auto node = nodes_.find(group.host);
+  return node == nodes_.end() || node->second.heartbeat.boot_id != boot_id ||
+         !IsRecent(node->second.heartbeat_time.value_or(Duration::zero()));
+}
+
+size_t Membership::CountMembers(bool is_available) const {
+  return std::ranges::count_if(nodes_ | std::views::values, [&](const Node& node) {
+    return IsListed(node.listed.member) && node.listed.member.is_available == is_available;
+  });
+}
+
+bool Membership::IsRecent(Duration time) const {
+  return observed_time_ - time <= context_.config.absence_timeout;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/control_generated.h"
+#include "meta/service_context.h"
+
+namespace tidepool {
+
+// Returns the member head of a new epoch, whose list numbers exceed those of all earlier epochs.
+MemberHead MakeInitialMemberHead(uint64_t epoch_number);
+
+// Turns heartbeats into the numbered member list. Heartbeats stay in memory: the catalog is written
+// only when a member joins, changes, becomes unavailable or is removed. Nodes send heartbeats to
+// every metadata node, and each of those may write the list.
+class Membership {
+ public:
+  explicit Membership(ServiceContext& context) : context_(context) {}
+
+  // Reads the changes to the list from the catalog.
+  Task<Status> Refresh();
+  // Writes this node's observations and follows the catalog until it is cancelled.
+  Task<> MaintainList();
+
+  Status RecordHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat);
+  // Returns the list's number once it differs from `number`, or after one heartbeat interval.
+  Task<uint64_t> WaitForChange(uint64_t number);
+
+  [[nodiscard]] wire::MemberUpdateT MakeUpdate(const wire::MemberRequestT& request) const;
+  [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
+  // Returns whether no running node can observe the processes that hold `group`.
+  [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
+  [[nodiscard]] size_t CountMembers(bool is_available) const;
+
+ private:
+  struct Node {
+    // Has no addresses if the node is not listed. It is then kept for incremental updates.
+    MemberRecord listed;
+    std::optional<Member> unlisted_report;
+    wire::HeartbeatT heartbeat;
+    // These two are values of `observed_time_`.
+    std::optional<Duration> heartbeat_time;
+    Duration evidence_time{};  // Of the last heartbeat, here or as reported in the catalog.
+    // Counts how often another metadata node has listed it as available since its last heartbeat
+    // here. Each doubles the timeout, so a partial partition does not keep changing the list.
+    int contradiction_count = 0;
+  };
+
+  Status ApplyEntries(const MemberHead& head, const std::vector<CatalogEntry>& entries,
+                      bool is_whole_list);
+  // Returns the member as it should be listed, or nothing if it is listed correctly.
+  [[nodiscard]] std::optional<Member> GetChange(const Node& node) const;
+  // Returns whether there were changes to write.
+  Task<Result<bool>> WriteChanges();
+  [[nodiscard]] bool IsRecent(Duration time) const;
+
+  ServiceContext& context_;
+  std::map<std::string, Node> nodes_;
+  std::map<std::string, Duration> heartbeat_times_by_boot_id_;
+  MemberHead head_;
+  Revision head_revision_ = 0;
+  uint64_t min_base_number_ = 0;  // Removals up to this list are unknown here.
+  // Elapsed time without the pauses of this process, during which it receives no heartbeats.
+  Duration observed_time_{};
+  Duration last_heartbeat_time_{};
+  Signal list_changed_;
+};
+
+}  // namespace tidepool

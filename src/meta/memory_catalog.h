@@ -1,0 +1,49 @@
+// The catalog of simulations and tests.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "io/runtime.h"
+#include "meta/catalog.h"
+
+namespace tidepool {
+
+// The content of a catalog. A copy is a snapshot, and assigning one restores it.
+struct CatalogData {
+  Revision revision = 1;
+  Revision compacted_revision = 0;
+  std::map<std::string, CatalogEntry> entries;
+
+  // Refuses transactions that exceed etcd's default limits.
+  Result<CatalogReply> Apply(const CatalogTransaction& transaction);
+};
+
+// Stands for an etcd cluster. Its fields may be changed at any time.
+struct MemoryCatalogServer {
+  CatalogData data;
+  // Requests and replies are each delayed by a uniformly distributed time up to this.
+  Duration max_delay = 1ms;
+  double request_loss_probability = 0;
+  double reply_loss_probability = 0;  // The transaction is applied, and its caller gets an error.
+};
+
+// One process's connection to `server`, which must outlive it.
+class MemoryCatalog final : public Catalog {
+ public:
+  MemoryCatalog(Runtime& runtime, MemoryCatalogServer& server)
+      : runtime_(runtime), server_(server) {}
+
+  Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
+  Task<Status> Compact(Revision revision) override;
+
+ private:
+  Task<Status> TransmitMessage(double loss_probability);
+
+  Runtime& runtime_;
+  MemoryCatalogServer& server_;
+};
+
+}  // namespace tidepool

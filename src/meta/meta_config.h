@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "io/security.h"
+#include "meta/etcd_catalog.h"
+#include "source/source_config.h"
+
+namespace tidepool {
+
+class ConfigTable;
+
+// The configuration of `tidepool meta`. Each field is the TOML key of the same name.
+struct MetaConfig {
+  Address listen = "127.0.0.1:7600";
+  Address metrics_listen;  // Empty disables the metrics endpoint.
+  SecurityConfig security;
+  SourceConfig source;
+  EtcdConfig etcd;
+
+  // A node without heartbeats for this long is marked unavailable, and its pins are stale.
+  Duration absence_timeout = 5s;
+  // After this much longer, it loses its position in the member list.
+  Duration member_timeout = 10min;
+
+  Duration gc_interval = 1min;              // 0 disables background collection.
+  uint64_t gc_memory = uint64_t{64} << 20;  // For the mark set, which takes 8 bytes a blob.
+  Duration draft_timeout = 24h;  // Collection aborts a draft without uploads for this long.
+};
+
+MetaConfig ParseMetaConfig(ConfigTable& table);
+
+}  // namespace tidepool

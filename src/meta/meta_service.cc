@@ -1,0 +1,214 @@
+#include "meta/meta_service.h"
+
+#include <functional>
+#include <type_traits>
+#include <utility>
+
+#include "base/log.h"
+#include "http/monitoring.h"
+#include "io/event_loop.h"
+#include "meta/epoch_services.h"
+#include "meta/recovery.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kEpochRetryDelay = 200ms;
+
+Result<wire::EmptyT> ToReply(const Status& status) {
+  return status.transform([] { return wire::EmptyT{}; });
+}
+
+template <typename Reply>
+Result<Reply> ToReply(Result<Reply> reply) {
+  return reply;
+}
+
+Task<Result<wire::CollectReplyT>> CollectGarbage(Collector& collector,
+                                                 const wire::CollectRequestT& request) {
+  return collector.Collect(request.is_dry_run ? CollectionMode::kDryRun : CollectionMode::kFull);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<MetaService>>> MetaService::Start(Runtime& runtime, MetaConfig config,
+                                                              MetaDependencies dependencies) {
+  auto service = std::make_unique<MetaService>(runtime, std::move(config), std::move(dependencies));
+  co_return service->OpenAndListen().transform([&] { return std::move(service); });
+}
+
+MetaService::MetaService(Runtime& runtime, MetaConfig config, MetaDependencies dependencies)
+    : runtime_(runtime),
+      config_(std::move(config)),
+      catalog_(std::move(dependencies.catalog)),
+      source_(std::move(dependencies.source)),
+      server_(runtime) {}
+
+MetaService::~MetaService() = default;
+
+Status MetaService::OpenAndListen() {
+  const Result<Security> security = LoadSecurity(config_.security);
+  if (!security) return std::unexpected(security.error());
+  auto catalog = catalog_ ? std::move(catalog_) : OpenEtcdCatalog(runtime_, config_.etcd);
+  if (!catalog) return std::unexpected(catalog.error());
+  catalog_ = std::move(*catalog);
+  auto source = source_ ? std::move(source_) : OpenSourceStore(runtime_, config_.source, *security);
+  if (!source) return std::unexpected(source.error());
+  source_ = std::move(*source);
+
+  RegisterMethods();
+  const Result<Address> address = server_.Listen(config_.listen, {.security = *security});
+  if (!address) return std::unexpected(address.error());
+  address_ = *address;
+  tasks_.Spawn(FollowEpochs());
+  const auto check_readiness = [this]() -> Status {
+    // A node that waits for `tidepool recover` must be reachable.
+    if (services_ || startup_error_.code == ErrorCode::kConflict) return {};
+    return std::unexpected(startup_error_);
+  };
+  return StartMonitoring(runtime_, tasks_,
+                         {.listen = config_.metrics_listen,
+                          .security = *security,
+                          .write_metrics = std::bind_front(&MetaService::WriteMetrics, this),
+                          .check_readiness = check_readiness});
+}
+
+template <typename Request, typename Reply, typename Component, typename Function>
+void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
+                                      Function function) {
+  const auto invoke = [=](EpochServices& services, Request request, const PeerIdentity& peer) {
+    auto& target = std::invoke(component, services);
+    if constexpr (std::is_invocable_v<Function, decltype(target), Request>) {
+      return std::invoke(function, target, std::move(request));
+    } else {
+      return std::invoke(function, target, std::move(request), peer);
+    }
+  };
+  RegisterControlMethod(
+      server_, method,
+      [this, invoke](Request request, const PeerIdentity& peer) -> Task<Result<Reply>> {
+        request_count_.Add();
+        Result<Reply> reply;
+        if (const std::shared_ptr<EpochServices> services = services_) {
+          reply = ToReply(co_await invoke(*services, std::move(request), peer));
+        } else {
+          reply = MakeError(ErrorCode::kUnavailable, "{}", startup_error_.message);
+        }
+        if (!reply && reply.error().IsRetryable()) failure_count_.Add();
+        co_return reply;
+      });
+}
+
+void MetaService::RegisterMethods() {
+  using Services = EpochServices;
+  RegisterControlPing(server_);
+  RegisterEpochMethod(kHeartbeat, std::identity(), &Services::HandleHeartbeat);
+  RegisterEpochMethod(kGetMembers, &Services::membership,
+                      [](Membership& membership,
+                         wire::MemberRequestT request) static -> Task<Result<wire::MemberUpdateT>> {
+                        co_return membership.MakeUpdate(request);
+                      });
+  RegisterEpochMethod(kOpenVersion, &Services::process_pins, &ProcessPinService::OpenVersion);
+  RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
+                      &ProcessPinService::ReleasePins);
+  RegisterEpochMethod(kSynchronizePins, &Services::process_pins,
+                      &ProcessPinService::SynchronizePins);
+  RegisterEpochMethod(kReleaseHost, &Services::process_pins, &ProcessPinService::ReleaseHost);
+  RegisterEpochMethod(kCreateNamedPin, &Services::named_pins, &NamedPinService::CreatePin);
+  RegisterEpochMethod(kReleaseNamedPin, &Services::named_pins, &NamedPinService::ReleasePin);
+  RegisterEpochMethod(kListPins, &Services::named_pins, &NamedPinService::ListPins);
+  RegisterEpochMethod(kBeginDraft, &Services::drafts, &DraftService::BeginDraft);
+  RegisterEpochMethod(kJoinDraft, &Services::drafts, &DraftService::JoinDraft);
+  RegisterEpochMethod(kFinishWriter, &Services::drafts, &DraftService::FinishWriter);
+  RegisterEpochMethod(kCommitDraft, &Services::drafts, &DraftService::CommitDraft);
+  RegisterEpochMethod(kAbortDraft, &Services::drafts, &DraftService::AbortDraft);
+  RegisterEpochMethod(
+      kListDatasets, &Services::versions,
+      [](VersionService& versions, const wire::EmptyT&) { return versions.ListDatasets(); });
+  RegisterEpochMethod(kListVersions, &Services::versions, &VersionService::ListVersions);
+  RegisterEpochMethod(kDeleteVersion, &Services::versions, &VersionService::DeleteVersion);
+  RegisterEpochMethod(kSetRetention, &Services::versions, &VersionService::SetRetention);
+  RegisterEpochMethod(kCollectGarbage, &Services::collector, &CollectGarbage);
+  RegisterControlMethod(
+      server_, kGetClusterStatus,
+      [this](const wire::EmptyT&, const PeerIdentity&) { return GetClusterStatus(); });
+  RegisterControlMethod(server_, kRecoverCatalog, [this](const wire::EmptyT&, const PeerIdentity&) {
+    return RecoverCatalog(*catalog_, *source_, runtime_.random());
+  });
+}
+
+Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
+  wire::ClusterStatusT status{.source = DescribeSource(config_.source)};
+  const std::shared_ptr<EpochServices> services = services_;
+  if (!services) {
+    const Result<EpochRecord> epoch =
+        co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
+    if (epoch) co_return MakeError(ErrorCode::kUnavailable, "{}", startup_error_.message);
+    if (epoch.error().code != ErrorCode::kConflict) co_return std::unexpected(epoch.error());
+    status.needs_recovery = true;
+    co_return status;
+  }
+  const Result<std::set<std::string>> awaited_hosts =
+      co_await ReadAwaitedHosts(services->context.catalog);
+  if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
+  status.cluster_id = services->context.catalog.epoch().cluster_id;
+  status.awaited_hosts.assign_range(*awaited_hosts);
+  status.nodes = services->membership.GetNodeStatuses();
+  co_return status;
+}
+
+Task<> MetaService::FollowEpochs() {
+  while (true) {
+    Error error = (co_await RunEpoch()).error();
+    if (error.code == ErrorCode::kConflict) error.message += "; run `tidepool recover`";
+    if (error.message != startup_error_.message)
+      LogWarning("not serving", {{"reason", error.message}});
+    startup_error_ = std::move(error);
+    co_await runtime_.clock().Sleep(kEpochRetryDelay);
+  }
+}
+
+Task<std::unexpected<Error>> MetaService::RunEpoch() {
+  const Result<EpochRecord> epoch = co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
+  if (!epoch) co_return std::unexpected(epoch.error());
+  const auto services =
+      std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch);
+  if (const Status status = co_await services->Start(); !status)
+    co_return std::unexpected(status.error());
+  LogInfo("serving",
+          {{"address", address_}, {"cluster", epoch->cluster_id}, {"epoch", epoch->number}});
+  services_ = services;
+  co_await services->context.catalog.ended().Wait();
+  services_.reset();
+  co_return MakeError(ErrorCode::kUnavailable, "the catalog was emptied, restored or recovered");
+}
+
+void MetaService::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("tidepool_meta_requests_total", "Requests received.", request_count_.value());
+  writer.AddCounter("tidepool_meta_failures_total", "Requests that failed with a retryable error.",
+                    failure_count_.value());
+  writer.AddGauge("tidepool_meta_connections", "Open client connections.",
+                  server_.connection_count());
+  writer.AddGauge("tidepool_meta_needs_recovery", "1 if the catalog does not match the source.",
+                  !services_ && startup_error_.code == ErrorCode::kConflict);
+  if (!services_) return;
+  for (const bool is_available : {true, false}) {
+    writer.AddGauge("tidepool_meta_members", "Nodes in the member list.",
+                    services_->membership.CountMembers(is_available),
+                    {{"state", is_available ? "available" : "unavailable"}});
+  }
+  writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",
+                  services_->context.catalog.latest_revision());
+  writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",
+                    services_->collector.freed_bytes());
+}
+
+Status RunMeta(const MetaConfig& config) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  Task<> shutdown = loop->WaitForShutdownSignal();
+  const Result<std::unique_ptr<MetaService>> service = loop->Run(MetaService::Start(*loop, config));
+  if (service) loop->Run(std::move(shutdown));
+  return DiscardValue(service);
+}
+
+}  // namespace tidepool

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+
+#include "base/metrics.h"
+#include "control/protocol.h"
+#include "meta/catalog.h"
+#include "meta/meta_config.h"
+#include "rpc/rpc_server.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+class EpochServices;
+
+// Replacements for what MetaConfig describes. Simulations pass a MemoryCatalog.
+struct MetaDependencies {
+  std::unique_ptr<Catalog> catalog;
+  std::unique_ptr<SourceStore> source;
+};
+
+// One node of the metadata service. It has no durable state and no leader: any node serves any
+// request, and destroying one at any time is a crash that the others tolerate. Not thread-safe.
+class MetaService {
+ public:
+  // Returns once it listens. It answers with kUnavailable until it has verified that the catalog
+  // matches the source.
+  static Task<Result<std::unique_ptr<MetaService>>> Start(Runtime& runtime, MetaConfig config,
+                                                          MetaDependencies dependencies = {});
+  MetaService(Runtime& runtime, MetaConfig config, MetaDependencies dependencies);
+  ~MetaService();
+
+  [[nodiscard]] const Address& address() const { return address_; }
+
+ private:
+  Status OpenAndListen();
+  void RegisterMethods();
+  // Serves `method` with `(services.*component).*function`, which may omit the peer parameter.
+  template <typename Request, typename Reply, typename Component, typename Function>
+  void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
+                           Function function);
+  Task<Result<wire::ClusterStatusT>> GetClusterStatus();
+  // Runs the services of each epoch until it ends.
+  Task<> FollowEpochs();
+  // Returns why the epoch could not start, or ended.
+  Task<std::unexpected<Error>> RunEpoch();
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  Runtime& runtime_;
+  MetaConfig config_;
+  std::unique_ptr<Catalog> catalog_;
+  std::unique_ptr<SourceStore> source_;
+  // Null between epochs. Running requests share ownership.
+  std::shared_ptr<EpochServices> services_;
+  // Why `services_` is null. kConflict means that the catalog needs a recovery.
+  Error startup_error_{ErrorCode::kUnavailable, "the metadata node is starting"};
+  Address address_;
+  Counter request_count_;
+  Counter failure_count_;
+  RpcServer server_;
+  TaskGroup tasks_;
+};
+
+// Runs a metadata node until SIGINT or SIGTERM.
+Status RunMeta(const MetaConfig& config);
+
+}  // namespace tidepool

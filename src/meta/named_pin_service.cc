@@ -1,0 +1,157 @@
+#include "meta/named_pin_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/protocol.h"
+#include "meta/process_pin_service.h"
+#include "tidepool/dataset_path.h"
+
+namespace tidepool {
+namespace {
+
+uint64_t GetVersionBytes(const DatasetState& state, uint64_t number) {
+  const VersionRecord* version = state.FindVersion(number);
+  return version == nullptr ? 0 : version->total_bytes;
+}
+
+wire::PinT EncodeNamedPin(const DatasetState& state, const NamedPinRecord& pin) {
+  return {.dataset = state.name,
+          .version = pin.version,
+          .name = pin.name,
+          .id = pin.id,
+          .holder = pin.owner,
+          .held_bytes = GetVersionBytes(state, pin.version),
+          .created_at_ms = pin.created_at_ms};
+}
+
+Status ValidateRequest(const wire::NamedPinRequestT& request) {
+  if (Status valid = ValidateLabel("pin name", request.name); !valid) return valid;
+  if (ParseProcessPinName(request.name)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "pin name '{}' has the form that process pins use", request.name);
+  }
+  return ValidateId("pin id", request.id);
+}
+
+Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
+                                       const wire::NamedPinRequestT& request) {
+  const DatasetState& state = transaction.state();
+  const auto* existing = state.FindRecord<NamedPinRecord>(request.id);
+  if (existing == nullptr) existing = state.FindNamedPin(request.name);
+  if (existing != nullptr) {
+    return CheckPinVersion(*existing, request.version).transform([&] {
+      return wire::PinListT{.pins = {EncodeNamedPin(state, *existing)}};
+    });
+  }
+  const Result<const VersionRecord*> version = state.ResolveVersion(request.version);
+  if (!version) return std::unexpected(version.error());
+  if (request.release_count != state.head.release_count)
+    return wire::PinListT{.release_count = state.head.release_count};
+  const auto pin_count =
+      std::ranges::count(state.GetRecords<NamedPinRecord>(), false, &NamedPinRecord::IsTombstone);
+  if (std::cmp_greater_equal(pin_count, kMaxNamedPinsPerDataset)) {
+    return MakeError(ErrorCode::kOutOfRange, "dataset '{}' has reached the limit of {} named pins",
+                     state.name, pin_count);
+  }
+  const NamedPinRecord pin{.id = request.id,
+                           .name = request.name,
+                           .version = (*version)->number,
+                           .owner = request.owner,
+                           .created_at_ms = transaction.now_ms()};
+  transaction.PutRecord(pin);
+  return wire::PinListT{.pins = {EncodeNamedPin(transaction.state(), pin)}};
+}
+
+}  // namespace
+
+Status CheckPinVersion(const NamedPinRecord& pin, uint64_t requested_version) {
+  if (requested_version == kLatestVersion || requested_version == pin.version) return {};
+  return MakeError(ErrorCode::kConflict, "pin '{}' holds version {}, not version {}", pin.name,
+                   pin.version, requested_version);
+}
+
+Task<Result<wire::PinListT>> NamedPinService::CreatePin(wire::NamedPinRequestT request,
+                                                        const PeerIdentity& peer) {
+  if (const Status valid = ValidateRequest(request); !valid)
+    co_return std::unexpected(valid.error());
+  if (request.owner.empty() || !peer.roles.Contains(Role::kNode)) request.owner = peer.name;
+  Result<wire::PinListT> reply = co_await context_.datasets.UpdateRecords(
+      request.dataset, 1,
+      [&](DatasetTransaction& transaction) { return FindOrCreatePin(transaction, request); });
+  if (!reply || reply->pins.empty()) co_return reply;
+  co_return (co_await context_.records.RollForward(request.dataset)).transform([&] {
+    return *reply;
+  });
+}
+
+Task<Status> NamedPinService::ReleasePin(wire::NamedReleaseRequestT request,
+                                         const PeerIdentity& peer) {
+  if (Status valid = ValidateId("request id", request.request_id); !valid) co_return valid;
+  // Returns whether the release is this request's rather than a concurrent one's.
+  const auto start_release = [&](DatasetTransaction& transaction) -> Result<bool> {
+    const auto* pin = transaction.state().FindRecord<NamedPinRecord>(request.id);
+    if (pin == nullptr) return false;
+    if (const Status allowed = CheckPinOwner(peer, pin->owner, pin->name); !allowed)
+      return std::unexpected(allowed.error());
+    if (pin->state >= NamedPinState::kReleasing)
+      return pin->release_request_id == request.request_id;
+    NamedPinRecord released = *pin;
+    released.release_request_id = request.request_id;
+    transaction.SetRecordState(std::move(released), NamedPinState::kReleasing);
+    return true;
+  };
+  const Result<bool> is_own =
+      co_await context_.datasets.UpdateRecords(request.dataset, 1, start_release);
+  if (!is_own) co_return std::unexpected(is_own.error());
+  const Status status = co_await context_.records.RollForward(request.dataset);
+  if (!status || *is_own) co_return status;
+  co_return MakeMissingPinError(request.dataset, request.name);
+}
+
+Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query) {
+  wire::PinListT list;
+  if (!query.name.empty() && !ParseProcessPinName(query.name)) {
+    const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(query.dataset);
+    if (!state) co_return std::unexpected(state.error());
+    if (const NamedPinRecord* pin = (*state)->FindNamedPin(query.name))
+      list.pins = {EncodeNamedPin(**state, *pin)};
+    co_return list;
+  }
+  std::vector<std::string> datasets = {query.dataset};
+  if (query.dataset.empty()) {
+    const auto states = co_await context_.datasets.ReadAllStates();
+    if (!states) co_return std::unexpected(states.error());
+    datasets.assign_range(*states | std::views::transform(&DatasetState::name));
+  }
+  for (const std::string& dataset : datasets) {
+    if (const Status status = co_await AppendPins(dataset, list.pins); !status)
+      co_return std::unexpected(status.error());
+  }
+  std::erase_if(list.pins, [&](const wire::PinT& pin) {
+    return !query.name.empty() && pin.name != query.name;
+  });
+  co_return list;
+}
+
+Task<Status> NamedPinService::AppendPins(const std::string& dataset,
+                                         std::vector<wire::PinT>& pins) {
+  const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
+  if (!state) co_return std::unexpected(state.error());
+  for (const NamedPinRecord& pin : (*state)->GetRecords<NamedPinRecord>()) {
+    if (!pin.IsTombstone()) pins.push_back(EncodeNamedPin(**state, pin));
+  }
+  co_return co_await ScanPinGroups(context_.catalog, dataset, [&](const wire::PinGroupT& group) {
+    for (const wire::HolderT& holder : group.holders) {
+      pins.push_back({.dataset = dataset,
+                      .version = group.version,
+                      .name = FormatProcessPinName(group.id, holder.index),
+                      .holder = std::format("{} pid {}", GetReportingHost(group), holder.pid),
+                      .is_stale = membership_.IsStale(group),
+                      .held_bytes = GetVersionBytes(**state, group.version),
+                      .created_at_ms = group.created_at_ms});
+    }
+  });
+}
+
+}  // namespace tidepool

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "meta/membership.h"
+#include "meta/service_context.h"
+
+namespace tidepool {
+
+inline constexpr size_t kMaxNamedPinsPerDataset = 10'000;
+
+// Fails with kConflict if `requested_version` is a number other than the version of `pin`.
+Status CheckPinVersion(const NamedPinRecord& pin, uint64_t requested_version);
+
+// Named pins, and the listing of pins of both kinds. See control/protocol.h for the operations.
+class NamedPinService {
+ public:
+  NamedPinService(ServiceContext& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  Task<Result<wire::PinListT>> CreatePin(wire::NamedPinRequestT request, const PeerIdentity& peer);
+  Task<Status> ReleasePin(wire::NamedReleaseRequestT request, const PeerIdentity& peer);
+  Task<Result<wire::PinListT>> ListPins(wire::PinQueryT query);
+
+ private:
+  Task<Status> AppendPins(const std::string& dataset, std::vector<wire::PinT>& pins);
+
+  ServiceContext& context_;
+  const Membership& membership_;
+};
+
+}  // namespace tidepool

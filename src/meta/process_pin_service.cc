@@ -1,0 +1,261 @@
+#include "meta/process_pin_service.h"
+
+#include <algorithm>
+
+#include "base/base64.h"
+#include "control/protocol.h"
+#include "meta/named_pin_service.h"
+#include "meta/source_records.h"
+#include "meta/version_service.h"
+
+namespace tidepool {
+namespace {
+
+// While pins keep changing, scans of the index take at most a tenth of the time.
+constexpr int kScanDelayFactor = 9;
+constexpr Duration kMaxScanDelay = 5s;
+
+Result<wire::PinGroupT> DecodeGroup(const std::string& value) {
+  return Deserialize<wire::PinGroupT>(AsBytes(value));
+}
+
+// Only a node may name the owners of pins, which it has authenticated itself.
+Status AuthorizeGroup(wire::PinGroupT& group, const PeerIdentity& peer) {
+  constexpr size_t kMaxGroupSize = size_t{12} << 10;
+  if (group.holders.empty() || Serialize(group).size() > kMaxGroupSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "an open request needs a holder and at most {} bytes", kMaxGroupSize);
+  }
+  group.is_direct = group.is_direct || !peer.roles.Contains(Role::kNode);
+  if (group.is_direct) {
+    for (wire::HolderT& holder : group.holders) holder.owner = peer.name;
+  }
+  return ValidateLabel("pin group id", group.id).and_then([&] {
+    return ValidateLabel("host", group.host);
+  });
+}
+
+bool HasPin(const DatasetTransaction& transaction, const ProcessPinName& pin, uint64_t version) {
+  const auto group =
+      DecodeGroup(transaction.GetValue(GetPinGroupKey(transaction.state().name, pin.group_id)));
+  return group && group->version == version &&
+         std::ranges::contains(group->holders, pin.index, &wire::HolderT::index);
+}
+
+// A pin that was restored from a snapshot can refer to a version that has been collected.
+Result<const VersionRecord*> FindPinnedVersion(const DatasetState& state, uint64_t number) {
+  const VersionRecord* version = state.FindVersion(number);
+  if (version != nullptr && version->state == VersionState::kDeleted) return version;
+  return state.ResolveVersion(number);
+}
+
+Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction,
+                                           const wire::PinGroupT& request) {
+  const DatasetState& state = transaction.state();
+  if (!request.named_pin.empty()) {
+    const NamedPinRecord* pin = state.FindNamedPin(request.named_pin);
+    // The caller then creates the pin, which also completes a pending creation.
+    if (pin == nullptr || pin->state == NamedPinState::kCreating)
+      return MakeMissingPinError(state.name, request.named_pin);
+    return CheckPinVersion(*pin, request.version).and_then([&] {
+      return FindPinnedVersion(state, pin->version);
+    });
+  }
+  const std::optional<ProcessPinName> parent = ParseProcessPinName(request.parent_pin);
+  if (parent && HasPin(transaction, *parent, request.version))
+    return FindPinnedVersion(state, request.version);
+  return state.ResolveVersion(request.version);
+}
+
+void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
+              const VersionRecord& version) {
+  group.version = version.number;
+  group.created_at_ms = transaction.now_ms();
+  group.named_pin.clear();
+  group.parent_pin.clear();
+  transaction.PutValue(GetPinGroupKey(group.dataset, group.id), SerializeToString(group));
+  if (version.IsVisible()) return;
+  VersionRecord changed = version;
+  ++changed.late_pin_count;
+  transaction.PutRecord(changed);
+}
+
+Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
+                     const std::set<uint32_t>& indexes, const PeerIdentity& peer) {
+  if (transaction.GetValue(key).empty()) return {};
+  Result<wire::PinGroupT> group = DecodeGroup(transaction.GetValue(key));
+  if (!group) return std::unexpected(group.error());
+  const auto is_released = [&](const wire::HolderT& holder) {
+    return indexes.contains(holder.index);
+  };
+  for (const wire::HolderT& holder : group->holders) {
+    // A node has checked the owner itself, or has proof that the holder exited.
+    if (!is_released(holder) || peer.roles.Contains(Role::kNode)) continue;
+    const std::string pin = FormatProcessPinName(group->id, holder.index);
+    if (Status allowed = CheckPinOwner(peer, holder.owner, pin); !allowed) return allowed;
+  }
+  if (std::erase_if(group->holders, is_released) == 0) return {};
+  if (group->holders.empty()) {
+    transaction.DeleteValue(key);
+  } else {
+    transaction.PutValue(key, SerializeToString(*group));
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
+                           std::function<void(wire::PinGroupT)> visit) {
+  return catalog.ScanPrefix(dataset.empty() ? kAllPinGroupsPrefix : GetPinGroupKey(dataset),
+                            [visit = std::move(visit)](CatalogEntry& entry) {
+                              return DecodeGroup(entry.value).transform(visit);
+                            });
+}
+
+ProcessPinService::ProcessPinService(ServiceContext& context, HostRegistry& hosts)
+    : context_(context),
+      hosts_(hosts),
+      index_refreshes_({}, [this](const auto&, const auto&) { return RefreshIndex(); }) {}
+
+Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT group,
+                                                            const PeerIdentity& peer) {
+  if (const Status valid = AuthorizeGroup(group, peer); !valid)
+    co_return std::unexpected(valid.error());
+  co_await hosts_.AddHostAndWait(GetReportingHost(group));
+
+  std::vector<std::string> keys = {GetPinGroupKey(group.dataset, group.id)};
+  if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
+    keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
+  }
+  const auto create_pins = [&](DatasetTransaction& transaction) -> Result<wire::VersionT> {
+    // A retry gets the version of the first attempt, even if `latest` has moved.
+    const Result<wire::PinGroupT> existing = DecodeGroup(transaction.GetValue(keys.front()));
+    const Result<const VersionRecord*> version =
+        existing ? FindPinnedVersion(transaction.state(), existing->version)
+                 : SelectVersion(transaction, group);
+    if (!version) return std::unexpected(version.error());
+    wire::VersionT plan = EncodeVersion(group.dataset, **version);
+    plan.manifest_root = DecodeBase64((*version)->manifest_root_base64);
+    plan.source = context_.source_location;
+    if (!existing) PutGroup(transaction, group, **version);
+    return plan;
+  };
+  co_return co_await context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
+}
+
+Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
+                                            const PeerIdentity& peer) {
+  if (request.pins.size() > kMaxPinsPerRequest) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a request releases at most {} pins",
+                        kMaxPinsPerRequest);
+  }
+  std::map<std::string, std::set<uint32_t>> indexes_by_key;
+  for (const std::string& pin : request.pins) {
+    if (Status valid = ValidateLabel("pin name", pin); !valid) co_return valid;
+    if (const std::optional<ProcessPinName> name = ParseProcessPinName(pin)) {
+      indexes_by_key[GetPinGroupKey(request.dataset, name->group_id)].insert(name->index);
+    }
+  }
+  std::vector<Task<Status>> releases;
+  releases.reserve(indexes_by_key.size());
+  for (const auto& [key, indexes] : indexes_by_key) {
+    releases.push_back(context_.datasets.UpdateKeys(
+        request.dataset, {key}, [key, indexes, &peer](DatasetTransaction& transaction) {
+          return RemoveHolders(transaction, key, indexes, peer);
+        }));
+  }
+  for (const Status& status : co_await WhenAll(std::move(releases))) {
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
+Task<Status> ProcessPinService::RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer) {
+  if (Status valid = AuthorizeGroup(group, peer); !valid) co_return valid;
+  co_await hosts_.AddHostAndWait(GetReportingHost(group));
+  const std::string key = GetPinGroupKey(group.dataset, group.id);
+  const auto restore_pins = [&](DatasetTransaction& transaction) -> Status {
+    const auto version = FindPinnedVersion(transaction.state(), group.version);
+    if (version && (*version)->is_recovered && transaction.GetValue(key).empty())
+      PutGroup(transaction, group, **version);
+    return {};
+  };
+  co_return co_await context_.datasets.UpdateKeys(group.dataset, {key}, restore_pins);
+}
+
+Task<Result<wire::HostPinsT>> ProcessPinService::SynchronizePins(wire::HostPinsT request,
+                                                                 const PeerIdentity& peer) {
+  wire::HostPinsT reply{.epoch = context_.catalog.epoch().number};
+  if (request.epoch != reply.epoch) co_return reply;
+  Status status = co_await ForEachConcurrently(
+      request.groups.size(), kMaxPinsPerRequest,
+      [&](size_t index) { return RestoreGroup(std::move(request.groups[index]), peer); });
+  if (status) status = co_await index_refreshes_.Submit({}, {});
+  reply.is_complete = !index_.awaited_hosts.contains(request.host);
+  if (status && !reply.is_complete && request.is_complete && peer.roles.Contains(Role::kNode)) {
+    co_await hosts_.AddHostAndWait(request.host);
+    status = co_await StopAwaitingHost(request.host);
+  }
+  if (!status) co_return std::unexpected(status.error());
+  for (const std::string& host : {request.host, std::string()}) {
+    const auto groups = index_.groups.find({request.boot_id, host});
+    if (groups != index_.groups.end()) reply.groups.append_range(groups->second);
+  }
+  co_return reply;
+}
+
+Task<Status> ProcessPinService::RefreshIndex() {
+  Clock& clock = context_.runtime.clock();
+  co_await clock.SleepUntil(next_scan_time_);
+  const Result<CatalogReply> current = co_await context_.catalog.Execute({});
+  if (!current || current->revision == index_.revision) co_return DiscardValue(current);
+
+  const TimePoint start = clock.Now();
+  Result<std::set<std::string>> awaited_hosts = co_await ReadAwaitedHosts(context_.catalog);
+  if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
+  PinIndex index{.revision = current->revision, .awaited_hosts = std::move(*awaited_hosts)};
+  const Status status = co_await ScanPinGroups(context_.catalog, {}, [&](wire::PinGroupT group) {
+    const std::pair key(group.holders.front().boot_id, group.is_direct ? "" : group.host);
+    index.groups[key].push_back(std::move(group));
+  });
+  if (!status) co_return status;
+  index_ = std::move(index);
+  next_scan_time_ = clock.Now() + std::min(kScanDelayFactor * (clock.Now() - start), kMaxScanDelay);
+  co_return {};
+}
+
+Task<Status> ProcessPinService::StopAwaitingHost(const std::string& host) {
+  KeyRange remaining = MakePrefixRange(GetAwaitedHostKey());
+  remaining.limit = 1;
+  Result<CatalogReply> reply =
+      co_await context_.catalog.Execute({.deletes = {{.begin = GetAwaitedHostKey(host)}}});
+  if (reply) reply = co_await context_.catalog.Execute({.reads = {remaining}});
+  if (!reply || !reply->reads.front().empty()) co_return DiscardValue(reply);
+  // The next recovery waits only for the hosts that were seen in this epoch.
+  co_return co_await context_.source.Delete(
+      GetHostListPath(context_.catalog.epoch(), kAwaitedHostsBatch));
+}
+
+Task<Status> ProcessPinService::ReleaseHost(wire::HostRequestT request) {
+  std::vector<KeyRange> keys;
+  const Status status =
+      co_await ScanPinGroups(context_.catalog, {}, [&](const wire::PinGroupT& group) {
+        if (GetReportingHost(group) == request.host)
+          keys.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
+      });
+  if (!status) co_return status;
+  for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
+    const auto reply =
+        co_await context_.catalog.Execute({.deletes = std::ranges::to<std::vector>(chunk)});
+    if (!reply) co_return std::unexpected(reply.error());
+  }
+  const Result<std::set<std::string>> awaited_hosts = co_await ReadAwaitedHosts(context_.catalog);
+  if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
+  if (awaited_hosts->contains(request.host)) co_return co_await StopAwaitingHost(request.host);
+  if (!keys.empty()) co_return {};
+  co_return MakeError(ErrorCode::kNotFound, "host {:?} has no pins and no recovery waits for it",
+                      request.host);
+}
+
+}  // namespace tidepool

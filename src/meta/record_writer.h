@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "meta/dataset_store.h"
+#include "meta/epoch_catalog.h"
+
+namespace tidepool {
+
+// Rolls pending changes forward (see records.h): writes their records to the source, and then makes
+// them final in the catalog. Any metadata node may do this for any change, any number of times.
+class RecordWriter {
+ public:
+  RecordWriter(EpochCatalog& catalog, DatasetStore& datasets, SourceStore& source);
+
+  // Completes every change of `dataset` that was pending at the call, and applies its retention.
+  // Errors are retryable, because the changes stay pending.
+  Task<Status> RollForward(std::string dataset) { return batcher_.Submit(std::move(dataset), {}); }
+
+  // Writes the record of `version` in its present state.
+  Task<Status> WriteVersion(std::string dataset, VersionRecord version);
+
+ private:
+  struct Changes;
+
+  Task<Status> CompleteAllChanges(const std::string& dataset);
+  Task<Status> WriteChanges(const std::string& dataset, const Changes& changes);
+
+  EpochCatalog& catalog_;
+  DatasetStore& datasets_;
+  SourceStore& source_;
+  Batcher<std::monostate, void> batcher_;
+};
+
+}  // namespace tidepool

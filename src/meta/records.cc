@@ -1,0 +1,114 @@
+#include "meta/records.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace tidepool {
+
+// NOLINTBEGIN: the library's macros define the conversions.
+NLOHMANN_JSON_SERIALIZE_ENUM(VersionState, {{VersionState::kCommitting, "committing"},
+                                            {VersionState::kLive, "live"},
+                                            {VersionState::kDeleting, "deleting"},
+                                            {VersionState::kDeleted, "deleted"},
+                                            {VersionState::kCollecting, "collecting"},
+                                            {VersionState::kCollected, "collected"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(DraftState, {{DraftState::kOpen, "open"},
+                                          {DraftState::kCommitted, "committed"},
+                                          {DraftState::kAborted, "aborted"},
+                                          {DraftState::kCollected, "collected"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(NamedPinState, {{NamedPinState::kCreating, "creating"},
+                                             {NamedPinState::kActive, "active"},
+                                             {NamedPinState::kReleasing, "releasing"},
+                                             {NamedPinState::kReleased, "released"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(ClusterState, {{ClusterState::kRecovering, "recovering"},
+                                            {ClusterState::kActivating, "activating"},
+                                            {ClusterState::kReady, "ready"},
+                                            {ClusterState::kOutdated, "outdated"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole,
+                             {{NodeRole::kHost, "host"}, {NodeRole::kRegional, "regional"}})
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionRecord, number, state, attempt, draft, writers_digest,
+                                   manifest_root_base64, object_count, total_bytes, is_checkpoint,
+                                   published_at_ms, delete_request_id, late_pin_count, is_recovered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DraftRecord, attempt, state, name, token, base_version,
+                                   is_checkpoint, created_at_ms, abort_reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
+                                   release_request_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetentionRecord, sequence, retain_count, request_id, is_pending)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetHead, last_version, attempt_count, release_count,
+                                   erase_count, retention)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberRecord, member, list_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostListRecord, hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WatermarkRecord, number)
+// NOLINTEND
+
+template <typename Record>
+std::string RecordCodec<Record>::Encode(const Record& record) {
+  nlohmann::json json = record;
+  json["format"] = kRecordFormatVersion;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <typename Record>
+Result<Record> RecordCodec<Record>::Decode(std::string_view text) try {
+  const nlohmann::json json = nlohmann::json::parse(text);
+  if (json.at("format") != kRecordFormatVersion) {
+    return MakeError(ErrorCode::kMalformedData, "the record's format version is not {}",
+                     kRecordFormatVersion);
+  }
+  return json.get<Record>();
+} catch (const nlohmann::json::exception& error) {
+  return MakeError(ErrorCode::kMalformedData, "malformed record: {}", error.what());
+}
+
+template struct RecordCodec<VersionRecord>;
+template struct RecordCodec<DraftRecord>;
+template struct RecordCodec<NamedPinRecord>;
+template struct RecordCodec<RetentionRecord>;
+template struct RecordCodec<DatasetHead>;
+template struct RecordCodec<EpochRecord>;
+template struct RecordCodec<ClusterRecord>;
+template struct RecordCodec<MemberHead>;
+template struct RecordCodec<MemberRecord>;
+template struct RecordCodec<HostListRecord>;
+template struct RecordCodec<WatermarkRecord>;
+
+std::string FormatSequenceNumber(uint64_t number) { return std::format("{:012}", number); }
+
+int64_t ToUnixMilliseconds(WallTime time) { return time.time_since_epoch() / 1ms; }
+
+namespace {
+
+bool IsUtf8(std::string_view text) try {
+  return !nlohmann::json(text).dump().empty();
+} catch (const nlohmann::json::type_error&) {
+  return false;
+}
+
+}  // namespace
+
+Status ValidateLabel(std::string_view kind, std::string_view label) {
+  constexpr size_t kMaxLabelLength = 255;
+  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
+  if (label.empty() || label.size() > kMaxLabelLength || std::ranges::any_of(label, is_control) ||
+      !IsUtf8(label)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} {:?} must be 1 to {} bytes of UTF-8 without control characters", kind,
+                     label.substr(0, kMaxLabelLength), kMaxLabelLength);
+  }
+  return {};
+}
+
+Status ValidateId(std::string_view kind, std::string_view id) {
+  constexpr size_t kIdLength = 32;
+  if (id.size() == kIdLength && id.find_first_not_of("0123456789abcdef") == std::string_view::npos)
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{} {:?} must be {} hexadecimal digits", kind,
+                   id.substr(0, 2 * kIdLength), kIdLength);
+}
+
+}  // namespace tidepool

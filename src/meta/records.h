@@ -1,0 +1,186 @@
+// The records of the catalog, which are also its durable copies in the source tier.
+//
+// A change that must survive the loss of the catalog takes three steps: a pending state in the
+// catalog, a record in the source, and the final state in the catalog. Clients observe the change
+// at the third step. States only move forward, in the order of their declaration.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "format/members.h"
+
+namespace tidepool {
+
+inline constexpr int kRecordFormatVersion = 1;
+
+// Pads `number` so that the order of the strings is the order of the numbers.
+std::string FormatSequenceNumber(uint64_t number);
+int64_t ToUnixMilliseconds(WallTime time);
+
+enum class VersionState : uint8_t {
+  kCommitting,  // Pending: numbered, but not visible.
+  kLive,
+  kDeleting,    // Pending: still visible.
+  kDeleted,     // Opens only from an existing pin.
+  kCollecting,  // Can never be pinned again. Its blobs are being deleted.
+  kCollected,
+};
+
+struct VersionRecord {
+  static constexpr std::string_view kKind = "versions";
+
+  uint64_t number = 0;
+  VersionState state = VersionState::kCommitting;
+  std::string attempt;
+  std::string draft;
+  std::string writers_digest;
+  std::string manifest_root_base64;
+  uint64_t object_count = 0;
+  uint64_t total_bytes = 0;
+  bool is_checkpoint = false;
+  int64_t published_at_ms = 0;
+  std::string delete_request_id;
+  // Counts the pins taken after the deletion, so that they conflict with a running collector.
+  uint64_t late_pin_count = 0;
+  // Predates the latest recovery, so it may have process pins that the catalog has lost.
+  bool is_recovered = false;
+
+  [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
+  [[nodiscard]] bool IsVisible() const {
+    return state == VersionState::kLive || state == VersionState::kDeleting;
+  }
+  [[nodiscard]] bool IsPending() const {
+    return state == VersionState::kCommitting || state == VersionState::kDeleting;
+  }
+  [[nodiscard]] bool IsTombstone() const { return state == VersionState::kCollected; }
+};
+
+enum class DraftState : uint8_t { kOpen, kCommitted, kAborted, kCollected };
+
+// One attempt of a draft. Drafts have no copy in the source: a recovery aborts them.
+struct DraftRecord {
+  static constexpr std::string_view kKind = "drafts";
+
+  std::string attempt;
+  DraftState state = DraftState::kOpen;
+  std::string name;
+  std::string token;
+  uint64_t base_version = 0;  // Pinned while the draft is open. 0 without a base.
+  bool is_checkpoint = false;
+  int64_t created_at_ms = 0;
+  std::string abort_reason;
+
+  [[nodiscard]] std::string GetId() const { return attempt; }
+  [[nodiscard]] bool IsTombstone() const {
+    return state == DraftState::kCommitted || state == DraftState::kCollected;
+  }
+};
+
+enum class NamedPinState : uint8_t { kCreating, kActive, kReleasing, kReleased };
+
+struct NamedPinRecord {
+  static constexpr std::string_view kKind = "pins";
+
+  std::string id;
+  NamedPinState state = NamedPinState::kCreating;
+  std::string name;
+  uint64_t version = 0;
+  std::string owner;
+  int64_t created_at_ms = 0;
+  std::string release_request_id;
+
+  [[nodiscard]] std::string GetId() const { return id; }
+  [[nodiscard]] bool IsPending() const {
+    return state == NamedPinState::kCreating || state == NamedPinState::kReleasing;
+  }
+  [[nodiscard]] bool IsTombstone() const { return state == NamedPinState::kReleased; }
+};
+
+struct RetentionRecord {
+  static constexpr std::string_view kKind = "retention";
+
+  uint64_t sequence = 0;
+  uint64_t retain_count = 0;
+  std::string request_id;
+  bool is_pending = false;
+
+  [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(sequence); }
+};
+
+// Rewritten with every change to a dataset's records, so its revision is the dataset's revision.
+struct DatasetHead {
+  uint64_t last_version = 0;
+  uint64_t attempt_count = 0;
+  uint64_t release_count = 0;  // Of named pins.
+  uint64_t erase_count = 0;    // Of tombstones. A change invalidates incremental reads.
+  RetentionRecord retention;
+};
+
+// An epoch is the lifetime of one catalog, from initialization or a recovery to the next recovery.
+struct EpochRecord {
+  std::string cluster_id;
+  uint64_t number = 0;
+  std::string id;  // Names the directory of the epoch's records in the source.
+
+  bool operator==(const EpochRecord&) const = default;
+};
+
+enum class ClusterState : uint8_t {
+  kRecovering,
+  kActivating,  // Pending: the catalog is complete, and the source may not name its epoch yet.
+  kReady,
+  kOutdated,  // The source has changes that the catalog lacks.
+};
+
+struct ClusterRecord {
+  ClusterState state = ClusterState::kRecovering;
+  EpochRecord epoch;
+};
+
+struct MemberHead {
+  uint64_t number = 0;
+  uint64_t last_removal_number = 0;
+};
+
+struct MemberRecord {
+  Member member;
+  uint64_t list_number = 0;  // Of the last change.
+};
+
+struct HostListRecord {
+  std::vector<std::string> hosts;
+};
+
+struct WatermarkRecord {
+  uint64_t number = 0;
+};
+
+// Records are JSON objects with a "format" field. These are defined for every record above.
+template <typename Record>
+struct RecordCodec {
+  static std::string Encode(const Record& record);
+  static Result<Record> Decode(std::string_view text);
+};
+
+template <typename Record>
+std::string EncodeRecord(const Record& record) {
+  return RecordCodec<Record>::Encode(record);
+}
+
+// The empty value of an absent catalog key decodes as a default record.
+template <typename Record>
+Result<Record> DecodeRecord(std::string_view text) {
+  return text.empty() ? Record{} : RecordCodec<Record>::Decode(text);
+}
+
+// Accepts 1 to 255 bytes of UTF-8 without control characters. `kind` labels the error.
+Status ValidateLabel(std::string_view kind, std::string_view label);
+// Accepts the output of GenerateId.
+Status ValidateId(std::string_view kind, std::string_view id);
+
+}  // namespace tidepool

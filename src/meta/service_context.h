@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "meta/dataset_store.h"
+#include "meta/epoch_catalog.h"
+#include "meta/meta_config.h"
+#include "meta/record_writer.h"
+#include "source/manifest_io.h"
+
+namespace tidepool {
+
+// What the parts of the metadata service share during one epoch.
+struct ServiceContext {
+  Runtime& runtime;
+  const MetaConfig& config;
+  SourceStore& source;
+  EpochCatalog catalog;
+  DatasetStore datasets{runtime.clock(), catalog};
+  RecordWriter records{catalog, datasets, source};
+  std::string source_location = SerializeSourceLocation(config.source);
+
+  // Source reads retry until they are cancelled. These fail instead, so that a commit or a
+  // collection reports a stopped source.
+  [[nodiscard]] PageLoader MakeBoundedPageLoader() const {
+    return [this, load_page = MakePageLoader(source)](PageReference reference) {
+      return WithTimeout(runtime.clock(), config.source.retry_timeout,
+                         load_page(std::move(reference)));
+    };
+  }
+};
+
+}  // namespace tidepool

@@ -1,0 +1,87 @@
+#include "meta/source_records.h"
+
+#include <format>
+#include <ranges>
+#include <tuple>
+
+namespace tidepool {
+namespace {
+
+constexpr const char* kEpochsPrefix = "control/epochs/";
+
+// Parses "DATASET/KIND/ID.STAGE".
+std::optional<RecordPath> ParseRecordPath(std::string_view text) {
+  const auto parts = text | std::views::split('/') | std::ranges::to<std::vector<std::string>>();
+  if (parts.size() != 3) return std::nullopt;
+  const size_t separator = parts[2].find('.');
+  if (separator == std::string::npos || separator + 2 != parts[2].size()) return std::nullopt;
+  return RecordPath{parts[0], parts[1], parts[2].substr(0, separator), parts[2].back() - '0'};
+}
+
+}  // namespace
+
+std::string GetEpochPath(uint64_t number) { return kEpochsPrefix + FormatSequenceNumber(number); }
+
+std::string GetWatermarkPath(const EpochRecord& epoch) {
+  return std::format("control/{}/watermark", epoch.id);
+}
+
+std::string GetHostListPath(const EpochRecord& epoch, std::string_view batch) {
+  return std::format("control/{}/hosts/{}", epoch.id, batch);
+}
+
+std::string GetDatasetRecordsPrefix(const EpochRecord& epoch, std::string_view dataset) {
+  return std::format("control/{}/datasets/{}{}", epoch.id, dataset, dataset.empty() ? "" : "/");
+}
+
+std::string RecordPath::Format(const EpochRecord& epoch) const {
+  return std::format("{}{}/{}.{}", GetDatasetRecordsPrefix(epoch, dataset), kind, id, stage);
+}
+
+Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const EpochRecord& epoch,
+                                                      std::string dataset) {
+  const auto keys = co_await ListSourceKeys(source, GetDatasetRecordsPrefix(epoch, dataset));
+  if (!keys) co_return std::unexpected(keys.error());
+  const size_t prefix_length = GetDatasetRecordsPrefix(epoch).size();
+  const auto get_identity = [](const RecordPath& path) {
+    return std::tie(path.dataset, path.kind, path.id);
+  };
+  std::vector<RecordPath> paths;
+  for (const std::string_view key : *keys) {
+    std::optional<RecordPath> path = ParseRecordPath(key.substr(prefix_length));
+    if (!path)
+      co_return MakeError(ErrorCode::kMalformedData, "source object {:?} is not a record", key);
+    if (!paths.empty() && get_identity(paths.back()) == get_identity(*path)) paths.pop_back();
+    paths.push_back(std::move(*path));
+  }
+  co_return paths;
+}
+
+Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
+                               std::function<Task<Status>(std::vector<SourceObject>)> visit) {
+  for (SourceListing listing{.prefix = std::move(prefix)}; !listing.is_finished;) {
+    Result<std::vector<SourceObject>> page = co_await source.List(listing);
+    if (!page) co_return std::unexpected(page.error());
+    if (Status status = co_await visit(std::move(*page)); !status) co_return status;
+  }
+  co_return {};
+}
+
+Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix) {
+  std::vector<std::string> keys;
+  const auto append_keys = [&](std::vector<SourceObject> page) -> Task<Status> {
+    for (SourceObject& object : page) keys.push_back(std::move(object.key));
+    co_return {};
+  };
+  const Status status = co_await ForEachSourcePage(source, std::move(prefix), append_keys);
+  co_return status.transform([&] { return std::move(keys); });
+}
+
+Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source) {
+  const Result<std::vector<std::string>> keys = co_await ListSourceKeys(source, kEpochsPrefix);
+  if (!keys) co_return std::unexpected(keys.error());
+  if (keys->empty()) co_return std::nullopt;
+  co_return co_await ReadSourceRecord<EpochRecord>(source, keys->back());
+}
+
+}  // namespace tidepool

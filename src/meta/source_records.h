@@ -1,0 +1,85 @@
+// The catalog's durable copy in the source tier:
+//
+//   control/epochs/NUMBER                          the highest number is the current epoch
+//   control/EPOCH_ID/watermark
+//   control/EPOCH_ID/hosts/BATCH
+//   control/EPOCH_ID/datasets/DATASET/KIND/ID.STAGE
+//
+// A recovery copies the records to a new epoch, so a delayed write of the old one has no effect.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "meta/records.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+inline constexpr size_t kSourceRecordConcurrency = 32;
+
+std::string GetEpochPath(uint64_t number);
+std::string GetWatermarkPath(const EpochRecord& epoch);
+std::string GetHostListPath(const EpochRecord& epoch, std::string_view batch = {});
+// Returns the prefix of one dataset's records, or of all if `dataset` is empty.
+std::string GetDatasetRecordsPrefix(const EpochRecord& epoch, std::string_view dataset = {});
+
+// The parts of the path of a dataset's record. Among records with one id, the last stage counts.
+struct RecordPath {
+  std::string dataset;
+  std::string kind;
+  std::string id;
+  int stage = 0;  // The record's state as a number.
+
+  [[nodiscard]] std::string Format(const EpochRecord& epoch) const;
+};
+
+// Returns the paths of the last stages of one dataset's records, or of all if `dataset` is empty.
+Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const EpochRecord& epoch,
+                                                      std::string dataset);
+
+// Calls `visit` with each page of the objects below `prefix`.
+Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
+                               std::function<Task<Status>(std::vector<SourceObject>)> visit);
+Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix);
+
+// Returns nothing if the source has never belonged to a cluster.
+Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source);
+
+template <typename Record>
+Task<Result<Record>> ReadSourceRecord(SourceStore& source, std::string path) {
+  const Result<Record> record = (co_await source.Get(path)).and_then([](const Buffer& bytes) {
+    return RecordCodec<Record>::Decode(AsString(bytes.span()));
+  });
+  if (!record) co_return AddContext(record.error(), path);
+  co_return record;
+}
+
+template <typename Record>
+Task<Status> WriteSourceRecord(SourceStore& source, std::string path, const Record& record,
+                               bool if_absent = false) {
+  return source.Put(std::move(path), {Buffer::FromString(EncodeRecord(record))},
+                    {.if_absent = if_absent, .urgency = {.priority = Priority::kDemand}});
+}
+
+// Writes `record` unless `path` exists. Returns the record that is durably stored there.
+template <typename Record>
+Task<Result<Record>> CreateSourceRecord(SourceStore& source, std::string path, Record record) {
+  const Status status = co_await WriteSourceRecord(source, path, record, /*if_absent=*/true);
+  if (status) co_return record;
+  if (status.error().code != ErrorCode::kAlreadyExists) co_return AddContext(status.error(), path);
+  co_return co_await ReadSourceRecord<Record>(source, std::move(path));
+}
+
+template <typename Record>
+RecordPath GetRecordPath(std::string dataset, const Record& record) {
+  RecordPath path{std::move(dataset), std::string(Record::kKind), record.GetId()};
+  if constexpr (requires { record.state; }) path.stage = std::to_underlying(record.state);
+  return path;
+}
+
+}  // namespace tidepool
