@@ -1,0 +1,71 @@
+"""Fixtures that start real clusters and a real S3 server."""
+
+import contextlib
+import os
+import secrets
+import shutil
+
+import pytest
+
+from tests.support.cluster import Cluster
+from tests.support.minio import Minio
+
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+
+
+def destroy_cluster(cluster):
+    """Stops the cluster and deletes its bulk data, leaving the logs for a failed test."""
+    if (cluster.directory / "cluster.json").exists():
+        cluster.stop()
+    for pattern in ("*/data", "*/flash"):
+        for directory in cluster.directory.glob(pattern):
+            shutil.rmtree(directory)
+    cluster.check_logs()
+
+
+def yield_cluster_factory(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+
+        def start(*arguments, host_count=3, memory="64MiB", flash="128MiB", environment=None):
+            cluster = Cluster(tmp_path_factory.mktemp("cluster"), environment)
+            stack.callback(destroy_cluster, cluster)
+            cluster.start("--hosts", host_count, "--memory", memory, "--flash", flash, *arguments)
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """A function that starts a private cluster, with further arguments for `tidepool up`."""
+    yield from yield_cluster_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="session")
+def start_shared_cluster(tmp_path_factory):
+    """Like start_cluster, for clusters that last until the end of the test run."""
+    yield from yield_cluster_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="session")
+def cluster(start_shared_cluster, tmp_path_factory):
+    """Three hosts that tests share, and so must not disturb. It may import from any tmp_path."""
+    return start_shared_cluster("--import-root", tmp_path_factory.getbasetemp())
+
+
+@pytest.fixture
+def dataset():
+    """A dataset name that no other test uses. It is also a valid bucket name."""
+    return f"dataset-{secrets.token_hex(6)}"
+
+
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("minio")
+    server = Minio(directory)
+    try:
+        server.wait_until_ready()
+        yield server
+    finally:
+        server.stop()
+        shutil.rmtree(directory)
