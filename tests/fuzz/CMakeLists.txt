@@ -1,0 +1,21 @@
+if(NOT TIDEPOOL_BUILD_TESTS)
+  return()
+endif()
+
+add_library(fuzz_target OBJECT fuzz_target.cc)
+target_link_libraries(fuzz_target PUBLIC tidepool_read tidepool_source_server tidepool_sim)
+add_custom_target(fuzzers)
+
+# Every build compiles the targets, and only that of run.sh links them with libFuzzer.
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  if(CMAKE_CXX_FLAGS_RELEASE MATCHES fuzzer-no-link)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name})
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE fuzz_target)
+endforeach()

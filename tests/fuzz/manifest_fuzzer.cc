@@ -1,0 +1,40 @@
+// Parses a manifest page and follows everything that a reader takes from it.
+#include <cassert>
+
+#include "format/manifest_testing.h"
+#include "fuzz_target.h"
+
+namespace tidepool {
+
+std::vector<std::string> MakeSeedInputs() {
+  MemoryBlobStore store;
+  MemoryBlobStore::Changes changes = {
+      {"empty", ""}, {"large", GenerateContent(3 << 20, 1)}, {"removed", {}}, {"small", "text"}};
+  const ManifestRoot leaf = store.WriteFragment(changes);
+  for (int index = 0; index < 3000; ++index) changes.emplace_back(std::to_string(index), "x");
+  return {leaf, store.WriteFragment(changes)};
+}
+
+void RunInput(MutableByteView input) {
+  const auto parsed = ManifestPage::ParseRoot(AsString(input));
+  if (!parsed) return;
+  const ManifestPage& page = **parsed;
+  for (const ChildPage& child : page.children()) {
+    assert(page.FindChild(child.summary.first()) == &child);
+    std::ignore = child.reference.ToChunk({});
+  }
+  for (size_t index = 0; index < page.extent_count(); ++index) {
+    const auto extent = page.GetExtent(index);
+    assert(page.FindExtent({page.GetKey(index), extent.object_offset}));
+    if (extent.length == 0) continue;
+    assert(extent.object_offset < extent.object_size);
+    assert(extent.length <= extent.object_size - extent.object_offset);
+    assert(uint64_t{extent.segment_offset} + extent.length <= extent.segment->length);
+  }
+  for (const Segment& segment : page.segments()) {
+    const std::string table(segment.checksum_table ? segment.checksum_table->length : 0, 'x');
+    std::ignore = segment.MakeChunks(AsBytes(table), {});
+  }
+}
+
+}  // namespace tidepool
