@@ -1,1 +1,3 @@
-tidepool_add_module(client DEPENDS tidepool_control tidepool_read tidepool_cache tidepool_source)
+tidepool_add_module(client
+  DEPENDS tidepool_control tidepool_read tidepool_cache tidepool_source
+  TEST_DEPENDS tidepool_sim)

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "io/address.h"
+#include "io/local_address.h"
 #include "io/security.h"
 #include "read/read_config.h"
 #include "source/source_config.h"
@@ -34,7 +34,7 @@ struct ClientConfig {
 
   // Empty without a node.
   [[nodiscard]] Address GetNodeAddress() const {
-    return node_socket.empty() ? Address() : std::string(kUnixAddressPrefix) + node_socket;
+    return node_socket.empty() ? Address() : GetShardSocketAddress(node_socket, 0);
   }
 };
 

@@ -20,7 +20,7 @@ HostCache::HostCache(Runtime& runtime, RpcClient& rpc, ReadStats& stats, const C
       stats_(stats),
       post_(std::move(post)),
       link_{.name = config.node_name} {
-  if (!config.node_socket.empty()) tasks_.Spawn(MaintainConnection(config.GetNodeAddress()));
+  if (!config.node_socket.empty()) tasks_.Spawn(MaintainConnection(config.node_socket));
 }
 
 void HostCache::SetEngine(ReadEngine& engine) {
@@ -47,7 +47,8 @@ void HostCache::RecordPrefetch(const ChunkSlice& slice, Tier tier) {
   has_prefetched_chunks_ = true;
 }
 
-Task<> HostCache::MaintainConnection(Address address) {
+Task<> HostCache::MaintainConnection(std::string socket_path) {
+ const Address address = GetShardSocketAddress(socket_path, 0);
   while (true) {
     Backoff backoff(20ms, 1s);
     Result<PeerIdentity> node = co_await rpc_.Connect(address);
@@ -55,19 +56,19 @@ Task<> HostCache::MaintainConnection(Address address) {
       co_await runtime_.clock().Sleep(backoff.GetNextDelay(runtime_.random()));
       node = co_await rpc_.Connect(address);
     }
-    AttachNode(address, *node);
+    AttachNode(socket_path, *node);
     co_await rpc_.WaitForDisconnect(address);
     co_await runtime_.clock().Sleep(backoff.GetNextDelay(runtime_.random()));
   }
 }
 
-void HostCache::AttachNode(const Address& address, const PeerIdentity& node) {
-  link_.addresses = {address};
+void HostCache::AttachNode(const std::string& socket_path, const PeerIdentity& node) {
+  link_.addresses = {GetShardSocketAddress(socket_path, 0)};
   link_.read_shared = nullptr;
   if (node.shared_descriptor) {
     if (const Result<ArenaView> arena = ArenaView::Map(*node.shared_descriptor)) {
       for (uint32_t shard = 1; shard < arena->shard_count(); ++shard) {
-        link_.addresses.push_back(std::format("{}.{}", address, shard));
+        link_.addresses.push_back(GetShardSocketAddress(socket_path, shard));
       }
       link_.read_shared = [view = *arena](const Chunk& chunk, uint32_t offset,
                                           MutableByteView output) {

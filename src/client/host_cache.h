@@ -44,8 +44,8 @@ class HostCache {
     uint32_t end;
   };
 
-  Task<> MaintainConnection(Address address);
-  void AttachNode(const Address& address, const PeerIdentity& node);
+  Task<> MaintainConnection(std::string socket_path);
+  void AttachNode(const std::string& socket_path, const PeerIdentity& node);
   void RecordHit(const ChunkSlice& slice, size_t length);
   Task<> ReportConsumedChunks();
 

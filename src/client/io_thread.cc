@@ -1,7 +1,6 @@
 #include "client/io_thread.h"
 
 #include <pthread.h>
-#include <sys/utsname.h>
 
 #include <boost/scope/scope_exit.hpp>
 #include <csignal>
@@ -9,17 +8,12 @@
 #include <utility>
 
 #include "io/event_loop.h"
+#include "io/local_address.h"
 
 namespace tidepool {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-
-std::string GetHostName() {
-  utsname system{};
-  uname(&system);
-  return system.nodename;
-}
 
 // Names the calling thread, and leaves signals to the application's own threads.
 void ConfigureCurrentThread() {

@@ -7,22 +7,10 @@
 
 #include "format/fragment_writer.h"
 #include "format/manifest_merge.h"
+#include "format/test_content.h"
 #include "sim/simulator.h"
 
 namespace tidepool {
-
-// Returns `size` pseudorandom bytes that depend only on `seed`.
-inline std::string GenerateContent(size_t size, uint64_t seed) {
-  std::vector<uint64_t> words((size / sizeof(uint64_t)) + 1);
-  for (size_t index = 0; index < words.size(); ++index)
-    words[index] = MixBits(MixBits(seed) + index);
-  return std::string(AsString(std::as_bytes(std::span(words)).first(size)));
-}
-
-template <typename T>
-std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 // Blobs in memory, each access to which takes one simulated round trip.
 struct MemoryBlobStore {
