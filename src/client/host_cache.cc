@@ -48,7 +48,7 @@ void HostCache::RecordPrefetch(const ChunkSlice& slice, Tier tier) {
 }
 
 Task<> HostCache::MaintainConnection(std::string socket_path) {
- const Address address = GetShardSocketAddress(socket_path, 0);
+  const Address address = GetShardSocketAddress(socket_path, 0);
   while (true) {
     Backoff backoff(20ms, 1s);
     Result<PeerIdentity> node = co_await rpc_.Connect(address);

@@ -59,7 +59,8 @@ TEST_F(ManifestReaderTest, RangesMatchContentAtEveryBoundaryEvenWithoutCache) {
 }
 
 TEST_F(ManifestReaderTest, SmallVersionNeedsAtMostOneMetadataRead) {
-  ManifestReader reader = OpenReader({{"small", "abc"}, {"large", GenerateContent(5 << 20, 1)}}, cache_);
+  ManifestReader reader =
+      OpenReader({{"small", "abc"}, {"large", GenerateContent(5 << 20, 1)}}, cache_);
   EXPECT_TRUE(simulator.Run(reader.LoadExtent("small", 0)));
   EXPECT_EQ(read_count, 0);
   EXPECT_TRUE(simulator.Run(reader.LoadExtent("large", 0)));

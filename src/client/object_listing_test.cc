@@ -35,8 +35,10 @@ class ObjectListingTest : public testing::Test, public MemoryBlobStore {
     for (const auto& [key, content] : objects) {
       const size_t index = key.find(options.delimiter, options.prefix.size());
       const bool is_collapsed = !options.delimiter.empty() && index != std::string::npos;
-      const std::string result = is_collapsed ? key.substr(0, index + options.delimiter.size()) : key;
-      if (key.starts_with(options.prefix) && result > options.start_after && !results.contains(result)) {
+      const std::string result =
+          is_collapsed ? key.substr(0, index + options.delimiter.size()) : key;
+      if (key.starts_with(options.prefix) && result > options.start_after &&
+          !results.contains(result)) {
         results.insert(result);
       }
     }
@@ -46,7 +48,8 @@ class ObjectListingTest : public testing::Test, public MemoryBlobStore {
 
 TEST_F(ObjectListingTest, PagesMatchModel) {
   Changes objects;
-  for (size_t index = 0; index < 3000; ++index) objects.emplace_back(GenerateText(1 + (index % 9)), "");
+  for (size_t index = 0; index < 3000; ++index)
+    objects.emplace_back(GenerateText(1 + (index % 9)), "");
   const ManifestPagePtr root = ManifestPage::ParseRoot(WriteFragment(objects)).value();
   Random& random = simulator.random();
   for (int iteration = 0; iteration < 200; ++iteration) {
@@ -60,7 +63,8 @@ TEST_F(ObjectListingTest, PagesMatchModel) {
 
 TEST_F(ObjectListingTest, SkipsLeavesInsideACommonPrefix) {
   Changes objects;
-  for (int index = 0; index < 40'000; ++index) objects.emplace_back(std::format("{}/{}", index % 2, index), "");
+  for (int index = 0; index < 40'000; ++index)
+    objects.emplace_back(std::format("{}/{}", index % 2, index), "");
   const ManifestPagePtr root = ManifestPage::ParseRoot(WriteFragment(objects)).value();
   EXPECT_THAT(ListAllPages(root, {.delimiter = "/"}), testing::ElementsAre("0/", "1/"));
   EXPECT_LE(read_count, 6);

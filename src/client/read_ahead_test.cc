@@ -29,7 +29,8 @@ TEST_F(ReadAheadTest, WindowDoublesOnMissesUpToTheLimit) {
   EXPECT_EQ(ReadMebibyte(1), ByteRange(2 * kMiB, 3 * kMiB));
   EXPECT_EQ(ReadMebibyte(2), ByteRange(3 * kMiB, 5 * kMiB));
   EXPECT_EQ(ReadMebibyte(3), ByteRange(5 * kMiB, 8 * kMiB));
-  for (uint64_t index = 4; index < 50; ++index) EXPECT_LE(ReadMebibyte(index).end, (index + 9) * kMiB);
+  for (uint64_t index = 4; index < 50; ++index)
+    EXPECT_LE(ReadMebibyte(index).end, (index + 9) * kMiB);
 }
 
 TEST_F(ReadAheadTest, WindowStaysSmallWhileReadsHit) {

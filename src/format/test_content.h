@@ -1,7 +1,8 @@
-// Helpers for tests that write and read objects.
+// Helpers for tests and benchmarks that write and read objects.
 #pragma once
 
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,13 @@ inline std::string GenerateContent(size_t size, uint64_t seed) {
 template <typename T>
 std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
   return result ? std::nullopt : std::optional(result.error().code);
+}
+
+// Returns the value of `result`, or throws its message.
+template <typename T>
+T Unwrap(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return *std::move(result);
 }
 
 }  // namespace tidepool

@@ -12,13 +12,6 @@
 
 namespace tidepool {
 
-// Returns the value of `result`, or fails the test with its message.
-template <typename T>
-T Unwrap(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().message);
-  return *std::move(result);
-}
-
 // A client of the cluster in TIDEPOOL_CONFIG, and the name of a new dataset.
 class ApiTest : public testing::Test {
  protected:

@@ -115,7 +115,8 @@ TEST_F(DraftTest, DirectoryWithAnUnreadableEntryCannotBeCommitted) {
 
 TEST_F(DraftTest, CheckpointIsCachedByItsWriter) {
   const std::string content = GenerateContent((17 * kMiB) + 1, 1);
-  EXPECT_TRUE(ReadObject(PublishAndOpen({{"rank-0", content}}, {.is_checkpoint = true}), "rank-0") == content);
+  EXPECT_TRUE(ReadObject(PublishAndOpen({{"rank-0", content}}, {.is_checkpoint = true}),
+                         "rank-0") == content);
   EXPECT_LT(client_.GetReadCounters().source_bytes, content.size() / 2);
 }
 

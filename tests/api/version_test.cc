@@ -38,7 +38,8 @@ TEST_F(VersionTest, ThreadsReadRandomAndAnnouncedRanges) {
     }
   };
   std::array<std::jthread, 4> threads;
-  for (size_t index = 0; index < threads.size(); ++index) threads[index] = std::jthread(read_ranges, index);
+  for (size_t index = 0; index < threads.size(); ++index)
+    threads[index] = std::jthread(read_ranges, index);
 }
 
 TEST_F(VersionTest, CountersAddUpToTheBytesOfASequentialRead) {
@@ -56,7 +57,8 @@ TEST_F(VersionTest, CountersAddUpToTheBytesOfASequentialRead) {
 
 TEST_F(VersionTest, CancelledReadNeverTouchesItsBufferAgain) {
   std::atomic<int> callback_count = 0;
-  PendingRead read = version_.ReadAsync("shard", 0, buffer_, {}, [&](const auto&) { ++callback_count; });
+  PendingRead read =
+      version_.ReadAsync("shard", 0, buffer_, {}, [&](const auto&) { ++callback_count; });
   Unwrap(version_.Read("shard", 0, 1));
   read.Cancel();
   const int count_at_cancellation = callback_count;
