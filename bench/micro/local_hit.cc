@@ -35,7 +35,8 @@ Measurement MeasureReads(const std::vector<std::string>& shards, size_t read_siz
   const Buffer buffer = Buffer::AllocateAligned(read_size);
   std::vector<Duration> latencies;
   for (TimePoint now = SteadyClock::now(); now < end;) {
-    read_range(random() % shards.size(), random() % (kShardSize / read_size) * read_size, buffer.span());
+    read_range(random() % shards.size(), random() % (kShardSize / read_size) * read_size,
+               buffer.span());
     const TimePoint previous = std::exchange(now, SteadyClock::now());
     if (previous >= start) latencies.push_back(now - previous);
   }
@@ -58,7 +59,8 @@ void VerifyShards(const std::vector<std::string>& shards, const RangeReader& rea
 void ReportReads(std::string_view label, const std::vector<std::string>& shards, size_t read_size,
                  size_t process_count, const RangeReader& read_range) {
   const size_t mapping_size = process_count * sizeof(Measurement);
-  void* mapping = mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* mapping =
+      mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   const std::span measurements(static_cast<Measurement*>(mapping), process_count);
   const TimePoint start = SteadyClock::now() + 2s;
   for (Measurement& measurement : measurements) {
@@ -89,7 +91,8 @@ void RunBenchmark(size_t shard_count, size_t process_count) {
     shards.push_back(GenerateContent(kShardSize, std::random_device{}()));
     Unwrap(draft.Write(std::to_string(shard), AsBytes(shards.back())));
   }
-  const Version version = Unwrap(client.Open("local-hit", {.version = Unwrap(draft.Commit()).number}));
+  const Version version =
+      Unwrap(client.Open("local-hit", {.version = Unwrap(draft.Commit()).number}));
   Unwrap(client.DeleteVersion("local-hit", version.GetInfo().number));
   const RangeReader read_version = [&](size_t shard, size_t offset, MutableByteView output) {
     Unwrap(version.ReadInto(std::to_string(shard), offset, output));

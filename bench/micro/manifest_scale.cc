@@ -92,15 +92,18 @@ void ReadVersion(const std::string& dataset) {
     });
   }
   std::sort(open_seconds.begin() + 1, open_seconds.end());
-  std::println("connect, open and first read: cold {:.1f} ms, warm median {:.1f} ms, worst {:.1f} ms",
-               1e3 * open_seconds.front(), 1e3 * open_seconds[open_seconds.size() / 2],
-               1e3 * open_seconds.back());
+  std::println(
+      "connect, open and first read: cold {:.1f} ms, warm median {:.1f} ms, worst {:.1f} ms",
+      1e3 * open_seconds.front(), 1e3 * open_seconds[open_seconds.size() / 2],
+      1e3 * open_seconds.back());
 
   const Version version = open_version();
   const uint64_t object_count = version.GetInfo().object_count;
-  std::println("list {} keys: {:.2f} s", object_count, MeasureSeconds([&] { VerifyListing(version); }));
+  std::println("list {} keys: {:.2f} s", object_count,
+               MeasureSeconds([&] { VerifyListing(version); }));
   std::println("10000 random reads: {:.2f} s", MeasureSeconds([&] {
-                 for (int count = 0; count < 10'000; ++count) VerifyObject(version, random() % object_count);
+                 for (int count = 0; count < 10'000; ++count)
+                   VerifyObject(version, random() % object_count);
                }));
 }
 
@@ -111,10 +114,12 @@ int main(int argc, char** argv) try {
   tidepool::ScaleOptions options;
   CLI::App app("Measures a version with millions of objects.");
   app.require_subcommand(1)->add_option("--dataset", options.dataset);
-  CLI::App* publish = app.add_subcommand("publish")->callback([&] { tidepool::PublishVersion(options); });
+  CLI::App* publish =
+      app.add_subcommand("publish")->callback([&] { tidepool::PublishVersion(options); });
   publish->add_option("--objects", options.object_count);
   publish->add_option("--writers", options.writer_count);
-  publish->add_flag("--interleaved", options.is_interleaved, "Assign keys round-robin, not in ranges");
+  publish->add_flag("--interleaved", options.is_interleaved,
+                    "Assign keys round-robin, not in ranges");
   app.add_subcommand("read")->callback([&] { tidepool::ReadVersion(options.dataset); });
   CLI11_PARSE(app, argc, argv);
   rusage usage{};

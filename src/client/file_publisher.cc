@@ -60,7 +60,7 @@ Status ReadUnchangedFile(const InputFile& file, uint64_t offset, MutableByteView
 
 // Returns the concatenated contents of `files`.
 Result<Buffer> ReadSmallFiles(const std::vector<InputFile>& files, size_t total_size) {
-  const Buffer contents = Buffer::Allocate(total_size);
+  Buffer contents = Buffer::Allocate(total_size);
   MutableByteView remaining = contents.span();
   for (const InputFile& file : files) {
     const Status status = ReadUnchangedFile(file, 0, remaining.first(file.info.size));

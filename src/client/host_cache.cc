@@ -47,6 +47,14 @@ void HostCache::RecordPrefetch(const ChunkSlice& slice, Tier tier) {
   has_prefetched_chunks_ = true;
 }
 
+void HostCache::ForgetPrefetch(const ChunkSlice& slice) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = prefetched_chunks_.find(slice.chunk->key);
+  if (entry == prefetched_chunks_.end() || slice.end() < entry->second.end) return;
+  prefetched_chunks_.erase(entry);
+  has_prefetched_chunks_ = !prefetched_chunks_.empty();
+}
+
 Task<> HostCache::MaintainConnection(std::string socket_path) {
   const Address address = GetShardSocketAddress(socket_path, 0);
   while (true) {

@@ -37,6 +37,8 @@ class HostCache {
 
   // Attributes later hits in `slice` to `tier`, and reports its chunk once its end is read.
   void RecordPrefetch(const ChunkSlice& slice, Tier tier);
+  // Called when `slice` was read through the engine, which does its own accounting.
+  void ForgetPrefetch(const ChunkSlice& slice);
 
  private:
   struct PrefetchedChunk {

@@ -138,6 +138,7 @@ Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output) 
     const Urgency urgency{.job_id = job_id_, .needed_at = context_.runtime.clock().Now()};
     status = co_await context_.engine.Read(slice.chunk, slice.offset + length,
                                            output.subspan(length), urgency);
+    context_.host_cache.ForgetPrefetch(slice);
   }
   if (prefetcher_) prefetcher_->CancelPrefetch(slice);
   co_return status;
