@@ -1,1 +1,1 @@
-tidepool_add_module(http DEPENDS tidepool_io)
+tidepool_add_module(http DEPENDS tidepool_io TEST_DEPENDS tidepool_sim)

@@ -71,15 +71,16 @@ bool MatchesEtag(std::string_view field, std::string_view etag) {
   });
 }
 
-S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const S3ObjectInfo& object) {
+S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const S3ObjectInfo& object,
+                                        HttpHeaders headers) {
   const HttpRequest& request = exchange.request();
   if (!MatchesValidator(request.headers, "if-match", "if-unmodified-since", object)
            .value_or(true)) {
     return MakeS3Error(412, "PreconditionFailed", "object {:?} has changed: its ETag is {}",
                        object.key, object.etag);
   }
-  HttpHeaders headers = {{"etag", object.etag},
-                         {"last-modified", FormatHttpDate(object.modification_time)}};
+  headers.Add("etag", object.etag);
+  headers.Add("last-modified", FormatHttpDate(object.modification_time));
   if (MatchesValidator(request.headers, "if-none-match", "if-modified-since", object)
           .value_or(false)) {
     exchange.SetResponseHead(304, headers, 0);

@@ -30,7 +30,9 @@ S3Status RejectSubresources(const HttpTarget& target);
 bool MatchesEtag(std::string_view field, std::string_view etag);
 
 // Evaluates the conditional and Range headers of a GET or HEAD of `object`, and sets the response
-// head. Returns the bytes that the caller must write, which are none for HEAD and for status 304.
-S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const S3ObjectInfo& object);
+// head, with the extra `headers`. Returns the bytes that the caller must write, which are none for
+// HEAD and for status 304.
+S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const S3ObjectInfo& object,
+                                        HttpHeaders headers = {});
 
 }  // namespace tidepool

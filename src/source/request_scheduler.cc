@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kWarningInterval = 30s;
-constexpr int kFailureCountForWarning = 6;
+constexpr Duration kWarningDelay = 3s;
 constexpr double kIncreasePerSuccess = 0.5;
 constexpr double kDecreaseFactor = 0.7;
 
@@ -26,33 +26,35 @@ RequestScheduler::RequestScheduler(Runtime& runtime, std::string name, size_t ma
       max_concurrency_(static_cast<double>(max_concurrency)),
       concurrency_limit_(max_concurrency_),
       statistics_(statistics),
+      backoff_(kInitialBackoff, kMaxBackoff),
       queue_(runtime.clock(), max_concurrency) {}
 
 Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt attempt) {
   Clock& clock = runtime_.clock();
   statistics_.pending_count.Add(1);
   const boost::scope::defer_guard decrement([this] { statistics_.pending_count.Add(-1); });
-  Backoff backoff(kInitialBackoff, kMaxBackoff);
+  const TimePoint warning_time = clock.Now() + kWarningDelay;
   TimePoint deadline = kNoDeadline;
-  for (int failure_count = 1;; ++failure_count) {
+  while (true) {
     const auto permit = co_await queue_.Acquire(policy.urgency, 1, policy.demanded);
     const TimePoint start_time = clock.Now();
     statistics_.request_count.Add();
     const Status status = co_await attempt();
     if (status || !status.error().IsRetryable()) {
       SetConcurrencyLimit(concurrency_limit_ + kIncreasePerSuccess);
+      backoff_ = Backoff(kInitialBackoff, kMaxBackoff);
       co_return status;
     }
     DecreaseConcurrency(start_time);
     if (policy.retry_timeout) deadline = std::min(deadline, clock.Now() + *policy.retry_timeout);
     if (clock.Now() >= deadline) co_return status;
-    if (failure_count >= kFailureCountForWarning && clock.Now() >= next_warning_time_) {
+    if (clock.Now() >= std::max(warning_time, next_warning_time_)) {
       next_warning_time_ = clock.Now() + kWarningInterval;
       LogWarning("retrying source requests",
                  {{"source", name_}, {"error", status.error().message}});
     }
     statistics_.retry_count.Add();
-    co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));
+    co_await clock.Sleep(backoff_.GetNextDelay(runtime_.random()));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/random.h"
 #include "io/runtime.h"
 #include "source/fair_queue.h"
 #include "source/source_store.h"
@@ -44,6 +45,8 @@ class RequestScheduler {
   double max_concurrency_;
   double concurrency_limit_;
   SourceStatistics& statistics_;
+  Backoff backoff_;  // Shared by all requests, and reset by any success.
+
   TimePoint last_decrease_time_ = TimePoint::min();
   TimePoint next_warning_time_ = TimePoint::min();
   FairQueue queue_;

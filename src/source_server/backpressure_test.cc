@@ -1,0 +1,183 @@
+// Throttles, overload and outages of a source server, in simulated time.
+#include <list>
+
+#include "base/units.h"
+#include "source_server/source_testing.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kReadSize = 16 * kKiB;
+
+class BackpressureTest : public SourceFixture {
+ protected:
+  struct Reader {
+    std::unique_ptr<SourceStore> store;
+    uint64_t job_id = 0;
+    std::vector<Duration> latencies;
+  };
+
+  ~BackpressureTest() override { tasks_.CancelAll(); }
+
+  void SetUp() override {
+    StartSource(1);
+    ASSERT_TRUE(PutObject("blob", content_));
+  }
+
+  SharedLimiter& limiter() { return servers_.front()->limiter(); }
+
+  Reader& AddReader(uint64_t job_id, double link_rate = 0) {
+    SimMachine& machine = simulator_.AddMachine(std::format("host-{}", readers_.size()), link_rate);
+    return readers_.emplace_back(OpenSourceStore(machine.AddProcess(), config_).value(), job_id);
+  }
+
+  Task<> ReadBlob(Reader& reader) {
+    const TimePoint start_time = simulator_.clock().Now();
+    const Buffer buffer = Buffer::Allocate(kReadSize);
+    const Status status = co_await reader.store->Read({.key = "blob"}, 0, buffer,
+                                                      {.urgency = {.job_id = reader.job_id}});
+    EXPECT_EQ(GetOutcome(status), "ok");
+    EXPECT_TRUE(AsString(buffer.span()) == content_);
+    reader.latencies.push_back(simulator_.clock().Now() - start_time);
+  }
+
+  void StartClosedLoop(Reader& reader, int concurrency) {
+    for (int index = 0; index < concurrency; ++index) {
+      tasks_.Spawn([this, &reader]() -> Task<> {
+        while (true) co_await ReadBlob(reader);
+      });
+    }
+  }
+
+  void StartOpenLoop(Reader& reader, int read_count, Duration interval) {
+    tasks_.Spawn([=, this, &reader]() -> Task<> {
+      for (int index = 0; index < read_count; ++index) {
+        tasks_.Spawn(ReadBlob(reader));
+        co_await simulator_.clock().Sleep(interval);
+      }
+    });
+  }
+
+  const std::string content_ = GenerateContent(kReadSize);
+  std::list<Reader> readers_;
+};
+
+TEST_F(BackpressureTest, EachRateLimitBindsReads) {
+  Reader& reader = AddReader(1);
+  StartClosedLoop(reader, 16);
+  for (const SourceLimits& limits :
+       {SourceLimits{.read_rate = 100 * kReadSize}, SourceLimits{.shared_rate = 100 * kReadSize},
+        SourceLimits{.request_rate = 100}}) {
+    limiter().SetLimits(limits);
+    reader.latencies.clear();
+    simulator_.RunFor(5s);
+    EXPECT_NEAR(reader.latencies.size(), 500, 20);
+  }
+}
+
+TEST_F(BackpressureTest, ASlowPutOutlastsTheIdleTimeout) {
+  limiter().SetLimits({.write_rate = 32 * kKiB});
+  const TimePoint start_time = simulator_.clock().Now();
+  EXPECT_TRUE(PutObject("large", GenerateContent(3 * kMiB)));
+  EXPECT_NEAR(ToSeconds(simulator_.clock().Now() - start_time), 96, 1);
+  EXPECT_EQ(store_->statistics().retry_count.value(), 0);
+}
+
+TEST_F(BackpressureTest, LatencyHasTheConfiguredQuantiles) {
+  limiter().SetLimits({.latency_median = 20ms, .latency_p99 = 100ms});
+  Reader& reader = AddReader(1);
+  StartOpenLoop(reader, 4000, 1ms);
+  simulator_.Run(tasks_.Join());
+  std::ranges::sort(reader.latencies);
+  EXPECT_NEAR(ToSeconds(reader.latencies[2000]), 0.020, 0.003);
+  EXPECT_NEAR(ToSeconds(reader.latencies[3960]), 0.100, 0.015);
+}
+
+TEST_F(BackpressureTest, AFloodingJobDoesNotSlowAnother) {
+  limiter().SetLimits({.read_rate = 100 * kReadSize, .max_pending_requests = 64});
+  for (int index = 0; index < 4; ++index) StartClosedLoop(AddReader(1), 100);
+  Reader& light_reader = AddReader(2);
+  StartOpenLoop(light_reader, 200, 50ms);
+  simulator_.RunFor(11s);
+  ASSERT_EQ(light_reader.latencies.size(), 200);
+  EXPECT_LT(std::ranges::max(light_reader.latencies), 40ms);
+}
+
+TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
+  limiter().SetLimits({.read_rate = 8 * kReadSize, .max_pending_requests = 32});
+  for (int index = 0; index < 8; ++index) StartOpenLoop(AddReader(index % 2), 1200, 100ms);
+  simulator_.RunFor(10s);
+  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "overloaded");
+  simulator_.RunFor(80s);
+  EXPECT_LE(limiter().counters().pending_count.value(), 32);
+  // An equal share of the 120 s is 120 reads.
+  for (const Reader& reader : readers_) EXPECT_GT(reader.latencies.size(), 60);
+
+  limiter().SetLimits({.read_rate = 400 * kReadSize, .max_pending_requests = 32});
+  simulator_.RunFor(30s);
+  for (const Reader& reader : readers_) EXPECT_EQ(reader.latencies.size(), 1200);
+  EXPECT_EQ(limiter().counters().read_bytes.value(), 8 * 1200 * kReadSize);
+  EXPECT_TRUE(PutObject("checkpoint", content_));
+}
+
+TEST_F(BackpressureTest, RandomRefusalsCostLittleThroughput) {
+  limiter().SetLimits(
+      {.read_rate = 200 * kReadSize, .latency_median = 20ms, .error_fraction = 0.2});
+  for (int index = 0; index < 4; ++index) StartClosedLoop(AddReader(1), 16);
+  simulator_.RunFor(10s);
+  EXPECT_GT(limiter().counters().refused_count.value(), 300);
+  EXPECT_GT(limiter().counters().read_bytes.value(), 1900 * kReadSize);
+}
+
+TEST_F(BackpressureTest, ReadsWaitForAStoppedSourceWithFewRetries) {
+  Reader& reader = AddReader(1);
+  servers_.clear();
+  StartOpenLoop(reader, 2000, 1ms);
+  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "unavailable");
+  simulator_.RunFor(270s);
+  EXPECT_LT(reader.store->statistics().request_count.value(), 1000);
+  StartServer(0);
+  simulator_.RunFor(3s);
+  EXPECT_EQ(reader.latencies.size(), 2000);
+}
+
+TEST_F(BackpressureTest, HeartbeatsDistinguishAQueueFromAPartition) {
+  limiter().SetLimits({.latency_median = 60s});
+  Reader& reader = AddReader(1);
+  tasks_.Spawn(ReadBlob(reader));
+  const auto get_silence = [&] {
+    return simulator_.clock().Now() - reader.store->GetLastResponseTime({.key = "blob"});
+  };
+  simulator_.RunFor(20s);
+  EXPECT_LT(get_silence(), 2 * kHttpHeartbeatInterval);
+  simulator_.network().Block("storage", "*");
+  simulator_.RunFor(2s);
+  EXPECT_GT(get_silence(), 1900ms);
+}
+
+TEST_F(BackpressureTest, AnInterruptedReadResumesAtItsOffset) {
+  const std::string content = GenerateContent(8 * kMiB);
+  ASSERT_TRUE(PutObject("large", content));
+  std::swap(store_, AddReader(1, kMiB).store);
+  ScheduleAction(6s, [&] { servers_.clear(); });
+  const Buffer buffer = Buffer::Allocate(content.size());
+  tasks_.Spawn(
+      [&]() -> Task<> { EXPECT_TRUE(co_await store_->Read({.key = "large"}, 0, buffer, {})); });
+  simulator_.RunFor(7s);
+  StartServer(0);
+  simulator_.Run(tasks_.Join());
+  EXPECT_TRUE(AsString(buffer.span()) == content);
+  EXPECT_LT(limiter().counters().read_bytes.value(), 3 * kMiB);
+}
+
+TEST_F(BackpressureTest, AConditionalPutSurvivesALostResponse) {
+  std::swap(store_, AddReader(1).store);
+  ASSERT_TRUE(GetObject("blob"));
+  simulator_.network().Block("storage", "*");
+  ScheduleAction(15s, [&] { simulator_.network().Unblock("storage", "*"); });
+  EXPECT_EQ(GetOutcome(PutObject("record", "x", /*if_absent=*/true)), "ok");
+  EXPECT_GT(store_->statistics().retry_count.value(), 0);
+}
+
+}  // namespace
+}  // namespace tidepool
