@@ -1,0 +1,1 @@
+tidepool_add_module(gateway DEPENDS tidepool_client tidepool_s3)

@@ -1,0 +1,115 @@
+#include "gateway/bucket_listing.h"
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+namespace tidepool {
+namespace {
+
+// A continuation inside "latest" has the form "latest@NUMBER/KEY".
+constexpr std::string_view kBoundLatestPrefix = "latest@";
+
+// Builds one page from the top-level directories, such as "7/", in ascending order.
+class PageBuilder {
+ public:
+  PageBuilder(const BucketView& bucket, S3ListQuery query)
+      : bucket_(bucket), query_(std::move(query)), last_position_(query_.start_after) {
+    const size_t slash_index = query_.start_after.find('/');
+    if (query_.start_after.starts_with(kBoundLatestPrefix) && slash_index != std::string::npos) {
+      latest_segment_ = query_.start_after.substr(0, slash_index).substr(kBoundLatestPrefix.size());
+      query_.start_after.replace(0, slash_index, kLatestSegment);
+    }
+  }
+
+  S3Result<S3ListPage> BuildPage() && {
+    const auto directories = FindDirectories();
+    if (!directories) return std::unexpected(directories.error());
+    for (const std::string& directory : *directories) {
+      const bool collapses = !query_.delimiter.empty() && !query_.prefix.contains('/');
+      const bool contains_start = !collapses && query_.start_after.starts_with(directory);
+      if (directory <= query_.start_after && !contains_start) continue;
+      if (GetFreeCount() == 0) {
+        if (query_.max_keys > 0) page_.continuation = last_position_;
+      } else if (collapses) {
+        last_position_ = page_.common_prefixes.emplace_back(directory);
+      } else if (const S3Status status = AddVersion(directory); !status) {
+        return std::unexpected(status.error());
+      }
+      if (page_.continuation) break;
+    }
+    return std::move(page_);
+  }
+
+ private:
+  [[nodiscard]] size_t GetFreeCount() const {
+    return query_.max_keys - page_.objects.size() - page_.common_prefixes.size();
+  }
+
+  // Returns the directories that the prefix selects.
+  [[nodiscard]] S3Result<std::vector<std::string>> FindDirectories() const {
+    if (const size_t slash_index = query_.prefix.find('/'); slash_index != std::string::npos) {
+      return std::vector{query_.prefix.substr(0, slash_index + 1)};
+    }
+    if (!query_.delimiter.empty() && query_.delimiter != "/") {
+      return MakeS3Error(501, "NotImplemented",
+                         "delimiter {:?} needs a prefix that starts with VERSION/",
+                         query_.delimiter);
+    }
+    return bucket_.ListVersions().transform([&](const std::vector<VersionInfo>& versions) {
+      std::vector<std::string> directories = {std::format("{}/", kLatestSegment)};
+      for (const VersionInfo& info : versions)
+        directories.push_back(std::format("{}/", info.number));
+      std::erase_if(directories,
+                    [&](const auto& name) { return !name.starts_with(query_.prefix); });
+      std::ranges::sort(directories);
+      return directories;
+    });
+  }
+
+  S3Status AddVersion(const std::string& directory) {
+    const std::string segment = directory.substr(0, directory.size() - 1);
+    const bool is_latest = segment == kLatestSegment;
+    const auto version = bucket_.OpenVersion(is_latest ? latest_segment_ : segment);
+    if (!version) {
+      // A missing version has no keys, but a listing that has begun must not end early in silence.
+      const bool is_empty =
+          version.error().code == "NoSuchKey" && !query_.start_after.starts_with(directory);
+      return is_empty ? S3Status() : std::unexpected(version.error());
+    }
+    const auto remove_directory = [&](const std::string& key) {
+      return key.starts_with(directory) ? key.substr(directory.size()) : "";
+    };
+    auto listed =
+        version->List({remove_directory(query_.prefix), remove_directory(query_.start_after),
+                       query_.delimiter, GetFreeCount()});
+    if (!listed) return std::unexpected(listed.error());
+
+    const std::string position_prefix =
+        is_latest ? std::format("{}{}/", kBoundLatestPrefix, version->GetInfo().number) : directory;
+    if (!listed->objects.empty()) last_position_ = position_prefix + listed->objects.back().key;
+    if (listed->next_start_after) page_.continuation = position_prefix + *listed->next_start_after;
+    for (ObjectInfo& object : listed->objects) {
+      object.key.insert(0, directory);
+      page_.objects.push_back(DescribeObject(*version, std::move(object)));
+    }
+    for (const std::string& prefix : listed->common_prefixes) {
+      page_.common_prefixes.push_back(directory + prefix);
+    }
+    return {};
+  }
+
+  const BucketView& bucket_;
+  S3ListQuery query_;
+  std::string last_position_;  // The continuation that follows the last entry of the page.
+  std::string latest_segment_{kLatestSegment};
+  S3ListPage page_;
+};
+
+}  // namespace
+
+S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query) {
+  return PageBuilder(bucket, std::move(query)).BuildPage();
+}
+
+}  // namespace tidepool

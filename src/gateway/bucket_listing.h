@@ -1,0 +1,11 @@
+#pragma once
+
+#include "gateway/bucket_view.h"
+
+namespace tidepool {
+
+// Returns one page of the keys "VERSION/KEY" of every visible version and of "latest". All pages of
+// a listing of "latest" come from one version. It blocks.
+S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query);
+
+}  // namespace tidepool

@@ -1,0 +1,146 @@
+#include "gateway/gateway_handler.h"
+
+#include <utility>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "gateway/bucket_listing.h"
+#include "gateway/object_sender.h"
+#include "s3/s3_server.h"
+#include "s3/xml.h"
+#include "tidepool/dataset_path.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kReadAheadBytesPerThread = 128 * kMiB;
+
+HttpResponse MakeBucketListResponse(const std::vector<DatasetInfo>& datasets) {
+  pugi::xml_document document;
+  pugi::xml_node buckets =
+      AppendRootElement(document, "ListAllMyBucketsResult").append_child("Buckets");
+  for (const DatasetInfo& dataset : datasets) {
+    if (dataset.version_count == 0) continue;
+    const pugi::xml_node bucket = buckets.append_child("Bucket");
+    AppendTextElement(bucket, "Name", dataset.name);
+    // The catalog has no creation time for a dataset, but clients require the element.
+    AppendTextElement(bucket, "CreationDate", FormatXmlTime({}));
+  }
+  return MakeXmlResponse(document);
+}
+
+// An empty constraint means us-east-1.
+HttpResponse MakeLocationResponse() {
+  pugi::xml_document document;
+  AppendRootElement(document, "LocationConstraint");
+  return MakeXmlResponse(document);
+}
+
+// Blocking calls of the client library run on the loop's worker threads.
+class GatewayHandler {
+ public:
+  GatewayHandler(GatewayState& state, EventLoop& loop) : state_(state), loop_(loop) {}
+
+  Task<S3Status> HandleRequest(HttpExchange& exchange, const S3Request& request) {
+    state_.request_count.Add();
+    S3Status status = AuthorizeRequest(exchange.request(), request);
+    if (status) status = co_await RunOperation(exchange, request);
+    if (!status && status.error().status >= 500) state_.failure_count.Add();
+    if (!status && status.error().status == 500) {
+      LogWarning("request failed",
+                 {{"path", request.target.path}, {"error", status.error().message}});
+    }
+    co_return status;
+  }
+
+ private:
+  S3Status AuthorizeRequest(const HttpRequest& http_request, const S3Request& request) {
+    if (http_request.method != "GET" && http_request.method != "HEAD") {
+      return MakeS3Error(405, "MethodNotAllowed",
+                         "the gateway is read-only; publish with `tidepool publish` or the API");
+    }
+    if (state_.credentials.access_key_id.empty()) return {};
+    return VerifySignature(http_request, request.target, state_.credentials,
+                           loop_.clock().GetWallTime());
+  }
+
+  Task<S3Status> RunOperation(HttpExchange& exchange, const S3Request& request) {
+    const bool is_location = request.key.empty() && request.target.query.contains("location");
+    if (S3Status status = RejectSubresources(request.target); !status && !is_location) {
+      co_return status;
+    }
+    if (request.target.path == "/") {
+      co_return co_await RespondFromWorker(exchange, [&client = state_.versions.client()] {
+        return client.ListDatasets().transform(MakeBucketListResponse);
+      });
+    }
+    if (const Status status = ValidateDatasetName(request.bucket); !status) {
+      co_return MakeS3Error(400, "InvalidBucketName", "{}", status.error().message);
+    }
+    const BucketView bucket(
+        state_.versions, state_.latest_history, request.bucket,
+        ComputeS3ClientId(exchange.peer().address, exchange.request().headers.Get("user-agent")),
+        loop_.clock().Now());
+    if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request.key);
+    if (is_location) co_return co_await RespondIfExists(exchange, bucket, MakeLocationResponse());
+    if (exchange.request().method == "HEAD")
+      co_return co_await RespondIfExists(exchange, bucket, {});
+    co_return co_await ListObjects(exchange, bucket, request);
+  }
+
+  Task<S3Status> GetObject(HttpExchange& exchange, const BucketView& bucket,
+                           const std::string& key) {
+    const auto object =
+        co_await loop_.RunBlocking([bucket, key, headers = exchange.request().headers] {
+          return bucket.ResolveObject(key, headers);
+        });
+    if (!object) co_return std::unexpected(object.error());
+    const auto range = StartObjectResponse(
+        exchange, object->info,
+        {{"x-amz-meta-tidepool-version", std::to_string(object->version.GetInfo().number)}});
+    if (!range) co_return std::unexpected(range.error());
+    const Status status =
+        co_await SendObjectRange(loop_, read_ahead_budget_, exchange, *object, *range);
+    if (status) state_.sent_bytes.Add(range->length);
+    co_return status;
+  }
+
+  Task<S3Status> ListObjects(HttpExchange& exchange, const BucketView& bucket,
+                             const S3Request& request) {
+    return RespondFromWorker(exchange, [bucket, request]() -> S3Result<HttpResponse> {
+      const auto query = ParseListQuery(request.target);
+      if (!query) return std::unexpected(query.error());
+      return ListBucket(bucket, *query).transform([&](const S3ListPage& page) {
+        return MakeListResponse(request.bucket, request.target, *query, page);
+      });
+    });
+  }
+
+  Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,
+                                 const HttpResponse& response) {
+    return RespondFromWorker(exchange, [bucket, response] {
+      return bucket.ListVersions().transform([&](const auto&) { return response; });
+    });
+  }
+
+  Task<S3Status> RespondFromWorker(HttpExchange& exchange,
+                                   std::function<S3Result<HttpResponse>()> make_response) {
+    auto response = co_await loop_.RunBlocking(std::move(make_response));
+    if (!response) co_return std::unexpected(response.error());
+    co_return co_await exchange.Respond(std::move(*response));
+  }
+
+  GatewayState& state_;
+  EventLoop& loop_;
+  Semaphore read_ahead_budget_{kReadAheadBytesPerThread};
+};
+
+}  // namespace
+
+Task<> ServeGateway(GatewayState& state, EventLoop& loop, std::unique_ptr<Listener> listener) {
+  GatewayHandler handler(state, loop);
+  co_await ServeHttp(loop.clock(), std::move(listener),
+                     MakeHttpHandler(std::bind_front(&GatewayHandler::HandleRequest, &handler)));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include "base/time.h"
+#include "tidepool/client.h"
+
+namespace tidepool {
+
+// Keeps recently used versions open, and so pinned, between requests. Thread-safe; calls may block.
+class VersionCache {
+ public:
+  explicit VersionCache(Client client) : client_(std::move(client)) {}
+
+  // `number` must not be kLatestVersion.
+  Result<Version> OpenVersion(const std::string& dataset, uint64_t number, TimePoint now);
+  // Drops the versions last used before `cutoff`. A response in progress keeps its own reference.
+  void ExpireBefore(TimePoint cutoff);
+
+  [[nodiscard]] size_t GetPinnedCount() const;
+  [[nodiscard]] const Client& client() const { return client_; }
+
+ private:
+  struct Entry {
+    Version version;
+    TimePoint last_use_time;
+  };
+
+  Client client_;
+  mutable std::mutex mutex_;
+  std::map<std::pair<std::string, uint64_t>, Entry> entries_;
+};
+
+}  // namespace tidepool
