@@ -103,6 +103,10 @@ Task<Status> DirectoryStore::Upload::RenameTo(std::string path, RenameMode mode)
     if (status) status = co_await disk.Rename(path_, path, mode);
   }
   if (status) path_.clear();
+  if (HasErrorCode(status, ErrorCode::kNotFound)) {
+    // A process whose clock is far ahead has removed the temporary file as abandoned.
+    if (!co_await disk.GetInfo(path_)) status.error().code = ErrorCode::kUnavailable;
+  }
   co_return status;
 }
 
@@ -182,6 +186,7 @@ Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenObject(std::string key,
 }
 
 Task<Status> DirectoryStore::PrepareForWrites() {
+  const Permit permit = co_await prepare_lock_.Acquire();
   if (is_prepared_) co_return {};
   Disk& disk = runtime_.disk();
   const std::string upload_directory = std::format("{}/{}", root_, kUploadDirectoryName);

@@ -63,6 +63,7 @@ class DirectoryStore final : public SourceBackend {
 
   Runtime& runtime_;
   std::string root_;  // Without a trailing slash.
+  Semaphore prepare_lock_{1};
   bool is_prepared_ = false;
   TimePoint last_response_time_;
   TaskGroup cleanup_tasks_;
