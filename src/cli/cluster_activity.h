@@ -1,0 +1,59 @@
+// Combines the activity that nodes report on their heartbeats into a view of the whole cluster.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/time.h"
+#include "read/tier.h"
+#include "tidepool/catalog.h"
+
+namespace tidepool {
+
+struct TierActivity {
+  double bytes_per_second = 0;
+  double waiting_reads = 0;  // The mean number of demand reads in progress.
+};
+
+// A host that read in the last minute, and its slowest read.
+struct HostActivity {
+  std::string name;
+  double bytes_per_second = 0;
+  Duration latency_p99{};
+  Duration slowest_duration{};
+  Duration slowest_age{};
+  Tier slowest_tier = Tier::kMemory;
+  std::string slowest_server;  // The next hop, or empty.
+};
+
+// A node on which other nodes' reads lost progress in the last minute.
+struct StalledPeer {
+  std::string name;
+  uint64_t reporter_count = 0;
+  Duration longest_duration{};
+  Duration age = Duration::max();  // Of the most recent report.
+};
+
+struct ClusterActivity {
+  double bytes_per_second = 0;
+  std::array<TierActivity, kTiers.size()> tiers;
+  LatencyHistogram latency;
+  uint64_t source_queue_length = 0;
+  Duration source_queue_age{};
+  std::vector<HostActivity> hosts;         // Slowest first.
+  std::vector<StalledPeer> stalled_peers;  // Most reported first.
+  std::vector<std::string> silent_nodes;   // Their heartbeats are overdue, so they are not counted.
+
+  // Unlike the histogram's own estimate, this never exceeds the slowest read.
+  [[nodiscard]] Duration EstimateLatency(double quantile) const;
+};
+
+ClusterActivity SummarizeActivity(const std::vector<NodeInfo>& nodes);
+
+// Returns one sentence for each cause of recent delay.
+std::vector<std::string> DiagnoseDelays(const ClusterActivity& activity);
+
+}  // namespace tidepool

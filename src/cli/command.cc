@@ -1,0 +1,172 @@
+#include "cli/command.h"
+
+#include <sysexits.h>
+
+#include <CLI/impl/App_inl.hpp>
+#include <CLI/impl/Argv_inl.hpp>
+#include <CLI/impl/Config_inl.hpp>
+#include <CLI/impl/Encoding_inl.hpp>
+#include <CLI/impl/ExtraValidators_inl.hpp>
+#include <CLI/impl/Formatter_inl.hpp>
+#include <CLI/impl/Option_inl.hpp>
+#include <CLI/impl/Split_inl.hpp>
+#include <CLI/impl/StringTools_inl.hpp>
+#include <CLI/impl/TypeTools_inl.hpp>
+#include <CLI/impl/Validators_inl.hpp>
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <iostream>
+
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace tidepool {
+namespace {
+
+std::atomic<bool> is_interrupted = false;
+
+// docs/cli.md lists these codes.
+int GetExitCode(const Error& error) {
+  if (error.IsRetryable()) return EX_TEMPFAIL;
+  switch (error.code) {
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kOutOfRange:
+      return 2;
+    case ErrorCode::kNotFound:
+      return 3;
+    case ErrorCode::kPermissionDenied:
+      return 4;
+    case ErrorCode::kAlreadyExists:
+    case ErrorCode::kConflict:
+      return 5;
+    case ErrorCode::kChecksumMismatch:
+    case ErrorCode::kMalformedData:
+      return 6;
+    case ErrorCode::kCancelled:
+      return 128 + (IsInterrupted() ? SIGINT : SIGPIPE);
+    default:
+      return 1;
+  }
+}
+
+// Prints `error` and returns its exit code.
+int ReportError(const Error& error, bool is_json) {
+  const int exit_code = GetExitCode(error);
+  if (exit_code == 128 + SIGPIPE) return exit_code;
+  if (is_json) {
+    std::cerr << FormatJson({{"error", error}}) << '\n';
+  } else {
+    std::cerr << "tidepool: " << EscapeLines(error.message) << '\n';
+  }
+  return exit_code;
+}
+
+// The first signal cancels the command, and a second one terminates the process.
+void InstallInterruptHandler() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = SA_RESETHAND;
+  sigaction(SIGINT, &action, nullptr);
+  sigaction(SIGTERM, &action, nullptr);
+}
+
+// Client::Open would create a missing pin, which a mistyped name must not do.
+Status CheckPinExists(const Client& client, const std::string& dataset, const std::string& pin) {
+  return client.ListPins(dataset).and_then([&](const std::vector<PinInfo>& pins) -> Status {
+    if (std::ranges::contains(pins, pin, &PinInfo::name)) return {};
+    return MakeError(ErrorCode::kNotFound, "dataset {} has no pin {:?}", dataset, pin);
+  });
+}
+
+}  // namespace
+
+int RunCommandLine(CLI::App& app, int argc, char** argv) {
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : GetExitCode({ErrorCode::kInvalidArgument});
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  std::cerr << app.help();
+  return GetExitCode({ErrorCode::kInvalidArgument});
+}
+
+void SetAction(CLI::App& command, std::function<Status()> action) {
+  command.callback([&command, action = std::move(action)] {
+    Status status;
+    try {
+      status = action().and_then(FlushOutput);
+    } catch (const std::filesystem::filesystem_error& error) {
+      status = MakeSystemError(error.code().value(), error.path1().string());
+    }
+    if (status) return;
+    const CLI::Option* json_flag = command.get_option_no_throw("--json");
+    throw CLI::RuntimeError(ReportError(status.error(), json_flag != nullptr && *json_flag));
+  });
+}
+
+void AddJsonFlag(CLI::App& command, bool& is_json) {
+  command.add_flag("--json", is_json, "Print the result, or the error, as JSON");
+}
+
+bool IsInterrupted() { return is_interrupted; }
+
+CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
+                           std::function<Status(const ClientContext&)> action) {
+  struct Arguments {
+    std::string config_path;
+    bool is_json = false;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *parent.add_subcommand(std::move(name), std::move(description));
+  command
+      .add_option("-c,--config", arguments->config_path,
+                  "The client.toml (default: $TIDEPOOL_CONFIG, or the cluster of 'tidepool up')")
+      ->type_name("FILE");
+  AddJsonFlag(command, arguments->is_json);
+  SetAction(command, [arguments, action = std::move(action)] {
+    InstallInterruptHandler();
+    return Client::Connect({.config_path = arguments->config_path, .is_interrupted = IsInterrupted})
+        .and_then([&](const Client& client) { return action({client, arguments->is_json}); });
+  });
+  return command;
+}
+
+Result<DatasetPath> ParseVersionArgument(std::string_view text) {
+  Result<DatasetPath> path = ParseDatasetPath(text);
+  if (!path || path->key.empty()) return path;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{:?} names a key, but this command applies to a whole version", text);
+}
+
+Status RunWithVersion(const ClientContext& context, const std::string& path, const std::string& pin,
+                      const VersionAction& action) {
+  const Result<DatasetPath> parts = ParseDatasetPath(path);
+  if (!parts) return std::unexpected(parts.error());
+  if (!pin.empty()) {
+    if (Status exists = CheckPinExists(context.client, parts->dataset, pin); !exists) return exists;
+  }
+  return context.client.Open(parts->dataset, {.version = parts->version, .pin = pin})
+      .and_then(
+          [&](const Version& version) { return action({version, parts->key, context.is_json}); });
+}
+
+CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,
+                            VersionAction action) {
+  auto path = std::make_shared<std::string>();
+  auto pin = std::make_shared<std::string>();
+  CLI::App& command =
+      AddClientCommand(parent, std::move(name), std::move(description),
+                       [path, pin, action = std::move(action)](const ClientContext& context) {
+                         return RunWithVersion(context, *path, *pin, action);
+                       });
+  command.add_option("PATH", *path, "DATASET[@VERSION][/KEY]; VERSION is a number or 'latest'")
+      ->required();
+  command.add_option("--pin", *pin, "Use the version of this named pin")->type_name("NAME");
+  return command;
+}
+
+}  // namespace tidepool

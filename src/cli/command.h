@@ -1,0 +1,64 @@
+// What all commands share: error reporting, exit codes and the connection to the cluster.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+#include "tidepool/client.h"
+
+namespace tidepool {
+
+// Runs the command that `argv` selects and returns the exit code.
+int RunCommandLine(CLI::App& app, int argc, char** argv);
+
+// Runs `action` if `command` is selected. Its error is printed and determines the exit code.
+void SetAction(CLI::App& command, std::function<Status()> action);
+
+// Adds --json, which also makes SetAction print errors as JSON.
+void AddJsonFlag(CLI::App& command, bool& is_json);
+
+// Accepts a value that `parse` accepts, and otherwise reports its error as a usage error.
+template <typename Parser>
+CLI::Validator MakeValidator(Parser parse) {
+  const auto get_error = [parse](const std::string& text) {
+    const auto value = parse(text);
+    return value ? std::string() : value.error().message;
+  };
+  return {get_error, ""};
+}
+
+// Returns whether a client command has received SIGINT or SIGTERM.
+bool IsInterrupted();
+
+struct ClientContext {
+  Client client;  // Its blocking calls fail with kCancelled once IsInterrupted().
+  bool is_json = false;
+};
+
+// Adds a subcommand that has --config and --json, and runs `action` with a client of that cluster.
+CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
+                           std::function<Status(const ClientContext&)> action);
+
+// Parses "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
+Result<DatasetPath> ParseVersionArgument(std::string_view text);
+
+struct VersionContext {
+  Version version;
+  std::string key;  // Empty if the argument has none.
+  bool is_json = false;
+};
+
+using VersionAction = std::function<Status(const VersionContext&)>;
+
+// Pins the version of `path`, a "DATASET[@VERSION][/KEY]", while `action` runs. A non-empty `pin`
+// selects the version of that existing named pin.
+Status RunWithVersion(const ClientContext& context, const std::string& path, const std::string& pin,
+                      const VersionAction& action);
+
+// Like AddClientCommand, with the arguments of RunWithVersion.
+CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,
+                            VersionAction action);
+
+}  // namespace tidepool

@@ -1,0 +1,26 @@
+// Each function declares subcommands of `tidepool` and is defined in the file named after it.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace tidepool {
+
+// The headings under which `tidepool --help` lists the commands.
+inline constexpr const char* kDataGroup = "DATA";
+inline constexpr const char* kVersionGroup = "VERSIONS";
+inline constexpr const char* kClusterGroup = "CLUSTER";
+inline constexpr const char* kServerGroup = "SERVERS";
+
+void AddInitCommand(CLI::App& app);
+void AddLifecycleCommands(CLI::App& app);  // delete, retention, gc, recover
+void AddListCommand(CLI::App& app);
+void AddLocalClusterCommands(CLI::App& app);  // up, down
+void AddPinCommands(CLI::App& app);
+void AddPlanCommand(CLI::App& app);
+void AddPublishCommand(CLI::App& app);
+void AddReadCommands(CLI::App& app);    // cat, get, verify, warm
+void AddServerCommands(CLI::App& app);  // node, meta, source
+void AddStatusCommand(CLI::App& app);
+void AddTopCommand(CLI::App& app);
+
+}  // namespace tidepool

@@ -1,0 +1,93 @@
+#include "cli/draft_arguments.h"
+
+#include "base/units.h"
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace tidepool {
+namespace {
+
+Status FinishWriter(const ClientContext& context, const DraftArguments& arguments, Draft& draft) {
+  return draft.Finish().transform([&] {
+    const std::string& writer = arguments.options.writer;
+    PrintResult(context.is_json,
+                {{"dataset", arguments.dataset}, {"draft", draft.GetName()}, {"writer", writer}},
+                std::format("Finished writer {} of draft {}", writer, draft.GetName()));
+  });
+}
+
+Status CommitDraft(const ClientContext& context, const DraftArguments& arguments, Draft& draft) {
+  return draft.Commit(arguments.committed_writers).transform([&](const VersionInfo& version) {
+    PrintResult(
+        context.is_json, version,
+        std::format("Published {}: {}, {}", FormatVersion(version),
+                    FormatCount(version.object_count, "object"), FormatSize(version.total_bytes)));
+  });
+}
+
+}  // namespace
+
+void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
+  PublishOptions& options = arguments.options;
+  command.add_option("DATASET", arguments.dataset, "Created if it does not exist")
+      ->required()
+      ->check(MakeValidator(ValidateDatasetName));
+  command
+      .add_option("--base", arguments.base_version,
+                  "Start with the objects of this version, and upload only what differs")
+      ->type_name("VERSION")
+      ->check(MakeValidator(ParseVersionNumber));
+  command.add_flag("--checkpoint", options.is_checkpoint,
+                   "Also fill the caches, for a fast restart");
+  CLI::Option* draft = command
+                           .add_option("--draft", options.draft,
+                                       "Name the draft; reusing a name fences its earlier attempt")
+                           ->type_name("NAME");
+
+  CLI::Option* attempt =
+      command
+          .add_option("--attempt", options.attempt_token,
+                      "Share the draft with the writers that pass the same token")
+          ->type_name("TOKEN")
+          ->needs(draft);
+  CLI::Option* writer = command.add_option("--writer", options.writer, "This writer's unique name")
+                            ->type_name("NAME")
+                            ->needs(attempt);
+  CLI::Option* no_commit =
+      command.add_flag("--no-commit", arguments.skips_commit, "Leave the commit to another writer")
+          ->needs(writer);
+  CLI::Option* commit = command
+                            .add_option("--commit-writers", arguments.committed_writers,
+                                        "Commit the objects of these finished writers")
+                            ->type_name("NAME,...")
+                            ->delimiter(',')
+                            ->allow_extra_args(false)
+                            ->needs(writer)
+                            ->excludes(no_commit);
+  for (CLI::Option* option : {attempt, writer, no_commit, commit}) option->group("MANY WRITERS");
+}
+
+Status PublishDraft(const ClientContext& context, const DraftArguments& arguments,
+                    const std::function<Status(Draft&)>& write_objects) {
+  PublishOptions options = arguments.options;
+  const bool is_shared = !options.attempt_token.empty();
+  if (is_shared && !arguments.skips_commit &&
+      !std::ranges::contains(arguments.committed_writers, options.writer)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--attempt requires either --no-commit, or --commit-writers with {:?} and "
+                     "every other writer",
+                     options.writer);
+  }
+  if (!arguments.base_version.empty())
+    options.base_version = *ParseVersionNumber(arguments.base_version);
+  Result<Draft> draft = context.client.Publish(arguments.dataset, options);
+  if (!draft) return std::unexpected(draft.error());
+  if (Status written = write_objects(*draft); !written) {
+    if (!is_shared) (void)draft->Abort();  // If this fails, the draft is collected as abandoned.
+    return AddContext(written.error(), "nothing was published");
+  }
+  return arguments.skips_commit ? FinishWriter(context, arguments, *draft)
+                                : CommitDraft(context, arguments, *draft);
+}
+
+}  // namespace tidepool

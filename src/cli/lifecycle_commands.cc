@@ -1,0 +1,126 @@
+#include <charconv>
+
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace tidepool {
+namespace {
+
+Status RunDelete(const ClientContext& context, const std::string& text) {
+  const Result<DatasetPath> path = ParseVersionArgument(text);
+  if (!path) return std::unexpected(path.error());
+  if (path->version == kLatestVersion) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "delete requires a version number, such as {0}@1; see 'tidepool ls {0} --versions'",
+        path->dataset);
+  }
+  return context.client.DeleteVersion(path->dataset, path->version).transform([&] {
+    PrintResult(context.is_json, {{"dataset", path->dataset}, {"version", path->version}},
+                std::format("Deleted {}@{}", path->dataset, path->version));
+  });
+}
+
+// Returns the count that Client::SetRetention takes.
+Result<uint64_t> ParseRetainCount(const std::string& text) {
+  if (text == "all") return 0;
+  uint64_t count = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  if (count > 0 && end == text.data() + text.size()) return count;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "--keep is {:?}, expected a positive number or \"all\"", text);
+}
+
+Status RunRetention(const ClientContext& context, const std::string& dataset,
+                    const std::string& keep) {
+  const Result<uint64_t> count = ParseRetainCount(keep);
+  if (!count) return std::unexpected(count.error());
+  return context.client.SetRetention(dataset, *count).transform([&] {
+    PrintResult(context.is_json, {{"dataset", dataset}, {"retain_count", *count}},
+                std::format("{} keeps {}", dataset,
+                            *count == 0 ? "every version"
+                                        : "its newest " + FormatCount(*count, "version")));
+  });
+}
+
+Status RunCollection(const ClientContext& context, bool is_dry_run) {
+  return context.client.CollectGarbage(is_dry_run).transform([&](const CollectionReport& report) {
+    PrintResult(context.is_json,
+                {{"is_dry_run", is_dry_run},
+                 {"version_count", report.version_count},
+                 {"draft_count", report.draft_count},
+                 {"blob_count", report.blob_count},
+                 {"freed_bytes", report.freed_bytes}},
+                std::format("{} {} in {}, from {} and {}", is_dry_run ? "Would free" : "Freed",
+                            FormatSize(report.freed_bytes), FormatCount(report.blob_count, "blob"),
+                            FormatCount(report.version_count, "deleted version"),
+                            FormatCount(report.draft_count, "abandoned draft")));
+  });
+}
+
+Status RunRecover(const ClientContext& context) {
+  return context.client.Recover().transform([&](const RecoveryReport& report) {
+    PrintResult(context.is_json,
+                {{"dataset_count", report.dataset_count},
+                 {"version_count", report.version_count},
+                 {"named_pin_count", report.named_pin_count}},
+                std::format("Recovered {}, {} and {}", FormatCount(report.dataset_count, "dataset"),
+                            FormatCount(report.version_count, "version"),
+                            FormatCount(report.named_pin_count, "named pin")));
+  });
+}
+
+void AddDeleteCommand(CLI::App& app) {
+  auto path = std::make_shared<std::string>();
+  CLI::App& command =
+      AddClientCommand(app, "delete", "Delete a version",
+                       [path](const ClientContext& context) { return RunDelete(context, *path); });
+  command.add_option("VERSION", *path, "DATASET@NUMBER")->required();
+  command.group(kVersionGroup)
+      ->footer(
+          "Pinned readers continue. Garbage collection frees the bytes after their last pin.\n\n"
+          "Example:\n  tidepool delete tokens@3");
+}
+
+void AddRetentionCommand(CLI::App& app) {
+  auto dataset = std::make_shared<std::string>();
+  auto keep = std::make_shared<std::string>();
+  CLI::App& command =
+      AddClientCommand(app, "retention", "Keep only the newest versions of a dataset",
+                       [dataset, keep](const ClientContext& context) {
+                         return RunRetention(context, *dataset, *keep);
+                       });
+  command.add_option("DATASET", *dataset, "The dataset's name")->required();
+  command.add_option("--keep", *keep, "The number of versions to keep, or 'all'")
+      ->type_name("COUNT")
+      ->required();
+  command.group(kVersionGroup)
+      ->footer(
+          "Older versions are deleted now, and after every later publish.\n\n"
+          "Example:\n  tidepool retention model --keep 3");
+}
+
+void AddCollectionCommand(CLI::App& app) {
+  auto is_dry_run = std::make_shared<bool>();
+  CLI::App& command = AddClientCommand(
+      app, "gc", "Free the bytes of deleted versions and abandoned drafts",
+      [is_dry_run](const ClientContext& context) { return RunCollection(context, *is_dry_run); });
+  command.add_flag("--dry-run", *is_dry_run, "Report what would be freed, and change nothing");
+  command.group(kVersionGroup)->footer("The metadata service also collects in the background.");
+}
+
+}  // namespace
+
+void AddLifecycleCommands(CLI::App& app) {
+  AddDeleteCommand(app);
+  AddRetentionCommand(app);
+  AddCollectionCommand(app);
+  AddClientCommand(app, "recover", "Rebuild the catalog from the source tier", RunRecover)
+      .group(kVersionGroup)
+      ->footer("Run it after etcd lost its data or was restored from a snapshot.");
+}
+
+}  // namespace tidepool

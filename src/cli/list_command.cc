@@ -1,0 +1,107 @@
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/object_selection.h"
+#include "cli/output.h"
+
+namespace tidepool {
+namespace {
+
+struct ListArguments {
+  std::string path;
+  std::string pin;
+  std::string delimiter;
+  bool lists_versions = false;
+};
+
+Status ListDatasets(const ClientContext& context) {
+  return context.client.ListDatasets().transform([&](const std::vector<DatasetInfo>& datasets) {
+    if (context.is_json) return PrintJson(datasets);
+    Table table = {{"DATASET", "LATEST", "VERSIONS", "RETENTION"}};
+    for (const DatasetInfo& dataset : datasets) {
+      table.push_back({dataset.name,
+                       dataset.latest_version == 0 ? "" : std::to_string(dataset.latest_version),
+                       std::to_string(dataset.version_count),
+                       dataset.retain_count == 0 ? "all" : std::to_string(dataset.retain_count)});
+    }
+    PrintTable(table);
+  });
+}
+
+Status ListVersions(const ClientContext& context, const std::string& path) {
+  return ParseDatasetPath(path)
+      .and_then(
+          [&](const DatasetPath& parts) { return context.client.ListVersions(parts.dataset); })
+      .transform([&](const std::vector<VersionInfo>& versions) {
+        if (context.is_json) return PrintJson(versions);
+        Table table = {{"VERSION", "OBJECTS", "SIZE", "PUBLISHED", "DRAFT"}};
+        for (const VersionInfo& version : versions) {
+          table.push_back({FormatVersion(version), std::to_string(version.object_count),
+                           FormatSize(version.total_bytes), FormatTimestamp(version.published_at),
+                           version.draft});
+        }
+        PrintTable(table);
+      });
+}
+
+Status ListObjects(const VersionContext& context, const std::string& delimiter) {
+  JsonArrayPrinter printer;
+  bool is_empty = true;
+  const auto print_page = [&](const ListPage& page) {
+    is_empty = is_empty && page.objects.empty() && page.common_prefixes.empty();
+    if (context.is_json) {
+      for (const std::string& prefix : page.common_prefixes)
+        (void)printer.Add({{"prefix", prefix}});
+      for (const ObjectInfo& object : page.objects) (void)printer.Add(object);
+    } else {
+      for (const std::string& prefix : page.common_prefixes)
+        PrintLine("{:>13}  {}", "-", EscapeText(prefix));
+      for (const ObjectInfo& object : page.objects)
+        PrintLine("{:>13}  {}", object.size, EscapeText(object.key));
+    }
+    return FlushOutput();
+  };
+  Status listed =
+      ForEachPage(context.version, {.prefix = context.key, .delimiter = delimiter}, print_page);
+  if (!listed) return listed;
+  if (is_empty && !context.key.empty()) {
+    return MakeError(ErrorCode::kNotFound, "{} has no key that starts with {:?}",
+                     FormatVersion(context.version.GetInfo()), context.key);
+  }
+  return context.is_json ? printer.Finish() : Status();
+}
+
+Status RunList(const ClientContext& context, const ListArguments& arguments) {
+  if (arguments.path.empty()) return ListDatasets(context);
+  if (arguments.lists_versions) return ListVersions(context, arguments.path);
+  return RunWithVersion(context, arguments.path, arguments.pin,
+                        std::bind_back(ListObjects, arguments.delimiter));
+}
+
+}  // namespace
+
+void AddListCommand(CLI::App& app) {
+  auto arguments = std::make_shared<ListArguments>();
+  CLI::App& command = AddClientCommand(
+      app, "ls", "List datasets, versions or objects",
+      [arguments](const ClientContext& context) { return RunList(context, *arguments); });
+  CLI::Option* path = command.add_option("PATH", arguments->path, "DATASET[@VERSION][/KEY_PREFIX]");
+  command.add_flag("--versions", arguments->lists_versions, "List the dataset's versions")
+      ->needs(path);
+  command
+      .add_option("--delimiter", arguments->delimiter,
+                  "Group keys by this text; '/' lists one directory level")
+      ->needs(path);
+  command.add_option("--pin", arguments->pin, "Use the version of this named pin")
+      ->type_name("NAME")
+      ->needs(path);
+  command.group(kDataGroup)
+      ->footer(
+          "Examples:\n"
+          "  tidepool ls                     Every dataset\n"
+          "  tidepool ls tokens --versions   The versions of one dataset\n"
+          "  tidepool ls tokens@3/train/     The size and key of each object with a prefix");
+}
+
+}  // namespace tidepool

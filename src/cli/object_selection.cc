@@ -1,0 +1,52 @@
+#include "cli/object_selection.h"
+
+namespace tidepool {
+
+Status ForEachPage(const Version& version, ListOptions options,
+                   const std::function<Status(const ListPage&)>& visit) {
+  while (true) {
+    const Result<ListPage> page = version.List(options);
+    if (Status visited = page.and_then(visit); !visited || !page->next_start_after) return visited;
+    options.start_after = *page->next_start_after;
+  }
+}
+
+Result<ObjectSelection> ObjectSelection::Resolve(const Version& version, const std::string& key) {
+  if (key.empty()) return ObjectSelection(version, "");
+  const Result<ObjectInfo> object = version.Stat(key);
+  if (!object && object.error().code != ErrorCode::kNotFound)
+    return std::unexpected(object.error());
+  if (object && !key.ends_with('/')) return ObjectSelection(version, key, *object);
+
+  const std::string prefix = key.ends_with('/') ? key : key + '/';
+  const Result<ListPage> page = version.List({.prefix = prefix, .limit = 1});
+  if (!page) return std::unexpected(page.error());
+  if (page->objects.empty()) return std::unexpected(object.error());
+  return ObjectSelection(version, prefix);
+}
+
+Status ObjectSelection::ForEachObject(const std::function<Status(const ObjectInfo&)>& visit) const {
+  if (object_) return visit(*object_);
+  return ForEachPage(version_, {.prefix = prefix_}, [&](const ListPage& page) -> Status {
+    for (const ObjectInfo& object : page.objects) {
+      if (Status visited = visit(object); !visited) return visited;
+    }
+    return {};
+  });
+}
+
+Result<Progress> ObjectSelection::CountTotals() const {
+  if (prefix_.empty()) {
+    const VersionInfo& info = version_.GetInfo();
+    return Progress{.total_object_count = info.object_count, .total_byte_count = info.total_bytes};
+  }
+  Progress totals;
+  const Status counted = ForEachObject([&](const ObjectInfo& object) -> Status {
+    ++totals.total_object_count;
+    totals.total_byte_count += object.size;
+    return {};
+  });
+  return counted.transform([&] { return totals; });
+}
+
+}  // namespace tidepool

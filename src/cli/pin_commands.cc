@@ -1,0 +1,98 @@
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace tidepool {
+namespace {
+
+struct PinArguments {
+  std::string path;
+  std::string name;
+  std::string host;
+  bool only_stale = false;
+};
+
+Status CreatePin(const ClientContext& context, const PinArguments& arguments) {
+  return ParseVersionArgument(arguments.path)
+      .and_then([&](const DatasetPath& path) {
+        return context.client.CreatePin(path.dataset, path.version, arguments.name);
+      })
+      .transform([&](const PinInfo& pin) {
+        PrintResult(context.is_json, pin,
+                    std::format("Pinned {}@{} as {}", pin.dataset, pin.version, pin.name));
+      });
+}
+
+Status ListPins(const ClientContext& context, const PinArguments& arguments) {
+  return context.client.ListPins(arguments.path).transform([&](std::vector<PinInfo> pins) {
+    if (arguments.only_stale) std::erase_if(pins, std::not_fn(&PinInfo::is_stale));
+    if (context.is_json) return PrintJson(pins);
+    Table table = {{"VERSION", "NAME", "KIND", "HOLDER", "HOLDS", "CREATED"}};
+    for (const PinInfo& pin : pins) {
+      const std::string kind = pin.is_named ? "named" : "process";
+      table.push_back({std::format("{}@{}", pin.dataset, pin.version), pin.name,
+                       pin.is_stale ? "stale" : kind, pin.holder, FormatSize(pin.held_bytes),
+                       FormatTimestamp(pin.created_at)});
+    }
+    PrintTable(table);
+  });
+}
+
+Status ReleasePins(const ClientContext& context, const PinArguments& arguments) {
+  if (!arguments.host.empty()) {
+    return context.client.ReleaseHost(arguments.host).transform([&] {
+      PrintResult(context.is_json, {{"host", arguments.host}},
+                  "Released the pins of " + arguments.host);
+    });
+  }
+  if (arguments.name.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "pin release requires DATASET NAME, or --host");
+  }
+  return context.client.ReleasePin(arguments.path, arguments.name).transform([&] {
+    PrintResult(context.is_json, {{"dataset", arguments.path}, {"name", arguments.name}},
+                std::format("Released pin {} of {}", arguments.name, arguments.path));
+  });
+}
+
+}  // namespace
+
+void AddPinCommands(CLI::App& app) {
+  auto arguments = std::make_shared<PinArguments>();
+  const auto bind_arguments = [&](auto run) {
+    return [arguments, run](const ClientContext& context) { return run(context, *arguments); };
+  };
+  CLI::App& pin = *app.add_subcommand("pin", "Create, list and release pins");
+  pin.require_subcommand(1)->footer(
+      "A pinned version stays readable, also after it is deleted. Pins never expire.\n\n"
+      "Examples:\n"
+      "  tidepool pin create tokens@latest run-42\n"
+      "  tidepool pin list --stale\n"
+      "  tidepool pin release tokens run-42");
+
+  CLI::App& create =
+      AddClientCommand(pin, "create", "Create a named pin", bind_arguments(CreatePin));
+  create.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
+  create.add_option("NAME,--name", arguments->name, "The pin's name, such as a job id")->required();
+
+  CLI::App& list =
+      AddClientCommand(pin, "list", "List named and process pins", bind_arguments(ListPins));
+  list.add_option("DATASET", arguments->path, "List only this dataset's pins");
+  list.add_flag("--stale", arguments->only_stale,
+                "List only the pins of hosts that no longer report");
+
+  CLI::App& release = AddClientCommand(pin, "release", "Release a pin, or a lost host's pins",
+                                       bind_arguments(ReleasePins));
+  CLI::Option* dataset = release.add_option("DATASET", arguments->path, "The pinned dataset");
+  release.add_option("NAME,--name", arguments->name, "The name that 'pin list' shows")
+      ->needs(dataset);
+  release
+      .add_option("--host", arguments->host,
+                  "Declare this host lost and release all its process pins")
+      ->type_name("NAME")
+      ->excludes(dataset);
+  pin.group(kVersionGroup);  // Set last, because subcommands inherit it.
+}
+
+}  // namespace tidepool

@@ -1,0 +1,65 @@
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace tidepool {
+namespace {
+
+void PrintNodes(const std::vector<NodeInfo>& nodes) {
+  Table table = {{"NODE", "ROLE", "STATE", "RACK", "CAPACITY", "ADDRESS", "METRICS"}};
+  for (const NodeInfo& node : nodes) {
+    table.push_back({node.name, node.is_regional ? "regional" : "host",
+                     node.is_alive ? "alive" : "absent", node.rack, FormatSize(node.capacity_bytes),
+                     node.addresses.empty() ? "" : node.addresses.front(), node.metrics_address});
+  }
+  PrintTable(table);
+}
+
+void PrintStatus(const ClusterStatus& status) {
+  PrintLine("Cluster:  {}", EscapeText(status.cluster_id));
+  PrintLine("Source:   {}", EscapeText(status.source));
+  PrintLine("Catalog:  {}", status.needs_recovery
+                                ? "does not match the source; run 'tidepool recover'"
+                                : "healthy");
+  if (!status.awaited_hosts.empty()) {
+    PrintLine(
+        "Awaited:  {::?}\n          Collection waits for their pins; see 'tidepool pin release "
+        "--host'",
+        status.awaited_hosts);
+  }
+  PrintLine("Nodes:    {} of {} alive\n", std::ranges::count_if(status.nodes, &NodeInfo::is_alive),
+            status.nodes.size());
+  PrintNodes(status.nodes);
+}
+
+Status RunStatus(const ClientContext& context) {
+  const Result<ClusterStatus> status = context.client.GetClusterStatus();
+  if (!status) return std::unexpected(status.error());
+  if (context.is_json) {
+    PrintJson({{"cluster_id", status->cluster_id},
+               {"source", status->source},
+               {"needs_recovery", status->needs_recovery},
+               {"awaited_hosts", status->awaited_hosts},
+               {"nodes", status->nodes}});
+  } else {
+    PrintStatus(*status);
+  }
+  if (!status->needs_recovery) return {};
+  return MakeError(ErrorCode::kConflict, "the catalog requires 'tidepool recover'");
+}
+
+}  // namespace
+
+void AddStatusCommand(CLI::App& app) {
+  AddClientCommand(app, "status", "Show the catalog's state and the cache nodes", RunStatus)
+      .group(kClusterGroup)
+      ->footer(
+          "Fails if the metadata service is unreachable or the catalog requires recovery.\n"
+          "Absent cache nodes only slow reads, so they do not make it fail.");
+}
+
+}  // namespace tidepool
