@@ -3,12 +3,11 @@
 import functools
 import socket
 from dataclasses import dataclass
-from enum import IntEnum
 
 METADATA_COUNT = 3
 
 
-class Port(IntEnum):
+class Port:
     """Every endpoint has an address of its own, so each service has a fixed port.
 
     The ports from SERVICES_BEGIN to SERVICES_END do not belong to peers, and the fault
