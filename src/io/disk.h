@@ -73,6 +73,8 @@ class Disk {
   // Removes a file or an empty directory.
   virtual Task<Status> Remove(std::string path) = 0;
   virtual Task<Status> SyncDirectory(std::string path) = 0;
+  // Returns the bytes available on the file system that holds `path`.
+  virtual Task<Result<uint64_t>> GetFreeSpace(std::string path) = 0;
 };
 
 }  // namespace tidepool

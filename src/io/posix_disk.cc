@@ -200,6 +200,15 @@ class PosixDisk final : public Disk {
     });
   }
 
+  Task<Result<uint64_t>> GetFreeSpace(std::string path) override {
+    return runtime_.RunBlocking([path = std::move(path)]() -> Result<uint64_t> {
+      std::error_code error;
+      const auto space = std::filesystem::space(path, error);
+      if (error) return MakeSystemError(error.value(), std::format("cannot stat '{}'", path));
+      return space.available;
+    });
+  }
+
   Task<Status> SyncDirectory(std::string path) override {
     return runtime_.RunBlocking([path = std::move(path)] {
       return OpenPath(path, {}).and_then([](const OpenFile& directory) {

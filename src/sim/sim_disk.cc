@@ -135,6 +135,11 @@ class SimDisk final : public Disk {
     return device_.RunOperation(0, [this, path] { return file_system_.Remove(path); });
   }
 
+  Task<Result<uint64_t>> GetFreeSpace(std::string /*path*/) override {
+    return device_.RunOperation(
+        0, [this] { return Result<uint64_t>(file_system_.conditions().free_space); });
+  }
+
   Task<Status> SyncDirectory(std::string path) override {
     return device_.RunOperation(
         0, [this, path] { return file_system_.Find(path).transform(&SimInode::Sync); });

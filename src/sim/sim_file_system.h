@@ -53,8 +53,9 @@ struct SimInode {
 struct SimDiskConditions {
   Duration latency = 100us;  // Each operation takes between this and twice this.
   TokenBucket bandwidth{0, 0ns};
-  double error_probability = 0;  // Of kIoError for each operation.
-  bool is_full = false;          // Writes fail with kStorageFull.
+  double error_probability = 0;      // Of kIoError for each operation.
+  bool is_full = false;              // Writes fail with kStorageFull.
+  uint64_t free_space = UINT64_MAX;  // Reported, but not enforced.
 };
 
 // A machine's files, with what would survive a power loss. Its methods take no time, so tests can
