@@ -1,0 +1,30 @@
+#include "cluster.h"
+#include "draw.h"
+#include "workloads.h"
+
+namespace tidepool::simulation {
+
+Task<> RunAdministrator(Oracle& oracle, Program& program) {
+  Clock& clock = program.runtime().clock();
+  Random& random = program.runtime().random();
+  const auto client = ConnectClient(program);
+  MetaClient& meta = client->meta();
+  while (true) {
+    co_await clock.Sleep(DrawDuration(random, 500ms, 6s));
+    if (const auto status = co_await meta.GetClusterStatus(); status && status->needs_recovery) {
+      if (co_await meta.Recover()) oracle.RecordEvent("recover");
+    }
+    const std::string& dataset = DrawElement(random, kDatasets);
+    if (oracle.GetVersions(dataset).empty()) continue;
+    auto& [version, history] = DrawElement(random, oracle.GetVersions(dataset));
+    history.is_delete_requested = true;
+    oracle.mutation_started().NotifyAll();
+    if (co_await meta.DeleteVersion(dataset, version)) {
+      history.deleted_time = std::min(history.deleted_time, clock.Now());
+      oracle.RecordEvent("delete", std::format("{}@{}", dataset, version));
+    }
+    if (DrawBoolean(random)) std::ignore = co_await meta.CollectGarbage(/*is_dry_run=*/false);
+  }
+}
+
+}  // namespace tidepool::simulation

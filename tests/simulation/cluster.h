@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "client/client_core.h"
+#include "meta/memory_catalog.h"
+#include "program.h"
+
+namespace tidepool::simulation {
+
+inline constexpr Duration kDraftTimeout = 30s;
+inline constexpr double kLinkRate = 200e6;
+
+// The real source, metadata and node code on simulated machines, in a topology drawn from the
+// simulator's seed.
+struct Cluster {
+  explicit Cluster(Simulator& simulator);
+
+  Host& AddHost(const std::string& name);
+  // Adds a program and starts it.
+  Program& AddProgram(const std::string& name, Host& host, Program::Main main);
+  // Kills every program of `host` and discards part of its unsynced writes.
+  void CutPower(Host& host);
+  void StartPrograms(const Host& host);
+  // Returns the names of the blobs on the source's disks.
+  [[nodiscard]] std::set<std::string> ListBlobs() const;
+
+  Simulator& simulator;
+  MemoryCatalogServer catalog;
+  std::list<Host> hosts;
+  std::list<Program> programs;
+  std::vector<Program*> sources;
+  std::vector<Program*> metadata_nodes;
+  std::vector<Program*> cache_nodes;  // Host nodes, then the regional node.
+  std::vector<Program*> clients;
+};
+
+// Returns a client that runs in `program` and uses its host's node, if there is one.
+std::unique_ptr<ClientCore> ConnectClient(Program& program);
+
+}  // namespace tidepool::simulation

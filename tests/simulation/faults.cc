@@ -1,0 +1,225 @@
+#include "faults.h"
+
+#include <array>
+
+#include "draw.h"
+
+namespace tidepool::simulation {
+namespace {
+
+// One occurrence of a fault. Each method injects it, waits for `duration` and repairs it.
+struct Fault {
+  Cluster& cluster;
+  Program& target;
+  Duration duration;
+  Random& random = cluster.simulator.random();
+  SimMachine& machine = target.host().machine();
+  SimFileSystem& files = machine.file_system();
+
+  [[nodiscard]] Task<> WaitForDuration() const { return cluster.simulator.clock().Sleep(duration); }
+
+  Task<> KillProcess() {
+    target.Kill();
+    co_await WaitForDuration();
+    target.Start();
+  }
+
+  Task<> PauseProcess() {
+    target.SetPaused(true);
+    co_await WaitForDuration();
+    target.SetPaused(false);
+  }
+
+  Task<> CutPower() {
+    cluster.CutPower(target.host());
+    co_await WaitForDuration();
+    cluster.StartPrograms(target.host());
+  }
+
+  Task<> ShiftClock() {
+    target.runtime().clock().ShiftWallTime(DrawDuration(random, 1s, 1000h) *
+                                           (DrawBoolean(random) ? 1 : -1));
+    co_return;
+  }
+
+  // Blocks one or both directions between the target and `other`.
+  Task<> BlockTraffic(std::string other) {
+    std::vector<std::pair<std::string, std::string>> routes = {{machine.name(), other},
+                                                               {other, machine.name()}};
+    if (DrawBoolean(random)) routes.erase(routes.begin() + (DrawBoolean(random) ? 1 : 0));
+    for (const auto& [from, to] : routes) cluster.simulator.network().Block(from, to);
+    co_await WaitForDuration();
+    for (const auto& [from, to] : routes) cluster.simulator.network().Unblock(from, to);
+  }
+
+  Task<> IsolateMachine() { return BlockTraffic("*"); }
+
+  template <std::vector<Program*> Cluster::* kGroup>
+  Task<> PartitionFrom() {
+    return BlockTraffic(DrawElement(random, cluster.*kGroup)->host().machine().name());
+  }
+
+  Task<> LimitUplink() {
+    machine.link().uplink.set_rate(DrawLogUniform(random, 3e4, 1e7));
+    co_await WaitForDuration();
+    machine.link().uplink = TokenBucket(kLinkRate, 0ns);
+  }
+
+  Task<> CorruptPackets() {
+    machine.link().corruption_probability = DrawLogUniform(random, 0.001, 0.5);
+    co_await WaitForDuration();
+    machine.link().corruption_probability = 0;
+  }
+
+  Task<> DamageFiles() {
+    SimInode::Entries inodes = files.ListFiles();
+    for (const auto& [path, inode] : inodes) {
+      SimFileContents& contents = inode->contents;
+      if (DrawBoolean(random)) contents.Corrupt(DrawLogUniform(random, 0.001, 1), random);
+      if (DrawBoolean(random, 0.1)) contents.Resize(random() % (contents.size() + 1));
+      if (DrawBoolean(random, 0.1))
+        std::swap(contents, DrawElement(random, inodes).second->contents);
+      if (DrawBoolean(random, 0.1)) std::ignore = files.Remove(path);
+    }
+    if (DrawBoolean(random)) co_await KillProcess();
+  }
+
+  Task<> DegradeDisk() {
+    files.conditions() = {.latency = DrawDuration(random, 100us, 5s),
+                          .error_probability = DrawLogUniform(random, 0.001, 1)};
+    co_await WaitForDuration();
+    files.conditions() = {};
+  }
+
+  Task<> FillDisk() {
+    files.conditions().is_full = true;
+    co_await WaitForDuration();
+    files.conditions() = {};
+  }
+
+  Task<> DegradeCatalog() {
+    MemoryCatalogServer& catalog = cluster.catalog;
+    catalog.max_delay = DrawDuration(random, 1ms, 1s);
+    catalog.request_loss_probability = DrawLogUniform(random, 0.01, 0.5);
+    catalog.reply_loss_probability = DrawLogUniform(random, 0.01, 0.5);
+    co_await WaitForDuration();
+    catalog = {.data = std::move(catalog.data)};
+  }
+
+  // Replaces the catalog with an empty one, or with a snapshot that is `duration` old.
+  Task<> LoseCatalog() {
+    const CatalogData snapshot = DrawBoolean(random) ? cluster.catalog.data : CatalogData();
+    co_await WaitForDuration();
+    cluster.catalog.data = snapshot;
+  }
+};
+
+// Which programs a fault can target, and whether reads must stay within their time bound.
+enum class Scope : uint8_t {
+  kCacheNode,     // Bounded.
+  kRegionalNode,  // Bounded. Its machine has no clients, so its whole link may be disturbed.
+  kMetadataNode,  // Bounded.
+  kSource,
+  kClient,
+};
+
+struct FaultKind {
+  const char* name;
+  Scope scope;
+  Task<> (Fault::*inject)();
+};
+
+constexpr auto kFaultKinds = std::to_array<FaultKind>({
+    {"kill_cache", Scope::kCacheNode, &Fault::KillProcess},
+    {"pause_cache", Scope::kCacheNode, &Fault::PauseProcess},
+    {"partition_caches", Scope::kCacheNode, &Fault::PartitionFrom<&Cluster::cache_nodes>},
+    {"partition_cache_from_metadata", Scope::kCacheNode,
+     &Fault::PartitionFrom<&Cluster::metadata_nodes>},
+    {"damage_cache_files", Scope::kCacheNode, &Fault::DamageFiles},
+    {"degrade_cache_disk", Scope::kCacheNode, &Fault::DegradeDisk},
+    {"fill_cache_disk", Scope::kCacheNode, &Fault::FillDisk},
+    {"limit_regional_uplink", Scope::kRegionalNode, &Fault::LimitUplink},
+    {"corrupt_regional_packets", Scope::kRegionalNode, &Fault::CorruptPackets},
+    {"partition_regional_from_source", Scope::kRegionalNode,
+     &Fault::PartitionFrom<&Cluster::sources>},
+    {"kill_metadata", Scope::kMetadataNode, &Fault::KillProcess},
+    {"pause_metadata", Scope::kMetadataNode, &Fault::PauseProcess},
+    {"isolate_metadata", Scope::kMetadataNode, &Fault::IsolateMachine},
+    {"partition_metadata_from_source", Scope::kMetadataNode,
+     &Fault::PartitionFrom<&Cluster::sources>},
+    {"shift_metadata_clock", Scope::kMetadataNode, &Fault::ShiftClock},
+    {"degrade_catalog", Scope::kMetadataNode, &Fault::DegradeCatalog},
+    {"lose_catalog", Scope::kMetadataNode, &Fault::LoseCatalog},
+    {"cut_source_power", Scope::kSource, &Fault::CutPower},
+    {"kill_source", Scope::kSource, &Fault::KillProcess},
+    {"pause_source", Scope::kSource, &Fault::PauseProcess},
+    {"limit_source_uplink", Scope::kSource, &Fault::LimitUplink},
+    {"fill_source_disk", Scope::kSource, &Fault::FillDisk},
+    {"shift_source_clock", Scope::kSource, &Fault::ShiftClock},
+    {"kill_client", Scope::kClient, &Fault::KillProcess},
+    {"pause_client", Scope::kClient, &Fault::PauseProcess},
+    {"isolate_client", Scope::kClient, &Fault::IsolateMachine},
+    {"cut_client_power", Scope::kClient, &Fault::CutPower},
+});
+
+bool CanDelayReads(Scope scope) { return scope == Scope::kSource || scope == Scope::kClient; }
+
+Program& DrawTarget(Cluster& cluster, Scope scope) {
+  Random& random = cluster.simulator.random();
+  switch (scope) {
+    case Scope::kCacheNode:
+      return *DrawElement(random, cluster.cache_nodes);
+    case Scope::kRegionalNode:
+      return *cluster.cache_nodes.back();
+    case Scope::kMetadataNode:
+      return *DrawElement(random, cluster.metadata_nodes);
+    case Scope::kSource:
+      return *DrawElement(random, cluster.sources);
+    case Scope::kClient:
+      return *DrawElement(random, cluster.clients);
+  }
+  std::unreachable();
+}
+
+Task<> InjectFault(Cluster& cluster, Oracle& oracle, FaultKind kind) {
+  Fault fault{.cluster = cluster,
+              .target = DrawTarget(cluster, kind.scope),
+              .duration = DrawDuration(cluster.simulator.random(), 20ms, 60s)};
+  if (CanDelayReads(kind.scope))
+    oracle.AllowDelaysUntil(cluster.simulator.clock().Now() + fault.duration);
+  oracle.RecordEvent("fault", std::format("{} on {} for {:.3f} s", kind.name, fault.target.name(),
+                                          ToSeconds(fault.duration)));
+  co_await (fault.*kind.inject)();
+}
+
+}  // namespace
+
+Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration) {
+  Clock& clock = cluster.simulator.clock();
+  Random& random = cluster.simulator.random();
+  const bool may_delay_reads = DrawBoolean(random, 0.65);
+  const double kind_probability = DrawLogUniform(random, 0.1, 1);
+  std::vector<FaultKind> kinds;
+  while (kinds.empty()) {
+    std::ranges::copy_if(kFaultKinds, std::back_inserter(kinds), [&](const FaultKind& kind) {
+      return (may_delay_reads || !CanDelayReads(kind.scope)) &&
+             DrawBoolean(random, kind_probability);
+    });
+  }
+
+  const Duration max_interval = DrawDuration(random, 4s, 20s);
+  const TimePoint end = clock.Now() + duration;
+  TaskGroup faults;
+  while (clock.Now() < end) {
+    co_await clock.Sleep(DrawDuration(random, 10ms, max_interval));
+    // Commits and deletes take milliseconds, so half of the faults are timed to interrupt one.
+    if (DrawBoolean(random)) {
+      co_await WaitUntil(clock, clock.Now() + 2s, oracle.mutation_started());
+      co_await clock.Sleep(DrawDuration(random, 200us, 200ms));
+    }
+    faults.Spawn(InjectFault(cluster, oracle, DrawElement(random, kinds)));
+  }
+  co_await faults.Join();
+}
+
+}  // namespace tidepool::simulation

@@ -1,0 +1,125 @@
+#include "simulation.h"
+
+#include <functional>
+#include <ranges>
+
+#include "draw.h"
+#include "faults.h"
+#include "workloads.h"
+
+namespace tidepool::simulation {
+namespace {
+
+constexpr Duration kFaultPhaseDuration = 60s;
+constexpr Duration kSettleTime = 15s;
+constexpr Duration kVerificationTimeout = 5min;
+
+void AddClients(Cluster& cluster, Oracle& oracle) {
+  Random& random = cluster.simulator.random();
+  std::vector<Host*> hosts = {&cluster.AddHost("workstation")};  // It has no node.
+  for (const Program* node :
+       cluster.cache_nodes | std::views::take(cluster.cache_nodes.size() - 1)) {
+    hosts.push_back(&node->host());
+  }
+  auto add_clients = [&](std::string_view role, size_t count, auto main) {
+    for (size_t index = 0; index < count; ++index) {
+      Host& host = *DrawElement(random, hosts);
+      const std::string name = std::format("{}-{} on {}", role, index, host.machine().name());
+      cluster.clients.push_back(
+          &cluster.AddProgram(name, host, std::bind_front(main, std::ref(oracle))));
+    }
+  };
+  add_clients("publisher", 2, RunPublisher);
+  add_clients("reader", 3 + (random() % 5), RunReader);
+  add_clients("administrator", 1 + (random() % 2), RunAdministrator);
+}
+
+Task<Status> VerifyEveryVersion(Oracle& oracle, Program& program, ClientCore& client) {
+  const auto cluster_status = co_await client.meta().GetClusterStatus();
+  if (!cluster_status) co_return std::unexpected(cluster_status.error());
+  if (cluster_status->needs_recovery) {
+    const auto report = co_await client.meta().Recover();
+    if (!report) co_return AddContext(report.error(), "recover");
+    co_await program.runtime().clock().Sleep(kSettleTime);
+  }
+  for (const std::string& dataset : kDatasets) {
+    for (const uint64_t version : oracle.GetVersions(dataset) | std::views::keys) {
+      const OpenRequest request{.dataset = dataset, .version = version};
+      const Status status = co_await VerifyVersion(oracle, program, client, request);
+      if (!status) co_return AddContext(status.error(), std::format("{}@{}", dataset, version));
+    }
+  }
+  co_return Status{};
+}
+
+// Deletes every version and releases the pins that only an operator can release.
+Task<Status> DeleteEverything(MetaClient& meta) {
+  Status status = co_await meta.ReleaseHost("workstation");
+  if (!status && status.error().code == ErrorCode::kNotFound) status = {};
+  const auto pins = co_await meta.ListPins("");
+  if (!pins) co_return std::unexpected(pins.error());
+  for (const PinInfo& pin : *pins) {
+    if (status && pin.is_named) status = co_await meta.ReleasePin(pin.dataset, pin.name);
+  }
+  for (const std::string& dataset : kDatasets) {
+    const auto versions = co_await meta.ListVersions(dataset);
+    for (const VersionInfo& version : versions.value_or(std::vector<VersionInfo>())) {
+      if (status) status = co_await meta.DeleteVersion(dataset, version.number);
+    }
+  }
+  co_return status;
+}
+
+Task<Status> VerifyAndDeleteEverything(Oracle& oracle, Program& program) {
+  Clock& clock = program.runtime().clock();
+  const auto client = ConnectClient(program);
+  co_await clock.Sleep(kSettleTime);
+  Status status = co_await VerifyEveryVersion(oracle, program, *client);
+  if (status) status = co_await DeleteEverything(client->meta());
+  co_return status;
+}
+
+void RunFinalChecks(Cluster& cluster, Oracle& oracle) {
+  Simulator& simulator = cluster.simulator;
+  oracle.RecordEvent("final_power_loss");
+  for (Host& host : cluster.hosts) cluster.CutPower(host);
+  if (DrawBoolean(simulator.random(), 0.3)) cluster.catalog.data = {};
+  for (Program& program : cluster.programs) {
+    if (!std::ranges::contains(cluster.clients, &program)) program.Start();
+  }
+
+  Program& verifier = cluster.AddProgram("verifier", cluster.cache_nodes.front()->host(),
+                                         [](Program&) -> Task<> { co_await Waiter(); });
+  const Status status = simulator.Run(WithTimeout(simulator.clock(), kVerificationTimeout,
+                                                  VerifyAndDeleteEverything(oracle, verifier)));
+  if (!status) {
+    oracle.ReportViolation("the repaired cluster failed: " + status.error().message);
+    return;
+  }
+  const TimePoint deadline = simulator.clock().Now() + kVerificationTimeout;
+  while (!cluster.ListBlobs().empty() && simulator.clock().Now() < deadline) simulator.RunFor(5s);
+  if (const auto blobs = cluster.ListBlobs(); !blobs.empty()) {
+    oracle.ReportViolation(
+        std::format("{} blobs were never collected, such as {}", blobs.size(), *blobs.begin()));
+  }
+}
+
+}  // namespace
+
+SimulationReport RunSimulation(uint64_t seed) {
+  Simulator simulator(seed);
+  std::optional<Cluster> cluster;
+  Oracle oracle(simulator.clock(), [&] { return cluster->ListBlobs(); });
+  cluster.emplace(simulator);
+  AddClients(*cluster, oracle);
+  simulator.Run(InjectFaults(*cluster, oracle, kFaultPhaseDuration));
+  oracle.RecordEvent("faults_repaired");
+  simulator.Run(oracle.WaitForPendingReads());
+  RunFinalChecks(*cluster, oracle);
+  cluster.reset();
+  return {.violations = oracle.violations(),
+          .event_counts = oracle.event_counts(),
+          .trace_hash = simulator.network().trace_hash()};
+}
+
+}  // namespace tidepool::simulation

@@ -1,0 +1,28 @@
+// The client programs of a simulation. Each reports what it observes to the oracle.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "client/client_core.h"
+#include "oracle.h"
+#include "program.h"
+
+namespace tidepool::simulation {
+
+inline const std::array<std::string, 2> kDatasets = {"model", "tokens"};
+
+// Publishes versions with one or two writers, with and without a base, and reuses draft names.
+Task<> RunPublisher(Oracle& oracle, Program& program);
+
+// Pins versions by process and by name, and reads, prefetches and cancels random ranges.
+Task<> RunReader(Oracle& oracle, Program& program);
+
+// Deletes versions, collects garbage, and recovers the catalog when it is lost.
+Task<> RunAdministrator(Oracle& oracle, Program& program);
+
+// Opens `request.version` and, if it exists, reads all of it.
+Task<Status> VerifyVersion(Oracle& oracle, Program& program, ClientCore& client,
+                           OpenRequest request);
+
+}  // namespace tidepool::simulation
