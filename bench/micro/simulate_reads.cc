@@ -1,0 +1,137 @@
+// Runs the restart herd or a paused peer on real read engines in the simulator, and prints one line
+// of results. Link rates and round trips are modelled; CPU time and TCP congestion control are not.
+//
+//   simulate_reads herd --hosts 4096 --read 'relay = "redirect"'
+//   simulate_reads pause --hosts 4096 --read 'hedging = "none"'
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <print>
+#include <ranges>
+
+#include "base/config.h"
+#include "read/testing/workloads.h"
+
+namespace tidepool {
+namespace {
+
+struct Arguments {
+  ReadClusterOptions cluster = {.host_count = 128, .shares_host_memory = true};
+  uint64_t data_mib = 512;
+  RestoreOptions restore;
+  std::vector<double> link_mib_s = {25};
+  double source_mib_s = 100;
+  double killed_fraction = 0;
+  double paused_fraction = 0;
+};
+
+double ToMiB(uint64_t byte_count) { return static_cast<double>(byte_count) / kMiB; }
+
+Task<> KillNode(ReadCluster& cluster, ClusterMachine& host, Duration delay) {
+  co_await cluster.clock().Sleep(delay);
+  host.node.reset();
+}
+
+Status SimulateHerd(Arguments arguments) {
+  ReadClusterOptions& options = arguments.cluster;
+  options.link_rates = arguments.link_mib_s |
+                       std::views::transform([](double rate) { return rate * kMiB; }) |
+                       std::ranges::to<std::vector>();
+  options.regional_size = kGiB;
+  options.regional_rate = 2 * arguments.source_mib_s * kMiB;
+  options.source_limits = {
+      .read_rate = arguments.source_mib_s * kMiB, .latency_median = 20ms, .latency_p99 = 100ms};
+  ReadCluster cluster(options);
+  const std::vector<ChunkPtr> chunks = cluster.AddDataset(arguments.data_mib * kMiB);
+
+  const auto data_mib = static_cast<double>(arguments.data_mib);
+  const double slice_mib = data_mib / static_cast<double>(arguments.restore.slice_count);
+  const double floor_seconds = std::max(slice_mib / std::ranges::min(arguments.link_mib_s),
+                                        data_mib / arguments.source_mib_s);
+  const Duration fault_time = FromSeconds(0.4 * floor_seconds);
+  TaskGroup faults;
+  for (ClusterMachine& host : cluster.hosts()) {
+    const double draw = std::uniform_real_distribution()(cluster.simulator().random());
+    if (draw < arguments.killed_fraction) {
+      faults.Spawn(KillNode(cluster, host, fault_time));
+    } else if (1 - draw < arguments.paused_fraction) {
+      faults.Spawn(PauseNode(cluster, host, fault_time, fault_time));
+    }
+  }
+  const auto elapsed = cluster.simulator().Run(RunRestore(cluster, chunks, arguments.restore));
+  if (!elapsed) return std::unexpected(elapsed.error());
+
+  const double delivered_mib = slice_mib * static_cast<double>(options.host_count);
+  std::println(
+      "hosts={} time_s={:.2f} time/floor={:.3f} source/data={:.3f} network/delivered={:.3f} "
+      "hedged={:.2f}% failed_over={:.2f}% redirects={}",
+      options.host_count, ToSeconds(*elapsed), ToSeconds(*elapsed) / floor_seconds,
+      ToMiB(cluster.GetSourceBytes()) / data_mib,
+      ToMiB(cluster.SumCounter(&ReadStats::peer_received_bytes)) / delivered_mib,
+      100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) / delivered_mib,
+      100 * ToMiB(cluster.SumCounter(&ReadStats::failover_bytes)) / delivered_mib,
+      cluster.SumCounter(&ReadStats::redirected_requests));
+  return {};
+}
+
+Status SimulatePause(Arguments arguments) {
+  ReadCluster cluster(arguments.cluster);
+  const std::vector<ChunkPtr> chunks = cluster.AddDataset(arguments.data_mib * kMiB);
+  if (Status status = cluster.simulator().Run(WarmChunks(cluster, chunks)); !status) return status;
+
+  const StepOptions steps{.step_count = 20};
+  TaskGroup faults;
+  for (const Duration delay : {3000ms, 7300ms}) {
+    faults.Spawn(PauseNode(cluster, cluster.GetOwner(*chunks.front()), delay, 2s));
+  }
+  const auto latencies = cluster.simulator().Run(RunSteps(cluster, chunks, steps));
+  if (!latencies) return std::unexpected(latencies.error());
+
+  const auto get_quantile_ms = [&](double quantile) {
+    const auto index = static_cast<size_t>(quantile * static_cast<double>(latencies->size() - 1));
+    return 1000 * ToSeconds((*latencies)[index]);
+  };
+  std::println("hosts={} p50_ms={:.1f} p99.9_ms={:.1f} p99.99_ms={:.1f} max_ms={:.1f} hedged={:.3f}%",
+               arguments.cluster.host_count, get_quantile_ms(0.5), get_quantile_ms(0.999),
+               get_quantile_ms(0.9999), get_quantile_ms(1),
+               100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) /
+                   ToMiB(latencies->size() * steps.read_size));
+  return {};
+}
+
+int RunMain(int argument_count, char** argument_values) {
+  Arguments arguments;
+  std::string workload;
+  std::string read_table;
+  uint64_t memory_mib = 64;
+  CLI::App app("Simulates the restart herd or a paused peer.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("workload", workload)->required()->check(CLI::IsMember({"herd", "pause"}));
+  app.add_option("--hosts", arguments.cluster.host_count)->check(CLI::PositiveNumber);
+  app.add_option("--seed", arguments.cluster.seed);
+  app.add_option("--data-mib", arguments.data_mib)->check(CLI::PositiveNumber);
+  app.add_option("--memory-mib", memory_mib, "Cache of each host")->check(CLI::Range(4, 65536));
+  app.add_option("--read", read_table, "The [read] table as TOML");
+  CLI::App& herd = *app.add_option_group("herd");
+  herd.add_option("--link-mib-s", arguments.link_mib_s, "One rate for each equal group of hosts");
+  herd.add_option("--source-mib-s", arguments.source_mib_s)->check(CLI::PositiveNumber);
+  herd.add_option("--slices", arguments.restore.slice_count)->check(CLI::PositiveNumber);
+  herd.add_option("--concurrency", arguments.restore.concurrency, "Chunks in flight on each host");
+  herd.add_option("--killed", arguments.killed_fraction, "Fraction of nodes killed midway");
+  herd.add_option("--paused", arguments.paused_fraction, "Fraction of nodes paused midway");
+  CLI11_PARSE(app, argument_count, argument_values);
+
+  arguments.cluster.memory_size = memory_mib * kMiB;
+  const Status status = ParseConfig(ConfigTable::ParseText(read_table, "--read"), ParseReadEngineConfig)
+                            .and_then([&](const ReadEngineConfig& config) {
+                              arguments.cluster.engine = config;
+                              return workload == "herd" ? SimulateHerd(arguments)
+                                                        : SimulatePause(arguments);
+                            });
+  if (!status) std::println(stderr, "error: {}", status.error().message);
+  return status ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tidepool
+
+int main(int argc, char** argv) { return tidepool::RunMain(argc, argv); }

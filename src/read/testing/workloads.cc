@@ -1,0 +1,64 @@
+#include "read/testing/workloads.h"
+
+#include <algorithm>
+
+namespace tidepool {
+
+Task<Result<Duration>> RunRestore(ReadCluster& cluster, std::span<const ChunkPtr> chunks,
+                                  RestoreOptions options) {
+  Clock& clock = cluster.clock();
+  const TimePoint start_time = clock.Now();
+  const size_t host_count = cluster.hosts().size();
+  const size_t slice_size = chunks.size() / options.slice_count;
+  const auto restore_host = [&](size_t host_index) -> Task<Status> {
+    std::uniform_int_distribution<Duration::rep> delay(0, options.start_spread.count());
+    co_await clock.Sleep(Duration(delay(cluster.simulator().random())));
+    const auto slice = chunks.subspan(host_index % options.slice_count * slice_size, slice_size);
+    co_return co_await ForEachConcurrently(slice.size(), options.concurrency, [&](size_t index) {
+      return cluster.Read(cluster.hosts()[host_index], slice[index]);
+    });
+  };
+  const Status status = co_await ForEachConcurrently(host_count, host_count, restore_host);
+  co_return status.transform([&] { return clock.Now() - start_time; });
+}
+
+Task<Result<std::vector<Duration>>> RunSteps(ReadCluster& cluster, std::span<const ChunkPtr> chunks,
+                                             StepOptions options) {
+  Clock& clock = cluster.clock();
+  Random random(cluster.simulator().random()());
+  std::vector<Duration> latencies;
+  const auto read_range = [&](size_t read_index) -> Task<Status> {
+    const ChunkPtr& chunk = chunks[random() % chunks.size()];
+    const auto offset =
+        static_cast<uint32_t>(random() % (chunk->length / options.read_size) * options.read_size);
+    const TimePoint start_time = clock.Now();
+    const Status status = co_await cluster.Read(cluster.hosts()[read_index / options.reads_per_step],
+                                                chunk, offset, options.read_size);
+    latencies.push_back(clock.Now() - start_time);
+    co_return status;
+  };
+  const size_t read_count = cluster.hosts().size() * options.reads_per_step;
+  for (size_t step = 0; step < options.step_count; ++step) {
+    const Status status = co_await ForEachConcurrently(read_count, read_count, read_range);
+    if (!status) co_return std::unexpected(status.error());
+    co_await clock.Sleep(options.compute_time);
+  }
+  std::ranges::sort(latencies);
+  co_return latencies;
+}
+
+Task<Status> WarmChunks(ReadCluster& cluster, std::span<const ChunkPtr> chunks) {
+  return ForEachConcurrently(chunks.size(), 32, [&cluster, chunks](size_t index) {
+    return cluster.hosts().front().client->engine.Warm(chunks[index]);
+  });
+}
+
+Task<> PauseNode(ReadCluster& cluster, ClusterMachine& machine, Duration delay, Duration duration) {
+  co_await cluster.clock().Sleep(delay);
+  SimProcess& process = machine.node->process;
+  process.SetPaused(true);
+  co_await cluster.clock().Sleep(duration);
+  process.SetPaused(false);
+}
+
+}  // namespace tidepool
