@@ -90,11 +90,12 @@ Status SimulatePause(Arguments arguments) {
     const auto index = static_cast<size_t>(quantile * static_cast<double>(latencies->size() - 1));
     return 1000 * ToSeconds((*latencies)[index]);
   };
-  std::println("hosts={} p50_ms={:.1f} p99.9_ms={:.1f} p99.99_ms={:.1f} max_ms={:.1f} hedged={:.3f}%",
-               arguments.cluster.host_count, get_quantile_ms(0.5), get_quantile_ms(0.999),
-               get_quantile_ms(0.9999), get_quantile_ms(1),
-               100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) /
-                   ToMiB(latencies->size() * steps.read_size));
+  std::println(
+      "hosts={} p50_ms={:.1f} p99.9_ms={:.1f} p99.99_ms={:.1f} max_ms={:.1f} hedged={:.3f}%",
+      arguments.cluster.host_count, get_quantile_ms(0.5), get_quantile_ms(0.999),
+      get_quantile_ms(0.9999), get_quantile_ms(1),
+      100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) /
+          ToMiB(latencies->size() * steps.read_size));
   return {};
 }
 
@@ -121,12 +122,12 @@ int RunMain(int argument_count, char** argument_values) {
   CLI11_PARSE(app, argument_count, argument_values);
 
   arguments.cluster.memory_size = memory_mib * kMiB;
-  const Status status = ParseConfig(ConfigTable::ParseText(read_table, "--read"), ParseReadEngineConfig)
-                            .and_then([&](const ReadEngineConfig& config) {
-                              arguments.cluster.engine = config;
-                              return workload == "herd" ? SimulateHerd(arguments)
-                                                        : SimulatePause(arguments);
-                            });
+  const Status status =
+      ParseConfig(ConfigTable::ParseText(read_table, "--read"), ParseReadEngineConfig)
+          .and_then([&](const ReadEngineConfig& config) {
+            arguments.cluster.engine = config;
+            return workload == "herd" ? SimulateHerd(arguments) : SimulatePause(arguments);
+          });
   if (!status) std::println(stderr, "error: {}", status.error().message);
   return status ? 0 : 1;
 }

@@ -215,8 +215,10 @@ Task<Result<Message>> FetchService::HandleFill(ServerCall& call) {
 Task<Result<Message>> FetchService::HandleLocalHits(ServerCall& call) {
   const auto report = Deserialize<wire::LocalHitReportT>(call.request().header.span());
   if (!report) co_return std::unexpected(report.error());
-  for (const wire::ChunkKeyValue& key : report->keys) {
-    local_reader_.RecordRead({key.high(), key.low()}, ~BlockMask{0});
+  for (const wire::ChunkKeyValue& value : report->keys) {
+    const ChunkKey key{value.high(), value.low()};
+    context_.cache->RecordSharedMemoryHit(key);
+    local_reader_.RecordRead(key, ~BlockMask{0});
   }
   co_return Message();
 }

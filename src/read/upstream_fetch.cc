@@ -275,6 +275,12 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   if (latest.is_stalled && context_.activity != nullptr) {
     context_.activity->RecordStall(now, latest.hop.node_name, now - stall_start);
   }
+  LogDebug("trying another hop", {{"node", context_.node_name},
+                                  {"address", latest.hop.address},
+                                  {"level", latest.hop.level},
+                                  {"stall_ms", (now - stall_start) / 1ms},
+                                  {"age_ms", (now - start_time_) / 1ms},
+                                  {"skips_to_source", now >= source_time}});
   if (now >= source_time) SkipToSource();
   StartNextAttempt();
   return now;

@@ -32,8 +32,8 @@ std::unique_ptr<ChunkCache> CreateCache(Runtime& runtime, const ReadClusterOptio
                            .flash_directory = "/flash"};
   auto cache = std::make_unique<ChunkCache>(runtime, config,
                                             CacheShard{.arena = std::move(arena), .role = role});
-  cache->SetOwnedFraction(1.0 /
-                          static_cast<double>(is_host ? options.host_count : options.regional_count));
+  cache->SetOwnedFraction(
+      1.0 / static_cast<double>(is_host ? options.host_count : options.regional_count));
   return cache;
 }
 
@@ -174,8 +174,8 @@ void ReadCluster::PutBlob(const std::string& key, Buffer content) {
 Task<Status> ReadCluster::Read(ClusterMachine& host, ChunkPtr chunk, uint32_t offset,
                                uint32_t length, Urgency urgency) {
   length = std::min(length, chunk->length - offset);
-  const Buffer destination = options_.shares_host_memory ? shared_destination_.Slice(0, length)
-                                                         : Buffer::Allocate(length);
+  const Buffer destination =
+      options_.shares_host_memory ? shared_destination_.Slice(0, length) : Buffer::Allocate(length);
   const Status status =
       co_await host.client->engine.Read(chunk, offset, destination.span(), urgency);
   const Buffer expected = GetBlob(chunk->blob.key).Slice(chunk->offset + offset, length);

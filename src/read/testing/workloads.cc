@@ -32,8 +32,8 @@ Task<Result<std::vector<Duration>>> RunSteps(ReadCluster& cluster, std::span<con
     const auto offset =
         static_cast<uint32_t>(random() % (chunk->length / options.read_size) * options.read_size);
     const TimePoint start_time = clock.Now();
-    const Status status = co_await cluster.Read(cluster.hosts()[read_index / options.reads_per_step],
-                                                chunk, offset, options.read_size);
+    const Status status = co_await cluster.Read(
+        cluster.hosts()[read_index / options.reads_per_step], chunk, offset, options.read_size);
     latencies.push_back(clock.Now() - start_time);
     co_return status;
   };

@@ -25,7 +25,8 @@ struct StepOptions {
   uint32_t read_size = 128 * kKiB;  // A divisor of kChunkSize.
 };
 
-// Runs steps of concurrent random reads with a barrier after each, and returns the sorted latencies.
+// Runs steps of concurrent random reads with a barrier after each, and returns the sorted
+// latencies.
 Task<Result<std::vector<Duration>>> RunSteps(ReadCluster& cluster, std::span<const ChunkPtr> chunks,
                                              StepOptions options = {});
 
