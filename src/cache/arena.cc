@@ -20,8 +20,23 @@ constexpr size_t kHeaderSize = 4096;
 constexpr size_t kHugePageSize = size_t{2} << 20;
 // The index and the per-chunk bookkeeping take at most this fraction of a cache of whole chunks.
 constexpr uint64_t kOverheadDivisor = 256;
-// F_SEAL_FUTURE_WRITE of Linux 5.1, which the build's C library headers predate.
+// F_SEAL_FUTURE_WRITE of Linux 5.1 and MADV_COLLAPSE of 6.1, which the build's C library predates.
 constexpr int kSealFutureWrite = 0x10;
+constexpr int kAdviceCollapse = 25;
+
+// Like mmap, at an address that is a multiple of kHugePageSize.
+void* MapAligned(size_t size, int protection, int flags, int descriptor) {
+  void* reserved =
+      mmap(nullptr, size + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reserved == MAP_FAILED) return reserved;
+  auto* base = static_cast<std::byte*>(boost::alignment::align_up(reserved, kHugePageSize));
+  const size_t head_size = base - static_cast<std::byte*>(reserved);
+  if (head_size > 0) munmap(reserved, head_size);
+  munmap(base + size, kHugePageSize - head_size);
+  void* mapping = mmap(base, size, protection, flags | MAP_FIXED, descriptor, 0);
+  if (mapping == MAP_FAILED) munmap(base, size);
+  return mapping;
+}
 
 }  // namespace
 
@@ -43,7 +58,7 @@ size_t Arena::Layout::GetPagesOffset(size_t shard_index) const {
 
 Result<std::shared_ptr<Arena>> Arena::MapMemory(Layout layout, int protection, int flags,
                                                 int descriptor) {
-  void* base = mmap(nullptr, layout.GetSize(), protection, flags, descriptor, 0);
+  void* base = MapAligned(layout.GetSize(), protection, flags, descriptor);
   if (base == MAP_FAILED) return MakeSystemError(errno, "cannot map the cache memory");
   madvise(base, layout.GetSize(), MADV_HUGEPAGE);
   madvise(base, layout.GetSize(), MADV_DONTDUMP);
@@ -95,6 +110,15 @@ Result<std::shared_ptr<const Arena>> Arena::MapReadOnly(int descriptor) {
                      layout.shard_count, layout.pages_per_shard);
   }
   return MapMemory(layout, PROT_READ, MAP_SHARED, descriptor);
+}
+
+// Shared memory gets transparent huge pages only on request, under the default system settings.
+bool Arena::AllocateHugePage(std::byte* page) const {
+  if (!descriptor_) return false;
+  if ((page - base_) % kHugePageSize != 0 || page + kHugePageSize > base_ + layout_.GetSize())
+    return true;
+  *page = std::byte{0};  // The kernel does not collapse an empty range.
+  return madvise(page, kHugePageSize, kAdviceCollapse) == 0 || errno == EAGAIN;
 }
 
 Arena::~Arena() { munmap(base_, layout_.GetSize()); }

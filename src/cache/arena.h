@@ -39,6 +39,10 @@ class Arena {
   Arena(Arena&&) = delete;
   ~Arena();
 
+  // If the unused `page` starts a 2 MiB range, backs that range with a huge page, which saves page
+  // faults and TLB misses here and in every client. Returns false if the kernel cannot.
+  bool AllocateHugePage(std::byte* page) const;
+
   [[nodiscard]] ArenaShard GetShard(size_t shard_index) const;
   [[nodiscard]] uint32_t shard_count() const { return layout_.shard_count; }
   // Null unless the arena comes from CreateShared.
