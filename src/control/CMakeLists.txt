@@ -1,1 +1,1 @@
-tidepool_add_module(control DEPENDS tidepool_rpc tidepool_format)
+tidepool_add_module(control DEPENDS tidepool_rpc tidepool_format TEST_DEPENDS tidepool_sim)

@@ -1,5 +1,6 @@
 #include "control/meta_client.h"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -254,7 +255,14 @@ Task<Result<RecoveryReport>> MetaClient::Recover() {
 }
 
 Task<Status> MetaClient::ReleaseHost(std::string host) {
-  co_return DiscardValue(co_await service_->Call(kReleaseHost, {.host = std::move(host)}));
+  // Decided here, so that the retry of a request for an awaited host cannot release its pins.
+  const Result<ClusterStatus> status = co_await GetClusterStatus();
+  if (!status) co_return std::unexpected(status.error());
+  if (status->needs_recovery)
+    co_return MakeError(ErrorCode::kUnavailable, "run `tidepool recover` first");
+  const bool is_awaited = std::ranges::contains(status->awaited_hosts, host);
+  co_return DiscardValue(
+      co_await service_->Call(kReleaseHost, {.host = host, .is_awaited = is_awaited}));
 }
 
 Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {

@@ -97,8 +97,8 @@ class MetaClient {
 
   Task<Result<CollectionReport>> CollectGarbage(bool is_dry_run);
   Task<Result<RecoveryReport>> Recover();
-  // Declares `host` lost: releases its process pins, and collection no longer waits for its report
-  // after a recovery. `host` is a node name or an entry of ClusterStatus::awaited_hosts.
+  // If `host` is in ClusterStatus::awaited_hosts, removes it from there and keeps the pins that
+  // its live processes have registered again. Otherwise releases all process pins of `host`.
   Task<Status> ReleaseHost(std::string host);
   // Every metadata node receives every heartbeat, so one reply is complete.
   Task<Result<ClusterStatus>> GetClusterStatus();

@@ -8,6 +8,7 @@
 #include "format/manifest_cursor.h"
 #include "meta/draft_service.h"
 #include "meta/process_pin_service.h"
+#include "meta/record_verification.h"
 #include "meta/source_records.h"
 
 namespace tidepool {
@@ -49,26 +50,6 @@ std::vector<std::string> GetIds(const std::set<std::string>& attempts) {
   return {std::from_range, attempts};
 }
 
-// A record is written to the source only once the catalog has the state before its stage.
-template <typename Record>
-bool HasReachedStage(const Record& record, int stage) {
-  return std::to_underlying(record.state) + (record.IsPending() ? 1 : 0) >= stage;
-}
-
-bool IsInCatalog(const DatasetState& state, const RecordPath& path) {
-  if (path.kind == VersionRecord::kKind) {
-    const auto* version = state.FindRecord<VersionRecord>(path.id);
-    return version != nullptr ? HasReachedStage(*version, path.stage)
-                              : path.id <= FormatSequenceNumber(state.head.last_version);
-  }
-  if (path.kind == NamedPinRecord::kKind) {
-    const auto* pin = state.FindRecord<NamedPinRecord>(path.id);
-    return pin != nullptr ? HasReachedStage(*pin, path.stage)
-                          : path.stage == std::to_underlying(NamedPinState::kReleased);
-  }
-  return path.id <= state.head.retention.GetId();
-}
-
 }  // namespace
 
 Collector::Plan::Plan(DatasetStatePtr snapshot) : state(std::move(snapshot)) {
@@ -101,7 +82,8 @@ Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mod
   if (!plan) co_return std::unexpected(plan.error());
   if (mode == CollectionMode::kBackground && plan->versions.empty() && plan->attempts.empty())
     co_return {};
-  if (Status status = co_await VerifyRecords(state->name); !status) co_return status;
+  if (Status status = co_await context_.catalog.VerifySource(); !status) co_return status;
+  if (Status status = co_await VerifyRecords(context_, state->name); !status) co_return status;
   if (mode != CollectionMode::kDryRun) plan = co_await CommitPlan(*plan);
   if (!plan) co_return std::unexpected(plan.error());
 
@@ -158,26 +140,6 @@ Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const Draf
   const Status status = co_await ForEachSourcePage(
       context_.source, GetAttemptPrefix(dataset, draft.attempt), find_last_upload);
   co_return status.transform([&] { return last_upload <= cutoff; });
-}
-
-Task<Status> Collector::VerifyRecords(const std::string& dataset) {
-  if (Status status = co_await context_.catalog.VerifySource(); !status) co_return status;
-  const Result<DatasetStatePtr> before = co_await context_.datasets.ReadState(dataset);
-  if (!before) co_return std::unexpected(before.error());
-  const auto paths = co_await ListRecordPaths(context_.source, context_.catalog.epoch(), dataset);
-  if (!paths) co_return std::unexpected(paths.error());
-  const Result<DatasetStatePtr> after = co_await context_.datasets.ReadState(dataset);
-  if (!after) co_return std::unexpected(after.error());
-  for (const RecordPath& path : *paths) {
-    if (IsInCatalog(**after, path)) continue;
-    // A listed pin is also absent if it was released and its tombstone erased in the meantime.
-    if ((*before)->head.erase_count != (*after)->head.erase_count) {
-      co_return MakeError(ErrorCode::kUnavailable, "the dataset changed while it was verified");
-    }
-    co_return co_await context_.catalog.MarkOutdated("it lacks " +
-                                                     path.Format(context_.catalog.epoch()));
-  }
-  co_return {};
 }
 
 Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {

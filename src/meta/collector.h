@@ -49,8 +49,6 @@ class Collector {
                               wire::CollectReplyT& report);
   Task<Result<Plan>> ProposePlan(DatasetStatePtr state);
   Task<Result<bool>> IsAbandoned(const std::string& dataset, const DraftRecord& draft);
-  // Fails if the source has records of `dataset` that the catalog lacks.
-  Task<Status> VerifyRecords(const std::string& dataset);
   // Makes the decisions permanent in the catalog and the source, and returns those that still held.
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "control/protocol.h"
+#include "meta/record_verification.h"
 
 namespace tidepool {
 namespace {
@@ -49,6 +50,7 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
 
 Task<Status> EpochServices::Start() {
   Status status = co_await context.catalog.VerifySource();
+  if (status) status = co_await VerifyRecords(context, {});
   if (status) status = co_await hosts.Load();
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;

@@ -238,6 +238,7 @@ Task<Status> ProcessPinService::StopAwaitingHost(const std::string& host) {
 }
 
 Task<Status> ProcessPinService::ReleaseHost(wire::HostRequestT request) {
+  if (request.is_awaited) co_return co_await StopAwaitingHost(request.host);
   std::vector<KeyRange> keys;
   const Status status =
       co_await ScanPinGroups(context_.catalog, {}, [&](const wire::PinGroupT& group) {
@@ -250,9 +251,6 @@ Task<Status> ProcessPinService::ReleaseHost(wire::HostRequestT request) {
         co_await context_.catalog.Execute({.deletes = std::ranges::to<std::vector>(chunk)});
     if (!reply) co_return std::unexpected(reply.error());
   }
-  const Result<std::set<std::string>> awaited_hosts = co_await ReadAwaitedHosts(context_.catalog);
-  if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
-  if (awaited_hosts->contains(request.host)) co_return co_await StopAwaitingHost(request.host);
   if (!keys.empty()) co_return {};
   co_return MakeError(ErrorCode::kNotFound, "host {:?} has no pins and no recovery waits for it",
                       request.host);

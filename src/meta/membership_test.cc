@@ -1,0 +1,97 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+
+class MembershipTest : public ClusterTest {
+ protected:
+  MembershipTest() { simulator.RunFor(3s); }
+
+  // Returns the list that host "a" has, with unavailable members in parentheses.
+  [[nodiscard]] std::vector<std::string> DescribeMembers() const {
+    std::vector<std::string> names;
+    for (const Member& member : observer.agent->GetMembers()->members) {
+      names.push_back(member.is_available ? member.name : std::format("({})", member.name));
+    }
+    return names;
+  }
+
+  Host& observer = AddHost("a");
+  Host& other = AddHost("b");
+};
+
+TEST_F(MembershipTest, AbsentHostKeepsItsPositionUntilTheMemberTimeout) {
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "b"));
+  other.StopNode();
+  simulator.RunFor(3s);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "b"));
+  simulator.RunFor(config.member_timeout);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "(b)"));
+  simulator.RunFor(10s);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a"));
+  StartNode(other);
+  simulator.RunFor(1s);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "b"));
+}
+
+TEST_F(MembershipTest, LeavingHostBecomesUnavailableAtOnce) {
+  Run(other.agent->Leave());
+  simulator.RunFor(500ms);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "(b)"));
+}
+
+TEST_F(MembershipTest, RemovalReachesAHostThroughRestartedMetadataNodes) {
+  AddHost("c");
+  other.StopNode();
+  simulator.RunFor(config.member_timeout);
+  observer.StopNode();
+  simulator.RunFor(20s);
+  StartMeta(0);
+  StartMeta(1);
+  StartNode(observer);
+  simulator.RunFor(2s);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "c"));
+}
+
+TEST_F(MembershipTest, SteadyStateAndMetadataFaultsWriteNothing) {
+  const Revision revision = etcd.data.revision;
+  simulator.RunFor(1min);
+  metas[0].process.SetPaused(true);
+  simulator.RunFor(1min);
+  metas[0].process.SetPaused(false);
+  simulator.network().Block("*", "meta-1");
+  simulator.RunFor(1min);
+  simulator.network().Unblock("*", "meta-1");
+  StartMeta(0);
+  simulator.RunFor(1min);
+  EXPECT_EQ(etcd.data.revision, revision);
+}
+
+TEST_F(MembershipTest, PartialPartitionRarelyChangesTheList) {
+  const uint64_t number = observer.agent->GetMembers()->number;
+  simulator.network().Block("b", "meta-0");
+  simulator.RunFor(20min);
+  EXPECT_THAT(DescribeMembers(), ElementsAre("a", "b"));
+  EXPECT_LE(observer.agent->GetMembers()->number, number + 20);
+}
+
+TEST_F(MembershipTest, MassRestartTransfersNoMemberList) {
+  std::vector<Host*> hosts;
+  for (int index = 0; index < 300; ++index)
+    hosts.push_back(&AddHost(std::format("host-{}", index)));
+  simulator.RunFor(3s);
+  const Revision revision = etcd.data.revision;
+  const SimLink& link = hosts.back()->process.machine().link();
+  const uint64_t join_bytes = link.received_bytes;
+
+  for (Host* host : hosts) StartNode(*host);
+  simulator.RunFor(3s);
+  for (const Host* host : hosts) EXPECT_EQ(host->agent->GetMembers()->members.size(), 302);
+  EXPECT_EQ(etcd.data.revision, revision);
+  EXPECT_LT(link.received_bytes - join_bytes, join_bytes / 10);
+}
+
+}  // namespace
+}  // namespace tidepool

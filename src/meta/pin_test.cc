@@ -1,0 +1,236 @@
+#include "meta/catalog_keys.h"
+#include "meta/epoch_services.h"
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class PinTest : public ClusterTest {
+ protected:
+  PinTest() {
+    Publish("a");
+    Run(host.agent->WaitUntilJoined());
+  }
+
+  Host& host = AddHost("host");
+  MetaClient& reader = AddReader(host, 100);
+};
+
+TEST_F(PinTest, NamedPinKeepsItsVersionWhileLatestMoves) {
+  const OpenRequest request{.dataset = kDataset, .named_pin = "run"};
+  Require(reader.Close(kDataset, Require(reader.Open(request)).pin));
+  Publish("b");
+  Delete(1);
+  EXPECT_EQ(Collect().version_count, 0);
+  EXPECT_EQ(Require(client.Open(request)).version.number, 1);
+  EXPECT_THAT(Run(client.Open({kDataset, 2, "run"})), FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(Run(client.CreatePin(kDataset, 1, "late")), FailsWith(ErrorCode::kNotFound));
+
+  Require(client.ReleasePin(kDataset, "run"));
+  EXPECT_THAT(Run(client.ReleasePin(kDataset, "run")), FailsWith(ErrorCode::kNotFound));
+  EXPECT_EQ(Require(reader.Open(request)).version.number, 2);
+}
+
+TEST_F(PinTest, HandleOpensADeletedVersionOnlyWhileItsPinExists) {
+  const ReadPlan parent = Require(reader.Open({kDataset}));
+  Delete(1);
+  const OpenRequest request{.dataset = kDataset, .version = 1, .parent_pin = parent.pin};
+  const ReadPlan child = Require(client.Open(request));
+  Require(reader.Close(kDataset, parent.pin));
+  EXPECT_THAT(Run(client.Open(request)), FailsWith(ErrorCode::kNotFound));
+  Collect();
+  EXPECT_TRUE(IsIntact(child.manifest_root));
+}
+
+TEST_F(PinTest, ConcurrentOpensShareCatalogRecords) {
+  std::vector<Task<Result<ReadPlan>>> opens;
+  for (int32_t pid = 1; pid <= 16; ++pid) opens.push_back(AddReader(host, pid).Open({kDataset}));
+  for (const Result<ReadPlan>& plan : Run(WhenAll(std::move(opens)))) {
+    EXPECT_THAT(plan.value().members->members, ElementsAre(Field(&Member::name, "host")));
+  }
+  EXPECT_THAT(ListPins(), SizeIs(16));
+  const auto is_group = [](const auto& entry) {
+    return entry.first.starts_with(kAllPinGroupsPrefix);
+  };
+  EXPECT_LE(std::ranges::count_if(etcd.data.entries, is_group), 2);
+}
+
+TEST_F(PinTest, PartitionedReaderKeepsItsPinThroughClockJumps) {
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  simulator.RunFor(10s);
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::is_stale, false)));
+  simulator.network().Block("host", "*");
+  Delete(1);
+  for (MetaNode& node : metas) node.process.clock().ShiftWallTime(24h * 365);
+  simulator.RunFor(30min);
+  EXPECT_EQ(Collect().version_count, 0);
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+  EXPECT_THAT(ListPins(),
+              ElementsAre(AllOf(Field(&PinInfo::is_stale, true),
+                                Field(&PinInfo::held_bytes, plan.version.total_bytes))));
+
+  EXPECT_THAT(Run(client.ReleaseHost("typo")), FailsWith(ErrorCode::kNotFound));
+  Require(client.ReleaseHost("host"));
+  EXPECT_EQ(Collect().version_count, 1);
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
+TEST_F(PinTest, PinsSurviveNodeRestartsAndEndWithTheirProcesses) {
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  Require(AddReader(host, 200).Open({kDataset}));
+  host.StopNode();
+  host.processes.exited_pids = {200};
+  StartNode(host);
+  simulator.RunFor(1s);
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plan.pin)));
+
+  ASSERT_THAT(host.process.machine().file_system().Remove("/state/pins.state"), IsOk());
+  StartNode(host);
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), SizeIs(1));
+  host.processes.exited_pids.insert(100);
+  simulator.RunFor(1s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
+  Require(reader.Open({kDataset}));
+  host.processes.boot_id = "rebooted";
+  StartNode(host);
+  simulator.RunFor(1s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+
+  Require(AddReader(host, 200).Open({kDataset}));
+  simulator.RunFor(1s);
+  ASSERT_THAT(host.process.machine().file_system().Remove("/state/pins.state"), IsOk());
+  host.processes.boot_id = "another machine";
+  StartNode(host);
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::is_stale, true)));
+}
+
+TEST_F(PinTest, OpenBypassesAPausedNodeWhichLaterWatchesThePin) {
+  host.process.SetPaused(true);
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  host.process.SetPaused(false);
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plan.pin)));
+  host.processes.exited_pids = {100};
+  simulator.RunFor(15s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(PinTest, OpenFailsOverFromEitherPausedMetadataNode) {
+  for (MetaNode& node : metas) {
+    node.process.SetPaused(true);
+    const ReadPlan plan = Require(WithTimeout(simulator.clock(), 2s, reader.Open({kDataset})));
+    Require(reader.Close(kDataset, plan.pin));
+    node.process.SetPaused(false);
+  }
+  simulator.RunFor(15s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(PinTest, ReleaseDuringACatalogOutageCompletesLater) {
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  etcd.request_loss_probability = 1;
+  EXPECT_THAT(Run(reader.Close(kDataset, plan.pin)), FailsWith(ErrorCode::kUnavailable));
+  etcd.request_loss_probability = 0;
+  simulator.RunFor(15s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(PinTest, OpenSucceedsWhileTheSourceAndTheStateDiskAreFull) {
+  source_machine.file_system().conditions().is_full = true;
+  host.process.machine().file_system().conditions().is_full = true;
+  EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());
+  EXPECT_THAT(Run(client.Open({kDataset})), IsOk());
+  StartNode(host);
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), SizeIs(2));
+}
+
+TEST_F(PinTest, OnlyTheOwnerOrAnAdministratorReleasesAPin) {
+  SimProcess& process = client_machine.AddProcess();
+  MemoryCatalog catalog(process, etcd);
+  EpochServices services(process, config, catalog, *source, *Require(ReadCurrentEpoch(*source)));
+  const PeerIdentity owner{.roles = {Role::kReader}, .name = "owner"};
+  const PeerIdentity other{.roles = {Role::kReader, Role::kPublisher}, .name = "other"};
+  const PeerIdentity admin{.roles = {Role::kAdmin}, .name = "admin"};
+  const std::string id = GenerateId(process.random());
+
+  Require(services.named_pins.CreatePin(
+      {.dataset = kDataset, .name = "run", .id = id, .owner = "other", .release_count = 0}, owner));
+  const wire::NamedReleaseRequestT named{.dataset = kDataset, .id = id, .request_id = id};
+  EXPECT_THAT(Run(services.named_pins.ReleasePin(named, other)),
+              FailsWith(ErrorCode::kPermissionDenied));
+  Require(services.process_pins.OpenVersion(
+      {.dataset = kDataset, .id = id, .host = "host", .holders = {{.owner = "other"}}}, owner));
+  const wire::ReleaseRequestT unnamed{.dataset = kDataset, .pins = {FormatProcessPinName(id, 0)}};
+  EXPECT_THAT(Run(services.process_pins.ReleasePins(unnamed, other)),
+              FailsWith(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(ListPins(), SizeIs(2));
+
+  Require(services.named_pins.ReleasePin(named, admin));
+  Require(services.process_pins.ReleasePins(unnamed, owner));
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST(PinRaceTest, OpenRacingDeleteAndCollectionGetsAnIntactVersionOrNotFound) {
+  for (const char* named_pin : {"", "run"}) {
+    std::set<bool> outcomes;
+    for (size_t step = 0;; ++step) {
+      SCOPED_TRACE(std::format("pin '{}', step {}", named_pin, step));
+      TestCluster cluster;
+      cluster.Publish("a");
+      const auto plan =
+          cluster.InterleaveAtStep(step, cluster.first.Open({kDataset, 1, named_pin}), [&] {
+            cluster.Delete(1);
+            cluster.Collect();
+          });
+      if (!plan) break;
+      outcomes.insert(plan->has_value());
+      EXPECT_TRUE(*plan ? cluster.IsIntact((*plan)->manifest_root)
+                        : GetErrorCode(*plan) == ErrorCode::kNotFound);
+    }
+    EXPECT_THAT(outcomes, ElementsAre(false, true));
+  }
+}
+
+TEST(PinRaceTest, RanksAgreeOnANamedPinWhileLatestMoves) {
+  const OpenRequest request{.dataset = kDataset, .named_pin = "run"};
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    uint64_t other_version = 0;
+    const auto plan = cluster.InterleaveAtStep(step, cluster.first.Open(request), [&] {
+      cluster.Publish("b");
+      other_version = cluster.Require(cluster.second.Open(request)).version.number;
+    });
+    if (!plan) break;
+    EXPECT_EQ(plan->value().version.number, other_version) << "step " << step;
+  }
+}
+
+TEST(PinRaceTest, ExactlyOneOfTwoDeletionsSucceeds) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    Status other;
+    const auto status =
+        cluster.InterleaveAtStep(step, cluster.first.DeleteVersion(kDataset, 1), [&] {
+          other = cluster.Run(cluster.second.DeleteVersion(kDataset, 1));
+          EXPECT_THAT(cluster.ListVersionNumbers(), IsEmpty());
+        });
+    if (!status) break;
+    EXPECT_NE(status->has_value(), other.has_value()) << "step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace tidepool

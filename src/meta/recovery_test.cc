@@ -1,0 +1,191 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class RecoveryTest : public ClusterTest {
+ protected:
+  // Replaces the catalog while no metadata node runs.
+  void RestoreCatalog(const CatalogData& data) {
+    for (MetaNode& node : metas) node.service.reset();
+    etcd.data = data;
+    StartMeta(0);
+    StartMeta(1);
+  }
+
+  void ExpectCollectionToBeRefused() {
+    const std::vector<std::string> blobs = ListBlobs();
+    const Result<CollectionReport> report = Run(client.CollectGarbage(false));
+    ASSERT_THAT(report, FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(report.error().message, HasSubstr("tidepool recover"));
+    EXPECT_TRUE(Require(client.GetClusterStatus()).needs_recovery);
+    EXPECT_EQ(ListBlobs(), blobs);
+  }
+};
+
+TEST_F(RecoveryTest, RebuildsEverythingAcknowledgedFromAnEmptyCatalog) {
+  for (const char* name : {"a", "b", "c", "d"}) Publish(name);
+  Require(client.CreatePin(kDataset, 1, "kept"));
+  Require(client.CreatePin(kDataset, 2, "released"));
+  Require(client.ReleasePin(kDataset, "released"));
+  Require(client.SetRetention(kDataset, 3));
+  Delete(4);
+  Collect();
+  source_machine.file_system().LosePower(simulator.random());
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    etcd.data = {};
+    ExpectCollectionToBeRefused();
+    EXPECT_THAT(Require(client.Recover()), testing::FieldsAre(1, 2, 1));
+    EXPECT_THAT(ListVersionNumbers(), ElementsAre(2, 3));
+  }
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, "kept")));
+  EXPECT_THAT(Require(client.ListDatasets()), ElementsAre(Field(&DatasetInfo::retain_count, 3)));
+  EXPECT_EQ(Publish("e"), 5);
+  Collect();
+  EXPECT_TRUE(IsReadable(3));
+  EXPECT_TRUE(IsIntact(Require(client.Open({kDataset, 1, "kept"})).manifest_root));
+}
+
+TEST_F(RecoveryTest, CollectionWaitsForAPausedHostToReportItsPins) {
+  Host& host = AddHost("paused");
+  AddHost("running");
+  MetaClient& reader = AddReader(host, 100);
+  Publish("a");
+  simulator.RunFor(1s);
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  host.StopNode();
+  RestoreCatalog({});
+  Require(client.Recover());
+  Delete(1);
+  Delete(Publish("b"));
+  simulator.RunFor(5min);
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, ElementsAre("paused"));
+  EXPECT_EQ(Collect().version_count, 1);
+
+  StartNode(host);
+  simulator.RunFor(2s);
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, IsEmpty());
+  EXPECT_EQ(host.agent->GetMembers()->members.size(), 2);
+  EXPECT_EQ(Collect().version_count, 0);
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+  Require(reader.Close(kDataset, plan.pin));
+  EXPECT_EQ(Collect().version_count, 1);
+}
+
+TEST_F(RecoveryTest, HostsThatCannotEnumerateTheirPinsNeedAnOperator) {
+  Host& host = AddHost("host");
+  Publish("a");
+  const ReadPlan direct_plan = Require(client.Open({kDataset}));
+  Delete(1);
+  Delete(Publish("b"));
+  simulator.RunFor(1s);
+  ASSERT_THAT(host.process.machine().file_system().Remove("/state/pins.state"), IsOk());
+  RestoreCatalog({});
+  StartNode(host);
+  Require(client.Recover());
+  simulator.RunFor(1min);
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts,
+              ElementsAre("direct:client", "host"));
+  EXPECT_EQ(Collect().version_count, 0);
+
+  Require(client.ReleaseHost("host"));
+  Require(client.ReleaseHost("direct:client"));
+  // The live client has registered its pin again, and keeps it.
+  EXPECT_EQ(Collect().version_count, 1);
+  EXPECT_TRUE(IsIntact(direct_plan.manifest_root));
+}
+
+TEST_F(RecoveryTest, RunningNodesDetectARestoredSnapshot) {
+  Publish("a");
+  const CatalogData snapshot = etcd.data;
+  Publish("b");
+  etcd.data = snapshot;
+  EXPECT_THAT(Run(second.Open({kDataset})), FailsWith(ErrorCode::kUnavailable));
+  ExpectCollectionToBeRefused();
+  Require(client.Recover());
+  EXPECT_TRUE(IsReadable(2));
+}
+
+TEST_F(RecoveryTest, WatermarkDetectsASnapshotThatLacksOnlyAProcessPin) {
+  Publish("a");
+  const CatalogData snapshot = etcd.data;
+  Require(client.Open({kDataset}));
+  simulator.RunFor(2s);
+  RestoreCatalog(snapshot);
+  ExpectCollectionToBeRefused();
+}
+
+TEST_F(RecoveryTest, RecordsDetectASnapshotThatTheWatermarkMisses) {
+  const DraftInfo draft = PrepareDraft("a");
+  const CatalogData snapshot = etcd.data;
+  Require(client.Commit(kDataset, draft.attempt, {"main"}));
+  config.draft_timeout = 0s;
+  RestoreCatalog(snapshot);
+  EXPECT_THAT(Run(second.Open({kDataset})), FailsWith(ErrorCode::kUnavailable));
+  ExpectCollectionToBeRefused();
+  Require(client.Recover());
+  EXPECT_TRUE(IsReadable(1));
+}
+
+TEST_F(RecoveryTest, AnotherClustersCatalogIsNeitherUsedNorChanged) {
+  const CatalogData foreign_catalog = TestCluster(2).etcd.data;
+  Publish("a");
+  RestoreCatalog(foreign_catalog);
+  ExpectCollectionToBeRefused();
+  EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
+  EXPECT_EQ(etcd.data.entries, foreign_catalog.entries);
+}
+
+TEST_F(RecoveryTest, OpenDraftsAreFencedAndCollected) {
+  const DraftInfo draft = PrepareDraft("a");
+  RestoreCatalog({});
+  Require(client.Recover());
+  EXPECT_THAT(Run(client.Commit(kDataset, draft.attempt, {"main"})),
+              FailsWith(ErrorCode::kConflict));
+  Collect();
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
+TEST(RecoveryRaceTest, CommitPausedAcrossARecoveryIsPublishedWholeOrNotAtAll) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    const DraftInfo draft = cluster.PrepareDraft("paused");
+    const auto version = cluster.InterleaveAtStep(
+        step, cluster.first.Commit(kDataset, draft.attempt, {"main"}), [&] {
+          cluster.etcd.data = {};
+          cluster.Require(cluster.second.Recover());
+          cluster.Collect();
+          cluster.Publish("next");
+        });
+    if (!version) break;
+    cluster.Require(cluster.second.Recover());
+    const std::vector<uint64_t> numbers = cluster.ListVersionNumbers();
+    EXPECT_EQ(numbers.size(), version->has_value() ? 2 : 1);
+    for (const uint64_t number : numbers) EXPECT_TRUE(cluster.IsReadable(number));
+  }
+}
+
+TEST(RecoveryRaceTest, RecoveryPausedAtEveryStepLosesNothingPublishedAfterAnother) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    cluster.Publish("a");
+    cluster.etcd.data = {};
+    const auto report = cluster.InterleaveAtStep(step, cluster.first.Recover(), [&] {
+      cluster.Require(cluster.second.Recover());
+      cluster.Publish("b");
+    });
+    if (!report) break;
+    EXPECT_THAT(*report, IsOk());
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(1, 2));
+  }
+}
+
+}  // namespace
+}  // namespace tidepool
