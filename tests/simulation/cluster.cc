@@ -14,6 +14,11 @@ namespace {
 const std::vector<Address> kMetadataAddresses = {"meta-0:7600", "meta-1:7600"};
 constexpr const char* kSocketPath = "/node.sock";
 
+// Commit, delete and pin records are permanent, unlike blobs.
+bool IsRecordPath(std::string_view path) {
+  return path.contains("/versions/") || path.contains("/pins/");
+}
+
 // Keeps the server that `start` returns alive until the task is cancelled.
 template <typename Server>
 Task<> RunServer(Task<Result<std::unique_ptr<Server>>> start) {
@@ -116,8 +121,10 @@ std::set<std::string> Cluster::ListBlobs() const {
   std::set<std::string> blobs;
   for (const Program* source : sources) {
     for (const auto& [path, inode] : source->host().machine().file_system().ListFiles()) {
-      if (const size_t start = path.find(kDatasetsPrefix); start != std::string::npos)
+      if (const size_t start = path.find(kDatasetsPrefix);
+          start != std::string::npos && !IsRecordPath(path)) {
         blobs.insert(path.substr(start));
+      }
     }
   }
   return blobs;
