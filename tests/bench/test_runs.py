@@ -1,0 +1,190 @@
+"""Runs the harness with real processes. Times are checked only against lower bounds."""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+SMOKE = ROOT / "bench/scenarios/smoke.toml"
+EVERY_FAULT = ROOT / "bench/scenarios/every_fault.toml"
+HARNESS = (sys.executable, "-m", "bench")
+# Four hosts read half of the 6 MiB checkpoint each, and together two epochs of 32 MiB.
+SMOKE_DELIVERED_MIB = 4 * 3 + 2 * 32
+RESTORE_ONLY = (
+    "warm_datasets=[]",
+    'jobs=[{name="train", hosts=[[0, 3]], restore={dataset="model", range_kib=512}}]',
+)
+
+
+def requires_success(*command):
+    is_available = (
+        shutil.which(command[0]) and not subprocess.run(command, capture_output=True).returncode
+    )
+    return pytest.mark.skipif(not is_available, reason=f"`{' '.join(command)}` fails")
+
+
+requires_namespaces = requires_success("unshare", "--net", "--mount", "nft", "list", "tables")
+requires_nginx = requires_success("/usr/sbin/nginx", "-v")
+requires_libtorrent = requires_success("/usr/bin/python3", "-c", "import libtorrent")
+
+
+@pytest.fixture
+def run_harness(tmp_path):
+    def run(*arguments, overrides=(), expected_status=0, program=HARNESS):
+        result_path, scratch = tmp_path / "result.json", tmp_path / "scratch"
+        options = [f"--json={result_path}", f"--scratch-directory={scratch}"]
+        options += [f"--override={override}" for override in overrides]
+        assert (
+            subprocess.run([*program, *arguments, *options], cwd=ROOT).returncode == expected_status
+        )
+        assert not list(scratch.iterdir())
+        return json.loads(result_path.read_text())
+
+    return run
+
+
+def test_tidepool_serves_warm_data_from_the_caches(run_harness):
+    result = run_harness(SMOKE, "--loopback")
+    assert result["delivered_mib"] == SMOKE_DELIVERED_MIB
+    assert sum(result["tier_mib"].values()) == pytest.approx(SMOKE_DELIVERED_MIB, abs=1)
+    assert 6 <= result["source_read_mib"] < SMOKE_DELIVERED_MIB / 2
+    assert result["peak_resident_mib"] > 0
+    job = result["jobs"]["train"]
+    assert (job["step_stall_ms"]["count"], job["publish_latency_s"]["count"]) == (31, 3)
+
+
+def test_direct_reads_everything_from_the_throttled_source(run_harness):
+    result = run_harness(SMOKE, "--loopback", "--system=direct", overrides=["source.read_mib_s=25"])
+    assert result["source_read_mib"] == pytest.approx(SMOKE_DELIVERED_MIB, abs=0.01)
+    assert result["jobs"]["train"]["wall_s"] > 0.9 * SMOKE_DELIVERED_MIB / 25
+    assert result["jobs"]["train"]["stall_fraction"] > 0.5
+
+
+def test_one_paused_reader_stalls_the_barrier(run_harness, tmp_path):
+    overrides = [
+        'faults=[{at_step=2, kind="pause_reader", hosts=[[2, 2]], duration_s=2}]',
+        "jobs.0.compute_ms=100",
+        "purpose=<script>",
+    ]
+    report = tmp_path / "report.html"
+    result = run_harness(
+        SMOKE, "--loopback", "--system=null", f"--report={report}", overrides=overrides
+    )
+    assert result["jobs"]["train"]["wall_s"] > 3.2 + 1.8
+    assert result["jobs"]["train"]["step_stall_ms"]["max"] > 1800
+    assert result["source_read_mib"] == 0
+    assert "pause_reader" in report.read_text()
+    assert "&lt;script&gt;" in report.read_text()
+
+
+@requires_nginx
+def test_wrong_bytes_from_a_cache_without_checksums_fail_the_run(run_harness):
+    fault = 'faults=[{kind="corrupt_flash", hosts=[[0, 3]], fraction=1}]'
+    result = run_harness(
+        SMOKE,
+        "--loopback",
+        "--system=nginx",
+        overrides=[fault, "jobs.0.start_s=1"],
+        expected_status=1,
+    )
+    assert result["mismatch_count"] > 0
+    assert result["tier_mib"]["peer"] > 0
+
+
+@requires_namespaces
+@requires_libtorrent
+def test_libtorrent_reads_the_checkpoint_from_the_source_once(run_harness):
+    result = run_harness(SMOKE, "--system=libtorrent", overrides=RESTORE_ONLY)
+    assert result["source_read_mib"] == pytest.approx(6, abs=0.01)
+    assert result["network_mib"] > result["delivered_mib"] == 24
+
+
+def test_timeout_fails_the_run(run_harness):
+    overrides = ["timeout_s=1", "jobs.0.step_count=100000"]
+    result = run_harness(
+        SMOKE, "--loopback", "--system=null", overrides=overrides, expected_status=1
+    )
+    assert result["timed_out"]
+
+
+def test_service_that_exits_fails_the_run_with_its_message(run_harness):
+    result = run_harness(SMOKE, "--loopback", "--set=read.no_such_key=1", expected_status=1)
+    assert "no_such_key" in result["failures"][0]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "field"),
+    [
+        ([EVERY_FAULT], "hosts.0.link_mib_s"),
+        ([EVERY_FAULT, "--ignore-link-limits"], "faults.4.kind"),
+        ([SMOKE, "--system=libtorrent"], "warm_datasets"),
+    ],
+)
+def test_inexpressible_field_is_named(arguments, field):
+    process = subprocess.run(
+        [*HARNESS, *arguments, "--loopback"], cwd=ROOT, capture_output=True, text=True
+    )
+    assert process.returncode == 2
+    assert field in process.stderr
+
+
+def test_interrupt_removes_processes_and_files(tmp_path):
+    command = [
+        *HARNESS,
+        SMOKE,
+        "--loopback",
+        f"--scratch-directory={tmp_path}",
+        "--override=jobs.0.step_count=100000",
+    ]
+    with subprocess.Popen(command, cwd=ROOT, stderr=subprocess.PIPE, text=True) as process:
+        assert any("running the jobs" in line for line in process.stderr)
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 130
+    assert not list(tmp_path.iterdir())
+    assert str(tmp_path) not in subprocess.check_output(["ps", "-eww", "-o", "args"], text=True)
+
+
+@requires_namespaces
+@pytest.mark.parametrize(
+    "limit",
+    [
+        "hosts.0.link_mib_s=3",
+        'faults=[{kind="limit_peer_link", hosts=[[0, 3]], bandwidth_mib_s=3}]',
+        'faults=[{kind="partition", hosts=[[0, 0]], one_way=true, duration_s=4}]',
+    ],
+)
+def test_network_limits_bind_raw_tcp(run_harness, limit):
+    result = run_harness(
+        SMOKE, "--system=tcp", overrides=[*RESTORE_ONLY, "jobs.0.start_s=2", limit]
+    )
+    assert result["jobs"]["train"]["time_to_first_step_s"] > 1.8
+
+
+@requires_namespaces
+def test_tidepool_survives_every_fault(run_harness):
+    result = run_harness(EVERY_FAULT)
+    assert len({fault["kind"] for fault in result["faults"]}) == 13
+    first_start, restart = result["jobs"]["train"]["starts"]
+    assert first_start["first_step"] == 0
+    assert restart["first_step"] in (20, 40)
+    assert result["jobs"]["train"]["steps"][-1]["step"] == 89
+    assert result["jobs"]["evaluate"]["propagation_s"]["count"] > 0
+
+
+@requires_namespaces
+def test_host_list_runs_several_systems_without_an_absent_machine(run_harness):
+    driver = (sys.executable, "-m", "tests.bench.host_list_driver", "12", "11")
+    options = ("--hosts=all", "--source-count=2", "--join-timeout=15", "--interface=eth0")
+    fault = 'faults=[{at_step=5, kind="partition", hosts=[[0, 0]], duration_s=0.3}]'
+    results = run_harness(
+        SMOKE, "--system=tidepool,direct,tcp", *options, overrides=[fault], program=driver
+    )
+    assert [result["system"] for result in results] == ["tidepool", "direct", "tcp"]
+    for result in results:
+        assert (result["host_count"], result["delivered_mib"]) == (4, SMOKE_DELIVERED_MIB)
+        assert [fault["kind"] for fault in result["faults"]] == ["partition"]
