@@ -30,3 +30,4 @@ dependencies:
   - rclone>=1.70
   - shellcheck>=0.10
   - prometheus>=2.34
+  - wrk=4.*

@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
   tidepool::AddTopCommand(app);
   tidepool::AddInitCommand(app);
   tidepool::AddServerCommands(app);
+  tidepool::AddGatewayCommand(app);
   app.footer("Run 'tidepool COMMAND --help' for a command's options and examples.");
   return tidepool::RunCommandLine(app, argc, argv);
 }

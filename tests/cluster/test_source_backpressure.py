@@ -1,0 +1,67 @@
+"""Reads and publishes of a real cluster while its source refuses requests or is stopped."""
+
+import pytest
+
+from tests.support.cluster import send_http_request
+from tests.support.minio import ACCESS_KEY, SECRET_KEY
+from tests.support.trees import MIB, make_bytes, write_tree
+
+CONTENT = make_bytes(12 * MIB)
+
+
+def set_limits(cluster, text):
+    address = cluster.processes["source"].address
+    assert send_http_request(address, "/_admin/limits", method="PUT", body=text)[0] == 200
+
+
+def test_refusals_delay_reads_and_fail_publishes_retryably(start_cluster, tmp_path):
+    cluster = start_cluster("--set", 'client.source.retry_timeout="1s"')
+    cluster.publish("tokens", {"shard": CONTENT})
+    set_limits(cluster, "error_fraction = 1")
+    reader = cluster.spawn("cat", "tokens/shard")
+    tree = write_tree(tmp_path, {"weights": CONTENT})
+    assert "SlowDown" in cluster.run("publish", "model", tree, exit_code=75).stderr
+    assert reader.poll() is None
+
+    set_limits(cluster, "error_fraction = 0.3")
+    assert reader.communicate()[0] == CONTENT
+    set_limits(cluster, "")
+    assert cluster.run_json("publish", "model", tree)["version"] == 1
+
+
+@pytest.mark.parametrize(("interrupt", "restore"), [("kill", "start"), ("pause", "resume")])
+def test_a_read_waits_for_a_stopped_source(start_cluster, interrupt, restore):
+    cluster = start_cluster()
+    cluster.publish("tokens", {"shard": CONTENT})
+    source = cluster.processes["source"]
+    getattr(source, interrupt)()
+    reader = cluster.spawn("cat", "tokens/shard")
+    assert any(b"retrying source requests" in line for line in reader.stderr)
+    getattr(source, restore)()
+    assert reader.communicate()[0] == CONTENT
+
+
+def test_s3_credentials_are_reloaded_after_a_refusal(start_cluster, minio, tmp_path):
+    credentials_file = tmp_path / "credentials"
+
+    def write_credentials(secret):
+        credentials_file.write_text(
+            f"[default]\naws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {secret}\n"
+        )
+
+    write_credentials(SECRET_KEY)
+    environment = {
+        "AWS_ENDPOINT_URL": minio.endpoint,
+        "AWS_SHARED_CREDENTIALS_FILE": str(credentials_file),
+    }
+    url = f"s3://{minio.create_bucket()}/a prefix+ü"
+    cluster = start_cluster("--source", url, host_count=1, environment=environment)
+    cluster.publish("tokens", {"shard": CONTENT})
+
+    write_credentials("revoked")
+    assert "SignatureDoesNotMatch" in cluster.run("cat", "tokens/shard", exit_code=None).stderr
+    write_credentials(SECRET_KEY)
+    assert cluster.run("cat", "tokens/shard").stdout == CONTENT
+    # The nodes, which had cached the revoked key, fetched the object themselves.
+    nodes = cluster.get_processes("host", "regional")
+    assert sum(node.get_metric("tidepool_source_read_bytes_total") for node in nodes) >= len(CONTENT)

@@ -1,0 +1,134 @@
+"""Ranges, conditions, listings, errors and the meaning of "latest"."""
+
+import http.client
+import itertools
+
+import pytest
+from botocore.exceptions import ClientError
+
+from tests.support.cluster import wait_until
+from tests.support.servers import run_server
+from tests.support.trees import MIB, make_bytes
+
+
+def test_ranges_and_conditions(gateway, cluster, dataset):
+    cluster.publish(dataset, {"key": b"0123456789"})
+    path = f"/{dataset}/1/key"
+    head = gateway.send_request("HEAD", path).headers
+    assert (head["Content-Length"], head["x-amz-meta-tidepool-version"]) == ("10", "1")
+    for headers, expected in [
+        ({"Range": "bytes=2-4"}, (206, b"234", "bytes 2-4/10")),
+        ({"Range": "bytes=8-99", "If-Match": head["ETag"]}, (206, b"89", "bytes 8-9/10")),
+        ({"Range": "bytes=-1", "If-Range": head["ETag"]}, (206, b"9", "bytes 9-9/10")),
+        ({"Range": "bytes=-1", "If-Range": '"other"'}, (200, b"0123456789", None)),
+        ({"If-None-Match": '"other", ' + head["ETag"]}, (304, b"", None)),
+        ({"If-Modified-Since": head["Last-Modified"]}, (304, b"", None)),
+    ]:
+        response = gateway.send_request("GET", path, headers)
+        assert (response.status, response.body, response.headers["Content-Range"]) == expected
+    for headers, status in [
+        ({"Range": "bytes=10-"}, 416),
+        ({"If-Match": '"other"'}, 412),
+        ({"If-Unmodified-Since": "Sun, 06 Nov 1994 08:49:37 GMT"}, 412),
+    ]:
+        assert gateway.send_request("GET", path, headers).status == status
+
+
+def list_expected_entries(keys, prefix, delimiter):
+    entries = set()
+    for key in keys:
+        if key.startswith(prefix):
+            index = key.find(delimiter, len(prefix)) if delimiter else -1
+            entries.add(key if index < 0 else key[: index + 1])
+    return sorted(entries)
+
+
+def get_entries(page):
+    keys = [entry["Key"] for entry in page.get("Contents", [])]
+    return sorted(keys + [entry["Prefix"] for entry in page.get("CommonPrefixes", [])])
+
+
+@pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
+def test_listings_match_a_model(s3, cluster, dataset, operation):
+    names = ["a-1", "a/b +%", "a/c/d", "z\x01ü"]
+    for _ in range(2):
+        cluster.publish(dataset, dict.fromkeys(names, b""))
+    keys = [f"{version}/{name}" for version in (1, 2, "latest") for name in names]
+    prefixes = ["", "2", "la", "1/", "latest/a", "2/a/", "1/missing", "3/", "other/"]
+    for prefix, delimiter, page_size in itertools.product(prefixes, ["", "/"], [1, 3, 4, 1000]):
+        pages = s3.get_paginator(operation).paginate(
+            Bucket=dataset, Prefix=prefix, Delimiter=delimiter, MaxKeys=page_size
+        )
+        entries = [entry for page in pages for entry in get_entries(page)]
+        assert entries == list_expected_entries(keys, prefix, delimiter), (prefix, page_size)
+    assert get_entries(s3.list_objects_v2(Bucket=dataset, StartAfter="2/a/c")) == keys[6:]
+    assert s3.list_objects_v2(Bucket=dataset, MaxKeys=0)["KeyCount"] == 0
+
+
+def test_a_listing_of_latest_keeps_its_version(s3, cluster, dataset):
+    cluster.publish(dataset, {"a": b"", "old": b""})
+    paginator = s3.get_paginator("list_objects_v2")
+    pages = iter(paginator.paginate(Bucket=dataset, Prefix="latest/", MaxKeys=1))
+    assert get_entries(next(pages)) == ["latest/a"]
+    cluster.publish(dataset, {"a": b"", "new": b""})
+    assert [get_entries(page) for page in pages] == [["latest/old"]]
+
+
+def test_ranges_through_latest_never_mix_versions(gateway, cluster, dataset):
+    def get_object(key, headers=None):
+        return gateway.send_request("GET", f"/{dataset}/latest/{key}", headers)
+
+    cluster.publish(dataset, {"changed": b"old-old", "unchanged": b"same"})
+    old_etag = get_object("changed", {"Range": "bytes=0-2"}).headers["ETag"]
+    cluster.publish(dataset, {"changed": b"new-new", "unchanged": b"same"})
+    rest = {"Range": "bytes=3-"}
+    assert get_object("changed", rest).body == b"-old"
+    assert get_object("changed", rest | {"User-Agent": "other-client"}).body == b"-new"
+
+    # A request without a range starts a new download, after which a bare range is ambiguous.
+    restarted = get_object("changed")
+    assert restarted.body == b"new-new"
+    assert get_object("changed", rest).status == 412
+    assert get_object("changed", rest | {"If-Match": old_etag}).body == b"-old"
+    assert get_object("changed", rest | {"If-Match": restarted.headers["ETag"]}).body == b"-new"
+    assert get_object("unchanged", rest).body == b"e"
+
+
+def test_errors_name_their_cause(s3, cluster, dataset):
+    cluster.publish(dataset, {"key": b"x"})
+    for bucket, key, message in [
+        ("missing", "1/key", "NoSuchBucket"),
+        (dataset, "1/missing", "NoSuchKey.*missing"),
+        (dataset, "2/key", "NoSuchKey.*no version"),
+        (dataset, "key", "NoSuchKey.*VERSION/KEY"),
+    ]:
+        with pytest.raises(ClientError, match=message):
+            s3.get_object(Bucket=bucket, Key=key)
+    with pytest.raises(ClientError, match="NotImplemented"):
+        s3.get_object_acl(Bucket=dataset, Key="1/key")
+    for write in (s3.put_object, s3.delete_object, s3.create_multipart_upload):
+        with pytest.raises(ClientError, match=r"MethodNotAllowed.*read-only"):
+            write(Bucket=dataset, Key="1/key")
+
+
+def test_an_idle_version_is_released(cluster, dataset):
+    cluster.publish(dataset, {"key": b"x"})
+    with run_server("gateway", "--pin-timeout", "100ms", environment=cluster.environment) as server:
+        assert server.send_request("GET", f"/{dataset}/1/key").body == b"x"
+        wait_until(lambda: dataset.encode() not in cluster.run("pin", "list").stdout)
+        assert server.send_request("GET", f"/{dataset}/1/key").body == b"x"
+
+
+def test_corruption_ends_the_response_before_a_wrong_byte(gateway, cluster, dataset):
+    content = make_bytes(8 * MIB)
+    cluster.publish(dataset, {"key": content})
+    blobs = cluster.processes["source"].directory.glob(f"**/datasets/{dataset}/*/*")
+    with max(blobs, key=lambda path: path.stat().st_size).open("r+b") as blob:
+        blob.seek(3 * MIB)
+        blob.write(b"corrupt")
+    with pytest.raises(http.client.IncompleteRead) as failure:
+        gateway.send_request("GET", f"/{dataset}/1/key")
+    assert content.startswith(failure.value.partial)
+    response = gateway.send_request("GET", f"/{dataset}/1/key", {"Range": f"bytes={3 * MIB}-"})
+    assert response.status == 500
+    assert b"checksum" in response.body

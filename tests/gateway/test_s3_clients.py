@@ -1,0 +1,126 @@
+"""Real S3 clients against a gateway that requires signatures."""
+
+import io
+import json
+import os
+import subprocess
+
+import pyarrow as pa
+import pyarrow.fs
+import pyarrow.parquet as pq
+import pytest
+import s3fs
+from botocore.exceptions import ClientError
+
+from tests.support.cluster import run_tidepool
+from tests.support.servers import run_server
+from tests.support.trees import MIB, make_bytes, read_tree
+
+# "large" exceeds the threshold above which the AWS clients download in parallel ranges.
+OBJECTS = {
+    "directory/a b+c&<d>%41=ü.txt": b"text",
+    "directory/nested/empty": b"",
+    "large": make_bytes(20 * MIB + 3),
+}
+
+
+@pytest.fixture
+def bucket(cluster, dataset):
+    cluster.publish(dataset, OBJECTS)
+    return dataset
+
+
+def test_boto3(s3, bucket):
+    assert bucket in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]
+    assert s3.get_bucket_location(Bucket=bucket)["LocationConstraint"] is None
+    for key, content in OBJECTS.items():
+        output = io.BytesIO()
+        s3.download_fileobj(bucket, f"latest/{key}", output)
+        assert output.getvalue() == content
+
+
+def test_aws_cli(signed_gateway, bucket, tmp_path):
+    command = ["aws", "--endpoint-url", signed_gateway.endpoint, "s3"]
+    sync = [*command, "sync", f"s3://{bucket}/1", tmp_path]
+    assert b"download:" in subprocess.check_output(sync)
+    assert read_tree(tmp_path) == OBJECTS
+    assert subprocess.check_output(sync) == b""
+    upload = subprocess.run([*command, "cp", tmp_path / "large", f"s3://{bucket}/2/"], capture_output=True)
+    assert upload.returncode != 0
+    assert b"read-only" in upload.stderr
+
+
+@pytest.mark.parametrize("list_version", [1, 2])
+def test_rclone(signed_gateway, bucket, tmp_path, list_version):
+    command = [
+        *("rclone", "--config", os.devnull, "--s3-provider=Other", "--s3-env-auth"),
+        *(f"--s3-endpoint={signed_gateway.endpoint}", f"--s3-list-version={list_version}"),
+        *("--s3-list-chunk=1", "--multi-thread-cutoff=1M", "--multi-thread-chunk-size=4M"),
+    ]
+    subprocess.check_call([*command, "copy", f":s3:{bucket}/latest", tmp_path])
+    assert read_tree(tmp_path) == OBJECTS
+    entries = json.loads(subprocess.check_output([*command, "lsjson", f":s3:{bucket}"]))
+    assert [entry["Name"] for entry in entries] == ["1", "latest"]
+
+
+def test_s3fs(signed_gateway, bucket):
+    file_system = s3fs.S3FileSystem(endpoint_url=signed_gateway.endpoint, skip_instance_cache=True)
+    assert file_system.isdir(f"{bucket}/1/directory")
+    assert not file_system.exists(f"{bucket}/2")
+    assert file_system.find(f"{bucket}/1") == [f"{bucket}/1/{key}" for key in OBJECTS]
+    assert file_system.cat_file(f"{bucket}/1/large", start=-5) == OBJECTS["large"][-5:]
+    with file_system.open(f"{bucket}/latest/large") as file:
+        file.seek(MIB - 1)
+        assert file.read(MIB) == OBJECTS["large"][MIB - 1 : 2 * MIB - 1]
+
+
+def test_pyarrow_reads_a_parquet_dataset(signed_gateway, cluster, dataset, tmp_path):
+    table = pa.table({"token": range(200_000)})
+    pq.write_table(table[:100_000], tmp_path / "0.parquet", row_group_size=10_000)
+    pq.write_table(table[100_000:], tmp_path / "1.parquet", row_group_size=10_000)
+    cluster.run("publish", dataset, tmp_path)
+    file_system = pyarrow.fs.S3FileSystem(endpoint_override=signed_gateway.endpoint)
+    assert pq.read_table(f"{dataset}/latest", filesystem=file_system) == table
+
+
+def test_an_open_pyarrow_file_keeps_its_version(signed_gateway, cluster, dataset):
+    """pyarrow sends no If-Match, so only the gateway can keep its ranges in one version."""
+    cluster.publish(dataset, {"key": b"old-old"})
+    file_system = pyarrow.fs.S3FileSystem(endpoint_override=signed_gateway.endpoint)
+    with file_system.open_input_file(f"{dataset}/latest/key") as file:
+        assert file.read(3) == b"old"
+        cluster.publish(dataset, {"key": b"new-new-new"})
+        cluster.run("delete", f"{dataset}@1")
+        cluster.run("gc")
+        assert file.read() == b"-old"
+
+
+def test_signatures_are_required(signed_gateway, make_s3_client, bucket):
+    assert signed_gateway.send_request("GET", f"/{bucket}/1/large").status == 403
+    client = make_s3_client(aws_access_key_id="gateway-key", aws_secret_access_key="wrong")
+    with pytest.raises(ClientError, match="SignatureDoesNotMatch"):
+        client.get_object(Bucket=bucket, Key="1/large")
+
+
+def test_a_presigned_url_grants_one_object(signed_gateway, s3, bucket):
+    url = s3.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "1/large"})
+    path = url.removeprefix(signed_gateway.endpoint)
+    assert signed_gateway.send_request("GET", path).body == OBJECTS["large"]
+    assert signed_gateway.send_request("GET", path.replace("/1/", "/latest/")).status == 403
+
+
+def test_https(cluster, make_s3_client, bucket, tmp_path):
+    run_tidepool("init", tmp_path / "tls")
+    tls = ["--tls-certificate", tmp_path / "tls/node.crt", "--tls-key", tmp_path / "tls/node.key"]
+    with run_server("gateway", *tls, environment=cluster.environment) as server:
+        client = make_s3_client(endpoint_url=f"https://{server.address}", verify=str(tmp_path / "tls/ca.crt"))
+        assert client.get_object(Bucket=bucket, Key="1/large")["Body"].read() == OBJECTS["large"]
+        # Over HTTPS, boto3 sends an aws-chunked body.
+        with pytest.raises(ClientError, match="read-only"):
+            client.put_object(Bucket=bucket, Key="1/new", Body=bytes(MIB))
+
+
+def test_an_address_beyond_loopback_requires_a_key(cluster):
+    result = cluster.run("gateway", "--listen", "0.0.0.0:0", exit_code=None)
+    assert result.returncode != 0
+    assert "--insecure" in result.stderr
