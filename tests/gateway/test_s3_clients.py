@@ -121,6 +121,6 @@ def test_https(cluster, make_s3_client, bucket, tmp_path):
 
 
 def test_an_address_beyond_loopback_requires_a_key(cluster):
-    result = cluster.run("gateway", "--listen", "0.0.0.0:0", exit_code=None)
+    result = cluster.run("gateway", "--listen", "192.0.2.1:0", exit_code=None)
     assert result.returncode != 0
     assert "--insecure" in result.stderr
