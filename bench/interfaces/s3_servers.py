@@ -97,7 +97,9 @@ def time_read(
 ) -> float:
     buffer = bytearray(b"\xff") * len(expected)
     start_time = time.perf_counter()
-    connection.request("GET", path, headers={"Range": f"bytes={offset}-{offset + len(expected) - 1}"})
+    connection.request(
+        "GET", path, headers={"Range": f"bytes={offset}-{offset + len(expected) - 1}"}
+    )
     connection.getresponse().readinto(buffer)
     elapsed_s = time.perf_counter() - start_time
     if buffer != expected:
@@ -114,7 +116,9 @@ def measure_one_connection(
 
         def measure_read_rate(ranges: list[tuple[str, int]], size: int) -> float:
             return len(ranges) / sum(
-                time_read(connection, f"/{bucket}/1/{key}", offset, shards[key][offset : offset + size])
+                time_read(
+                    connection, f"/{bucket}/1/{key}", offset, shards[key][offset : offset + size]
+                )
                 for key, offset in ranges
             )
 
@@ -137,7 +141,10 @@ def measure_throughput(url: str, size: int, connection_count: int) -> float:
 
 def measure_many_connections(url: str) -> Iterator[tuple[str, float]]:
     for count in (64, 4096):
-        yield f"16 KiB warm, {count} connections (reads/s)", measure_throughput(url, SAMPLE_SIZE, count)
+        yield (
+            f"16 KiB warm, {count} connections (reads/s)",
+            measure_throughput(url, SAMPLE_SIZE, count),
+        )
     for size, count in ((MIB, 64), (SHARD_SIZE, 16)):
         rate = measure_throughput(url, size, count)
         yield f"{size // MIB} MiB warm, {count} connections (MB/s)", rate * size / 1e6

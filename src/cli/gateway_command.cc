@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "base/log.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/commands.h"
@@ -54,7 +55,7 @@ void AddGatewayCommand(CLI::App& app) {
           "The bucket is the dataset, and a key starts with the version. Example:\n"
           "  aws --endpoint-url http://127.0.0.1:7480 --no-sign-request s3 ls s3://tokens/latest/");
   SetAction(command, [config] {
-    PrepareServerProcess();
+    SetDefaultLogLevel(LogLevel::kInfo);
     return RunGateway(*config);
   });
 }

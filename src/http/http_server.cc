@@ -77,7 +77,9 @@ Task<Status> HttpExchange::Respond(HttpResponse response) {
 
 void HttpExchange::SetResponseHead(int status, const HttpHeaders& headers,
                                    uint64_t content_length) {
-  keep_alive_ = connection_.head().keep_alive && connection_.IsMessageComplete();
+  // botocore misparses the next response on a connection whose expected "100 Continue" was omitted.
+  keep_alive_ =
+      connection_.head().keep_alive && connection_.IsMessageComplete() && !expects_continue_;
   pending_head_ = SerializeResponseHead(status, headers, content_length, keep_alive_);
   unsent_body_size_ = request_.method == "HEAD" ? 0 : content_length;
 }

@@ -6,7 +6,10 @@
 #include <ranges>
 #include <utility>
 
+#include "base/units.h"
+#include "format/blob_name.h"
 #include "source/directory_listing.h"
+#include "source/source_protocol.h"
 
 namespace tidepool {
 namespace {
@@ -14,6 +17,21 @@ namespace {
 // A temporary file that has not changed for this long belongs to a writer that crashed.
 constexpr Duration kAbandonedUploadAge = 1h;
 constexpr int kMaxRenameAttemptCount = 16;
+// Blobs leave this much space for the records that deletion writes before it frees any blob.
+constexpr uint64_t kReservedSize = 16 * kMiB;
+
+bool IsBlobKey(std::string_view key) {
+  return key.starts_with(kDatasetsPrefix) ||
+         key.starts_with(std::format("{}/{}", kSourceBucket, kDatasetsPrefix));
+}
+
+Task<Status> CheckReserve(Disk& disk, const std::string& root) {
+  const auto free_size = co_await disk.GetFreeSpace(root);
+  if (!free_size) co_return std::unexpected(free_size.error());
+  if (*free_size >= kReservedSize) co_return {};
+  co_return MakeError(ErrorCode::kStorageFull, "{:?} would have less than {} of free space", root,
+                      FormatSize(kReservedSize));
+}
 
 std::string GetParentPath(const std::string& path) {
   return std::filesystem::path(path).parent_path();
@@ -71,6 +89,8 @@ Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool i
   if (!path) co_return std::unexpected(path.error());
   Status status = co_await CreateFileOnce();
   if (status) status = co_await file_->Sync();
+  if (status && IsBlobKey(key))
+    status = co_await CheckReserve(store_.runtime_.disk(), store_.root_);
   if (!status) co_return std::unexpected(status.error());
 
   const Status renamed =

@@ -126,6 +126,12 @@ TEST_P(SourceStoreTest, AFullDiskRefusesPutsUntilSpaceIsFreed) {
   EXPECT_TRUE(PutObject("new", "y"));
 }
 
+TEST_P(SourceStoreTest, BlobsLeaveSpaceForRecords) {
+  storage_.file_system().conditions().free_space = 1 << 20;
+  EXPECT_EQ(GetOutcome(PutObject("datasets/tokens/blob", "x")), "storage_full");
+  EXPECT_TRUE(PutObject("control/record", "x"));
+}
+
 TEST_P(SourceStoreTest, BindsImportedReadsToAVersion) {
   WriteFile("/imports", "set/shard", "old");
   BlobLocation blob{.store = "file:///imports/set", .key = "shard"};

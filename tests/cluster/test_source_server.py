@@ -43,11 +43,16 @@ def send_raw_request(source, request):
 
 def test_boto3_writes_reads_lists_and_deletes(source, tmp_path):
     client = boto3.client(
-        "s3", "us-east-1", endpoint_url=source.endpoint, aws_access_key_id="-", aws_secret_access_key="-"
+        "s3",
+        "us-east-1",
+        endpoint_url=source.endpoint,
+        aws_access_key_id="-",
+        aws_secret_access_key="-",
     )
     objects = {"a b/ü+%": make_bytes(3 * MIB + 1), "empty": b"", "z": b"z"}
     for key, content in objects.items():
-        client.put_object(Bucket="bucket", Key=key, Body=content)
+        response = client.put_object(Bucket="bucket", Key=key, Body=content)
+        assert response["ResponseMetadata"]["RetryAttempts"] == 0
     assert read_tree(tmp_path / "data/bucket") == objects
     response = client.get_object(Bucket="bucket", Key="a b/ü+%", Range="bytes=5-")
     assert response["Body"].read() == objects["a b/ü+%"][5:]

@@ -39,7 +39,10 @@ def signed_gateway(cluster):
 @pytest.fixture
 def make_s3_client(signed_gateway):
     def make_client(**options):
-        defaults = {"endpoint_url": signed_gateway.endpoint, "config": Config(signature_version="s3v4")}
+        defaults = {
+            "endpoint_url": signed_gateway.endpoint,
+            "config": Config(signature_version="s3v4"),
+        }
         return boto3.Session().client("s3", **defaults | options)
 
     return make_client

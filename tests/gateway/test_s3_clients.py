@@ -45,7 +45,9 @@ def test_aws_cli(signed_gateway, bucket, tmp_path):
     assert b"download:" in subprocess.check_output(sync)
     assert read_tree(tmp_path) == OBJECTS
     assert subprocess.check_output(sync) == b""
-    upload = subprocess.run([*command, "cp", tmp_path / "large", f"s3://{bucket}/2/"], capture_output=True)
+    upload = subprocess.run(
+        [*command, "cp", tmp_path / "large", f"s3://{bucket}/2/"], capture_output=True
+    )
     assert upload.returncode != 0
     assert b"read-only" in upload.stderr
 
@@ -113,7 +115,9 @@ def test_https(cluster, make_s3_client, bucket, tmp_path):
     run_tidepool("init", tmp_path / "tls")
     tls = ["--tls-certificate", tmp_path / "tls/node.crt", "--tls-key", tmp_path / "tls/node.key"]
     with run_server("gateway", *tls, environment=cluster.environment) as server:
-        client = make_s3_client(endpoint_url=f"https://{server.address}", verify=str(tmp_path / "tls/ca.crt"))
+        client = make_s3_client(
+            endpoint_url=f"https://{server.address}", verify=str(tmp_path / "tls/ca.crt")
+        )
         assert client.get_object(Bucket=bucket, Key="1/large")["Body"].read() == OBJECTS["large"]
         # Over HTTPS, boto3 sends an aws-chunked body.
         with pytest.raises(ClientError, match="read-only"):
