@@ -99,10 +99,4 @@ std::string MetricsWriter::Serialize() const {
   return prometheus::TextSerializer().Serialize(families_->list);
 }
 
-std::string MetricsRegistry::Serialize() const {
-  MetricsWriter writer;
-  for (const Collector& collect : collectors_) collect(writer);
-  return writer.Serialize();
-}
-
 }  // namespace tidepool

@@ -1,17 +1,12 @@
 // Prometheus metrics. A component keeps Counter, Gauge and LatencyHistogram members in its own
-// statistics struct, with no registration. Its role adds one collector that names them:
-//
-//   registry.AddCollector([&](MetricsWriter& writer) {
-//     writer.AddCounter("tidepool_read_bytes_total", "Bytes read.", stats.peer_bytes.value(),
-//                       {{"tier", "peer"}});
-//   });
+// statistics struct. Nothing is registered: on each scrape, its role passes them to a
+// MetricsWriter.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -102,21 +97,6 @@ class MetricsWriter {
                  const MetricLabels& labels);
 
   std::unique_ptr<Families> families_;
-};
-
-// The collectors of one role. Not thread-safe: collectors run on the thread that calls Serialize(),
-// and what they capture must outlive its last call.
-class MetricsRegistry {
- public:
-  using Collector = std::function<void(MetricsWriter&)>;
-
-  void AddCollector(Collector collector) { collectors_.push_back(std::move(collector)); }
-
-  // Returns the body of a /metrics reply.
-  [[nodiscard]] std::string Serialize() const;
-
- private:
-  std::vector<Collector> collectors_;
 };
 
 }  // namespace tidepool

@@ -24,13 +24,11 @@ TEST(MetricsTest, GroupsSamplesByFamilyAndEscapesLabels) {
   LatencyHistogram histogram;
   histogram.Record(4us);
   histogram.Record(1h);
-  MetricsRegistry registry;
-  registry.AddCollector([&](MetricsWriter& writer) {
-    writer.AddCounter("reads_total", "Reads.", 1, {{"job", "a\"\n"}});
-    writer.AddHistogram("read_seconds", "Latency.", histogram);
-    writer.AddCounter("reads_total", "Reads.", 2, {{"job", "b"}});
-  });
-  const std::string text = registry.Serialize();
+  MetricsWriter writer;
+  writer.AddCounter("reads_total", "Reads.", 1, {{"job", "a\"\n"}});
+  writer.AddHistogram("read_seconds", "Latency.", histogram);
+  writer.AddCounter("reads_total", "Reads.", 2, {{"job", "b"}});
+  const std::string text = writer.Serialize();
   EXPECT_THAT(text, HasSubstr("reads_total{job=\"a\\\"\\n\"} 1\nreads_total{job=\"b\"} 2\n"));
   EXPECT_THAT(text, HasSubstr("read_seconds_bucket{le=\"4e-06\"} 1\n"));
   EXPECT_THAT(text, HasSubstr("read_seconds_bucket{le=\"+Inf\"} 2\n"));

@@ -2,9 +2,11 @@
 
 #include <sys/resource.h>
 
+#include "base/config.h"
 #include "base/log.h"
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "meta/meta_config.h"
 #include "meta/meta_service.h"
 #include "node/node.h"
@@ -16,22 +18,24 @@ namespace {
 struct ServerArguments {
   std::string config_path;
   std::string listen;
+  std::string role;
   bool is_insecure = false;
+  bool only_checks = false;
 };
 
-// The usual soft limit of 1,024 is far below a server's connection count.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+Result<ConfigTable> LoadServerConfig(const ServerArguments& arguments) {
+  return ConfigTable::LoadFile(arguments.config_path).transform([&](ConfigTable table) {
+    if (!arguments.listen.empty()) table.SetString("listen", arguments.listen);
+    if (!arguments.role.empty()) table.SetString("role", arguments.role);
+    if (arguments.is_insecure) table.SetBool("security.insecure", true);
+    return table;
+  });
 }
 
-}  // namespace
-
+template <typename Config>
 CLI::App& AddServerCommand(CLI::App& app, std::string name, std::string description,
-                           std::function<Status(ConfigTable)> run) {
-  auto arguments = std::make_shared<ServerArguments>();
+                           const std::shared_ptr<ServerArguments>& arguments,
+                           Config (*parse)(ConfigTable&), Status (*run)(const Config&)) {
   CLI::App& command = *app.add_subcommand(std::move(name), std::move(description));
   command.add_option("FILE,-c,--config", arguments->config_path, "The role's TOML file")
       ->required();
@@ -40,36 +44,38 @@ CLI::App& AddServerCommand(CLI::App& app, std::string name, std::string descript
   command.add_flag(
       "--insecure", arguments->is_insecure,
       "Listen beyond loopback without credentials. Anyone who can connect has full access");
+  command.add_flag("--check", arguments->only_checks,
+                   "Validate the file's keys and values, and exit");
   command.group(kServerGroup)
       ->footer("Runs until SIGINT or SIGTERM. docs/configuration.md lists the file's keys.");
-  SetAction(command, [arguments, run = std::move(run)] {
-    SetDefaultLogLevel(LogLevel::kInfo);
-    RaiseOpenFileLimit();
-    return ConfigTable::LoadFile(arguments->config_path).and_then([&](ConfigTable table) {
-      if (!arguments->listen.empty()) table.SetString("listen", arguments->listen);
-      if (arguments->is_insecure) table.SetBool("security.insecure", true);
-      return run(std::move(table));
+  SetAction(command, [=] {
+    return ParseConfig(LoadServerConfig(*arguments), parse).and_then([&](const Config& config) {
+      if (arguments->only_checks) return WriteOutput("The configuration is valid\n");
+      PrepareServerProcess();
+      return run(config);
     });
   });
   return command;
 }
 
-void AddServerCommands(CLI::App& app) {
-  auto role = std::make_shared<std::string>();
-  CLI::App& node =
-      AddServerCommand(app, "node", "Run a host or regional cache node", [role](ConfigTable table) {
-        if (!role->empty()) table.SetString("role", *role);
-        return ParseConfig(std::move(table), ParseNodeConfig).and_then(RunNode);
-      });
-  node.add_option("--role", *role, "Override the key 'role'")
-      ->check(CLI::IsMember({"host", "regional"}));
+}  // namespace
 
-  AddServerCommand(app, "meta", "Run a metadata node", [](ConfigTable table) {
-    return ParseConfig(std::move(table), ParseMetaConfig).and_then(RunMeta);
-  });
-  AddServerCommand(app, "source", "Serve a directory as the source tier", [](ConfigTable table) {
-    return ParseConfig(std::move(table), ParseSourceServerConfig).and_then(RunSourceServer);
-  });
+void PrepareServerProcess() {
+  SetDefaultLogLevel(LogLevel::kInfo);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void AddServerCommands(CLI::App& app) {
+  auto arguments = std::make_shared<ServerArguments>();
+  AddServerCommand(app, "node", "Run a host or regional cache node", arguments, ParseNodeConfig,
+                   RunNode)
+      .add_option("--role", arguments->role, "Override the key 'role': host or regional");
+  AddServerCommand(app, "meta", "Run a metadata node", arguments, ParseMetaConfig, RunMeta);
+  AddServerCommand(app, "source", "Serve a directory as the source tier", arguments,
+                   ParseSourceServerConfig, RunSourceServer);
 }
 
 }  // namespace tidepool

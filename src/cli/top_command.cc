@@ -113,6 +113,7 @@ Status RunTop(const ClientContext& context, const TopArguments& arguments) {
   const bool is_live = !arguments.prints_once && !context.is_json && isatty(STDOUT_FILENO) != 0;
   do {
     const Result<ClusterStatus> status = context.client.GetClusterStatus();
+    if (is_live && IsInterrupted()) break;
     if (!status) return std::unexpected(status.error());
     const ClusterActivity activity = SummarizeActivity(status->nodes);
     if (is_live) (void)WriteOutput(kClearScreen);

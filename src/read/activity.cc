@@ -77,8 +77,7 @@ std::string ActivityRecorder::Serialize(TimePoint now) {
   if (!source_read_starts_.empty()) {
     activity.source_queue_age_ns = (now - source_read_starts_.front()).count();
   }
-  const Buffer bytes = tidepool::Serialize(activity);
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+  return std::string(AsString(tidepool::Serialize(activity).span()));
 }
 
 void ActivityRecorder::MergeStall(std::vector<Delay>& stalls, Delay stall) {
