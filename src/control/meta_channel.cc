@@ -6,7 +6,8 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kPingInterval = 500ms;
+constexpr Duration kCheckInterval = 125ms;
+constexpr Duration kSilenceBeforePing = 3 * kCheckInterval;
 constexpr Duration kInitialPingTimeout = 1s;
 constexpr Duration kMaxPingTimeout = 4s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
@@ -50,14 +51,18 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
 }
 
 Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_timeout) {
-  while (true) {
-    co_await runtime_.clock().Sleep(kPingInterval);
-    const Result<Message> reply = co_await rpc_.CallUnary(
-        address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})}, ping_timeout);
-    if (!reply) {
-      co_return MakeError(ErrorCode::kUnavailable, "ping failed: {}", reply.error().message);
+  std::optional<ClientCall> ping;
+  uint64_t received_bytes = rpc_.GetProgress(address).received_bytes;
+  // Counted in checks rather than by the clock, so a pause of this process adds one interval only.
+  for (Duration silence{}; silence < kSilenceBeforePing + ping_timeout;) {
+    co_await runtime_.clock().Sleep(kCheckInterval);
+    const uint64_t previous_bytes = std::exchange(received_bytes, rpc_.GetProgress(address).received_bytes);
+    silence = received_bytes == previous_bytes ? silence + kCheckInterval : 0s;
+    if (silence == kSilenceBeforePing) {
+      ping = rpc_.StartCall(address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})});
     }
   }
+  co_return MakeError(ErrorCode::kUnavailable, "no reply to a ping for {} s", ToSeconds(ping_timeout));
 }
 
 }  // namespace tidepool

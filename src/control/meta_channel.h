@@ -25,7 +25,7 @@ class MetaChannel {
 
  private:
   Task<Result<Message>> CallWithRetries(Method method, Buffer request, CallDuration duration);
-  // Ends only with the error of the first ping that fails.
+  // Ends, with an error, only if the server sends nothing for `ping_timeout` after a ping.
   Task<Result<Message>> MonitorServer(Address address, Duration ping_timeout);
 
   Runtime& runtime_;

@@ -1,0 +1,136 @@
+"""Measures the control plane: thousands of hosts join, open a version at once, and restart.
+
+    ./dev build tidepool control_plane_hosts && ./dev exec python -m bench.control_plane
+
+The hosts are real host agents in a few processes, each with its own connections to two metadata
+processes and three etcd members. Times run from the first arrival, so they include its 300 ms.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import resource
+import signal
+import statistics
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from tests.support.cluster import Cluster
+from tests.support.etcd import find_leader, get_revision
+
+DATASET = "tokens"
+OPENS_PER_HOST = 8
+START_DELAY_S = 0.1
+SETTLE_TIME_S = 2
+STEADY_STATE_S = 12
+
+
+class Benchmark:
+    """Sends commands to the host processes and keeps the slowest operation of each run."""
+
+    def __init__(self, cluster: Cluster, workers: list[subprocess.Popen[str]]) -> None:
+        self.cluster = cluster
+        self.workers = workers
+        self.results: dict[str, list[float]] = defaultdict(list)
+
+    def run_command(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> int:
+        """Kills `victim_pids` 100 ms after the start, and returns the number of operations."""
+        time.sleep(SETTLE_TIME_S)
+        start_ns = time.monotonic_ns() + int(START_DELAY_S * 1e9)
+        for worker in self.workers:
+            print(command, start_ns, file=worker.stdin, flush=True)
+        time.sleep(START_DELAY_S + 0.1)
+        for pid in victim_pids:
+            os.kill(pid, signal.SIGKILL)
+        end_times: list[float] = []
+        for worker in self.workers:
+            assert worker.stdout
+            end_times += json.loads(worker.stdout.readline())
+        self.results[label].append(max(end_times))
+        return len(end_times)
+
+    def measure_opens(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> None:
+        open_count = self.run_command(label, command, victim_pids)
+        pins = self.cluster.run_json("pin", "list")
+        pin_count = sum(not pin["is_named"] for pin in pins)
+        if pin_count != open_count:
+            raise RuntimeError(f"{open_count} opens left {pin_count} pins")
+        self.run_command("release", "release")
+
+    def measure_round(self) -> None:
+        self.measure_opens("open", "open")
+        self.measure_opens("open, creating a named pin", "open-named")
+        self.cluster.run("pin", "release", DATASET, "job")
+        victims = [self.cluster.processes["meta-0"], find_leader(self.cluster)]
+        victim_pids = tuple(victim.get_pid() for victim in victims)
+        self.measure_opens("open, metadata node and etcd leader killed", "open", victim_pids)
+        for victim in reversed(victims):
+            victim.start()
+        self.run_command("restart", "join")
+
+    def count_idle_writes(self) -> int:
+        """Returns the etcd writes during a mass restart and the steady state after it."""
+        time.sleep(SETTLE_TIME_S)
+        revision = get_revision(self.cluster)
+        self.run_command("restart", "join")
+        time.sleep(STEADY_STATE_S)
+        return int(get_revision(self.cluster) - revision)
+
+
+def start_workers(
+    stack: contextlib.ExitStack, cluster: Cluster, host_count: int, process_count: int
+) -> list[subprocess.Popen[str]]:
+    # Every real host has a disk of its own, so the state files are kept in memory here.
+    directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+    member_count = host_count + len(cluster.get_processes("host", "regional"))
+    command = ["control_plane_hosts", f"--directory={directory}", f"--dataset={DATASET}"]
+    command += [f"--metadata={meta.address}" for meta in cluster.get_processes("meta")]
+    workers = []
+    for index in range(process_count):
+        first, end = (host_count * bound // process_count for bound in (index, index + 1))
+        share = [f"--first-host={first}", f"--host-count={end - first}"]
+        worker = subprocess.Popen(
+            [*command, *share, f"--member-count={member_count}"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        workers.append(stack.enter_context(worker))
+        stack.callback(worker.kill)
+    return workers
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hosts", type=int, default=4096)
+    parser.add_argument("--processes", type=int, default=16)
+    parser.add_argument("--rounds", type=int, default=3)
+    arguments = parser.parse_args()
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+
+    with contextlib.ExitStack() as stack:
+        cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())))
+        cluster.start("--hosts", 1, "--memory", "64MiB", "--flash", "64MiB")
+        stack.callback(cluster.stop)
+        cluster.publish(DATASET, {f"shard-{index}": b"tokens" for index in range(1000)})
+        workers = start_workers(stack, cluster, arguments.hosts, arguments.processes)
+        benchmark = Benchmark(cluster, workers)
+        benchmark.run_command("first join", "join")
+        for _ in range(arguments.rounds):
+            benchmark.measure_round()
+        benchmark.run_command("lone open with the member list", "open-whole")
+        idle_write_count = benchmark.count_idle_writes()
+
+    print(f"{arguments.hosts} hosts, {arguments.hosts * OPENS_PER_HOST} opens; slowest operation:")
+    for label, runs in benchmark.results.items():
+        print(f"  {label:45} median {statistics.median(runs):.3f} s, worst {max(runs):.3f} s")
+    print(f"etcd writes during a mass restart and {STEADY_STATE_S} s after it: {idle_write_count}")
+
+
+if __name__ == "__main__":
+    main()

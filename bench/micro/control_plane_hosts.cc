@@ -1,0 +1,147 @@
+// Runs many host agents with real connections for bench/control_plane.py. It reads one command per
+// line, "COMMAND START_NS", starts it at that CLOCK_MONOTONIC time, and prints the seconds from
+// that time to the end of each operation.
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <iostream>
+#include <list>
+#include <print>
+
+#include "control/host_agent.h"
+#include "control/meta_client.h"
+#include "control/pin_session.h"
+#include "io/event_loop.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kOpensPerHost = 8;
+constexpr Duration kArrivalSpread = 300ms;
+
+struct Options {
+  std::vector<Address> metadata;
+  std::string directory;
+  std::string dataset;
+  size_t first_host = 0;
+  size_t host_count = 0;
+  size_t member_count = 0;
+};
+
+template <typename T>
+T GetValueOrExit(Result<T> result) {
+  if (!result) {
+    std::println(stderr, "{}", result.error().message);
+    std::_Exit(1);
+  }
+  return std::move(result).value();
+}
+
+class BenchmarkHost {
+ public:
+  BenchmarkHost(Runtime& runtime, const Options& options, size_t index)
+      : runtime_(runtime),
+        options_(options),
+        name_(std::format("load-{:05}", index)),
+        socket_(std::format("unix:{}/{}.sock", options.directory, name_)) {}
+
+  // Starts or restarts the node, and waits until it has the whole member list.
+  Task<> Join() {
+    server_.reset();
+    agent_.reset();
+    node_rpc_ = std::make_unique<RpcClient>(runtime_, Security{});
+    const HostAgentOptions options{.metadata = options_.metadata,
+                                   .member = {.name = name_, .addresses = {socket_}},
+                                   .state_directory = options_.directory + "/" + name_};
+    agent_ = GetValueOrExit(co_await HostAgent::Start(runtime_, *node_rpc_, options));
+    server_ = std::make_unique<RpcServer>(runtime_);
+    agent_->RegisterMethods(*server_);
+    GetValueOrExit(server_->Listen(socket_, {}));
+    co_await agent_->WaitUntilJoined();
+    while (agent_->GetMembers()->members.size() < options_.member_count) co_await runtime_.clock().Sleep(50ms);
+  }
+
+  // Omits the copy of the member list from the node to the process, which "open-whole" includes.
+  Task<> Open(std::string named_pin) {
+    const wire::PinGroupT request{.dataset = options_.dataset, .holders = {EncodeHolder(process_, {})}, .named_pin = named_pin};
+    pins_.push_back(GetValueOrExit(co_await node_.Call(kOpenLocally, request)).pin);
+  }
+
+  Task<> OpenWholePlan() {
+    MetaClient client(runtime_, client_rpc_, {.node = socket_, .process = process_});
+    pins_.push_back(GetValueOrExit(co_await client.Open({options_.dataset})).pin);
+  }
+
+  Task<> Release() {
+    const wire::ReleaseRequestT request{.dataset = options_.dataset, .pins = {pins_.back()}};
+    pins_.pop_back();
+    GetValueOrExit(co_await node_.Call(kReleaseProcessPins, request));
+  }
+
+ private:
+  Runtime& runtime_;
+  const Options& options_;
+  std::string name_;
+  Address socket_;
+  ProcessIdentity process_ = GetSystemProcessTable().GetOwnIdentity();
+  std::unique_ptr<RpcClient> node_rpc_;
+  std::unique_ptr<HostAgent> agent_;
+  std::unique_ptr<RpcServer> server_;
+  RpcClient client_rpc_{runtime_, {}};
+  MetaChannel node_{runtime_, client_rpc_, {socket_}, 0s};
+  std::vector<std::string> pins_;
+};
+
+std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::string& command) {
+  std::vector<Task<>> operations;
+  if (command == "open-whole") operations.push_back(hosts.front().OpenWholePlan());
+  for (BenchmarkHost& host : hosts) {
+    if (command == "join") operations.push_back(host.Join());
+    for (size_t index = 0; index < kOpensPerHost; ++index) {
+      if (command == "open") operations.push_back(host.Open({}));
+      if (command == "open-named") operations.push_back(host.Open("job"));
+      if (command == "release") operations.push_back(host.Release());
+    }
+  }
+  return operations;
+}
+
+Task<> RunCommands(Runtime& runtime, const Options& options) {
+  Clock& clock = runtime.clock();
+  std::list<BenchmarkHost> hosts;
+  for (size_t index = 0; index < options.host_count; ++index) hosts.emplace_back(runtime, options, options.first_host + index);
+  std::string command;
+  int64_t start_ns = 0;
+  while (co_await runtime.RunBlocking([&] { return !(std::cin >> command >> start_ns).fail(); })) {
+    const TimePoint start{Duration(start_ns)};
+    std::vector<Task<>> operations = MakeOperations(hosts, command);
+    std::uniform_int_distribution<Duration::rep> delay(0, operations.size() > 1 ? kArrivalSpread.count() : 0);
+    std::vector<double> end_times;
+    TaskGroup group;
+    for (Task<>& operation : operations) {
+      group.Spawn([&]() -> Task<> {
+        co_await clock.SleepUntil(start + Duration(delay(runtime.random())));
+        co_await operation;
+        end_times.push_back(ToSeconds(clock.Now() - start));
+      });
+    }
+    co_await group.Join();
+    std::cout << std::format("{}\n", end_times) << std::flush;
+  }
+}
+
+}  // namespace
+}  // namespace tidepool
+
+int main(int argc, char** argv) {
+  tidepool::Options options;
+  CLI::App app;
+  app.add_option("--metadata", options.metadata)->required();
+  app.add_option("--directory", options.directory)->required();
+  app.add_option("--dataset", options.dataset)->required();
+  app.add_option("--first-host", options.first_host)->required();
+  app.add_option("--host-count", options.host_count)->required();
+  app.add_option("--member-count", options.member_count)->required();
+  CLI11_PARSE(app, argc, argv);
+  const auto loop = tidepool::EventLoop::Create({.worker_count = 3});
+  loop->Run(tidepool::RunCommands(*loop, options));
+}

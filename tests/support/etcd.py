@@ -1,0 +1,29 @@
+"""Inspects and administers the etcd members of a plaintext `tidepool up` cluster."""
+
+import json
+import subprocess
+
+
+def run_etcdctl(members, *arguments):
+    """Returns the command's standard output."""
+    endpoints = ",".join(member.address for member in members)
+    command = ["etcdctl", f"--endpoints={endpoints}", "--command-timeout=30s", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, check=True, timeout=60).stdout
+
+
+def get_member_status(member):
+    return json.loads(run_etcdctl([member], "endpoint", "status", "--write-out=json"))[0]["Status"]
+
+
+def find_leader(cluster):
+    """Returns the running member that is the leader, or None during an election."""
+    for member in cluster.get_processes("etcd"):
+        if member.is_running():
+            status = get_member_status(member)
+            if status.get("leader") == status["header"]["member_id"]:
+                return member
+    return None
+
+
+def get_revision(cluster):
+    return get_member_status(find_leader(cluster))["header"]["revision"]
