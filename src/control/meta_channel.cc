@@ -56,13 +56,15 @@ Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_
   // Counted in checks rather than by the clock, so a pause of this process adds one interval only.
   for (Duration silence{}; silence < kSilenceBeforePing + ping_timeout;) {
     co_await runtime_.clock().Sleep(kCheckInterval);
-    const uint64_t previous_bytes = std::exchange(received_bytes, rpc_.GetProgress(address).received_bytes);
+    const uint64_t previous_bytes =
+        std::exchange(received_bytes, rpc_.GetProgress(address).received_bytes);
     silence = received_bytes == previous_bytes ? silence + kCheckInterval : 0s;
     if (silence == kSilenceBeforePing) {
       ping = rpc_.StartCall(address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})});
     }
   }
-  co_return MakeError(ErrorCode::kUnavailable, "no reply to a ping for {} s", ToSeconds(ping_timeout));
+  co_return MakeError(ErrorCode::kUnavailable, "no reply to a ping for {} s",
+                      ToSeconds(ping_timeout));
 }
 
 }  // namespace tidepool

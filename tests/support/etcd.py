@@ -4,11 +4,11 @@ import json
 import subprocess
 
 
-def run_etcdctl(members, *arguments):
+def run_etcdctl(members, *arguments, check=True):
     """Returns the command's standard output."""
     endpoints = ",".join(member.address for member in members)
     command = ["etcdctl", f"--endpoints={endpoints}", "--command-timeout=30s", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, check=True, timeout=60).stdout
+    return subprocess.run(command, capture_output=True, check=check, timeout=60).stdout
 
 
 def get_member_status(member):

@@ -1,0 +1,103 @@
+"""The catalog on real etcd: member faults, and the procedures of docs/recovery.md."""
+
+import json
+import shutil
+
+from tests.support.cluster import wait_until
+from tests.support.etcd import find_leader, get_member_status, run_etcdctl
+
+
+def read_settings(member):
+    return json.loads(member.config_file.read_text())
+
+
+def replace_member(cluster, member):
+    """Removes `member` and adds it again with an empty disk."""
+    others = [other for other in cluster.get_processes("etcd") if other.name != member.name]
+    member_id = get_member_status(member)["header"]["member_id"]
+    settings = read_settings(member)
+    member.kill()
+    shutil.rmtree(settings["data-dir"])
+    peer_urls = f"--peer-urls={settings['initial-advertise-peer-urls']}"
+    # etcd refuses membership changes until its members have been connected for 5 s.
+    wait_until(lambda: find_leader(cluster))
+    wait_until(lambda: run_etcdctl(others, "member", "remove", f"{member_id:x}", check=False))
+    wait_until(lambda: run_etcdctl(others, "member", "add", member.name, peer_urls, check=False))
+    member.config_file.write_text(json.dumps(settings | {"initial-cluster-state": "existing"}))
+    member.start()
+
+
+def test_publish_and_read_continue_while_any_one_member_is_paused(start_cluster):
+    cluster = start_cluster(host_count=1)
+    for number, member in enumerate(cluster.get_processes("etcd"), start=1):
+        member.pause()
+        assert cluster.publish("tokens", {"key": member.name.encode()}) == number
+        assert cluster.run("cat", "tokens/key").stdout == member.name.encode()
+        member.resume()
+
+
+def test_catalog_survives_the_replacement_of_every_member(start_cluster):
+    cluster = start_cluster(host_count=1)
+    for member in cluster.get_processes("etcd"):
+        cluster.publish("tokens", {"key": member.name.encode()})
+        replace_member(cluster, member)
+
+    assert not cluster.run_json("status")["needs_recovery"]
+    for number, member in enumerate(cluster.get_processes("etcd"), start=1):
+        assert cluster.run("cat", f"tokens@{number}/key").stdout == member.name.encode()
+
+
+def test_member_that_restarts_with_an_old_or_empty_disk_serves_no_old_version(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(host_count=1)
+    member = cluster.processes["etcd-0"]
+    data_directory = read_settings(member)["data-dir"]
+    cluster.publish("tokens", {"key": b"old"})
+    member.kill()
+    shutil.copytree(data_directory, tmp_path / "old")
+    (tmp_path / "empty").mkdir(mode=0o700)
+    member.start()
+    cluster.publish("tokens", {"key": b"new"})
+
+    for disk in ("old", "empty"):
+        member.stop()
+        shutil.rmtree(data_directory)
+        shutil.move(tmp_path / disk, data_directory)
+        cluster.run(
+            *("up", "--data-dir", cluster.directory, "--only", member.name, "--timeout", 0),
+            exit_code=None,
+        )
+        # A metadata node that starts asks the first member first.
+        cluster.stop("--only", "meta")
+        cluster.start("--only", "meta")
+        assert cluster.run("cat", "tokens/key").stdout == b"new"
+    assert cluster.publish("tokens", {"key": b"newer"}) == 3
+
+
+def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+    members = cluster.get_processes("etcd")
+    cluster.publish("tokens", {"key": b"old"})
+    run_etcdctl(members[:1], "snapshot", "save", tmp_path / "snapshot")
+    cluster.publish("tokens", {"key": b"new"})
+    cluster.run("delete", "tokens@1")
+
+    for process in cluster.get_processes("meta", "etcd"):
+        process.kill()
+    for member in members:
+        settings = read_settings(member)
+        shutil.rmtree(settings["data-dir"])
+        keys = ("name", "data-dir", "initial-cluster", "initial-advertise-peer-urls")
+        flags = [f"--{key}={settings[key]}" for key in keys]
+        run_etcdctl([member], "snapshot", "restore", tmp_path / "snapshot", *flags)
+    cluster.start("--only", "etcd")
+    cluster.start("--only", "meta")
+    assert cluster.run_json("status", exit_code=None)["needs_recovery"]
+
+    assert cluster.run_json("recover")["version_count"] == 1
+    assert "was deleted" in cluster.run("cat", "tokens@1/key", exit_code=3).stderr
+    assert cluster.run("cat", "tokens/key").stdout == b"new"
+    wait_until(lambda: not cluster.run_json("status", exit_code=None)["awaited_hosts"])
+    assert cluster.run_json("gc")["version_count"] == 1
+    assert cluster.publish("tokens", {"key": b"newer"}) == 3
