@@ -59,7 +59,8 @@ Task<Status> DeleteEverything(MetaClient& meta) {
   const auto pins = co_await meta.ListPins("");
   if (!pins) co_return std::unexpected(pins.error());
   for (const PinInfo& pin : *pins) {
-    if (status && pin.is_named) status = co_await meta.ReleasePin(pin.dataset, pin.name);
+    if (status && (pin.is_named || pin.is_stale))
+      status = co_await meta.ReleasePin(pin.dataset, pin.name);
   }
   for (const std::string& dataset : kDatasets) {
     const auto versions = co_await meta.ListVersions(dataset);
@@ -70,12 +71,32 @@ Task<Status> DeleteEverything(MetaClient& meta) {
   co_return status;
 }
 
-Task<Status> VerifyAndDeleteEverything(Oracle& oracle, Program& program) {
+Task<Status> WaitForCollection(Cluster& cluster, MetaClient& meta) {
+  Clock& clock = cluster.simulator.clock();
+  const TimePoint deadline = clock.Now() + (3 * kDraftTimeout);
+  Result<CollectionReport> collection;
+  while (!cluster.ListBlobs().empty() && clock.Now() < deadline) {
+    co_await clock.Sleep(5s);
+    collection = co_await meta.CollectGarbage(/*is_dry_run=*/false);
+  }
+  const auto blobs = cluster.ListBlobs();
+  if (blobs.empty()) co_return Status{};
+  if (!collection) co_return std::unexpected(collection.error());
+  if (const auto pins = co_await meta.ListPins(""); pins && !pins->empty()) {
+    co_return MakeError(ErrorCode::kInternal, "the pin of the exited process {} remains",
+                        pins->front().holder);
+  }
+  co_return MakeError(ErrorCode::kInternal, "{} blobs were never collected, such as {}",
+                      blobs.size(), *blobs.begin());
+}
+
+Task<Status> VerifyAndDeleteEverything(Cluster& cluster, Oracle& oracle, Program& program) {
   Clock& clock = program.runtime().clock();
   const auto client = ConnectClient(program);
   co_await clock.Sleep(kSettleTime);
   Status status = co_await VerifyEveryVersion(oracle, program, *client);
   if (status) status = co_await DeleteEverything(client->meta());
+  if (status) status = co_await WaitForCollection(cluster, client->meta());
   co_return status;
 }
 
@@ -90,18 +111,10 @@ void RunFinalChecks(Cluster& cluster, Oracle& oracle) {
 
   Program& verifier = cluster.AddProgram("verifier", cluster.cache_nodes.front()->host(),
                                          [](Program&) -> Task<> { co_await Waiter(); });
-  const Status status = simulator.Run(WithTimeout(simulator.clock(), kVerificationTimeout,
-                                                  VerifyAndDeleteEverything(oracle, verifier)));
-  if (!status) {
-    oracle.ReportViolation("the repaired cluster failed: " + status.error().message);
-    return;
-  }
-  const TimePoint deadline = simulator.clock().Now() + kVerificationTimeout;
-  while (!cluster.ListBlobs().empty() && simulator.clock().Now() < deadline) simulator.RunFor(5s);
-  if (const auto blobs = cluster.ListBlobs(); !blobs.empty()) {
-    oracle.ReportViolation(
-        std::format("{} blobs were never collected, such as {}", blobs.size(), *blobs.begin()));
-  }
+  const Status status =
+      simulator.Run(WithTimeout(simulator.clock(), kVerificationTimeout,
+                                VerifyAndDeleteEverything(cluster, oracle, verifier)));
+  if (!status) oracle.ReportViolation("the repaired cluster failed: " + status.error().message);
 }
 
 }  // namespace
