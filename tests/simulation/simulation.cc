@@ -54,8 +54,12 @@ Task<Status> VerifyEveryVersion(Oracle& oracle, Program& program, ClientCore& cl
 
 // Deletes every version and releases the pins that only an operator can release.
 Task<Status> DeleteEverything(MetaClient& meta) {
-  Status status = co_await meta.ReleaseHost("workstation");
-  if (!status && status.error().code == ErrorCode::kNotFound) status = {};
+  const auto cluster_status = co_await meta.GetClusterStatus();
+  if (!cluster_status) co_return std::unexpected(cluster_status.error());
+  Status status;
+  for (const std::string& host : cluster_status->awaited_hosts) {
+    if (status) status = co_await meta.ReleaseHost(host);
+  }
   const auto pins = co_await meta.ListPins("");
   if (!pins) co_return std::unexpected(pins.error());
   for (const PinInfo& pin : *pins) {
