@@ -12,6 +12,7 @@ inline constexpr const char* kClusterGroup = "CLUSTER";
 inline constexpr const char* kServerGroup = "SERVERS";
 
 void AddGatewayCommand(CLI::App& app);
+void AddImportCommand(CLI::App& app);
 void AddInitCommand(CLI::App& app);
 void AddLifecycleCommands(CLI::App& app);  // delete, retention, gc, recover
 void AddListCommand(CLI::App& app);

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   app.get_formatter()->enable_footer_formatting(false);
 
   tidepool::AddPublishCommand(app);
+  tidepool::AddImportCommand(app);
   tidepool::AddListCommand(app);
   tidepool::AddReadCommands(app);
   tidepool::AddPlanCommand(app);

@@ -1,0 +1,74 @@
+#include <filesystem>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/draft_arguments.h"
+#include "cli/progress_bar.h"
+
+namespace tidepool {
+namespace {
+
+struct ImportArguments {
+  DraftArguments draft;
+  std::string location;
+  ImportOptions options;
+};
+
+Status ImportLocation(Draft& draft, const ImportArguments& arguments) {
+  std::string location = arguments.location;
+  if (!location.empty() && !location.contains("://")) {
+    location = std::filesystem::absolute(location).lexically_normal();
+  }
+  ProgressBar bar("Importing");
+  return draft.Import(location, arguments.options, bar.GetCallback());
+}
+
+void AddImportOptions(CLI::App& command, ImportOptions& options) {
+  CLI::Option* copy = command.add_flag("--copy", options.force_copy,
+                                       "Copy the objects even if their bucket is versioned");
+  command
+      .add_flag("--allow-unversioned", options.allow_unversioned,
+                "Never copy; overwriting or deleting an unversioned original then loses its object")
+      ->excludes(copy);
+  command
+      .add_option("--resume-file", options.resume_file,
+                  "Log checksums here, so that a repeated import in place skips finished objects")
+      ->type_name("FILE")
+      ->excludes(copy);
+  CLI::Option* shard_count =
+      command
+          .add_option("--shard-count", options.shard_count, "Split the keys into this many shards")
+          ->needs("--writer")
+          ->group("MANY WRITERS");
+  shard_count->needs(
+      command.add_option("--shard-index", options.shard_index, "This writer's shard, from 0")
+          ->needs(shard_count)
+          ->group("MANY WRITERS"));
+}
+
+}  // namespace
+
+void AddImportCommand(CLI::App& app) {
+  auto arguments = std::make_shared<ImportArguments>();
+  CLI::App& command = AddClientCommand(
+      app, "import", "Adopt an S3 prefix or a shared directory as a new version",
+      [arguments](const ClientContext& context) {
+        return PublishDraft(context, arguments->draft,
+                            [&](Draft& draft) { return ImportLocation(draft, *arguments); });
+      });
+  AddDraftArguments(command, arguments->draft);
+  command
+      .add_option("LOCATION", arguments->location,
+                  "s3://BUCKET/PREFIX or a directory, inside one of the cluster's import_roots")
+      ->required();
+  AddImportOptions(command, arguments->options);
+  command.group(kDataGroup)
+      ->footer(
+          "Each object is read once, for its checksums. Objects of a versioned bucket stay in\n"
+          "place; others are copied into the source tier.\n\n"
+          "Examples:\n"
+          "  tidepool import tokens s3://corpus/tokens --resume-file tokens.import\n"
+          "  tidepool import tokens /mnt/shared/tokens --allow-unversioned");
+}
+
+}  // namespace tidepool

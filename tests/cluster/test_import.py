@@ -1,0 +1,163 @@
+"""`tidepool import` from MinIO and from a directory."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.trees import MIB, make_bytes, read_tree, write_tree
+
+OBJECTS = {
+    "empty": b"",
+    "small": b"content",
+    "nested/ü & +%20.bin": make_bytes(40_000),
+    "large": make_bytes(5 * MIB + 3),
+}
+
+
+@pytest.fixture(scope="module")
+def buckets(minio):
+    return {
+        "versioned": minio.create_bucket(is_versioned=True),
+        "unversioned": minio.create_bucket(),
+    }
+
+
+@pytest.fixture(scope="module")
+def s3_cluster(start_shared_cluster, minio, buckets):
+    roots = [f"--import-root=s3://{bucket}" for bucket in buckets.values()]
+    return start_shared_cluster(*roots, host_count=2, environment=minio.environment)
+
+
+def upload_objects(minio, bucket, prefix, objects):
+    client = minio.make_client()
+    for key, content in objects.items():
+        client.put_object(Bucket=bucket, Key=f"{prefix}/{key}", Body=content)
+    return f"s3://{bucket}/{prefix}"
+
+
+def download_version(cluster, version, directory):
+    cluster.run("get", version, directory, host=1)
+    return read_tree(directory)
+
+
+def is_in_place(cluster, dataset):
+    return "://" in json.dumps(cluster.run_json("plan", f"{dataset}/large"))
+
+
+def assert_read_fails(cluster, path):
+    result = cluster.run("cat", path, exit_code=None)
+    assert result.returncode != 0
+    assert result.stdout == b""
+
+
+@pytest.mark.parametrize(
+    ("bucket", "flags", "expected_in_place"),
+    [("versioned", [], True), ("versioned", ["--copy"], False), ("unversioned", [], False)],
+)
+def test_version_survives_overwritten_originals(
+    s3_cluster, minio, buckets, dataset, tmp_path, bucket, flags, expected_in_place
+):
+    location = upload_objects(minio, buckets[bucket], dataset, OBJECTS | {"marker/": b""})
+    upload_objects(minio, buckets[bucket], f"{dataset}-sibling", {"other": b"other"})
+    s3_cluster.run("import", dataset, location, *flags)
+    assert is_in_place(s3_cluster, dataset) == expected_in_place
+
+    upload_objects(minio, buckets[bucket], dataset, {"large": OBJECTS["large"][::-1]})
+    minio.make_client().delete_object(Bucket=buckets[bucket], Key=f"{dataset}/small")
+    assert download_version(s3_cluster, dataset, tmp_path) == OBJECTS
+
+
+def test_overwritten_unversioned_object_is_an_error(s3_cluster, minio, buckets, dataset):
+    location = upload_objects(minio, buckets["unversioned"], dataset, OBJECTS)
+    s3_cluster.run("import", dataset, f"{location}/", "--allow-unversioned")
+    upload_objects(minio, buckets["unversioned"], dataset, {"large": OBJECTS["large"][::-1]})
+    assert_read_fails(s3_cluster, f"{dataset}/large")
+    assert s3_cluster.run("cat", f"{dataset}/small").stdout == OBJECTS["small"]
+
+
+def test_overwritten_file_is_an_error(cluster, dataset, tmp_path):
+    cluster.run("import", dataset, write_tree(tmp_path, OBJECTS), "--allow-unversioned")
+    write_tree(tmp_path, {"large": OBJECTS["large"][::-1]})
+    assert_read_fails(cluster, f"{dataset}/large")
+
+
+def test_file_that_changes_during_the_import_is_never_mixed(cluster, dataset, tmp_path):
+    contents = [bytes([value]) * (40 * MIB) for value in range(2)]
+    originals = write_tree(tmp_path / "originals", {"file": contents[0]})
+    versions = sorted(
+        write_tree(tmp_path / "versions", dict(zip("ab", contents, strict=True))).iterdir()
+    )
+    process = cluster.spawn("import", dataset, originals)
+    while process.poll() is None:
+        for version in versions:
+            (tmp_path / "link").hardlink_to(version)
+            (tmp_path / "link").replace(originals / "file")
+    _, error = process.communicate()
+    if process.returncode == 0:
+        assert cluster.run("cat", f"{dataset}/file").stdout in contents
+    else:
+        assert b"changed" in error
+        assert_read_fails(cluster, f"{dataset}/file")
+
+
+def test_collection_leaves_originals(cluster, dataset, tmp_path):
+    objects = OBJECTS | {"two-segments": make_bytes(65 * MIB + 1)}
+    originals = write_tree(tmp_path / "originals", objects)
+    cluster.run("import", dataset, "./originals/", "--allow-unversioned", cwd=tmp_path)
+    assert is_in_place(cluster, dataset)
+    cluster.run("gc")
+    assert download_version(cluster, dataset, tmp_path / "output") == objects
+    cluster.run("delete", f"{dataset}@1")
+    cluster.run("gc")
+    assert read_tree(originals) == objects
+
+
+def test_hosts_import_disjoint_shards(cluster, dataset, tmp_path):
+    objects = {f"file-{index}": make_bytes(100, index) for index in range(50)}
+    originals = write_tree(tmp_path / "originals", objects)
+
+    def import_shard(index, commit_flag="--no-commit"):
+        draft = ["--draft=import", "--attempt=1", f"--writer={index}", commit_flag]
+        shard = [f"--shard-index={index}", "--shard-count=3"]
+        cluster.run("import", dataset, originals, *draft, *shard, host=index)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(import_shard, [1, 2]))
+    import_shard(0, "--commit-writers=0,1,2")
+    assert download_version(cluster, dataset, tmp_path / "output") == objects
+
+
+def test_resume_rereads_only_changed_objects_and_damaged_records(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path / "originals", OBJECTS)
+    resume_file = tmp_path / "resume"
+
+    def import_and_verify():
+        flags = ["--allow-unversioned", "--resume-file", resume_file]
+        version = cluster.run_json("import", dataset, originals, *flags)["version"]
+        assert download_version(cluster, dataset, tmp_path / str(version)) == read_tree(originals)
+        return resume_file.read_bytes()
+
+    first_log = import_and_verify()
+    assert import_and_verify() == first_log, "each object that is read appends a record"
+    write_tree(originals, {"large": make_bytes(5 * MIB + 3, seed=1)})
+    second_log = import_and_verify()
+    assert len(first_log) < len(second_log) < 2 * len(first_log)
+    for damaged_log in (second_log[:-9], second_log[:-9] + bytes(9), second_log[:50]):
+        resume_file.write_bytes(damaged_log)
+        import_and_verify()
+
+
+def test_invalid_input_publishes_nothing(cluster, s3_cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path / "originals", OBJECTS)
+    for target, arguments, message in [
+        (s3_cluster, [originals], "import_roots"),
+        (cluster, [tmp_path / "absent"], "absent"),
+        (cluster, ["s3://"], "s3://"),
+        (cluster, [originals, "--resume-file", originals / "small"], "not an import log"),
+    ]:
+        result = target.run("import", dataset, *arguments, exit_code=None)
+        assert result.returncode != 0
+        assert message in result.stderr
+        assert_read_fails(target, f"{dataset}/small")
+    assert read_tree(originals) == OBJECTS
