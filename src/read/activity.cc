@@ -27,6 +27,11 @@ void ActivityRecorder::RecordRead(TimePoint now, Tier tier, std::string_view ser
   }
 }
 
+void ActivityRecorder::RecordLocalHits(TimePoint now, uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  AdvanceIntervals(now).tier_bytes[std::to_underlying(Tier::kMemory)] += byte_count;
+}
+
 void ActivityRecorder::RecordStall(TimePoint now, std::string_view peer, Duration duration) {
   const std::scoped_lock lock(mutex_);
   MergeStall(AdvanceIntervals(now).stalls, {Tier::kPeer, std::string(peer), duration, now});

@@ -23,6 +23,9 @@ class ActivityRecorder {
   void RecordRead(TimePoint now, Tier tier, std::string_view server, uint64_t byte_count,
                   Duration latency);
 
+  // Records bytes that clients copied from shared memory, without waiting for the node.
+  void RecordLocalHits(TimePoint now, uint64_t byte_count);
+
   // Records that `peer` has made no progress for `duration`.
   void RecordStall(TimePoint now, std::string_view peer, Duration duration);
 
