@@ -1,0 +1,46 @@
+# Coroutines, cancellation and the runtime boundary
+
+## Problem
+
+Hedging cancels the losing request while its payload may be half received. A caller's timeout must
+stop every write to the caller's buffer. The simulator must crash a node at any suspension point.
+All three need cancellation that is immediate and that no component can forget to handle.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Asio's `awaitable` with cancellation slots | A maintained library | Cancellation is a request: the coroutine resumes with an error, and every layer must pass it on. A simulated crash would run cleanup code that a real crash does not. Every source file includes Asio |
+| Own `Task` with `std::stop_token` | Standard vocabulary | The same cooperative model, plus a parameter on every function |
+| **Own `Task`, cancelled by destruction** | Immediate. Scoped permits and buffers unwind by themselves. A crash is `reset()` | About 400 lines of our own. The kernel must never hold the buffer of a suspended task |
+
+This was decided by reasoning; only the last option was built. Asio remains the reactor, resolver and
+worker queue, and only four files in `src/io` compile it.
+
+## Consequences
+
+- Sockets wait for readiness and then transfer synchronously. A completion-based receive would have
+  to outlive its cancelled task.
+- File operations own a reference-counted `Buffer` and release it on the loop's thread, because the
+  arena's pages are not thread-safe.
+- A wake-up never resumes a coroutine inline. It goes through a per-thread ready queue, so no
+  component has to be reentrant.
+- A child task runs inside `await_ready` rather than by symmetric transfer. Symmetric transfer relies
+  on tail calls, which GCC omits under the sanitizers, so a long loop of synchronous completions
+  would overflow the stack. `TaskTest.SynchronousCompletionsUseConstantStack` covers it.
+- The RPC client receives a payload in a task of its own. Destroying the call cancels that task, and
+  the connection then skips the rest of the payload and stays usable.
+- An RPC handler can vanish at any suspension point when its client disconnects. Work that must
+  finish, such as a coalesced fetch, belongs to the service's `TaskGroup`.
+
+## TLS
+
+OpenSSL's socket BIO writes with `write()`, which raises SIGPIPE in the host application and costs
+one system call per 16 KiB record. Records are therefore collected in memory and sent in batches of
+256 KiB with `MSG_NOSIGNAL`. On a Unix socket, TLS only authenticates: after the handshake both ends
+continue in plaintext, since the same bytes are also visible through the shared arena.
+
+## Checksum
+
+Blocks use CRC-64/NVME from ISA-L. XXH3 is as fast only with run-time CPU dispatch, which the packaged
+xxHash library lacks, and the relocatable package cannot assume AVX2.
