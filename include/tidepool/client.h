@@ -1,9 +1,11 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +30,10 @@ struct ClientOptions {
   std::filesystem::path config_path;  // See FindClientConfig.
   // Polled on the blocked thread every 50 ms. Returning true ends the call with kCancelled.
   std::function<bool()> is_interrupted;
+  // If set, the first use fails unless a metadata node accepts a connection within this time.
+  std::optional<std::chrono::nanoseconds> connect_timeout;
+  // Reads every byte from the source tier, to check the durable copy.
+  bool bypasses_caches = false;
 };
 
 struct OpenOptions {

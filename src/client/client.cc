@@ -25,7 +25,8 @@ Result<Client> Client::Connect(ClientOptions options) {
   return ParseConfig(FindClientConfig(options.config_path).and_then(ConfigTable::LoadFile),
                      ParseClientConfig)
       .transform([&](ClientConfig config) {
-        return Client(std::make_shared<Impl>(std::move(config), std::move(options.is_interrupted)));
+        config.bypasses_caches = options.bypasses_caches;
+        return Client(std::make_shared<Impl>(std::move(config), std::move(options)));
       });
 }
 

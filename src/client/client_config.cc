@@ -4,6 +4,7 @@
 
 #include "base/config.h"
 #include "format/chunk.h"
+#include "io/address_config.h"
 #include "tidepool/client.h"
 
 namespace tidepool {
@@ -18,13 +19,7 @@ std::filesystem::path GetEnvironmentPath(const char* name) {
 
 ClientConfig ParseClientConfig(ConfigTable& table) {
   ClientConfig config;
-  config.metadata = table.GetStrings("metadata");
-  if (config.metadata.empty()) table.Reject("metadata", "must list at least one HOST:PORT");
-  for (const Address& address : config.metadata) {
-    if (const auto parsed = ParseHostPort(address); !parsed) {
-      table.Reject("metadata", parsed.error().message);
-    }
-  }
+  config.metadata = GetRequiredAddresses(table, "metadata");
   config.node_socket = table.GetPath("node_socket");
   config.node_name = table.GetString("node_name");
   config.metadata_timeout = table.GetDuration("metadata_timeout", config.metadata_timeout);

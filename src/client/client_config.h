@@ -32,6 +32,8 @@ struct ClientConfig {
   SourceConfig source;  // Credentials and overrides. The location comes from the read plan.
   ReadEngineConfig read;
 
+  bool bypasses_caches = false;  // From ClientOptions; it has no key.
+
   // Empty without a node.
   [[nodiscard]] Address GetNodeAddress() const {
     return node_socket.empty() ? Address() : GetShardSocketAddress(node_socket, 0);

@@ -7,6 +7,7 @@ namespace {
 
 // The host's node routes most reads, so the client's own member list may lag.
 constexpr Duration kMemberRefreshInterval = 5s;
+constexpr Duration kConnectRetryInterval = 100ms;
 
 }  // namespace
 
@@ -23,6 +24,25 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
              .process = environment_.process,
              .retry_timeout = config_.metadata_timeout}),
       host_cache_(runtime, rpc_, stats_, config_, environment_.post) {}
+
+Task<Status> ClientCore::WaitUntilReachable(Duration timeout) {
+  Result<PeerIdentity> server = MakeError(ErrorCode::kUnavailable, "no reply");
+  Event answered;
+  TaskGroup attempts;
+  for (const Address& address : config_.metadata) {
+    attempts.Spawn([&]() -> Task<> {
+      while (!(server = co_await rpc_.Connect(address)) && server.error().IsRetryable()) {
+        co_await runtime_.clock().Sleep(kConnectRetryInterval);
+      }
+      answered.Set();
+      attempts.CancelAll();
+    });
+  }
+  co_await WaitUntil(runtime_.clock(), runtime_.clock().Now() + timeout, answered);
+  if (server) co_return {};
+  co_return AddContext(server.error(),
+                       std::format("cannot reach the metadata service at {:n:}", config_.metadata));
+}
 
 Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest request,
                                                               std::string job) {
@@ -117,7 +137,7 @@ Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::StartWriter(
 }
 
 void ClientCore::SetMembers(MemberListPtr members) {
-  if (members == members_) return;
+  if (members == members_ || config_.bypasses_caches) return;
   members_ = std::move(members);
   engine_->SetPlacement(std::make_shared<const Placement>(members_));
 }

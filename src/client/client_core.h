@@ -25,6 +25,9 @@ class ClientCore {
  public:
   ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment environment = {});
 
+  // Waits until a metadata node accepts a connection.
+  Task<Status> WaitUntilReachable(Duration timeout);
+
   // Readers with the same `job` share one part of each queue. It defaults to the named pin, or else
   // to the version.
   Task<Result<std::shared_ptr<VersionReader>>> Open(OpenRequest request, std::string job = {});

@@ -13,18 +13,18 @@ namespace tidepool {
 
 class Client::Impl {
  public:
-  Impl(ClientConfig config, std::function<bool()> is_interrupted)
-      : config_(std::move(config)), is_interrupted_(std::move(is_interrupted)) {}
+  Impl(ClientConfig config, ClientOptions options)
+      : config_(std::move(config)), options_(std::move(options)) {}
 
   // Returns this process's I/O thread, which starts on first use and lives as long as this object.
   Result<IoThread*> GetThread() {
-    return thread_.GetOrCreate([&] { return IoThread::Start(config_, is_interrupted_); });
+    return thread_.GetOrCreate([&] { return IoThread::Start(config_, options_); });
   }
   [[nodiscard]] IoThread* FindThread() const { return thread_.Find(); }
 
  private:
   ClientConfig config_;
-  std::function<bool()> is_interrupted_;
+  ClientOptions options_;
   ProcessLocal<IoThread> thread_;
 };
 

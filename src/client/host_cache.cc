@@ -20,7 +20,8 @@ HostCache::HostCache(Runtime& runtime, RpcClient& rpc, ReadStats& stats, const C
       stats_(stats),
       post_(std::move(post)),
       link_{.name = config.node_name} {
-  if (!config.node_socket.empty()) tasks_.Spawn(MaintainConnection(config.node_socket));
+  if (config.node_socket.empty() || config.bypasses_caches) return;
+  tasks_.Spawn(MaintainConnection(config.node_socket));
 }
 
 void HostCache::SetEngine(ReadEngine& engine) {

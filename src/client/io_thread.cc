@@ -25,6 +25,11 @@ void ConfigureCurrentThread() {
 
 }  // namespace
 
+void Operation::Wait() {
+  std::unique_lock lock(mutex_);
+  done_.wait(lock, [&] { return is_done(); });
+}
+
 bool Operation::WaitFor(Duration timeout) {
   std::unique_lock lock(mutex_);
   return done_.wait_for(lock, timeout, [&] { return is_done(); });
@@ -60,7 +65,7 @@ struct IoThread::LoopState {
 };
 
 Result<std::unique_ptr<IoThread>> IoThread::Start(const ClientConfig& config,
-                                                  std::function<bool()> is_interrupted) {
+                                                  const ClientOptions& options) {
   Result<Security> security = LoadSecurity(config.security);
   if (!security) return std::unexpected(security.error());
   auto state = std::make_shared<LoopState>();
@@ -68,14 +73,13 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const ClientConfig& config,
                                 .host = GetHostName(),
                                 .process = GetSystemProcessTable().GetOwnIdentity(),
                                 .post = std::bind_front(&EventLoop::Post, state->loop.get())};
-  std::unique_ptr<IoThread> thread(new IoThread(state, std::move(is_interrupted)));
-  const OperationPtr construction = thread->Spawn([&]() -> Task<> {
+  std::unique_ptr<IoThread> thread(new IoThread(state, options.is_interrupted));
+  const Status status = thread->Run([&]() -> Task<Status> {
     state->core = std::make_unique<ClientCore>(*state->loop, config, std::move(environment));
-    co_return;
+    if (!options.connect_timeout) co_return {};
+    co_return co_await state->core->WaitUntilReachable(*options.connect_timeout);
   });
-  while (!construction->WaitFor(kPollInterval)) {
-  }
-  return thread;
+  return status.transform([&] { return std::move(thread); });
 }
 
 IoThread::IoThread(std::shared_ptr<LoopState> state, std::function<bool()> is_interrupted)
@@ -137,8 +141,7 @@ void IoThread::Cancel(const OperationPtr& operation) {
     return;
   }
   Post([state = state_.get(), operation] { state->EndOperation(operation); });
-  while (!operation->WaitFor(kPollInterval)) {
-  }
+  operation->Wait();
 }
 
 Status IoThread::RunWithProgress(const std::function<Task<Status>(ProgressCounters&)>& make_task,

@@ -19,6 +19,7 @@ class Operation {
  public:
   // Once true, the task has ended or was destroyed, and no longer accesses its caller's memory.
   [[nodiscard]] bool is_done() const { return is_done_.load(std::memory_order_acquire); }
+  void Wait();
   // Returns is_done().
   bool WaitFor(Duration timeout);
   void MarkDone();
@@ -36,7 +37,7 @@ using OperationPtr = std::shared_ptr<Operation>;
 class IoThread {
  public:
   static Result<std::unique_ptr<IoThread>> Start(const ClientConfig& config,
-                                                 std::function<bool()> is_interrupted);
+                                                 const ClientOptions& options);
   // Cancels the operations that still run.
   ~IoThread();
 

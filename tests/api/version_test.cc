@@ -114,12 +114,17 @@ TEST_F(VersionTest, PlanCoversTheRangeAndEndsAtTheSource) {
   EXPECT_EQ(ranges[0].hops.back().tier, "source");
 }
 
-TEST_F(VersionTest, WarmedVersionIsNotReadFromTheSource) {
+TEST_F(VersionTest, WarmedVersionIsReadFromTheSourceOnlyOnRequest) {
   Progress progress;
   Unwrap(version_.Warm("", [&](const Progress& update) { progress = update; }));
   EXPECT_EQ(progress.byte_count, content_.size());
   EXPECT_TRUE(ReadObject(version_, "shard") == content_);
   EXPECT_LT(client_.GetReadCounters().source_bytes, content_.size() / 2);
+
+  const Client direct_client =
+      Unwrap(Client::Connect({.connect_timeout = 60s, .bypasses_caches = true}));
+  EXPECT_TRUE(ReadObject(Unwrap(direct_client.Open(dataset_)), "shard") == content_);
+  EXPECT_EQ(direct_client.GetReadCounters().source_bytes, content_.size());
 }
 
 }  // namespace

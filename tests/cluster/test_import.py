@@ -30,9 +30,9 @@ def s3_cluster(start_shared_cluster, minio, buckets):
 
 
 def upload_objects(minio, bucket, prefix, objects):
-    client = minio.make_client()
     for key, content in objects.items():
-        client.put_object(Bucket=bucket, Key=f"{prefix}/{key}", Body=content)
+        # MinIO stalls a connection that boto3 reuses after an empty PUT.
+        minio.make_client().put_object(Bucket=bucket, Key=f"{prefix}/{key}", Body=content)
     return f"s3://{bucket}/{prefix}"
 
 
