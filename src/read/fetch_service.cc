@@ -6,6 +6,7 @@
 
 #include "base/serialization.h"
 #include "cache/chunk_cache.h"
+#include "read/source_read.h"
 
 namespace tidepool {
 namespace {
@@ -73,7 +74,8 @@ void FetchService::RegisterMethods(RpcServer& server) {
                        std::bind_front(&FetchService::HandleFill, this));
   server.RegisterUnary(kReportLocalHitsMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleLocalHits, this));
-  server.RegisterUnary(kProbeMethod, kAllRoles,
+  server.RegisterUnary(kRepairMethod, kAllRoles, std::bind_front(&FetchService::HandleRepair, this));
+server.RegisterUnary(kProbeMethod, kAllRoles,
                        [](ServerCall&) static -> Task<Result<Message>> { co_return Message(); });
 }
 
@@ -100,7 +102,7 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
     registration.ReportWaiting();
     co_return co_await subscription.WaitForBlocks();
   }
-  co_return co_await StreamToPeer(call, subscription);
+  co_return co_await StreamToPeer(call, subscription, fields);
 }
 
 Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& request) {
@@ -168,7 +170,7 @@ bool FetchService::AdmitRelay(const Subscription& subscription) {
   return true;
 }
 
-Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscription) {
+Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscription, const wire::FetchRequestT& request) {
   StatusReporter::Registration registration(peer_status_, call, subscription);
   BlockMask unsent = subscription.blocks();
   const uint64_t requested_bytes = CountMaskBytes(unsent);
@@ -176,7 +178,12 @@ Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscrip
   const boost::scope::defer_guard on_exit([&] { context_.upload_backlog -= requested_bytes; });
 
   while (unsent != 0) {
-    const Result<BlockMask> missing = subscription.Poll();
+    // The first hosts of a herd get most redirects, so they hand their children over to the tree.
+if (request.mode == wire::FetchMode::Join && !request.knows_herd && context_.herd_tracker.IsHerd(subscription.chunk(), context_.clock.Now())) {
+ call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
+ break;
+}
+const Result<BlockMask> missing = subscription.Poll();
     if (!missing) co_return std::unexpected(missing.error());
     BlockMask available = unsent & ~*missing;
     if (available == 0) {
@@ -199,7 +206,7 @@ Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscrip
 
 Task<Result<Message>> FetchService::HandleFill(ServerCall& call) {
   const auto chunk =
-      Deserialize<wire::ChunkDescriptorT>(call.request().header.span()).and_then(DecodeChunk);
+      ParseChunk(call.request().header.span());
   if (!chunk) co_return std::unexpected(chunk.error());
   const BlockRange blocks = (*chunk)->all_blocks();
   const Buffer& bytes = call.request().payload;
@@ -210,6 +217,13 @@ Task<Result<Message>> FetchService::HandleFill(ServerCall& call) {
     handle.Commit(blocks, bytes);
   }
   co_return Message();
+}
+
+Task<Result<Message>> FetchService::HandleRepair(ServerCall& call) {
+const auto chunk = ParseChunk(call.request().header.span());
+if (!chunk) co_return std::unexpected(chunk.error());
+const Status status = co_await RepairCachedBlocks(context_.source, context_.cache->Open(*chunk));
+co_return status.transform([] { return Message(); });
 }
 
 Task<Result<Message>> FetchService::HandleLocalHits(ServerCall& call) {

@@ -15,6 +15,7 @@ constexpr size_t kMaxSampleCount = 128;
 constexpr Duration kSampleLifetime = 2500ms;
 
 constexpr Duration kMinHedgeDelay = 20ms;
+constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 // Bypassing the host's node opens connections from every local process, so it starts later.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
 constexpr Duration kMinFailoverDelay = 300ms;
@@ -48,13 +49,12 @@ void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
   quantile = latencies[index];
 }
 
-Duration HedgePolicy::GetHedgeDelay(HopKind kind) const {
+Duration HedgePolicy::GetHedgeDelay(HopKind kind, uint64_t download_backlog) const {
   const Duration quantile = windows_[GetWindowIndex(kind)].quantile;
   if (mode_ == HedgingMode::kPercentile) return quantile;
   if (mode_ == HedgingMode::kNone) return GetFailoverDelay(kind);
-  return std::clamp(3 * quantile,
-                    kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay,
-                    GetFailoverDelay(kind));
+  const Duration min_delay = kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : std::max(kMinHedgeDelay, FromSeconds(static_cast<double>(download_backlog) / kSlowLinkRate));
+return std::min(std::max(3 * quantile, min_delay), GetFailoverDelay(kind));
 }
 
 Duration HedgePolicy::GetFailoverDelay(HopKind kind) const {
@@ -79,11 +79,7 @@ Duration GetProgressTimeout(HopKind kind) {
     case HopKind::kHostNode:
       return 920ms;
     case HopKind::kTreeParent:
-      return 850ms;
-    case HopKind::kOwner:
-      return 750ms;
-    default:
-      return 600ms;
+      case HopKind::kOwner: return 820ms; default: return 620ms;
   }
 }
 

@@ -19,8 +19,8 @@ class HedgePolicy {
   // Records the time to a request's first reply or, in HedgingMode::kPercentile, to its last.
   void RecordLatency(HopKind kind, Duration latency, TimePoint now);
 
-  // Both return a length of stall. A hedge needs budget, and a failover does not.
-  [[nodiscard]] Duration GetHedgeDelay(HopKind kind) const;
+  // Both return a length of stall. A hedge needs budget, and a failover does not. A hedge waits longer while this host's link is shared by a large `download_backlog`.
+[[nodiscard]] Duration GetHedgeDelay(HopKind kind, uint64_t download_backlog = 0) const;
   [[nodiscard]] Duration GetFailoverDelay(HopKind kind) const;
 
   // Adds the budget fraction of `requested_bytes` to the budget.

@@ -19,6 +19,8 @@ class NodeRequest {
   // `chunk` and `hop` must outlive the request.
   NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& hop,
               const wire::FetchRequestT& request, PayloadAllocator allocate_payload = {});
+NodeRequest(NodeRequest&&) = delete;
+~NodeRequest();
 
   // Returns the next reply, or nothing after the last.
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
@@ -40,6 +42,7 @@ class NodeRequest {
   ReadContext& context_;
   const Chunk& chunk_;
   const Hop& hop_;
+uint64_t requested_bytes_;  // That cross the network.
   bool accepts_shared_blocks_;
   ClientCall call_;
   bool is_server_waiting_ = false;

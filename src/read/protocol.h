@@ -16,6 +16,8 @@ inline constexpr Method kFillMethod{kReadMethodBase + 1};
 inline constexpr Method kProbeMethod{kReadMethodBase + 2};
 // LocalHitReport.
 inline constexpr Method kReportLocalHitsMethod{kReadMethodBase + 3};
+// A ChunkDescriptor whose blocks, as this server sent them, failed verification.
+inline constexpr Method kRepairMethod{kReadMethodBase + 4};
 
 // The progress time of a request that has made no progress.
 inline constexpr TimePoint kNever = TimePoint::min();
@@ -27,6 +29,7 @@ inline constexpr uint32_t kMaxReplyBlocks = 16;
 
 wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk);
 Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor);
+Result<ChunkPtr> ParseChunk(ByteView header);
 
 wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const Urgency& urgency,
                                      TimePoint now);

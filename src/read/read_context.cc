@@ -21,4 +21,13 @@ ReadContext::ReadContext(Runtime& runtime, const ReadEngineConfig& config,
       source_window(clock, std::min(buffer_limit, 2 * config.max_inflight_bytes)),
       transfers(cache) {}
 
+void ReadContext::SendHint(const Address& address, Method method, Buffer header) {
+  constexpr size_t kMaxPendingHintCount = 256;
+  constexpr Duration kHintTimeout = 10s;
+  if (pending_hints.size() >= kMaxPendingHintCount) return;
+  pending_hints.Spawn([this, address, method, header = std::move(header)]() -> Task<> {
+    std::ignore = co_await rpc.CallUnary(address, method, {header}, kHintTimeout);
+  });
+}
+
 }  // namespace tidepool

@@ -12,9 +12,8 @@
 namespace tidepool {
 namespace {
 
-// For requests that have no failover: warming, filling, remote prefetches and hit reports.
+// For requests that have no failover: warming, filling and remote prefetches.
 constexpr Duration kSilenceTimeout = 3s;
-constexpr size_t kMaxPendingReportCount = 256;
 
 // Runs a request that returns no blocks, and returns the tier of its last reply. Fails if the node
 // is silent for `reply_timeout`.
@@ -29,12 +28,6 @@ Task<Result<Tier>> RunWithoutPayload(ReadContext& context, const Chunk& chunk, H
     if (!received) co_return tier;
     tier = static_cast<Tier>(received->fields.tier);
   }
-}
-
-Task<> SendHitReport(RpcClient& rpc, Address address, Buffer report) {
-  // A lost report only delays the release of buffers.
-  std::ignore = co_await rpc.CallUnary(std::move(address), kReportLocalHitsMethod,
-                                       {std::move(report)}, kSilenceTimeout);
 }
 
 Result<Hop> FindHealthyOwner(const ReadContext& context, const Chunk& chunk, NodeRole role) {
@@ -66,7 +59,6 @@ struct ReadEngine::Components {
   ReadContext context;
   LocalReader local_reader{context};
   FetchService service{context, local_reader};
-  TaskGroup hit_reports;
 };
 
 ReadEngine::ReadEngine(Runtime& runtime, const ReadEngineConfig& config,
@@ -116,8 +108,7 @@ void ReadEngine::ReportLocalHits(std::span<const ChunkKey> keys) {
     }
   }
   for (const auto& [address, report] : reports) {
-    if (components_->hit_reports.size() >= kMaxPendingReportCount) return;
-    components_->hit_reports.Spawn(SendHitReport(context.rpc, address, Serialize(report)));
+context.SendHint(address, kReportLocalHitsMethod, Serialize(report));
   }
 }
 

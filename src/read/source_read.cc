@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/log.h"
 #include "read/activity.h"
 #include "read/protocol.h"
 #include "source/source_store.h"
@@ -71,6 +72,22 @@ Task<Status> ReadFromSource(ReadContext& context, ChunkTransfer& transfer, Block
   if (!status) co_return status;
   add_received_blocks(bytes.size());
   co_return verification;
+}
+
+Task<Status> RepairCachedBlocks(SourceStore& source, ChunkHandle handle) {
+  const Chunk& chunk = *handle.chunk();
+  for (uint32_t index = 0; index < chunk.block_count(); ++index) {
+    const BlockRange block{index, index + 1};
+    const Buffer cached = handle.GetBytes(block);
+    if (cached.empty() || chunk.VerifyBlocks(block, cached.span())) continue;
+    LogWarning("repairing a corrupt block in memory", {{"blob", chunk.blob.key}});
+    const Buffer bytes = Buffer::Allocate(cached.size());
+    Status status = co_await source.Read(chunk.blob, chunk.offset + block.byte_offset(), bytes, {});
+    if (status) status = chunk.VerifyBlocks(block, bytes.span());
+    if (!status) co_return status;
+    std::ranges::copy(bytes.span(), cached.data());
+  }
+  co_return Status{};
 }
 
 }  // namespace tidepool

@@ -10,4 +10,7 @@ namespace tidepool {
 Task<Status> ReadFromSource(ReadContext& context, ChunkTransfer& transfer, BlockMask blocks,
                             Urgency urgency, Event& demanded);
 
+// Verifies the blocks that `handle` has in memory, and overwrites corrupt ones from the source.
+Task<Status> RepairCachedBlocks(SourceStore& source, ChunkHandle handle);
+
 }  // namespace tidepool

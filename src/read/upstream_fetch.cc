@@ -34,19 +34,19 @@ bool IsSourceError(const Error& error) {
 
 }  // namespace
 
-UpstreamFetch::UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockMask blocks,
+UpstreamFetch::UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockRange blocks,
                              int max_level, Urgency urgency)
     : context_(context),
       transfer_(std::move(transfer)),
-      blocks_(blocks),
+      blocks_(ToBlockMask(blocks)),
       max_level_(max_level),
       urgency_(urgency),
       start_time_(context.clock.Now()) {
-  if ((blocks & ~transfer_->GetFlashBlocks()) == 0) {
+  if ((blocks_ & ~transfer_->GetFlashBlocks()) == 0) {
     tasks_.Spawn(ReadFlash());
     return;
   }
-  context_.hedge_policy.EarnBudget(CountMaskBytes(blocks));
+  context_.hedge_policy.EarnBudget(CountMaskBytes(blocks_));
   PlanRoute();
   StartNextAttempt();
   tasks_.Spawn(MonitorProgress());
@@ -151,11 +151,10 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
       transfer_->accepts_shared_memory()) {
     request.mode = wire::FetchMode::ReadShared;
   }
-  if (hop.accepts_redirect) {
-    request.accepts_redirect = true;
+  request.knows_herd = knows_herd_;
+if (hop.accepts_redirect) { request.accepts_redirect = true;
     if (context_.cache != nullptr) request.relay_name = context_.node_name;
     request.upload_backlog = context_.upload_backlog;
-    request.knows_herd = knows_herd_;
     request.is_tree_root = hop.is_tree_root;
   }
   attempt.request.emplace(context_, chunk, hop, request, [this](ByteView header, size_t) {
@@ -197,9 +196,7 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
       transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
     } else if (fields.kind == wire::ReplyKind::Redirect || fields.kind == wire::ReplyKind::Herd) {
-      if (hop.accepts_redirect) FollowRedirect(hop, fields);
-      co_return Status{};
-    }
+      if (max_level_ >= kFirstTreeLevel) FollowRedirect(hop, fields); co_return Status{}; } else if (fields.progress_age_ms) { transfer_->changed().NotifyAll(); }
   }
   if (measures_last_reply) record_latency();
   context_.peer_health.RecordSuccess(hop.address);
@@ -215,7 +212,7 @@ void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
     if (!std::exchange(knows_herd_, true)) PlanRoute();
     return;
   }
-  server.accepts_redirect = false;
+  if (!std::exchange(server.accepts_redirect, false)) return;
   route_.insert(route_.begin(), std::move(server));
   for (const auto& relay :
        reply.relays | std::views::take(kMaxRedirectHopCount) | std::views::reverse) {
@@ -256,8 +253,8 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   HedgePolicy& policy = context_.hedge_policy;
   const TimePoint stall_start = GetStallStartTime();
   const bool is_timer_hedge = context_.config.hedging == HedgingMode::kPercentile;
-  const TimePoint hedge_time =
-      (is_timer_hedge ? latest.start_time : stall_start) + policy.GetHedgeDelay(latest.hop.kind);
+  const Duration hedge_delay = policy.GetHedgeDelay(latest.hop.kind, context_.download_backlog);
+const TimePoint hedge_time = (is_timer_hedge ? latest.start_time : stall_start) + hedge_delay;
   const TimePoint failover_time = context_.peer_health.IsSuspected(latest.hop.address)
                                       ? hedge_time
                                       : stall_start + policy.GetFailoverDelay(latest.hop.kind);
@@ -271,7 +268,7 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   }
 
   // A node that answers but whose upstream makes no progress still serves its hits.
-  latest.is_stalled = now >= stall_start + policy.GetHedgeDelay(latest.hop.kind);
+  latest.is_stalled = now >= stall_start + hedge_delay;
   if (latest.is_stalled && context_.activity != nullptr) {
     context_.activity->RecordStall(now, latest.hop.node_name, now - stall_start);
   }

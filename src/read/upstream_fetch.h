@@ -10,7 +10,7 @@
 
 namespace tidepool {
 
-// Gets a set of a chunk's blocks into its transfer by trying the hops of a route. The next hop
+// Gets a range of a chunk's blocks into its transfer by trying the hops of a route. The next hop
 // starts when the current one fails, declines or stalls. Stalled attempts keep running, and all end
 // when the last block arrives.
 //
@@ -18,7 +18,7 @@ namespace tidepool {
 class UpstreamFetch {
  public:
   // Uses only hops below `max_level`, or flash if it holds all of `blocks`.
-  UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockMask blocks, int max_level,
+  UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockRange blocks, int max_level,
                 Urgency urgency);
 
   [[nodiscard]] BlockMask blocks() const { return blocks_; }

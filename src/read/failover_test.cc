@@ -1,0 +1,213 @@
+#include <algorithm>
+
+#include "read/testing/read_fixture.h"
+
+namespace tidepool {
+namespace {
+
+class FailoverTest : public ReadFixture {
+ protected:
+  void ForEachMachine(const std::function<void(ClusterMachine&)>& inject_fault) {
+    std::ranges::for_each(cluster_->hosts(), inject_fault);
+    inject_fault(cluster_->regional());
+  }
+
+  void InjectRandomFault(ClusterMachine& machine) {
+    switch (cluster_->simulator().random()() % 7) {
+      case 0:
+        machine.node.reset();
+        break;
+      case 1:
+        machine.node->process.SetPaused(true);
+        break;
+      case 2:
+        for (const ClusterMachine& host : cluster_->hosts()) {
+          if (&host != &machine) network().Block(machine.member.name, host.member.name);
+        }
+        break;
+      case 3:
+        if (&machine != &GetReader()) network().Block("source", machine.member.name);
+        break;
+      case 4:
+        if (&machine != &GetReader()) machine.machine.link().uplink.set_rate(20 * kKiB);
+        break;
+      default:
+        break;
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Values(1, 2, 3));
+
+TEST_P(FailoverTest, HedgesPastAPausedOwner) {
+  StartCluster(32 * kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  faults_.Spawn(PauseNode(*cluster_, GetOwner(), 2200ms, 2s));
+  const auto latencies = ExpectSuccess(RunSteps(*cluster_, chunks_, {.step_count = 12}));
+  EXPECT_LT(latencies.back(), 100ms);
+  EXPECT_GT(cluster_->SumCounter(&ReadStats::hedged_bytes), 0);
+  for (const ClusterMachine& host : cluster_->hosts()) {
+    EXPECT_EQ(host.node_stats.suspected_peers.value(), 0);
+  }
+}
+
+TEST_P(FailoverTest, FailsOverWithoutHedging) {
+  StartCluster(kMiB, {.engine = {.hedging = HedgingMode::kNone}});
+  GetOwner().node->process.SetPaused(true);
+  EXPECT_LT(MeasureDuration(ReadFirstChunk()), kFailoverBound);
+  EXPECT_EQ(cluster_->SumCounter(&ReadStats::hedged_bytes), 0);
+}
+
+TEST_P(FailoverTest, SkipsASuspectedPeer) {
+  StartCluster(kMiB, {.source_limits = {}});
+  GetOwner().node->process.SetPaused(true);
+  EXPECT_GT(MeasureDuration(cluster_->Read(GetReader(), chunks_[0], 0, 1)), 20ms);
+  EXPECT_LT(MeasureDuration(cluster_->Read(GetReader(), chunks_[0], kBlockSize, 1)), 5ms);
+}
+
+TEST_P(FailoverTest, ReachesTheSourceWhenEveryNodeIsPaused) {
+  StartCluster(8 * kMiB);
+  ForEachMachine([](ClusterMachine& machine) { machine.node->process.SetPaused(true); });
+  EXPECT_LT(MeasureDuration(ReadAllChunks(GetReader(), 8)), kFailoverBound);
+}
+
+TEST_P(FailoverTest, ReachesTheSourceWhenEveryNodeIsKilled) {
+  StartCluster(8 * kMiB);
+  ScheduleFault(30ms, [&] { ForEachMachine([](ClusterMachine& machine) { machine.node.reset(); }); });
+  EXPECT_LT(MeasureDuration(ReadAllChunks(GetReader(), 8)), 300ms);
+}
+
+TEST_P(FailoverTest, PeersCutOffFromTheSourceDoNotHoldWaiters) {
+  StartCluster(8 * kMiB);
+  ForEachMachine([&](ClusterMachine& machine) {
+    if (&machine != &GetReader()) network().Block("source", machine.member.name);
+  });
+  EXPECT_LT(MeasureDuration(ReadAllChunks(GetReader(), 8)), kFailoverBound);
+}
+
+TEST_P(FailoverTest, BoundsFailoverUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) { SCOPED_TRACE(seed); StartCluster(128 * kKiB, {.seed = seed, .host_count = 4});
+    ForEachMachine([&](ClusterMachine& machine) { InjectRandomFault(machine); });
+    EXPECT_LT(MeasureDuration(ReadFirstChunk()), kFailoverBound);
+  }
+}
+
+TEST_P(FailoverTest, HostCutOffFromTheSourceReturnsToItsPeers) {
+  StartCluster(kMiB, {.host_count = 2, .regional_count = 0});
+  network().Block("source", GetReader().member.name);
+  GetOwner().node.reset();
+  ScheduleFault(3s, [&] { faults_.Spawn(cluster_->StartNode(GetOwner())); });
+  EXPECT_LT(MeasureDuration(ReadFirstChunk()), 7s);
+}
+
+TEST_P(FailoverTest, AbandonsATricklingOwner) {
+  StartCluster(kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  GetOwner().machine.link().uplink.set_rate(100 * kKiB);
+  EXPECT_LT(MeasureDuration(ReadFirstChunk()), 500ms);
+}
+
+TEST_P(FailoverTest, WaitersCoalesceAgainWhenTheirLeaderDiesMidStream) {
+  StartCluster(kMiB, {.regional_count = 0, .source_limits = {.read_rate = kMiB}});
+  ScheduleFault(550ms, [&] { GetOwner().node.reset(); });
+  ExpectSuccess(ForEachConcurrently(4, 4, [&](size_t index) { return ReadFirstChunk(index); }));
+  EXPECT_LT(cluster_->GetSourceBytes(), kMiB * 3 / 2);
+}
+
+TEST_P(FailoverTest, SurvivesFlappingPeers) {
+  StartCluster(32 * kMiB);
+  ForEachMachine([&](ClusterMachine& machine) {
+    faults_.Spawn([this, &machine]() -> Task<> {
+      Random& random = cluster_->simulator().random();
+      while (true) {
+        const Duration delay = random() % 500 * 1ms;
+        co_await PauseNode(*cluster_, machine, delay, random() % 500 * 1ms);
+        if (random() % 4 == 0) co_await cluster_->StartNode(machine);
+      }
+    });
+  });
+  const StepOptions steps{.step_count = 40, .compute_time = 50ms};
+  EXPECT_LT(ExpectSuccess(RunSteps(*cluster_, chunks_, steps)).back(), kFailoverBound);
+}
+
+TEST_P(FailoverTest, OppositeMemberListsDoNotDeadlock) {
+  StartCluster(8 * kMiB, {.host_count = 2});
+  for (const size_t index : {0, 1}) {
+    const MemberList other_host_only{.members = {cluster_->hosts()[1 - index].member}};
+    cluster_->hosts()[index].node->engine.SetPlacement(
+        std::make_shared<Placement>(std::make_shared<MemberList>(other_host_only)));
+  }
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.start_spread = 0ms})), 500ms);
+  EXPECT_EQ(cluster_->SumCounter(&ReadStats::failover_bytes), 0);
+}
+
+TEST_P(FailoverTest, RejectsBytesCorruptedInTransit) {
+  StartCluster(kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  GetOwner().machine.link().corruption_probability = 1;
+  ExpectSuccess(ReadFirstChunk());
+  EXPECT_EQ(GetReader().node_stats.checksum_failures.value(), 1);
+}
+
+TEST_P(FailoverTest, ReplacesCorruptMemory) {
+  StartCluster(kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  GetOwner().node->cache->Open(chunks_[0]).GetBytes({5, 6}).span()[7] ^= std::byte{1};
+  ExpectSuccess(ReadFirstChunk());
+  ExpectSuccess(ReadFirstChunk(1));
+  ExpectSuccess(cluster_->Read(GetOwner(), chunks_[0]));
+  EXPECT_EQ(cluster_->SumCounter(&ReadStats::checksum_failures), 1);
+}
+
+TEST_P(FailoverTest, ReadsPastCorruptFlash) {
+  StartCluster(8 * kMiB, {.host_count = 1, .flash_size = 16 * kMiB});
+  ClusterMachine& host = GetOwner();
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  RunTask(host.node->cache->FlushFlash());
+  RunTask(cluster_->StartNode(host));
+  for (const auto& [path, file] : host.machine.file_system().ListFiles()) {
+    file->contents.Corrupt(0.003, cluster_->simulator().random());
+  }
+  ExpectSuccess(ReadAllChunks(host, 4));
+  EXPECT_GT(host.client_stats.delivered_bytes(Tier::kFlash).value(), 0);
+  EXPECT_GT(host.client_stats.delivered_bytes(Tier::kRegional).value(), 0);
+}
+
+TEST_P(FailoverTest, LateReplyDoesNotTouchAReusedBuffer) {
+  StartCluster(kMiB);
+  ExpectSuccess(ReadFirstChunk());
+  GetReader().node->process.SetPaused(true);
+  const Buffer destination = Buffer::Allocate(kMiB);
+  ExpectSuccess(GetReader().client->engine.Read(chunks_[0], 0, destination.span()));
+  std::ranges::fill(destination.span(), std::byte{0});
+  GetReader().node->process.SetPaused(false);
+  cluster_->simulator().RunFor(2s);
+  EXPECT_EQ(std::ranges::count(destination.span(), std::byte{0}), kMiB);
+}
+
+TEST_P(FailoverTest, CorruptSourceBlockFailsOnlyItsReadsUntilRepaired) {
+  StartCluster(kMiB);
+  const std::string& key = chunks_[0]->blob.key;
+  const Buffer corrupt = Buffer::Copy(cluster_->GetBlob(key).span());
+  corrupt.span()[kBlockSize] ^= std::byte{1};
+  cluster_->PutBlob(key, corrupt);
+
+  std::vector<Task<Status>> reads;
+  reads.push_back(ReadFirstChunk());
+  reads.push_back(cluster_->Read(GetReader(), chunks_[0], 2 * kBlockSize));
+  const std::vector<Status> results = RunTask(WhenAll(std::move(reads)));
+  EXPECT_EQ(results[0].error_or(Error{}).code, ErrorCode::kChecksumMismatch);
+  EXPECT_TRUE(results[1]);
+
+  cluster_->PutBlob(key, cluster_->GetBlob(key));
+  ExpectSuccess(ReadFirstChunk());
+}
+
+TEST_P(FailoverTest, WaitsForAStoppedSource) {
+  StartCluster(8 * kMiB);
+  network().Block("source", "*");
+  ScheduleFault(2min, [&] { network().Unblock("source", "*"); });
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_)), 2min + 30s);
+}
+
+}  // namespace
+}  // namespace tidepool

@@ -1,0 +1,35 @@
+#include "read/hedge_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace tidepool {
+namespace {
+
+void RecordLatencies(HedgePolicy& policy, Duration latency, Duration time) {
+  for (int count = 0; count < 20; ++count) {
+    policy.RecordLatency(HopKind::kOwner, latency, TimePoint(time));
+  }
+}
+
+TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
+  HedgePolicy policy(HedgingMode::kProgress, 0.05);
+  const Duration regional_delay = policy.GetHedgeDelay(HopKind::kRegional);
+  RecordLatencies(policy, 60ms, 0s);
+  EXPECT_EQ(policy.GetHedgeDelay(HopKind::kOwner), 180ms);
+  RecordLatencies(policy, 1ms, 10s);
+  EXPECT_EQ(policy.GetHedgeDelay(HopKind::kOwner), 20ms);
+  EXPECT_EQ(policy.GetHedgeDelay(HopKind::kRegional), regional_delay);
+}
+
+TEST(HedgePolicyTest, BudgetIsAFractionOfRequestedBytes) {
+  HedgePolicy policy(HedgingMode::kProgress, 0.05);
+  ASSERT_TRUE(policy.TrySpendBudget(kChunkSize));
+  while (policy.TrySpendBudget(kChunkSize)) continue;
+  policy.EarnBudget(uint64_t{19} * kChunkSize);
+  EXPECT_FALSE(policy.TrySpendBudget(kChunkSize));
+  policy.EarnBudget(uint64_t{2} * kChunkSize);
+  EXPECT_TRUE(policy.TrySpendBudget(kChunkSize));
+}
+
+}  // namespace
+}  // namespace tidepool

@@ -1,0 +1,164 @@
+#include "read/read_engine.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "read/testing/read_fixture.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+
+class ReadEngineTest : public ReadFixture {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadEngineTest, testing::Values(1, 2));
+
+uint64_t GetDeliveredBytes(const ClusterMachine& host, Tier tier) {
+  return host.client_stats.delivered_bytes(tier).value();
+}
+
+TEST_P(ReadEngineTest, ReadsFromTheCheapestTier) {
+  StartCluster(kMiB);
+  ExpectSuccess(ReadFirstChunk());
+  EXPECT_EQ(GetDeliveredBytes(GetReader(), Tier::kSource), kMiB);
+  ExpectSuccess(ReadFirstChunk());
+  EXPECT_EQ(GetDeliveredBytes(GetReader(), Tier::kMemory), kMiB);
+  ExpectSuccess(ReadFirstChunk(1));
+  EXPECT_EQ(GetDeliveredBytes(GetReader(1), Tier::kPeer), kMiB);
+  RunTask(cluster_->StartNode(GetOwner()));
+  cluster_->simulator().RunFor(10ms);
+  ExpectSuccess(ReadFirstChunk(2));
+  EXPECT_EQ(GetDeliveredBytes(GetReader(2), Tier::kRegional), kMiB);
+  EXPECT_EQ(cluster_->GetSourceBytes(), kMiB);
+}
+
+TEST_P(ReadEngineTest, ReportsTheRoute) {
+  StartCluster(kMiB, {.host_count = 2});
+  EXPECT_THAT(GetReader().client->engine.GetRoute(*chunks_[0]),
+              ElementsAre(Field(&RouteHop::tier, Tier::kMemory),
+                          Field(&RouteHop::node_name, GetOwner().member.name),
+                          Field(&RouteHop::tier, Tier::kRegional),
+                          Field(&RouteHop::tier, Tier::kSource)));
+}
+
+TEST_P(ReadEngineTest, SmallUnalignedReadFetchesOnlyItsBlocks) {
+  StartCluster(kMiB);
+  ExpectSuccess(cluster_->Read(GetReader(), chunks_[0], 100'000, kBlockSize));
+  EXPECT_EQ(cluster_->GetSourceBytes(), 2 * kBlockSize);
+  EXPECT_EQ(cluster_->source_limiter().counters().read_request_count.value(), 1);
+}
+
+TEST_P(ReadEngineTest, RejectsRangeBeyondTheChunk) {
+  StartCluster(100);
+  const Buffer destination = Buffer::Allocate(51);
+  const Status status = RunTask(GetReader().client->engine.Read(chunks_[0], 50, destination.span()));
+  EXPECT_EQ(status.error_or(Error{}).code, ErrorCode::kOutOfRange);
+}
+
+TEST_P(ReadEngineTest, OverlappingRangesFetchEachBlockOnce) {
+  StartCluster(kMiB - 1234);
+  Random& random = cluster_->simulator().random();
+  ExpectSuccess(ForEachConcurrently(200, 200, [&](size_t index) {
+    const auto offset = static_cast<uint32_t>(random() % chunks_[0]->length);
+    return cluster_->Read(GetReader(index), chunks_[0], offset, random() % (300 * kKiB));
+  }));
+  EXPECT_LE(cluster_->GetSourceBytes(), chunks_[0]->length);
+}
+
+TEST_P(ReadEngineTest, FetchOutlivesTheReadThatStartedIt) {
+  StartCluster(kMiB, {.source_limits = {.read_rate = 2 * kMiB}});
+  TaskGroup first_read;
+  first_read.Spawn([&]() -> Task<> { std::ignore = co_await ReadFirstChunk(); });
+  cluster_->simulator().RunFor(100ms);
+  ScheduleFault(100ms, [&] { first_read.CancelAll(); });
+  ExpectSuccess(ReadFirstChunk(1));
+  EXPECT_EQ(cluster_->GetSourceBytes(), kMiB);
+}
+
+TEST_P(ReadEngineTest, RequestsThePayloadAfterASharedMemoryMiss) {
+  StartCluster(kMiB);
+  GetReader().arena = Arena::CreatePrivate(kMinShardMemorySize);
+  ExpectSuccess(ReadFirstChunk());
+  EXPECT_EQ(GetReader().node_stats.peer_received_bytes.value(), kMiB);
+  EXPECT_EQ(GetReader().client_stats.peer_received_bytes.value(), 0);
+}
+
+TEST_P(ReadEngineTest, ReadsFarMoreThanFitsInMemoryConcurrently) {
+  StartCluster(48 * kMiB, {.host_count = 3, .memory_size = 4 * kMiB, .regional_size = 4 * kMiB});
+  ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 3, .start_spread = 0ms}));
+  EXPECT_EQ(cluster_->GetSourceBytes(), 48 * kMiB);
+}
+
+TEST_P(ReadEngineTest, PrefetchedBlocksSurviveOtherReads) {
+  StartCluster(24 * kMiB, {.memory_size = 8 * kMiB});
+  ClusterMachine& reader = GetReader();
+  const ChunkPtr chunk = chunks_.front();
+  const Urgency urgency{.priority = Priority::kPrefetch, .needed_at = cluster_->clock().Now() + 5s};
+  EXPECT_EQ(ExpectSuccess(reader.client->engine.Prefetch(chunk, chunk->all_blocks(), urgency)),
+            Tier::kSource);
+  chunks_.erase(chunks_.begin());
+  ExpectSuccess(ReadAllChunks(reader, 4));
+  ExpectSuccess(cluster_->Read(reader, chunk));
+  EXPECT_EQ(GetDeliveredBytes(reader, Tier::kMemory), kMiB);
+}
+
+TEST_P(ReadEngineTest, ReadsReleasePrefetchBuffers) {
+  StartCluster(24 * kMiB, {.memory_size = 8 * kMiB});
+  ClusterMachine& reader = GetReader();
+  const TimePoint needed_at = cluster_->clock().Now() + 30s;
+  for (const ChunkPtr& chunk : chunks_) {
+    ExpectSuccess(reader.client->engine.Prefetch(
+        chunk, chunk->all_blocks(), {.priority = Priority::kPrefetch, .needed_at = needed_at}));
+    if (chunk->offset < 12 * kMiB) {
+      ExpectSuccess(cluster_->Read(reader, chunk));
+    } else {
+      reader.client->engine.ReportLocalHits({&chunk->key, 1});
+    }
+  }
+  EXPECT_LT(cluster_->clock().Now(), needed_at);
+}
+
+TEST_P(ReadEngineTest, DemandReadRaisesThePrefetchThatItJoins) {
+  StartCluster(16 * kMiB, {.regional_size = 4 * kMiB, .source_limits = {.read_rate = 4 * kMiB}});
+  for (const ChunkPtr& chunk : chunks_) {
+    const Urgency urgency{.priority = Priority::kPrefetch,
+                          .needed_at = cluster_->clock().Now() + 10s + (faults_.size() * 1s)};
+    faults_.Spawn([&, urgency]() -> Task<> {
+      std::ignore = co_await GetReader().client->engine.Prefetch(chunk, chunk->all_blocks(), urgency);
+    });
+    cluster_->simulator().RunFor(2ms);
+  }
+  EXPECT_LT(MeasureDuration(cluster_->Read(GetReader(), chunks_[14])), 1500ms);
+}
+
+TEST_P(ReadEngineTest, WarmAndFillLoadTheOwners) {
+  StartCluster(2 * kMiB);
+  ReadEngine& engine = GetReader().client->engine;
+  const Buffer& blob = cluster_->GetBlob(chunks_[0]->blob.key);
+  ExpectSuccess(engine.Warm(chunks_[0]));
+  EXPECT_EQ(RunTask(engine.Fill(chunks_[1], blob.Slice(0, kMiB))).error_or(Error{}).code,
+            ErrorCode::kChecksumMismatch);
+  ExpectSuccess(engine.Fill(chunks_[1], blob.Slice(kMiB)));
+  cluster_->regional().node.reset();
+  ExpectSuccess(ReadAllChunks(GetReader(1), 1));
+  EXPECT_EQ(cluster_->GetSourceBytes(), kMiB);
+}
+
+TEST_P(ReadEngineTest, LimitsPeerBandwidth) {
+  StartCluster(kMiB, {.engine = {.peer_bandwidth = 10 * kMiB}});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  EXPECT_NEAR(ToSeconds(MeasureDuration(ReadFirstChunk())), 0.1, 0.015);
+}
+
+TEST_P(ReadEngineTest, SaturatedSourceCausesNoDuplicateReads) {
+  StartCluster(64 * kMiB, {.source_limits = {.read_rate = kMiB}});
+  EXPECT_GT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 4})), 60s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 64 * kMiB);
+  EXPECT_EQ(cluster_->SumCounter(&ReadStats::hedged_bytes), 0);
+  EXPECT_EQ(cluster_->SumCounter(&ReadStats::failover_bytes), 0);
+}
+
+}  // namespace
+}  // namespace tidepool
