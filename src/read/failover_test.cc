@@ -72,7 +72,8 @@ TEST_P(FailoverTest, ReachesTheSourceWhenEveryNodeIsPaused) {
 
 TEST_P(FailoverTest, ReachesTheSourceWhenEveryNodeIsKilled) {
   StartCluster(8 * kMiB);
-  ScheduleFault(30ms, [&] { ForEachMachine([](ClusterMachine& machine) { machine.node.reset(); }); });
+  ScheduleFault(30ms,
+                [&] { ForEachMachine([](ClusterMachine& machine) { machine.node.reset(); }); });
   EXPECT_LT(MeasureDuration(ReadAllChunks(GetReader(), 8)), 300ms);
 }
 
@@ -85,7 +86,9 @@ TEST_P(FailoverTest, PeersCutOffFromTheSourceDoNotHoldWaiters) {
 }
 
 TEST_P(FailoverTest, BoundsFailoverUnderRandomFaults) {
-  for (uint64_t seed = 1; seed <= 100; ++seed) { SCOPED_TRACE(seed); StartCluster(128 * kKiB, {.seed = seed, .host_count = 4});
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    StartCluster(128 * kKiB, {.seed = seed, .host_count = 4});
     ForEachMachine([&](ClusterMachine& machine) { InjectRandomFault(machine); });
     EXPECT_LT(MeasureDuration(ReadFirstChunk()), kFailoverBound);
   }
@@ -153,6 +156,7 @@ TEST_P(FailoverTest, ReplacesCorruptMemory) {
   ExpectSuccess(WarmChunks(*cluster_, chunks_));
   GetOwner().node->cache->Open(chunks_[0]).GetBytes({5, 6}).span()[7] ^= std::byte{1};
   ExpectSuccess(ReadFirstChunk());
+  cluster_->simulator().RunFor(1s);
   ExpectSuccess(ReadFirstChunk(1));
   ExpectSuccess(cluster_->Read(GetOwner(), chunks_[0]));
   EXPECT_EQ(cluster_->SumCounter(&ReadStats::checksum_failures), 1);

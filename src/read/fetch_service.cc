@@ -74,8 +74,9 @@ void FetchService::RegisterMethods(RpcServer& server) {
                        std::bind_front(&FetchService::HandleFill, this));
   server.RegisterUnary(kReportLocalHitsMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleLocalHits, this));
-  server.RegisterUnary(kRepairMethod, kAllRoles, std::bind_front(&FetchService::HandleRepair, this));
-server.RegisterUnary(kProbeMethod, kAllRoles,
+  server.RegisterUnary(kRepairMethod, kAllRoles,
+                       std::bind_front(&FetchService::HandleRepair, this));
+  server.RegisterUnary(kProbeMethod, kAllRoles,
                        [](ServerCall&) static -> Task<Result<Message>> { co_return Message(); });
 }
 
@@ -170,7 +171,8 @@ bool FetchService::AdmitRelay(const Subscription& subscription) {
   return true;
 }
 
-Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscription, const wire::FetchRequestT& request) {
+Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscription,
+                                        const wire::FetchRequestT& request) {
   StatusReporter::Registration registration(peer_status_, call, subscription);
   BlockMask unsent = subscription.blocks();
   const uint64_t requested_bytes = CountMaskBytes(unsent);
@@ -179,11 +181,12 @@ Task<Status> FetchService::StreamToPeer(ServerCall& call, Subscription& subscrip
 
   while (unsent != 0) {
     // The first hosts of a herd get most redirects, so they hand their children over to the tree.
-if (request.mode == wire::FetchMode::Join && !request.knows_herd && context_.herd_tracker.IsHerd(subscription.chunk(), context_.clock.Now())) {
- call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
- break;
-}
-const Result<BlockMask> missing = subscription.Poll();
+    if (request.mode == wire::FetchMode::Join && !request.knows_herd &&
+        context_.herd_tracker.IsHerd(subscription.chunk(), context_.clock.Now())) {
+      call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
+      break;
+    }
+    const Result<BlockMask> missing = subscription.Poll();
     if (!missing) co_return std::unexpected(missing.error());
     BlockMask available = unsent & ~*missing;
     if (available == 0) {
@@ -205,8 +208,7 @@ const Result<BlockMask> missing = subscription.Poll();
 }
 
 Task<Result<Message>> FetchService::HandleFill(ServerCall& call) {
-  const auto chunk =
-      ParseChunk(call.request().header.span());
+  const auto chunk = ParseChunk(call.request().header.span());
   if (!chunk) co_return std::unexpected(chunk.error());
   const BlockRange blocks = (*chunk)->all_blocks();
   const Buffer& bytes = call.request().payload;
@@ -220,10 +222,10 @@ Task<Result<Message>> FetchService::HandleFill(ServerCall& call) {
 }
 
 Task<Result<Message>> FetchService::HandleRepair(ServerCall& call) {
-const auto chunk = ParseChunk(call.request().header.span());
-if (!chunk) co_return std::unexpected(chunk.error());
-const Status status = co_await RepairCachedBlocks(context_.source, context_.cache->Open(*chunk));
-co_return status.transform([] { return Message(); });
+  const auto chunk = ParseChunk(call.request().header.span());
+  if (!chunk) co_return std::unexpected(chunk.error());
+  const Status status = co_await RepairCachedBlocks(context_.source, context_.cache->Open(*chunk));
+  co_return status.transform([] { return Message(); });
 }
 
 Task<Result<Message>> FetchService::HandleLocalHits(ServerCall& call) {

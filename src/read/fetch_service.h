@@ -19,7 +19,7 @@ class FetchService {
   Task<Status> HandleFetch(ServerCall& call);
   Task<Result<Message>> HandleFill(ServerCall& call);
   Task<Result<Message>> HandleRepair(ServerCall& call);
-Task<Result<Message>> HandleLocalHits(ServerCall& call);
+  Task<Result<Message>> HandleLocalHits(ServerCall& call);
 
   Task<Status> ServePrefetch(ServerCall& call, const FetchRequest& request);
   Task<Status> ServeLocalClient(ServerCall& call, Subscription& subscription, wire::FetchMode mode);
@@ -28,7 +28,8 @@ Task<Result<Message>> HandleLocalHits(ServerCall& call);
                                                     const Subscription& subscription);
   bool AdmitRelay(const Subscription& subscription);
   // Sends the blocks of `subscription` as they become available.
-  Task<Status> StreamToPeer(ServerCall& call, Subscription& subscription, const wire::FetchRequestT& request);
+  Task<Status> StreamToPeer(ServerCall& call, Subscription& subscription,
+                            const wire::FetchRequestT& request);
 
   ReadContext& context_;
   LocalReader& local_reader_;

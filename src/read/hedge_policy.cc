@@ -53,8 +53,12 @@ Duration HedgePolicy::GetHedgeDelay(HopKind kind, uint64_t download_backlog) con
   const Duration quantile = windows_[GetWindowIndex(kind)].quantile;
   if (mode_ == HedgingMode::kPercentile) return quantile;
   if (mode_ == HedgingMode::kNone) return GetFailoverDelay(kind);
-  const Duration min_delay = kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : std::max(kMinHedgeDelay, FromSeconds(static_cast<double>(download_backlog) / kSlowLinkRate));
-return std::min(std::max(3 * quantile, min_delay), GetFailoverDelay(kind));
+  const Duration min_delay =
+      kind == HopKind::kHostNode
+          ? kMinHostNodeHedgeDelay
+          : std::max(kMinHedgeDelay,
+                     FromSeconds(static_cast<double>(download_backlog) / kSlowLinkRate));
+  return std::min(std::max(3 * quantile, min_delay), GetFailoverDelay(kind));
 }
 
 Duration HedgePolicy::GetFailoverDelay(HopKind kind) const {
@@ -79,7 +83,10 @@ Duration GetProgressTimeout(HopKind kind) {
     case HopKind::kHostNode:
       return 920ms;
     case HopKind::kTreeParent:
-      case HopKind::kOwner: return 820ms; default: return 620ms;
+    case HopKind::kOwner:
+      return 820ms;
+    default:
+      return kMinProgressTimeout;
   }
 }
 

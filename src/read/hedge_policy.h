@@ -19,8 +19,9 @@ class HedgePolicy {
   // Records the time to a request's first reply or, in HedgingMode::kPercentile, to its last.
   void RecordLatency(HopKind kind, Duration latency, TimePoint now);
 
-  // Both return a length of stall. A hedge needs budget, and a failover does not. A hedge waits longer while this host's link is shared by a large `download_backlog`.
-[[nodiscard]] Duration GetHedgeDelay(HopKind kind, uint64_t download_backlog = 0) const;
+  // Both return a length of stall. A hedge needs budget, and a failover does not. A hedge waits
+  // longer while this host's link is shared by a large `download_backlog`.
+  [[nodiscard]] Duration GetHedgeDelay(HopKind kind, uint64_t download_backlog = 0) const;
   [[nodiscard]] Duration GetFailoverDelay(HopKind kind) const;
 
   // Adds the budget fraction of `requested_bytes` to the budget.
@@ -43,6 +44,8 @@ class HedgePolicy {
   double budget_bytes_;
   std::array<LatencyWindow, 3> windows_;  // The host's node, peers and regional nodes.
 };
+
+inline constexpr Duration kMinProgressTimeout = 650ms;
 
 // Returns how long a fetch whose route starts with `kind` may go without progress before it asks
 // the source. Nodes nearer the source time out first, so that their waiters need not.

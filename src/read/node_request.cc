@@ -17,12 +17,17 @@ NodeRequest::NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& ho
                          const wire::FetchRequestT& request, PayloadAllocator allocate_payload)
     : context_(context),
       chunk_(chunk),
-      hop_(hop), requested_bytes_(hop.kind == HopKind::kHostNode || request.mode == wire::FetchMode::Warm ? 0 : CountMaskBytes(request.blocks)),
+      hop_(hop),
+      requested_bytes_(hop.kind == HopKind::kHostNode || request.mode == wire::FetchMode::Warm
+                           ? 0
+                           : CountMaskBytes(request.blocks)),
       accepts_shared_blocks_(request.mode == wire::FetchMode::ReadShared),
       call_(context.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                   {.allocate_payload = std::move(allocate_payload)})),
       activity_time_(context.clock.Now()),
-      connection_bytes_(context.rpc.GetProgress(hop.address).received_bytes) { context_.download_backlog += requested_bytes_; }
+      connection_bytes_(context.rpc.GetProgress(hop.address).received_bytes) {
+  context_.download_backlog += requested_bytes_;
+}
 
 NodeRequest::~NodeRequest() { context_.download_backlog -= requested_bytes_; }
 
@@ -49,7 +54,7 @@ Status NodeRequest::VerifyReply(const NodeReply& reply) {
   const Status status = chunk_.VerifyBlocks(GetReplyBlocks(reply.fields), reply.payload.span());
   if (status) return {};
   context_.stats.checksum_failures.Add();
-context_.SendHint(hop_.address, kRepairMethod, Serialize(EncodeChunk(chunk_)));
+  context_.SendHint(hop_.address, kRepairMethod, Serialize(EncodeChunk(chunk_)));
   return MakeError(ErrorCode::kMalformedData, "{}: {}", hop_.address, status.error().message);
 }
 

@@ -19,8 +19,8 @@ class NodeRequest {
   // `chunk` and `hop` must outlive the request.
   NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& hop,
               const wire::FetchRequestT& request, PayloadAllocator allocate_payload = {});
-NodeRequest(NodeRequest&&) = delete;
-~NodeRequest();
+  NodeRequest(NodeRequest&&) = delete;
+  ~NodeRequest();
 
   // Returns the next reply, or nothing after the last.
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
@@ -42,7 +42,7 @@ NodeRequest(NodeRequest&&) = delete;
   ReadContext& context_;
   const Chunk& chunk_;
   const Hop& hop_;
-uint64_t requested_bytes_;  // That cross the network.
+  uint64_t requested_bytes_;  // That cross the network.
   bool accepts_shared_blocks_;
   ClientCall call_;
   bool is_server_waiting_ = false;

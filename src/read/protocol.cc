@@ -33,7 +33,9 @@ Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor) {
                     .dataset_size = descriptor.dataset_size});
 }
 
-Result<ChunkPtr> ParseChunk(ByteView header) { return Deserialize<wire::ChunkDescriptorT>(header).and_then(DecodeChunk); }
+Result<ChunkPtr> ParseChunk(ByteView header) {
+  return Deserialize<wire::ChunkDescriptorT>(header).and_then(DecodeChunk);
+}
 
 wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const Urgency& urgency,
                                      TimePoint now) {

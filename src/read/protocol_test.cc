@@ -9,7 +9,8 @@ namespace tidepool {
 namespace {
 
 ChunkPtr MakeTwoBlockChunk() {
-  return MakeChunk({.blob = {.key = "blob"}, .length = kBlockSize + 1, .checksums = {1, 2}}).value();
+  return MakeChunk({.blob = {.key = "blob"}, .length = kBlockSize + 1, .checksums = {1, 2}})
+      .value();
 }
 
 Result<FetchRequest> RoundTripRequest(BlockMask blocks, const Urgency& urgency = {}) {

@@ -17,17 +17,17 @@ struct ReadContext : ReadEngineDependencies {
               ReadEngineDependencies dependencies);
 
   // Sends a request whose loss is harmless, without waiting for it.
-void SendHint(const Address& address, Method method, Buffer header);
+  void SendHint(const Address& address, Method method, Buffer header);
 
-Clock& clock;
+  Clock& clock;
   Random& random;
   const ReadEngineConfig config;
   // The memory for bytes in transit, from which the size of each queue's window is derived.
   const uint64_t buffer_limit;
   SharedMemoryReader read_shared;
   // The bytes of unfinished requests from peers, and to other nodes.
-uint64_t upload_backlog = 0;
-uint64_t download_backlog = 0;
+  uint64_t upload_backlog = 0;
+  uint64_t download_backlog = 0;
 
   Router router;
   HedgePolicy hedge_policy;
@@ -35,7 +35,7 @@ uint64_t download_backlog = 0;
   PeerHealth peer_health;
   FairQueue source_window;  // In bytes.
   TransferTable transfers;
-TaskGroup pending_hints;
+  TaskGroup pending_hints;
 };
 
 }  // namespace tidepool

@@ -108,7 +108,7 @@ void ReadEngine::ReportLocalHits(std::span<const ChunkKey> keys) {
     }
   }
   for (const auto& [address, report] : reports) {
-context.SendHint(address, kReportLocalHitsMethod, Serialize(report));
+    context.SendHint(address, kReportLocalHitsMethod, Serialize(report));
   }
 }
 

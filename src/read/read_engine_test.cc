@@ -36,11 +36,11 @@ TEST_P(ReadEngineTest, ReadsFromTheCheapestTier) {
 
 TEST_P(ReadEngineTest, ReportsTheRoute) {
   StartCluster(kMiB, {.host_count = 2});
-  EXPECT_THAT(GetReader().client->engine.GetRoute(*chunks_[0]),
-              ElementsAre(Field(&RouteHop::tier, Tier::kMemory),
-                          Field(&RouteHop::node_name, GetOwner().member.name),
-                          Field(&RouteHop::tier, Tier::kRegional),
-                          Field(&RouteHop::tier, Tier::kSource)));
+  EXPECT_THAT(
+      GetReader().client->engine.GetRoute(*chunks_[0]),
+      ElementsAre(Field(&RouteHop::tier, Tier::kMemory),
+                  Field(&RouteHop::node_name, GetOwner().member.name),
+                  Field(&RouteHop::tier, Tier::kRegional), Field(&RouteHop::tier, Tier::kSource)));
 }
 
 TEST_P(ReadEngineTest, SmallUnalignedReadFetchesOnlyItsBlocks) {
@@ -53,7 +53,8 @@ TEST_P(ReadEngineTest, SmallUnalignedReadFetchesOnlyItsBlocks) {
 TEST_P(ReadEngineTest, RejectsRangeBeyondTheChunk) {
   StartCluster(100);
   const Buffer destination = Buffer::Allocate(51);
-  const Status status = RunTask(GetReader().client->engine.Read(chunks_[0], 50, destination.span()));
+  const Status status =
+      RunTask(GetReader().client->engine.Read(chunks_[0], 50, destination.span()));
   EXPECT_EQ(status.error_or(Error{}).code, ErrorCode::kOutOfRange);
 }
 
@@ -126,7 +127,8 @@ TEST_P(ReadEngineTest, DemandReadRaisesThePrefetchThatItJoins) {
     const Urgency urgency{.priority = Priority::kPrefetch,
                           .needed_at = cluster_->clock().Now() + 10s + (faults_.size() * 1s)};
     faults_.Spawn([&, urgency]() -> Task<> {
-      std::ignore = co_await GetReader().client->engine.Prefetch(chunk, chunk->all_blocks(), urgency);
+      std::ignore =
+          co_await GetReader().client->engine.Prefetch(chunk, chunk->all_blocks(), urgency);
     });
     cluster_->simulator().RunFor(2ms);
   }

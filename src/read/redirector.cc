@@ -47,8 +47,9 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
   }
 
   const uint32_t fan_out = GetFanOut(byte_count);
-  Requester* parent =
-      record.served_count < fan_out || fields.is_tree_root ? nullptr : SelectRelay(record, fields, nullptr);
+  Requester* parent = record.served_count < fan_out || fields.is_tree_root
+                          ? nullptr
+                          : SelectRelay(record, fields, nullptr);
   const int depth = parent == nullptr ? 0 : parent->depth + 1;
   if (parent == nullptr) {
     ++record.served_count;

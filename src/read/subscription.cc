@@ -101,9 +101,12 @@ BlockMask Subscription::JoinFetches(BlockMask blocks) {
   return blocks;
 }
 
-void Subscription::StartFetch(BlockMask blocks) { while (blocks != 0) {
-  fetches_.push_back( std::make_shared<UpstreamFetch>(context_, transfer_, PopFirstRun(blocks), level_, urgency_));
-  transfer_->AddFetch(fetches_.back()); }
+void Subscription::StartFetch(BlockMask blocks) {
+  while (blocks != 0) {
+    fetches_.push_back(std::make_shared<UpstreamFetch>(context_, transfer_, PopFirstRun(blocks),
+                                                       level_, urgency_));
+    transfer_->AddFetch(fetches_.back());
+  }
 }
 
 }  // namespace tidepool

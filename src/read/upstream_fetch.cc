@@ -152,7 +152,8 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
     request.mode = wire::FetchMode::ReadShared;
   }
   request.knows_herd = knows_herd_;
-if (hop.accepts_redirect) { request.accepts_redirect = true;
+  if (hop.accepts_redirect) {
+    request.accepts_redirect = true;
     if (context_.cache != nullptr) request.relay_name = context_.node_name;
     request.upload_backlog = context_.upload_backlog;
     request.is_tree_root = hop.is_tree_root;
@@ -196,7 +197,11 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
       transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
     } else if (fields.kind == wire::ReplyKind::Redirect || fields.kind == wire::ReplyKind::Herd) {
-      if (max_level_ >= kFirstTreeLevel) FollowRedirect(hop, fields); co_return Status{}; } else if (fields.progress_age_ms) { transfer_->changed().NotifyAll(); }
+      if (max_level_ >= kFirstTreeLevel) FollowRedirect(hop, fields);
+      co_return Status{};
+    } else if (fields.progress_age_ms) {
+      transfer_->changed().NotifyAll();
+    }
   }
   if (measures_last_reply) record_latency();
   context_.peer_health.RecordSuccess(hop.address);
@@ -238,8 +243,10 @@ Task<> UpstreamFetch::MonitorProgress() {
     const TimePoint check_time =
         is_reading_source_ ? CheckSourceAttempt(clock.Now()) : CheckCacheAttempts(clock.Now());
     co_await WaitUntil(clock, check_time, attempt_started_);
-    // Replies that arrived while this process did not run are read before any node is blamed.
+    // The time in which this process did not run counts against no node, and the replies that
+    // arrived in it are read first.
     if (const Duration lateness = clock.Now() - check_time; lateness > kMaxTimerLateness) {
+      start_time_ = std::min(std::max(start_time_, progress_time_) + lateness, clock.Now());
       co_await clock.Sleep(std::min(lateness, kMaxGracePeriod));
     }
   }
@@ -247,17 +254,21 @@ Task<> UpstreamFetch::MonitorProgress() {
 
 TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
-  const TimePoint source_time =
-      std::max(start_time_, GetProgressTime()) + GetProgressTimeout(attempts_.front().hop.kind);
+  const TimePoint progress_time = std::max(start_time_, GetProgressTime());
   Attempt& latest = attempts_.back();
   HedgePolicy& policy = context_.hedge_policy;
   const TimePoint stall_start = GetStallStartTime();
   const bool is_timer_hedge = context_.config.hedging == HedgingMode::kPercentile;
   const Duration hedge_delay = policy.GetHedgeDelay(latest.hop.kind, context_.download_backlog);
-const TimePoint hedge_time = (is_timer_hedge ? latest.start_time : stall_start) + hedge_delay;
+  const TimePoint hedge_time = (is_timer_hedge ? latest.start_time : stall_start) + hedge_delay;
   const TimePoint failover_time = context_.peer_health.IsSuspected(latest.hop.address)
                                       ? hedge_time
                                       : stall_start + policy.GetFailoverDelay(latest.hop.kind);
+
+  // Next to a silent node, the timeout is shorter than that of the requests waiting for this one.
+  const TimePoint source_time =
+      std::min(progress_time + GetProgressTimeout(attempts_.front().hop.kind),
+               std::max(progress_time + kMinProgressTimeout, stall_start + kStatusInterval));
 
   if (now >= std::min(source_time, failover_time)) {
     context_.stats.failover_bytes.Add(missing_bytes);
