@@ -129,7 +129,8 @@ TEST_P(FailoverTest, SurvivesFlappingPeers) {
     });
   });
   const StepOptions steps{.step_count = 40, .compute_time = 50ms};
-  EXPECT_LT(ExpectSuccess(RunSteps(*cluster_, chunks_, steps)).back(), kFailoverBound);
+  // A node that resumes, makes progress and pauses again restarts the time without progress.
+  EXPECT_LT(ExpectSuccess(RunSteps(*cluster_, chunks_, steps)).back(), 2 * kFailoverBound);
 }
 
 TEST_P(FailoverTest, OppositeMemberListsDoNotDeadlock) {

@@ -14,7 +14,6 @@ constexpr size_t kMinSampleCount = 16;
 constexpr size_t kMaxSampleCount = 128;
 constexpr Duration kSampleLifetime = 2500ms;
 
-constexpr Duration kMinHedgeDelay = 20ms;
 constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 // Bypassing the host's node opens connections from every local process, so it starts later.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
@@ -53,12 +52,9 @@ Duration HedgePolicy::GetHedgeDelay(HopKind kind, uint64_t download_backlog) con
   const Duration quantile = windows_[GetWindowIndex(kind)].quantile;
   if (mode_ == HedgingMode::kPercentile) return quantile;
   if (mode_ == HedgingMode::kNone) return GetFailoverDelay(kind);
-  const Duration min_delay =
-      kind == HopKind::kHostNode
-          ? kMinHostNodeHedgeDelay
-          : std::max(kMinHedgeDelay,
-                     FromSeconds(static_cast<double>(download_backlog) / kSlowLinkRate));
-  return std::min(std::max(3 * quantile, min_delay), GetFailoverDelay(kind));
+  const Duration min_delay = kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
+  const Duration backlog_time = FromSeconds(static_cast<double>(download_backlog) / kSlowLinkRate);
+  return std::min(std::max({3 * quantile, min_delay, backlog_time}), GetFailoverDelay(kind));
 }
 
 Duration HedgePolicy::GetFailoverDelay(HopKind kind) const {
@@ -86,7 +82,7 @@ Duration GetProgressTimeout(HopKind kind) {
     case HopKind::kOwner:
       return 820ms;
     default:
-      return kMinProgressTimeout;
+      return 700ms;
   }
 }
 

@@ -10,6 +10,8 @@
 
 namespace tidepool {
 
+inline constexpr Duration kMinHedgeDelay = 20ms;
+
 // Decides when a stalled request is hedged or failed over, and keeps the hedge budget. Latencies
 // are pooled by tier, because a host rarely meets one peer twice. It performs no I/O.
 class HedgePolicy {
@@ -44,8 +46,6 @@ class HedgePolicy {
   double budget_bytes_;
   std::array<LatencyWindow, 3> windows_;  // The host's node, peers and regional nodes.
 };
-
-inline constexpr Duration kMinProgressTimeout = 650ms;
 
 // Returns how long a fetch whose route starts with `kind` may go without progress before it asks
 // the source. Nodes nearer the source time out first, so that their waiters need not.

@@ -18,7 +18,8 @@ NodeRequest::NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& ho
     : context_(context),
       chunk_(chunk),
       hop_(hop),
-      requested_bytes_(hop.kind == HopKind::kHostNode || request.mode == wire::FetchMode::Warm
+      requested_bytes_(request.mode == wire::FetchMode::Prefetch ||
+                               request.mode == wire::FetchMode::Warm
                            ? 0
                            : CountMaskBytes(request.blocks)),
       accepts_shared_blocks_(request.mode == wire::FetchMode::ReadShared),

@@ -42,7 +42,7 @@ class NodeRequest {
   ReadContext& context_;
   const Chunk& chunk_;
   const Hop& hop_;
-  uint64_t requested_bytes_;  // That cross the network.
+  uint64_t requested_bytes_;
   bool accepts_shared_blocks_;
   ClientCall call_;
   bool is_server_waiting_ = false;

@@ -17,6 +17,7 @@ constexpr Duration kMaxTimerLateness = 2ms;
 constexpr Duration kMaxGracePeriod = 50ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
+constexpr Duration kAlternateHopTime = 200ms;
 constexpr size_t kMaxRedirectHopCount = 2;
 
 // Converts the tier that a server reports to the tier as seen from this host.
@@ -111,8 +112,10 @@ void UpstreamFetch::StartNextAttempt() {
 void UpstreamFetch::Finish(Status status) {
   tasks_.CancelAll();
   for (Attempt& attempt : attempts_) {
-    if (attempt.is_running && attempt.is_stalled) {
-      context_.peer_health.Suspect(attempt.hop.address);
+    if (attempt.request && attempt.is_stalled) {
+      attempt.request->SampleConnection();
+      const Duration stall = context_.clock.Now() - attempt.request->GetStallStartTime();
+      if (stall >= kMinHedgeDelay) context_.peer_health.Suspect(attempt.hop.address);
     }
     attempt.request.reset();
   }
@@ -261,14 +264,14 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   const bool is_timer_hedge = context_.config.hedging == HedgingMode::kPercentile;
   const Duration hedge_delay = policy.GetHedgeDelay(latest.hop.kind, context_.download_backlog);
   const TimePoint hedge_time = (is_timer_hedge ? latest.start_time : stall_start) + hedge_delay;
+  // A late stall fails over sooner, so that the next hop has time to answer before `source_time`.
+  const TimePoint source_time = progress_time + GetProgressTimeout(attempts_.front().hop.kind);
+  const Duration failover_delay =
+      std::clamp(source_time - kAlternateHopTime - stall_start, kAlternateHopTime,
+                 policy.GetFailoverDelay(latest.hop.kind));
   const TimePoint failover_time = context_.peer_health.IsSuspected(latest.hop.address)
-                                      ? hedge_time
-                                      : stall_start + policy.GetFailoverDelay(latest.hop.kind);
-
-  // Next to a silent node, the timeout is shorter than that of the requests waiting for this one.
-  const TimePoint source_time =
-      std::min(progress_time + GetProgressTimeout(attempts_.front().hop.kind),
-               std::max(progress_time + kMinProgressTimeout, stall_start + kStatusInterval));
+                                      ? stall_start + kMinHedgeDelay
+                                      : stall_start + failover_delay;
 
   if (now >= std::min(source_time, failover_time)) {
     context_.stats.failover_bytes.Add(missing_bytes);
