@@ -12,7 +12,7 @@ namespace {
 
 // Memory that buffers have used is withheld from retention for one to two of these windows.
 constexpr Duration kBufferWindow = 10s;
-// This fraction of memory is withheld in addition, for idle blocks and pending flash writes.
+// At least this fraction of memory is withheld, for idle blocks and pending flash writes.
 constexpr uint32_t kIdleMemoryDivisor = 16;
 
 // Returns the pages of the present `blocks`, copied only if they are not contiguous.
@@ -107,9 +107,8 @@ void ChunkCache::UpdateRetainedCapacity() {
     previous_peak = std::exchange(current_peak, 0);
     window_start_ = now;
   }
-  const uint32_t page_count = memory_->page_count();
-  const uint32_t withheld_count = std::min(
-      page_count, std::max(current_peak, previous_peak) + (page_count / kIdleMemoryDivisor));
+  const uint32_t withheld_count =
+      std::max({current_peak, previous_peak, memory_->page_count() / kIdleMemoryDivisor});
   retained_->SetCapacity(GetTotalCapacity() - (uint64_t{withheld_count} * kBlockSize));
 }
 

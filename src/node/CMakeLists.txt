@@ -1,3 +1,2 @@
 tidepool_add_module(node
-  DEPENDS tidepool_cache tidepool_control tidepool_http tidepool_read tidepool_source
-  TEST_DEPENDS tidepool_sim)
+  DEPENDS tidepool_cache tidepool_control tidepool_http tidepool_read tidepool_source)

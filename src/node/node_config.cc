@@ -4,27 +4,14 @@
 
 #include "base/config.h"
 #include "cache/arena.h"
+#include "io/address_config.h"
 
 namespace tidepool {
 namespace {
 
 constexpr uint64_t kMaxDefaultShardCount = 8;
 
-Address ParseListenAddress(ConfigTable& table, std::string_view key, const Address& default_value) {
-  Address address = table.GetString(key, default_value);
-  if (address == default_value) return address;
-  if (const auto parsed = ParseHostPort(address); !parsed)
-    table.Reject(key, parsed.error().message);
-  return address;
-}
-
 void ValidateNodeConfig(const NodeConfig& config, ConfigTable& table) {
-  table.Require("metadata");
-  for (const Address& address : config.metadata) {
-    if (const auto parsed = ParseHostPort(address); !parsed) {
-      table.Reject("metadata", parsed.error().message);
-    }
-  }
   if (!config.source.has_location()) {
     table.Reject("source", "must set one of endpoints, url and directory");
   }
@@ -42,11 +29,11 @@ NodeConfig ParseNodeConfig(ConfigTable& table) {
   config.role = table.GetChoice("role", config.role,
                                 {{"host", NodeRole::kHost}, {"regional", NodeRole::kRegional}});
   config.rack = table.GetString("rack");
-  config.metadata = table.GetStrings("metadata");
-  config.listen = ParseListenAddress(table, "listen", config.listen);
+  config.metadata = GetRequiredAddresses(table, "metadata");
+  config.listen = GetAddress(table, "listen", config.listen);
   config.interface = table.GetString("interface");
   config.advertise_host = table.GetString("advertise_host");
-  config.metrics_listen = ParseListenAddress(table, "metrics_listen", {});
+  config.metrics_listen = GetAddress(table, "metrics_listen");
   config.socket = table.GetPath("socket");
   config.socket_mode = table.GetInteger("socket_mode", config.socket_mode, 0, 0777);
   config.state_directory = table.GetPath("state_directory");

@@ -1,0 +1,96 @@
+"""Cache nodes as real processes: restarts, damaged flash files and private resources."""
+
+import contextlib
+import os
+import random
+import stat
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.cluster import run_tidepool, wait_until
+
+MIB = 1 << 20
+CONTENT = random.Random(1).randbytes(40 * MIB + 123)
+
+
+def check_read(cluster, host=0):
+    matches = cluster.run("cat", "tokens/shard.bin", host=host).stdout == CONTENT
+    assert matches, f"host {host} returned wrong bytes"
+
+
+def sum_host_metric(cluster, name):
+    return sum(host.get_metric(name) for host in cluster.get_processes("host"))
+
+
+def is_content_on_flash(cluster):
+    """Reads again, because a read that fails over on a loaded machine fills no cache."""
+    check_read(cluster)
+    flash_bytes = sum_host_metric(cluster, "tidepool_cache_flash_bytes")
+    return len(CONTENT) <= flash_bytes == sum_host_metric(cluster, "tidepool_cache_retained_bytes")
+
+
+@contextlib.contextmanager
+def read_continuously(cluster):
+    stop = threading.Event()
+
+    def read_until_stopped(host):
+        while not stop.is_set():
+            check_read(cluster, host)
+
+    with ThreadPoolExecutor() as executor:
+        results = executor.map(read_until_stopped, range(len(cluster.get_processes("host"))))
+        try:
+            yield
+        finally:
+            stop.set()
+        list(results)
+
+
+@pytest.fixture
+def warm_cluster(start_cluster):
+    """Three hosts of three shards each, with CONTENT on their flash."""
+    cluster = start_cluster("--set", "host.thread_count=3", memory="24MiB")
+    cluster.publish("tokens", {"shard.bin": CONTENT})
+    wait_until(lambda: is_content_on_flash(cluster))
+    return cluster
+
+
+def test_rolling_restart_under_load_fails_no_read_and_keeps_flash(warm_cluster):
+    with read_continuously(warm_cluster):
+        for node in warm_cluster.get_processes("host", "regional"):
+            node.stop()
+            node.start()
+    assert sum_host_metric(warm_cluster, "tidepool_cache_flash_bytes") >= len(CONTENT)
+    assert sum_host_metric(warm_cluster, "tidepool_flash_read_bytes_total") > 0
+    assert sum_host_metric(warm_cluster, "tidepool_flash_checksum_errors_total") == 0
+    assert sum_host_metric(warm_cluster, "tidepool_flash_written_bytes_total") < MIB
+
+
+def test_killed_nodes_with_damaged_flash_return_correct_bytes(warm_cluster):
+    hosts = warm_cluster.get_processes("host")
+    for host in hosts:
+        host.kill()
+    overwritten, swapped, truncated = (host.directory / "flash" for host in hosts)
+    (overwritten / "shard-0.data").write_bytes(CONTENT[1:])
+    (overwritten / "shard-1.index").write_bytes(CONTENT[:MIB])
+    (swapped / "shard-0.data").replace(swapped / "shard-1.data")
+    os.truncate(truncated / "shard-0.index", 100)
+    for host in hosts:
+        host.start()
+    os.truncate(truncated / "shard-1.data", 5000)
+
+    for index in range(len(hosts)):
+        check_read(warm_cluster, index)
+    assert sum_host_metric(warm_cluster, "tidepool_flash_checksum_errors_total") > 0
+    wait_until(lambda: is_content_on_flash(warm_cluster))
+
+
+def test_files_are_private_and_a_second_node_cannot_use_them(cluster):
+    host = cluster.processes["host-0"]
+    sockets = [path for path in cluster.directory.rglob("*") if path.is_socket()]
+    for path in [*sockets, *(host.directory / "flash").iterdir()]:
+        assert path.stat().st_mode & stat.S_IRWXO == 0, path
+    result = run_tidepool(*host.command[1:], exit_code=5)
+    assert "locked by another process" in result.stderr
