@@ -1,0 +1,16 @@
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+// The extension module tidepool._native mirrors include/tidepool. The Python package adds default
+// arguments, pickling and file objects.
+
+namespace tidepool {
+
+namespace nb = nanobind;
+
+void BindVersion(nb::module_& module);
+void BindDraft(nb::module_& module);
+void BindClient(nb::module_& module);
+
+}  // namespace tidepool

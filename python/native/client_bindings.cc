@@ -1,0 +1,102 @@
+#include "bindings.h"
+#include "blocking_call.h"
+#include "conversions.h"
+#include "records.h"
+#include "tidepool/client.h"
+
+namespace tidepool {
+namespace {
+
+void BindHandleMethods(nb::class_<Client>& binding) {
+  binding.def("open", [](const Client& client, std::string_view dataset, uint64_t version,
+                         const std::string& pin) {
+    return CallBlocking([&] { return client.Open(dataset, {.version = version, .pin = pin}); });
+  });
+  binding.def("open_handle", [](const Client& client, std::string_view handle) {
+    return CallBlocking([&] { return client.OpenHandle(handle); });
+  });
+  binding.def("publish",
+              [](const Client& client, std::string_view dataset, const PublishOptions& options) {
+                return CallBlocking([&] { return client.Publish(dataset, options); });
+              });
+  binding.def("join_draft",
+              [](const Client& client, std::string_view handle, std::string_view writer) {
+                return CallBlocking([&] { return client.JoinDraft(handle, writer); });
+              });
+}
+
+void BindCatalogMethods(nb::class_<Client>& binding) {
+  binding.def("list_datasets", [](const Client& client) {
+    return ConvertRecords(CallBlocking([&] { return client.ListDatasets(); }));
+  });
+  binding.def("list_versions", [](const Client& client, std::string_view dataset) {
+    return ConvertRecords(CallBlocking([&] { return client.ListVersions(dataset); }));
+  });
+  binding.def("create_pin", [](const Client& client, std::string_view dataset, uint64_t version,
+                               std::string_view name) {
+    return ConvertRecord(CallBlocking([&] { return client.CreatePin(dataset, version, name); }));
+  });
+  binding.def("list_pins", [](const Client& client, std::string_view dataset) {
+    return ConvertRecords(CallBlocking([&] { return client.ListPins(dataset); }));
+  });
+  binding.def("release_pin",
+              [](const Client& client, std::string_view dataset, std::string_view name) {
+                CallBlocking([&] { return client.ReleasePin(dataset, name); });
+              });
+}
+
+void BindAdministrationMethods(nb::class_<Client>& binding) {
+  binding.def("delete_version",
+              [](const Client& client, std::string_view dataset, uint64_t version) {
+                CallBlocking([&] { return client.DeleteVersion(dataset, version); });
+              });
+  binding.def("set_retention",
+              [](const Client& client, std::string_view dataset, uint64_t retain_count) {
+                CallBlocking([&] { return client.SetRetention(dataset, retain_count); });
+              });
+  binding.def("collect_garbage", [](const Client& client, bool is_dry_run) {
+    return ConvertRecord(CallBlocking([&] { return client.CollectGarbage(is_dry_run); }));
+  });
+  binding.def("recover_catalog", [](const Client& client) {
+    return ConvertRecord(CallBlocking([&] { return client.Recover(); }));
+  });
+  binding.def("get_cluster_status", [](const Client& client) {
+    return ConvertRecord(CallBlocking([&] { return client.GetClusterStatus(); }));
+  });
+  binding.def("get_read_counters",
+              [](const Client& client) { return ConvertRecord(client.GetReadCounters()); });
+}
+
+}  // namespace
+
+void BindClient(nb::module_& module) {
+  nb::class_<PublishOptions>(module, "PublishOptions")
+      .def(nb::init<>())
+      .def_rw("draft", &PublishOptions::draft)
+      .def_rw("attempt_token", &PublishOptions::attempt_token)
+      .def_rw("writer", &PublishOptions::writer)
+      .def_rw("base_version", &PublishOptions::base_version)
+      .def_rw("is_checkpoint", &PublishOptions::is_checkpoint);
+
+  nb::class_<Client> binding(module, "Client");
+  BindHandleMethods(binding);
+  BindCatalogMethods(binding);
+  BindAdministrationMethods(binding);
+
+  module.attr("LATEST_VERSION") = kLatestVersion;
+  module.def("connect", [](const std::filesystem::path& config_path) {
+    return CallBlocking([&] {
+      return Client::Connect({.config_path = config_path, .is_interrupted = RunSignalHandlers});
+    });
+  });
+  module.def("find_client_config", [](const std::filesystem::path& explicit_path) {
+    return GetValueOrRaise(FindClientConfig(explicit_path));
+  });
+  module.def("parse_dataset_path", [](const ByteString& text) {
+    return ConvertRecord(GetValueOrRaise(ParseDatasetPath(text.bytes)));
+  });
+  module.def("parse_version_number",
+             [](std::string_view text) { return GetValueOrRaise(ParseVersionNumber(text)); });
+}
+
+}  // namespace tidepool

@@ -1,0 +1,61 @@
+#include "bindings.h"
+#include "blocking_call.h"
+#include "conversions.h"
+#include "records.h"
+#include "tidepool/draft.h"
+
+namespace tidepool {
+namespace {
+
+void AppendData(ObjectWriter& writer, nb::handle data) {
+  const BufferView view(data, PyBUF_SIMPLE);
+  CallBlocking([&] { return writer.Append(view.GetBytes()); });
+}
+
+void WriteObject(Draft& draft, const ByteString& key, nb::handle data) {
+  const BufferView view(data, PyBUF_SIMPLE);
+  CallBlocking([&] { return draft.Write(key.bytes, view.GetBytes()); });
+}
+
+ObjectWriter CreateObject(Draft& draft, const ByteString& key) {
+  return CallBlocking([&] { return draft.CreateObject(key.bytes); });
+}
+
+void WriteFile(Draft& draft, const ByteString& key, const std::filesystem::path& path) {
+  CallBlocking([&] { return draft.WriteFile(key.bytes, path); });
+}
+
+void WriteDirectory(Draft& draft, const std::filesystem::path& directory,
+                    const ByteString& prefix) {
+  CallBlocking([&] { return draft.WriteDirectory(directory, prefix.bytes); });
+}
+
+void RemoveObject(Draft& draft, const ByteString& key) {
+  CallBlocking([&] { return draft.Remove(key.bytes); });
+}
+
+nb::object CommitDraft(Draft& draft, const std::vector<std::string>& writers) {
+  return ConvertRecord(CallBlocking([&] { return draft.Commit(writers); }));
+}
+
+}  // namespace
+
+void BindDraft(nb::module_& module) {
+  nb::class_<ObjectWriter>(module, "ObjectWriter")
+      .def("append", AppendData)
+      .def("close", [](ObjectWriter& writer) { CallBlocking([&] { return writer.Close(); }); });
+
+  nb::class_<Draft>(module, "Draft")
+      .def("get_name", &Draft::GetName)
+      .def("get_handle", &Draft::GetHandle)
+      .def("write", WriteObject)
+      .def("create_object", CreateObject)
+      .def("write_file", WriteFile)
+      .def("write_directory", WriteDirectory)
+      .def("remove", RemoveObject)
+      .def("finish", [](Draft& draft) { CallBlocking([&] { return draft.Finish(); }); })
+      .def("commit", CommitDraft)
+      .def("abort", [](Draft& draft) { CallBlocking([&] { return draft.Abort(); }); });
+}
+
+}  // namespace tidepool

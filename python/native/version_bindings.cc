@@ -1,0 +1,211 @@
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <chrono>
+#include <format>
+#include <memory>
+
+#include "bindings.h"
+#include "blocking_call.h"
+#include "conversions.h"
+#include "records.h"
+#include "tidepool/version.h"
+
+namespace tidepool {
+namespace {
+
+using nb::literals::operator""_a;
+
+// A read of at most this length allocates its result without looking up the object's size.
+constexpr uint64_t kMaxUncheckedLength = 1 << 20;
+constexpr size_t kHugePageSize = 2 << 20;
+
+uint64_t ConvertToUnsigned(int64_t value, std::string_view name) {
+  if (value < 0) {
+    RaiseError({.code = ErrorCode::kInvalidArgument,
+                .message = std::format("{} must not be negative, got {}", name, value)});
+  }
+  return static_cast<uint64_t>(value);
+}
+
+uint64_t ConvertLength(std::optional<int64_t> length) {
+  return length ? ConvertToUnsigned(*length, "length") : kToEnd;
+}
+
+std::chrono::nanoseconds ConvertSeconds(double seconds, std::string_view name) {
+  constexpr double kMaxSeconds = 1e9;  // Deadlines in 64-bit nanoseconds do not overflow.
+  if (!(seconds >= 0)) {
+    RaiseError({.code = ErrorCode::kInvalidArgument,
+                .message = std::format("{} must be at least 0 seconds, got {}", name, seconds)});
+  }
+  return std::chrono::duration_cast<std::chrono::nanoseconds>(
+      std::chrono::duration<double>(std::min(seconds, kMaxSeconds)));
+}
+
+ReadOptions MakeReadOptions(std::optional<double> timeout) {
+  if (!timeout) return {};
+  return {.timeout = ConvertSeconds(*timeout, "timeout")};
+}
+
+// Page faults on 4 KiB pages cost several times more than copying and verifying their content.
+void RequestHugePages(std::span<std::byte> buffer) {
+  void* start = buffer.data();
+  size_t size = buffer.size();
+  if (std::align(kHugePageSize, kHugePageSize, start, size) != nullptr) {
+    madvise(start, size - (size % kHugePageSize), MADV_HUGEPAGE);
+  }
+}
+
+// One read, with the Python object that it fills. Not thread-safe.
+class ReadOperation {
+ public:
+  ReadOperation(Version version, ByteString key, int64_t offset, std::optional<double> timeout)
+      : version_(std::move(version)),
+        key_(std::move(key.bytes)),
+        offset_(ConvertToUnsigned(offset, "offset")),
+        options_(MakeReadOptions(timeout)) {}
+
+  // The result is a new bytes object of at most `length` bytes.
+  void SetDestination(std::optional<int64_t> length) {
+    uint64_t size = ConvertLength(length);
+    if (size > kMaxUncheckedLength) {
+      const ObjectInfo object = CallBlocking([&] { return version_.Stat(key_, options_); });
+      size = std::min(size, object.size - std::min(offset_, object.size));
+    }
+    new_bytes_ = nb::steal(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
+    if (!new_bytes_.is_valid()) throw nb::python_error();
+    destination_ = std::as_writable_bytes(std::span(PyBytes_AsString(new_bytes_.ptr()), size));
+    RequestHugePages(destination_);
+  }
+
+  // The result is the number of bytes written to `buffer`.
+  void SetDestination(nb::handle buffer) {
+    destination_ = caller_buffer_.emplace(buffer, PyBUF_WRITABLE).GetBytes();
+  }
+
+  nb::object Run() {
+    return MakeResult(
+        CallBlocking([&] { return version_.ReadInto(key_, offset_, destination_, options_); }));
+  }
+
+  void Start() {
+    const ScopedGilRelease release;
+    pending_ = version_.ReadAsync(key_, offset_, destination_, options_);
+  }
+
+  nb::object Wait() {
+    return MakeResult(CallBlocking([&] { return pending_.Wait(); }));
+  }
+
+  [[nodiscard]] bool IsDone() const { return pending_.IsDone(); }
+
+  void Cancel() {
+    const ScopedGilRelease release;
+    pending_.Cancel();
+  }
+
+ private:
+  [[nodiscard]] nb::object MakeResult(size_t byte_count) const {
+    if (caller_buffer_) return nb::int_(byte_count);
+    if (byte_count == destination_.size()) return new_bytes_;
+    return nb::bytes(destination_.data(), byte_count);
+  }
+
+  Version version_;
+  std::string key_;
+  uint64_t offset_;
+  ReadOptions options_;
+  nb::object new_bytes_;
+  std::optional<BufferView> caller_buffer_;
+  std::span<std::byte> destination_;
+  PendingRead pending_;  // Last, so that it is cancelled before the destination is released.
+};
+
+template <typename Destination>
+nb::object RunRead(const Version& version, ByteString key, int64_t offset, Destination destination,
+                   std::optional<double> timeout) {
+  ReadOperation operation(version, std::move(key), offset, timeout);
+  operation.SetDestination(destination);
+  return operation.Run();
+}
+
+template <typename Destination>
+std::unique_ptr<ReadOperation> StartRead(const Version& version, ByteString key, int64_t offset,
+                                         Destination destination, std::optional<double> timeout) {
+  auto operation = std::make_unique<ReadOperation>(version, std::move(key), offset, timeout);
+  operation->SetDestination(destination);
+  operation->Start();
+  return operation;
+}
+
+// Key, offset, length and the seconds until the range is needed.
+using PrefetchTuple = std::tuple<ByteString, int64_t, std::optional<int64_t>, double>;
+
+void PrefetchRanges(const Version& version, const std::vector<PrefetchTuple>& tuples) {
+  std::vector<PrefetchRange> ranges;
+  ranges.reserve(tuples.size());
+  for (const auto& [key, offset, length, needed_in] : tuples) {
+    ranges.push_back({.key = key.bytes,
+                      .offset = ConvertToUnsigned(offset, "offset"),
+                      .length = ConvertLength(length),
+                      .needed_in = ConvertSeconds(needed_in, "needed_in")});
+  }
+  CallBlocking([&] {
+    version.Prefetch(std::move(ranges));
+    return Status();
+  });
+}
+
+nb::tuple ConvertObjectInfo(ObjectInfo object) {
+  return nb::make_tuple(ByteString{std::move(object.key)}, object.size, object.checksum);
+}
+
+nb::tuple StatObject(const Version& version, const ByteString& key) {
+  return ConvertObjectInfo(CallBlocking([&] { return version.Stat(key.bytes); }));
+}
+
+nb::tuple ListOnePage(const Version& version, const ByteString& prefix,
+                      const ByteString& start_after, const ByteString& delimiter, size_t limit) {
+  ListPage page = CallBlocking([&] {
+    return version.List({.prefix = prefix.bytes,
+                         .start_after = start_after.bytes,
+                         .delimiter = delimiter.bytes,
+                         .limit = limit});
+  });
+  nb::list objects;
+  for (ObjectInfo& object : page.objects) objects.append(ConvertObjectInfo(std::move(object)));
+  nb::list prefixes;
+  for (std::string& common : page.common_prefixes) prefixes.append(ByteString{std::move(common)});
+  return nb::make_tuple(objects, prefixes, ByteString{page.next_start_after.value_or("")});
+}
+
+void WarmObjects(const Version& version, const ByteString& prefix) {
+  CallBlocking([&] { return version.Warm(prefix.bytes); });
+}
+
+}  // namespace
+
+void BindVersion(nb::module_& module) {
+  nb::class_<ReadOperation>(module, "PendingRead", nb::is_generic())
+      .def("wait", &ReadOperation::Wait)
+      .def("is_done", &ReadOperation::IsDone)
+      .def("cancel", &ReadOperation::Cancel);
+
+  using Length = std::optional<int64_t>;
+  nb::class_<Version>(module, "Version")
+      .def("get_info", [](const Version& version) { return ConvertRecord(version.GetInfo()); })
+      .def("get_handle", &Version::GetHandle)
+      .def("stat", StatObject)
+      .def("list_page", ListOnePage)
+      .def("read", RunRead<Length>, "key"_a, "offset"_a, "length"_a.none(), "timeout"_a.none())
+      .def("read_into", RunRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a, "timeout"_a.none())
+      .def("start_read", StartRead<Length>, "key"_a, "offset"_a, "length"_a.none(),
+           "timeout"_a.none())
+      .def("start_read_into", StartRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a,
+           "timeout"_a.none())
+      .def("prefetch", PrefetchRanges)
+      .def("warm", WarmObjects)
+      .def("close", [](Version& version) { CallBlocking([&] { return version.Close(); }); });
+}
+
+}  // namespace tidepool

@@ -1,0 +1,144 @@
+"""The connection to a cluster: opens versions and drafts, and administers the catalog."""
+
+import functools
+import os
+from pathlib import Path
+from typing import Any
+
+from tidepool import _native, records
+from tidepool._validation import require_at_least
+from tidepool.draft import Draft
+from tidepool.errors import InvalidArgumentError
+from tidepool.version import Version
+
+type ConfigPath = str | os.PathLike[str] | None
+
+
+def _parse_version_path(path: str) -> tuple[str, int]:
+    parsed = _native.parse_dataset_path(path)
+    if parsed.key:
+        raise InvalidArgumentError(f"path must be DATASET[@VERSION] without a key, got {path!r}")
+    return parsed.dataset, parsed.version or _native.LATEST_VERSION
+
+
+def _find_config(config: ConfigPath) -> Path:
+    return _native.find_client_config(config or "").absolute()
+
+
+class Client:
+    """A client with its own I/O thread and connections. Thread-safe, fork-safe and picklable.
+
+    `config` is a client.toml or its directory. The default is `$TIDEPOOL_CONFIG`, or else the
+    cluster that `tidepool up` started.
+    """
+
+    def __init__(self, config: ConfigPath = None) -> None:
+        self.config_path = _find_config(config)
+        self._native = _native.connect(self.config_path)
+
+    def open(self, path: str, *, pin: str | None = None) -> Version:
+        """Pin and return the version at `DATASET[@VERSION]`.
+
+        `pin` names a pin that the first caller creates and that lasts until `release_pin`. Every
+        caller with that name gets the same version, even after `latest` has changed.
+        """
+        return Version(self, self._native.open(*_parse_version_path(path), pin or ""))
+
+    def open_handle(self, handle: str) -> Version:
+        """Pin the version of `Version.handle`, even a deleted one while its original pin lasts."""
+        return Version(self, self._native.open_handle(handle))
+
+    def publish(
+        self,
+        dataset: str,
+        *,
+        draft: str | None = None,
+        base: int | str | None = None,
+        writer: str | None = None,
+        attempt_token: str | None = None,
+        is_checkpoint: bool = False,
+    ) -> Draft:
+        """Start a new version of `dataset`.
+
+        Args:
+            draft: The draft's name, random by default. Reusing a name starts a new attempt and
+                fences the writers of the old one, unless `attempt_token` matches.
+            base: A version number or "latest", whose objects the new version starts with.
+            writer: This writer's unique name, if the draft has several.
+            attempt_token: Writers with the same `draft` and token join one attempt. The token
+                must differ between restarts of a job.
+            is_checkpoint: Also fill the caches, so that a restart does not read the source tier.
+        """
+        options = _native.PublishOptions()
+        options.draft = draft or ""
+        options.attempt_token = attempt_token or ""
+        options.is_checkpoint = is_checkpoint
+        if writer is not None:
+            options.writer = writer
+        if base is not None:
+            options.base_version = _native.parse_version_number(str(base))
+        return Draft(self._native.publish(dataset, options), is_single_writer=writer is None)
+
+    def join_draft(self, handle: str, writer: str) -> Draft:
+        """Join the attempt of `Draft.handle` under the unique name `writer`."""
+        return Draft(self._native.join_draft(handle, writer), is_single_writer=False)
+
+    def list_datasets(self) -> list[records.DatasetInfo]:
+        return self._native.list_datasets()
+
+    def list_versions(self, dataset: str) -> list[records.VersionInfo]:
+        """Return the visible versions, oldest first."""
+        return self._native.list_versions(dataset)
+
+    def create_pin(self, path: str, name: str) -> records.PinInfo:
+        """Create the named pin on `DATASET[@VERSION]`, or return it if it exists."""
+        return self._native.create_pin(*_parse_version_path(path), name)
+
+    def list_pins(self, dataset: str | None = None) -> list[records.PinInfo]:
+        """Return the named pins and process pins of `dataset`, by default of every dataset."""
+        return self._native.list_pins(dataset or "")
+
+    def release_pin(self, dataset: str, name: str) -> None:
+        self._native.release_pin(dataset, name)
+
+    def delete_version(self, path: str) -> None:
+        """Hide `DATASET@NUMBER` from new readers. Pinned readers continue."""
+        dataset, number = _parse_version_path(path)
+        if number == _native.LATEST_VERSION:
+            raise InvalidArgumentError(f"path must be DATASET@NUMBER, got {path!r}")
+        self._native.delete_version(dataset, number)
+
+    def set_retention(self, dataset: str, retain_count: int) -> None:
+        """Keep only the newest `retain_count` versions from now on, or all if it is 0."""
+        require_at_least(0, retain_count=retain_count)
+        self._native.set_retention(dataset, retain_count)
+
+    def collect_garbage(self, *, dry_run: bool = False) -> records.CollectionReport:
+        return self._native.collect_garbage(dry_run)
+
+    def recover_catalog(self) -> records.RecoveryReport:
+        """Rebuild the catalog from the records in the source tier."""
+        return self._native.recover_catalog()
+
+    def get_cluster_status(self) -> records.ClusterStatus:
+        return self._native.get_cluster_status()
+
+    def get_read_counters(self) -> records.ReadCounters:
+        return self._native.get_read_counters()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return connect, (self.config_path,)
+
+    def __repr__(self) -> str:
+        return f"tidepool.Client({str(self.config_path)!r})"
+
+
+@functools.lru_cache(maxsize=4)
+def _get_shared_client(config_path: Path, _modification_time_ns: int) -> Client:
+    return Client(config_path)
+
+
+def connect(config: ConfigPath = None) -> Client:
+    """Return this process's shared client for `config`, or a new one if the file has changed."""
+    config_path = _find_config(config)
+    return _get_shared_client(config_path, config_path.stat().st_mtime_ns)

@@ -1,0 +1,136 @@
+"""Binary file objects over published objects and over objects being written."""
+
+from __future__ import annotations
+
+import io
+from collections.abc import Buffer, Callable
+from typing import TYPE_CHECKING, Any
+
+from tidepool import _native
+from tidepool._buffers import BufferLike, get_buffer
+from tidepool.errors import InvalidArgumentError
+
+if TYPE_CHECKING:
+    from tidepool.version import Version
+
+# One verification block. The library reads ahead, so a larger buffer only slows random reads.
+_BUFFER_SIZE = 16 * 1024
+
+
+def _require_open(file: io.IOBase) -> None:
+    if file.closed:
+        raise ValueError("I/O operation on closed file")
+
+
+class _RawObjectReader(io.RawIOBase):
+    def __init__(self, version: Version, key: str, size: int) -> None:
+        self._version = version
+        self._key = key
+        self._size = size
+        self._position = 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        origins: dict[int, int] = {
+            io.SEEK_SET: 0,
+            io.SEEK_CUR: self._position,
+            io.SEEK_END: self._size,
+        }
+        if whence not in origins or origins[whence] + offset < 0:
+            raise InvalidArgumentError(f"invalid seek: offset {offset}, whence {whence}")
+        self._position = origins[whence] + offset
+        return self._position
+
+    def readinto(self, buffer: Buffer) -> int:
+        byte_count = self._version.read_into(self._key, buffer, min(self._position, self._size))
+        self._position += byte_count
+        return byte_count
+
+    def readall(self) -> bytes:
+        data = self._version.read(self._key, min(self._position, self._size))
+        self._position += len(data)
+        return data
+
+    def close(self) -> None:
+        if not self.closed:
+            del self._version  # A closed file does not keep the pin alive.
+        super().close()
+
+    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
+        _require_open(self)
+        return _RawObjectReader, (self._version, self._key, self._size)
+
+
+class ObjectReader(io.BufferedReader):
+    """A seekable binary file over one object. It pickles with its version and position."""
+
+    mode = "rb"
+
+    def __init__(self, raw: _RawObjectReader, size: int) -> None:
+        super().__init__(raw, _BUFFER_SIZE)
+        self.size = size
+
+    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
+        return ObjectReader, (self.raw, self.size), self.tell()
+
+    def __setstate__(self, position: int) -> None:
+        self.seek(position)
+
+
+def open_object(version: Version, key: str) -> ObjectReader:
+    size = version.stat(key).size
+    return ObjectReader(_RawObjectReader(version, key, size), size)
+
+
+class ObjectWriter(io.RawIOBase):
+    """A write-only binary file that streams one object of any size into a draft.
+
+    `close` adds the object to the draft. The object is discarded if an exception leaves the
+    `with` block, so a truncated object is never published. Not thread-safe.
+    """
+
+    def __init__(
+        self, native: _native.ObjectWriter, on_close: Callable[[ObjectWriter], object]
+    ) -> None:
+        self._native = native
+        self._on_close = on_close
+        self._position = 0
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._position
+
+    def write(self, data: BufferLike) -> int:
+        _require_open(self)
+        view = memoryview(get_buffer(data))
+        self._native.append(view)
+        self._position += view.nbytes
+        return view.nbytes
+
+    def close(self) -> None:
+        if not self.closed:
+            self._native.close()
+            self.discard()
+
+    def discard(self) -> None:
+        """Release the file. The object is in the draft only if `close` was called before."""
+        if not self.closed:
+            super().close()
+            self._on_close(self)
+            del self._native
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if exception_type is None:
+            self.close()
+        else:
+            self.discard()
+
+    def __del__(self) -> None:
+        self.discard()

@@ -1,0 +1,16 @@
+"""PyTorch datasets and `torch.distributed.checkpoint` storage on Tidepool."""
+
+from tidepool.torch.checkpoint_reader import CheckpointReader
+from tidepool.torch.checkpoint_writer import CheckpointWriter
+from tidepool.torch.datasets import Shard, ShardDataset, TokenWindowDataset
+from tidepool.torch.resumable import DataLoader, ResumableDataset
+
+__all__ = [
+    "CheckpointReader",
+    "CheckpointWriter",
+    "DataLoader",
+    "ResumableDataset",
+    "Shard",
+    "ShardDataset",
+    "TokenWindowDataset",
+]

@@ -1,0 +1,149 @@
+"""Datasets of whole shards and of fixed-length token windows."""
+
+import bisect
+import hashlib
+from array import array
+from collections.abc import Iterable
+from itertools import accumulate
+from typing import NamedTuple, Unpack
+
+import numpy as np
+import numpy.typing as npt
+import torch
+
+from tidepool._validation import require_at_least
+from tidepool.client import connect
+from tidepool.errors import InvalidArgumentError
+from tidepool.records import Range
+from tidepool.torch.resumable import OrderOptions, ResumableDataset
+from tidepool.version import Version
+
+
+class _ObjectTable:
+    """The keys and sizes of the selected objects, in flat arrays that forked workers share.
+
+    Reference counting would copy the pages of a list of Python objects into every worker.
+    """
+
+    def __init__(self, version: Version | str, prefix: str, keys: Iterable[str] | None) -> None:
+        if prefix and keys is not None:
+            raise InvalidArgumentError("prefix and keys are mutually exclusive")
+        self.version = connect().open(version) if isinstance(version, str) else version
+        self.sizes = array("Q")
+        self._key_bytes = bytearray()
+        self._key_offsets = array("Q", [0])
+        digest = hashlib.blake2b(digest_size=16)
+        objects = (
+            self.version.list_objects(prefix) if keys is None else map(self.version.stat, keys)
+        )
+        for key, size, checksum in objects:
+            self._key_bytes += key.encode(errors="surrogateescape")
+            self._key_offsets.append(len(self._key_bytes))
+            self.sizes.append(size)
+            digest.update(b"%d,%d;" % (size, checksum))
+        self.content_digest = digest.hexdigest()
+
+    def get_key(self, index: int) -> str:
+        start, end = self._key_offsets[index : index + 2]
+        return self._key_bytes[start:end].decode(errors="surrogateescape")
+
+
+class Shard(NamedTuple):
+    key: str
+    data: bytes
+
+
+class ShardDataset(ResumableDataset[Shard]):
+    """Yields whole objects: those named by `keys`, or else those whose keys start with `prefix`.
+
+    See `ResumableDataset` for the other arguments.
+    """
+
+    def __init__(
+        self,
+        version: Version | str,
+        *,
+        prefix: str = "",
+        keys: Iterable[str] | None = None,
+        concurrency: int = 1,
+        prefetch_count: int = 2,
+        **options: Unpack[OrderOptions],
+    ) -> None:
+        self._objects = _ObjectTable(version, prefix, keys)
+        super().__init__(
+            self._objects.version,
+            sample_count=len(self._objects.sizes),
+            fingerprint=f"content={self._objects.content_digest}",
+            concurrency=concurrency,
+            prefetch_count=prefetch_count,
+            **options,
+        )
+
+    def locate_sample(self, index: int) -> Range:
+        return Range(self._objects.get_key(index), 0, self._objects.sizes[index])
+
+    def decode_sample(self, byte_range: Range, data: bytes) -> Shard:
+        return Shard(byte_range.key, data)
+
+
+class TokenWindowDataset(ResumableDataset[torch.Tensor]):
+    """Yields int64 tensors of `window_length` tokens, shuffled across all selected objects.
+
+    Each object is `header_size` bytes followed by an array of `dtype`. A window starts every
+    `stride` tokens, by default `window_length`, and never spans objects. See `ShardDataset` for
+    the other arguments.
+    """
+
+    def __init__(
+        self,
+        version: Version | str,
+        window_length: int,
+        *,
+        dtype: npt.DTypeLike = "uint16",
+        stride: int | None = None,
+        header_size: int = 0,
+        prefix: str = "",
+        keys: Iterable[str] | None = None,
+        concurrency: int = 32,
+        prefetch_count: int = 128,
+        **options: Unpack[OrderOptions],
+    ) -> None:
+        stride = window_length if stride is None else stride
+        require_at_least(1, window_length=window_length, stride=stride)
+        require_at_least(0, header_size=header_size)
+        self._dtype = np.dtype(dtype)
+        if not np.issubdtype(self._dtype, np.integer):
+            raise InvalidArgumentError(f"dtype must be an integer type, got {self._dtype}")
+        self._header_size = header_size
+        self._window_size = window_length * self._dtype.itemsize
+        self._stride_size = stride * self._dtype.itemsize
+        self._objects = _ObjectTable(version, prefix, keys)
+        window_counts = map(self._count_windows, range(len(self._objects.sizes)))
+        self._first_windows = array("Q", accumulate(window_counts, initial=0))
+        layout = f"dtype={self._dtype} {window_length=} {stride=} {header_size=}"
+        super().__init__(
+            self._objects.version,
+            sample_count=self._first_windows[-1],
+            fingerprint=f"content={self._objects.content_digest} {layout}",
+            concurrency=concurrency,
+            prefetch_count=prefetch_count,
+            **options,
+        )
+
+    def _count_windows(self, object_index: int) -> int:
+        size = self._objects.sizes[object_index]
+        payload_size = size - self._header_size
+        if payload_size < 0 or payload_size % self._dtype.itemsize:
+            raise InvalidArgumentError(
+                f"object {self._objects.get_key(object_index)!r} has {size} bytes, which is not "
+                f"header_size={self._header_size} plus an array of dtype={self._dtype}"
+            )
+        return max(0, (payload_size - self._window_size) // self._stride_size + 1)
+
+    def locate_sample(self, index: int) -> Range:
+        object_index = bisect.bisect_right(self._first_windows, index) - 1
+        offset = self._header_size + (index - self._first_windows[object_index]) * self._stride_size
+        return Range(self._objects.get_key(object_index), offset, self._window_size)
+
+    def decode_sample(self, byte_range: Range, data: bytes) -> torch.Tensor:
+        return torch.from_numpy(np.frombuffer(data, self._dtype).astype(np.int64))

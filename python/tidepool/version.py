@@ -1,0 +1,198 @@
+"""Reads from a pinned dataset version."""
+
+from __future__ import annotations
+
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import TYPE_CHECKING, Any, Self
+
+from tidepool import _native
+from tidepool._buffers import BufferLike, get_buffer
+from tidepool._native import PendingRead
+from tidepool._validation import require_at_least
+from tidepool.errors import NotFoundError
+from tidepool.files import ObjectReader, open_object
+from tidepool.records import ListPage, ObjectInfo, Range
+
+if TYPE_CHECKING:
+    from tidepool.client import Client
+
+# A key for a whole object, or a key, an offset and a length.
+type RangeLike = str | tuple[str, int, int | None]
+
+_READ_MANY_CONCURRENCY = 256
+# The time between two items of a stream that is assumed until it has been measured.
+_INITIAL_INTERVAL_SECONDS = 0.01
+
+
+def _convert_ranges(ranges: Iterable[RangeLike | ObjectInfo]) -> Iterator[Range]:
+    if isinstance(ranges, str | bytes):
+        raise TypeError(f"ranges must be an iterable of keys or ranges, got the key {ranges!r}")
+    for item in ranges:
+        if isinstance(item, ObjectInfo):
+            yield Range(item.key, 0, item.size)
+        else:
+            yield Range(item) if isinstance(item, str | bytes) else Range(*item)
+
+
+def _wait_in_order(reads: Iterator[PendingRead[bytes]], concurrency: int) -> Iterator[bytes]:
+    """Yield the results of `reads`, which start on iteration, with `concurrency` in progress."""
+    window = deque(islice(reads, concurrency))
+    try:
+        while window:
+            data = window.popleft().wait()
+            window.extend(islice(reads, 1))
+            yield data
+    finally:
+        for read in window:
+            read.cancel()
+
+
+class Version:
+    """A pinned, immutable dataset version.
+
+    The pin is released by `close`, by leaving the `with` block, with the last reference, or when
+    the process exits. A version is thread-safe. A forked or unpickled copy takes a pin of its own
+    on the same version. Timeouts are in seconds.
+    """
+
+    def __init__(self, client: Client, native: _native.Version) -> None:
+        self.client = client
+        self.info = native.get_info()
+        self._native = native
+
+    @property
+    def dataset(self) -> str:
+        return self.info.dataset
+
+    @property
+    def number(self) -> int:
+        return self.info.number
+
+    @property
+    def handle(self) -> str:
+        """Text with which `Client.open_handle` pins this version in another process."""
+        return self._native.get_handle()
+
+    def read(
+        self, key: str, offset: int = 0, length: int | None = None, *, timeout: float | None = None
+    ) -> bytes:
+        """Return `length` verified bytes from `offset`, or fewer at the end of the object."""
+        return self._native.read(key, offset, length, timeout)
+
+    def read_into(
+        self, key: str, buffer: BufferLike, offset: int = 0, *, timeout: float | None = None
+    ) -> int:
+        """Fill a contiguous buffer, array or CPU tensor from `offset`. Return the byte count."""
+        return self._native.read_into(key, offset, get_buffer(buffer), timeout)
+
+    def start_read(
+        self, key: str, offset: int = 0, length: int | None = None, *, timeout: float | None = None
+    ) -> PendingRead[bytes]:
+        """Start a `read` in the background. Dropping the result cancels the read."""
+        return self._native.start_read(key, offset, length, timeout)
+
+    def start_read_into(
+        self, key: str, buffer: BufferLike, offset: int = 0, *, timeout: float | None = None
+    ) -> PendingRead[int]:
+        """Start a `read_into` in the background. Dropping the result cancels the read."""
+        return self._native.start_read_into(key, offset, get_buffer(buffer), timeout)
+
+    def read_many(
+        self, ranges: Iterable[RangeLike], *, timeout: float | None = None
+    ) -> list[bytes]:
+        """Read `ranges` concurrently and return their bytes in order. `timeout` is per range."""
+        reads = (self.start_read(*item, timeout=timeout) for item in _convert_ranges(ranges))
+        return list(_wait_in_order(reads, _READ_MANY_CONCURRENCY))
+
+    def prefetch(self, ranges: Iterable[RangeLike], *, needed_in: float = 1.0) -> None:
+        """Announce that `ranges` will be read in `needed_in` seconds, and return at once."""
+        self._native.prefetch([(*item, needed_in) for item in _convert_ranges(ranges)])
+
+    def stream(
+        self, ranges: Iterable[RangeLike], *, concurrency: int = 2, prefetch_count: int = 4
+    ) -> Iterator[bytes]:
+        """Yield the bytes of each of `ranges`, which may be endless, in order.
+
+        The next `concurrency` ranges are read into this process in the background, and the
+        `prefetch_count` after those are announced to the cache.
+        """
+        require_at_least(1, concurrency=concurrency)
+        require_at_least(0, prefetch_count=prefetch_count)
+        announced = self._announce_ranges(_convert_ranges(ranges), prefetch_count)
+        return _wait_in_order((self.start_read(*item) for item in announced), concurrency)
+
+    def _announce_ranges(self, ranges: Iterator[Range], prefetch_count: int) -> Iterator[Range]:
+        """Yield `ranges`, each announced early with a deadline from the consumer's mean rate."""
+        announced: deque[Range] = deque()
+        start_time = time.monotonic()
+        for index, item in enumerate(ranges):
+            if announced:
+                elapsed = time.monotonic() - start_time
+                interval = (elapsed + _INITIAL_INTERVAL_SECONDS) / (index - len(announced) + 1)
+                self._native.prefetch([(*item, interval * len(announced))])
+            announced.append(item)
+            if len(announced) > prefetch_count:
+                yield announced.popleft()
+        yield from announced
+
+    def warm(self, prefix: str = "") -> None:
+        """Load the objects whose keys start with `prefix` into the cluster's caches."""
+        self._native.warm(prefix)
+
+    def open(self, key: str) -> ObjectReader:
+        """Return a seekable binary file over the object."""
+        return open_object(self, key)
+
+    def stat(self, key: str) -> ObjectInfo:
+        return ObjectInfo(*self._native.stat(key))
+
+    def list_pages(
+        self, prefix: str = "", *, delimiter: str = "", start_after: str = "", page_size: int = 1000
+    ) -> Iterator[ListPage]:
+        """Yield the listing in byte order, as at least one page.
+
+        Keys that contain `delimiter` after `prefix` collapse into common prefixes.
+        """
+        require_at_least(1, page_size=page_size)
+        while True:
+            objects, common_prefixes, start_after = self._native.list_page(
+                prefix, start_after, delimiter, page_size
+            )
+            yield ListPage(list(map(ObjectInfo._make, objects)), common_prefixes)
+            if not start_after:
+                return
+
+    def list_objects(self, prefix: str = "") -> Iterator[ObjectInfo]:
+        """Yield the objects whose keys start with `prefix`, in byte order."""
+        for page in self.list_pages(prefix):
+            yield from page.objects
+
+    def list_keys(self, prefix: str = "") -> list[str]:
+        """Return the keys that start with `prefix`, in byte order."""
+        return [entry.key for entry in self.list_objects(prefix)]
+
+    def close(self) -> None:
+        """Release the process pin. Reads in progress and later calls raise `CancelledError`."""
+        self._native.close()
+
+    def __contains__(self, key: str) -> bool:
+        try:
+            self._native.stat(key)
+        except NotFoundError:
+            return False
+        return True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.client.open_handle, (self.handle,)
+
+    def __repr__(self) -> str:
+        return f"<tidepool.Version {self.info.path}>"
