@@ -78,7 +78,7 @@ class CheckpointReader(StorageReader):
     def read_metadata(self, *_arguments: Any, **_options: Any) -> Metadata:
         if METADATA_KEY not in self.version:
             raise NotFoundError(
-                f"{self.version.info.path} was not saved by CheckpointWriter: it has no object {METADATA_KEY!r}"
+                f"{self.version.info.path} is not a checkpoint: it has no object {METADATA_KEY!r}"
             )
         metadata: Metadata = pickle.loads(self.version.read(METADATA_KEY))
         return metadata

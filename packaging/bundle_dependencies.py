@@ -1,0 +1,79 @@
+"""Makes an installation prefix relocatable by adding etcd and the shared libraries it needs.
+
+Each copied library gets a unique soname. Otherwise the dynamic loader would substitute any other
+build of the same name that the process has already loaded, such as Python's OpenSSL.
+"""
+
+import argparse
+import hashlib
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+# glibc belongs to the target system, and a process must have only one unwinder (libgcc_s).
+SYSTEM_LIBRARY_PATTERN = re.compile(r"(ld-linux.*|lib(c|dl|gcc_s|m|pthread|resolv|rt|util))\.so.*")
+
+
+def run_command(*arguments: str | Path) -> str:
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def is_elf_file(path: Path) -> bool:
+    if path.is_symlink() or not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return file.read(4) == b"\x7fELF"
+
+
+def find_needed_libraries(binary: Path) -> dict[str, Path]:
+    """Return the direct dependencies of `binary` that must be bundled, by soname."""
+    resolved = dict(re.findall(r"(\S+) => (.+) \(0x", run_command("ldd", binary)))
+    sonames = run_command("patchelf", "--print-needed", binary).split()
+    sonames = [soname for soname in sonames if not SYSTEM_LIBRARY_PATTERN.fullmatch(soname)]
+    if missing := [soname for soname in sonames if soname not in resolved]:
+        raise SystemExit(f"{binary} needs libraries that were not found: {missing}")
+    return {soname: Path(resolved[soname]) for soname in sonames}
+
+
+def bundle_library(library: Path, library_directory: Path) -> str:
+    """Copy `library` and its dependencies, and return the soname of the copy."""
+    if library.resolve().parent == library_directory:
+        return library.name
+    digest = hashlib.sha256(library.read_bytes()).hexdigest()[:8]
+    copy = library_directory / library.name.replace(".so", f"-{digest}.so", 1)
+    if not copy.exists():
+        shutil.copyfile(library, copy)
+        copy.chmod(0o755)
+        run_command("patchelf", "--set-soname", copy.name, copy)
+        relink_binary(copy, find_needed_libraries(library), library_directory)
+    return copy.name
+
+
+def relink_binary(binary: Path, needed: dict[str, Path], library_directory: Path) -> None:
+    for soname, library in needed.items():
+        bundled_soname = bundle_library(library, library_directory)
+        run_command("patchelf", "--replace-needed", soname, bundled_soname, binary)
+    relative_directory = os.path.relpath(library_directory, binary.parent)
+    run_command("patchelf", "--set-rpath", f"$ORIGIN/{relative_directory}", binary)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("prefix", type=Path)
+    prefix = parser.parse_args().prefix.resolve()
+    etcd = shutil.which("etcd")
+    if etcd is None or shutil.which("patchelf") is None:
+        raise SystemExit("etcd and patchelf must be on PATH")
+
+    library_directory = prefix / "lib"
+    library_directory.mkdir(exist_ok=True)
+    for binary in list(filter(is_elf_file, prefix.rglob("*"))):
+        if binary.name != "etcd":  # It depends only on glibc.
+            relink_binary(binary, find_needed_libraries(binary), library_directory)
+    shutil.copy(etcd, prefix / "bin")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,140 @@
+#include "mount/fuse_operations.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <bit>
+#include <cerrno>
+#include <chrono>
+#include <climits>
+#include <memory>
+#include <span>
+
+#include "base/log.h"
+#include "mount/directory_tree.h"
+
+namespace tidepool {
+namespace {
+
+// A version is immutable, so the kernel's cached entries and attributes never become stale.
+constexpr double kCacheTimeoutSeconds = 1e9;
+constexpr uint64_t kSectorSize = 512;
+constexpr uint32_t kMaxBackgroundRequestCount = 256;
+constexpr std::array kDotEntryNames = {".", ".."};
+
+const Version& GetMountedVersion() {
+  return *static_cast<const Version*>(fuse_get_context()->private_data);
+}
+
+std::string_view GetRelativePath(const char* path) { return std::string_view(path).substr(1); }
+
+DirectoryCursor* GetCursor(const fuse_file_info* file) {
+  return std::bit_cast<DirectoryCursor*>(file->fh);
+}
+
+uint64_t CountSectors(uint64_t byte_count) { return (byte_count + kSectorSize - 1) / kSectorSize; }
+
+// An errno value cannot carry the cause, so it goes to the log.
+int ReportError(const char* path, const Error& error) {
+  LogError("file system request failed", {{"path", path}, {"error", error.message}});
+  return -EIO;
+}
+
+struct stat MakeStat(std::string_view path, const FileAttributes& attributes) {
+  static const uid_t kUserId = getuid();
+  static const gid_t kGroupId = getgid();
+  struct stat result = {};
+  // Stable even after the kernel evicts the inode, which `find` and `tar` rely on.
+  result.st_ino = std::hash<std::string_view>()(path);
+  result.st_mode = attributes.is_directory ? S_IFDIR | 0555 : S_IFREG | 0444;
+  result.st_nlink = 1;
+  result.st_uid = kUserId;
+  result.st_gid = kGroupId;
+  result.st_size = static_cast<off_t>(attributes.size);
+  result.st_blocks = static_cast<blkcnt_t>(CountSectors(attributes.size));
+  result.st_mtime = std::chrono::system_clock::to_time_t(GetMountedVersion().GetInfo().published_at);
+  result.st_atime = result.st_ctime = result.st_mtime;
+  return result;
+}
+
+void* InitializeSession(fuse_conn_info* connection, fuse_config* config) {
+  config->use_ino = 1;
+  config->kernel_cache = 1;
+  config->entry_timeout = config->attr_timeout = config->negative_timeout = kCacheTimeoutSeconds;
+  connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
+  fuse_unset_feature_flag(connection, FUSE_CAP_AUTO_INVAL_DATA);
+  return fuse_get_context()->private_data;
+}
+
+int GetAttributes(const char* path, struct stat* result, fuse_file_info* /*file*/) {
+  const Result<FileAttributes> attributes = GetFileAttributes(GetMountedVersion(), GetRelativePath(path));
+  if (!attributes && attributes.error().code == ErrorCode::kNotFound) return -ENOENT;
+  if (!attributes) return ReportError(path, attributes.error());
+  *result = MakeStat(GetRelativePath(path), *attributes);
+  return 0;
+}
+
+// ENOSYS makes the kernel open files without a request from then on, and keep their page cache.
+int OpenFile(const char* /*path*/, fuse_file_info* /*file*/) { return -ENOSYS; }
+
+int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset, fuse_file_info* /*file*/) {
+  const Result<size_t> byte_count = GetMountedVersion().ReadInto(
+      GetRelativePath(path), static_cast<uint64_t>(offset), std::as_writable_bytes(std::span(buffer, size)));
+  return byte_count ? static_cast<int>(*byte_count) : ReportError(path, byte_count.error());
+}
+
+int OpenDirectory(const char* path, fuse_file_info* file) {
+  auto cursor = std::make_unique<DirectoryCursor>(GetMountedVersion(), GetRelativePath(path));
+  file->fh = std::bit_cast<uint64_t>(cursor.release());  // Owned until ReleaseDirectory.
+  file->cache_readdir = 1;
+  file->keep_cache = 1;
+  return 0;
+}
+
+int ReleaseDirectory(const char* /*path*/, fuse_file_info* file) {
+  const std::unique_ptr<DirectoryCursor> cursor(GetCursor(file));
+  return 0;
+}
+
+// `offset` counts the entries already returned. `add_entry` returns non-zero once `buffer` is full.
+int ReadDirectory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off_t offset, fuse_file_info* file, fuse_readdir_flags /*flags*/) {
+  for (; offset < std::ssize(kDotEntryNames); ++offset) {
+    const char* name = kDotEntryNames.at(static_cast<size_t>(offset));
+    if (add_entry(buffer, name, nullptr, offset + 1, FUSE_FILL_DIR_DEFAULTS) != 0) return 0;
+  }
+  DirectoryCursor& cursor = *GetCursor(file);
+  for (;; ++offset) {
+    const Result<const DirectoryEntry*> entry = cursor.GetEntry(static_cast<uint64_t>(offset) - kDotEntryNames.size());
+    if (!entry) return ReportError(path, entry.error());
+    if (*entry == nullptr) return 0;
+    const struct stat attributes = MakeStat((*entry)->path, (*entry)->attributes);
+    if (add_entry(buffer, cursor.GetName(**entry), &attributes, offset + 1, FUSE_FILL_DIR_PLUS) != 0) {
+      return 0;
+    }
+  }
+}
+
+int GetFileSystemStatistics(const char* /*path*/, struct statvfs* result) {
+  const VersionInfo& info = GetMountedVersion().GetInfo();
+  *result = {};
+  result->f_bsize = result->f_frsize = kSectorSize;
+  result->f_blocks = CountSectors(info.total_bytes);
+  result->f_files = info.object_count;
+  result->f_namemax = NAME_MAX;
+  return 0;
+}
+
+}  // namespace
+
+fuse_operations MakeFuseOperations() {
+  return {.getattr = GetAttributes,
+          .open = OpenFile,
+          .read = ReadFileRange,
+          .statfs = GetFileSystemStatistics,
+          .opendir = OpenDirectory,
+          .readdir = ReadDirectory,
+          .releasedir = ReleaseDirectory,
+          .init = InitializeSession};
+}
+
+}  // namespace tidepool

@@ -1,0 +1,12 @@
+#pragma once
+
+#define FUSE_USE_VERSION 317
+#include <fuse.h>
+
+namespace tidepool {
+
+// Returns the callbacks of the read-only file system. Their private data must be a `Version*`.
+// They run concurrently on libfuse's worker threads, where they block.
+fuse_operations MakeFuseOperations();
+
+}  // namespace tidepool
