@@ -2,6 +2,7 @@
 #   programs      bin/tidepool
 #   library       libtidepool, its headers and its CMake package
 #   python        the extension module (only on request)
+#   benchmarks    the programs of bench/ (only on request)
 #   dependencies  etcd and the shared libraries that the installed files need (only on request)
 include(CMakePackageConfigHelpers)
 
@@ -34,6 +35,15 @@ if(TIDEPOOL_BUILD_PYTHON)
   set_target_properties(tidepool_python PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
   install(TARGETS tidepool_python DESTINATION . COMPONENT python EXCLUDE_FROM_ALL)
 endif()
+
+get_directory_property(benchmark_targets DIRECTORY ${PROJECT_SOURCE_DIR}/bench BUILDSYSTEM_TARGETS)
+foreach(target IN LISTS benchmark_targets)
+  get_target_property(type ${target} TYPE)
+  if(type STREQUAL EXECUTABLE AND NOT target MATCHES "_test$")
+    set_target_properties(${target} PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
+    install(TARGETS ${target} DESTINATION bin COMPONENT benchmarks EXCLUDE_FROM_ALL)
+  endif()
+endforeach()
 
 find_package(Python 3.12 REQUIRED COMPONENTS Interpreter)
 install(CODE "

@@ -19,7 +19,6 @@ namespace {
 // A version is immutable, so the kernel's cached entries and attributes never become stale.
 constexpr double kCacheTimeoutSeconds = 1e9;
 constexpr uint64_t kSectorSize = 512;
-constexpr uint32_t kMaxBackgroundRequestCount = 256;
 constexpr std::array kDotEntryNames = {".", ".."};
 
 const Version& GetMountedVersion() {
@@ -61,7 +60,7 @@ void* InitializeSession(fuse_conn_info* connection, fuse_config* config) {
   config->use_ino = 1;
   config->kernel_cache = 1;
   config->entry_timeout = config->attr_timeout = config->negative_timeout = kCacheTimeoutSeconds;
-  connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
+  connection->max_background = connection->congestion_threshold = kMaxConcurrentRequestCount;
   fuse_unset_feature_flag(connection, FUSE_CAP_AUTO_INVAL_DATA);
   return fuse_get_context()->private_data;
 }

@@ -2,8 +2,11 @@
 
 #define FUSE_USE_VERSION 317
 #include <fuse.h>
+#include <fuse_lowlevel.h>
 
 namespace tidepool {
+
+inline constexpr unsigned kMaxConcurrentRequestCount = 256;
 
 // Returns the callbacks of the read-only file system. Their private data must be a `Version*`.
 // They run concurrently on libfuse's worker threads, where they block.
