@@ -2,7 +2,7 @@
 #   programs      bin/tidepool
 #   library       libtidepool, its headers and its CMake package
 #   python        the extension module (only on request)
-#   benchmarks    the programs of bench/ (only on request)
+#   benchmarks    bin/tidepool_bench (only on request)
 #   dependencies  etcd and the shared libraries that the installed files need (only on request)
 include(CMakePackageConfigHelpers)
 
@@ -18,7 +18,8 @@ target_compile_features(tidepool_shared PUBLIC cxx_std_23)
 target_link_libraries(tidepool_shared PRIVATE tidepool_client)
 target_link_options(tidepool_shared
   PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
-set_target_properties(tidepool tidepool_shared PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
+set_target_properties(tidepool tidepool_shared tidepool_bench
+  PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
 
 install(TARGETS tidepool DESTINATION bin COMPONENT programs)
 
@@ -36,14 +37,7 @@ if(TIDEPOOL_BUILD_PYTHON)
   install(TARGETS tidepool_python DESTINATION . COMPONENT python EXCLUDE_FROM_ALL)
 endif()
 
-get_directory_property(benchmark_targets DIRECTORY ${PROJECT_SOURCE_DIR}/bench BUILDSYSTEM_TARGETS)
-foreach(target IN LISTS benchmark_targets)
-  get_target_property(type ${target} TYPE)
-  if(type STREQUAL EXECUTABLE AND NOT target MATCHES "_test$")
-    set_target_properties(${target} PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
-    install(TARGETS ${target} DESTINATION bin COMPONENT benchmarks EXCLUDE_FROM_ALL)
-  endif()
-endforeach()
+install(TARGETS tidepool_bench DESTINATION bin COMPONENT benchmarks EXCLUDE_FROM_ALL)
 
 find_package(Python 3.12 REQUIRED COMPONENTS Interpreter)
 install(CODE "

@@ -1,0 +1,80 @@
+import os
+import signal
+import subprocess
+import sys
+import socket
+
+import pytest
+
+import tidepool
+
+
+@pytest.fixture(autouse=True)
+def client(cluster, monkeypatch):
+    """The client of `cluster`, which is also the default of this process and its children."""
+    monkeypatch.setenv("TIDEPOOL_CONFIG", str(cluster.client_config))
+    return tidepool.connect()
+
+
+@pytest.fixture
+def publish_objects(client, dataset):
+    """A function that publishes a mapping of keys to buffers to `dataset`, and opens the version."""
+
+    def publish_and_open(objects):
+        with client.publish(dataset) as draft:
+            for key, content in objects.items():
+                draft.write(key, content)
+        return client.open(draft.published.path)
+
+    return publish_and_open
+
+
+@pytest.fixture
+def start_process():
+    """A function that starts a command with text pipes. Its process group ends with the test."""
+    processes = []
+
+    def start_command(*command, environment=None):
+        process = subprocess.Popen(
+            list(map(str, command)),
+            env=os.environ | (environment or {}),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            process_group=0,
+        )
+        processes.append(process)
+        return process
+
+    yield start_command
+    for process in processes:
+        with process:
+            if process.returncode is None:
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+@pytest.fixture
+def start_ranks(start_process):
+    """A function that starts one process a rank, with the environment that torchrun provides."""
+    from torch.distributed import TCPStore  # Imported here because it takes seconds.
+
+    stores = []
+
+    def start_job(world_size, script, *arguments):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            host, port = listener.getsockname()
+            stores.append(TCPStore(host, port, is_master=True, master_listen_fd=listener.detach()))
+        environment = {
+            "MASTER_ADDR": host,
+            "MASTER_PORT": str(port),
+            "WORLD_SIZE": str(world_size),
+            "TORCHELASTIC_USE_AGENT_STORE": "True",
+            "GLOO_SOCKET_IFNAME": "lo",
+            "OMP_NUM_THREADS": "1",
+        }
+        return [
+            start_process(sys.executable, script, *arguments, environment=environment | {"RANK": str(rank)})
+            for rank in range(world_size)
+        ]
+
+    return start_job

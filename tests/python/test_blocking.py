@@ -1,0 +1,117 @@
+"""Calls that cannot complete because the source tier or the metadata service is down."""
+
+import signal
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pytest
+
+import tidepool
+from tests.support.cluster import wait_until
+from tests.support.trees import MIB, make_bytes
+
+CONTENT = make_bytes(MIB)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(host_count=1)
+
+
+@pytest.fixture
+def source(cluster):
+    yield cluster.processes["source"]
+    cluster.processes["source"].resume()
+
+
+@pytest.fixture
+def blocked_version(publish_objects, source):
+    version = publish_objects({"data": CONTENT})
+    source.pause()
+    return version
+
+
+def test_timeout_raises_a_retryable_error(blocked_version):
+    with pytest.raises(tidepool.DeadlineExceededError) as raised:
+        blocked_version.read("data", timeout=0.1)
+    assert raised.value.is_retryable
+
+
+def test_blocked_read_releases_the_gil(blocked_version, source):
+    with ThreadPoolExecutor() as executor:
+        read = executor.submit(blocked_version.read, "data")
+        with pytest.raises(TimeoutError):
+            read.result(timeout=0.2)
+        source.resume()
+        assert read.result() == CONTENT
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+def test_ctrl_c_cancels_a_read(blocked_version, source, is_background):
+    buffer = bytearray(MIB)
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
+        if is_background:
+            blocked_version.start_read_into("data", buffer).wait()
+        else:
+            blocked_version.read_into("data", buffer)
+    signal.signal(signal.SIGINT, previous_handler)
+    source.resume()
+    assert blocked_version.read("data") == CONTENT
+    assert not any(buffer)
+
+
+def test_interpreter_exits_while_daemon_threads_read(blocked_version, start_process):
+    script = """
+import contextlib, sys, threading, time, tidepool
+version = tidepool.open(sys.argv[1])
+def read_forever(timeout):
+    while True:
+        with contextlib.suppress(tidepool.DeadlineExceededError):
+            version.read("data", timeout=timeout)
+for timeout in (None, 0, 0.001):
+    threading.Thread(target=read_forever, args=[timeout], daemon=True).start()
+time.sleep(0.2)
+"""
+    assert start_process(sys.executable, "-c", script, blocked_version.dataset).wait() == 0
+
+
+def test_leaving_a_draft_waits_for_durability(client, dataset, source):
+    draft = client.publish(dataset)
+    source.pause()
+
+    def write_object():
+        with draft, draft.open("data") as file:
+            file.write(CONTENT)
+
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(write_object)
+        with pytest.raises(TimeoutError):
+            write.result(timeout=0.5)
+        source.resume()
+        write.result()
+    source.kill()
+    source.start()
+    assert client.open(dataset).read("data") == CONTENT
+
+
+def test_stream_prefetches_announced_objects(publish_objects, source):
+    objects = {f"shard-{index}": make_bytes(MIB, index) for index in range(6)}
+    version = publish_objects(objects)
+    initial_bytes = source.get_metric("tidepool_source_read_bytes_total")
+    stream = version.stream(objects, concurrency=1, prefetch_count=4)
+    first_shard = next(stream)
+    wait_until(lambda: source.get_metric("tidepool_source_read_bytes_total") >= initial_bytes + 6 * MIB)
+    assert [first_shard, *stream] == list(objects.values())
+
+
+def test_outage_is_not_reported_as_a_missing_file(start_cluster):
+    cluster = start_cluster("--set", "client.metadata_timeout=200ms", host_count=1)
+    cluster.stop("--only", "meta")
+    file_system = fsspec.filesystem("tidepool", config=cluster.client_config)
+    for method in (file_system.exists, file_system.isfile, file_system.isdir, file_system.find):
+        with pytest.raises(tidepool.RetryableError):
+            method("tokens/data")

@@ -1,0 +1,103 @@
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+
+import tidepool
+from tests.support.cluster import wait_until
+from tidepool.torch import CheckpointReader, CheckpointWriter
+
+SHARDED_JOB = Path(__file__).with_name("sharded_checkpoint_job.py")
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+
+
+def test_round_trip_of_each_kind_of_item(dataset):
+    saved = {
+        "bfloat16": torch.randn(300, 5000).bfloat16(),
+        "bool": torch.rand(9) > 0.5,
+        "conjugate": torch.randn(4, dtype=torch.complex64).conj(),
+        "converted": torch.randn(5),
+        "empty": torch.zeros(0, 3),
+        "parameter": torch.nn.Parameter(torch.randn(3)),
+        "scalar": torch.tensor(7),
+        "transposed": torch.randn(6, 7).T,
+    }
+    writer = CheckpointWriter(dataset, draft="step-5")
+    dcp.save(saved | {"step": 5}, storage_writer=writer)
+    assert (writer.published.draft, writer.published.is_checkpoint) == ("step-5", True)
+
+    loaded = {name: torch.zeros_like(tensor) for name, tensor in saved.items()}
+    loaded |= {"step": 0, "converted": torch.zeros(5, dtype=torch.float64)}
+    dcp.load(loaded, storage_reader=CheckpointReader(dataset))
+    torch.testing.assert_close(loaded, saved | {"step": 5}, rtol=0, atol=0, check_dtype=False)
+
+
+def test_sharded_async_save_loads_at_another_world_size(client, dataset, start_ranks):
+    assert [rank.wait() for rank in start_ranks(3, SHARDED_JOB, "save", dataset)] == [0] * 3
+    assert [info.object_count for info in client.list_versions(dataset)] == [3 + 1]
+    assert [rank.wait() for rank in start_ranks(2, SHARDED_JOB, "load", dataset)] == [0] * 2
+
+
+def test_failed_save_publishes_nothing(client, dataset):
+    state = {"valid": torch.ones(3), "without_data": torch.ones(3, device="meta")}
+    with pytest.raises(dcp.CheckpointException):
+        dcp.save(state, storage_writer=CheckpointWriter(dataset))
+    with pytest.raises(tidepool.NotFoundError):
+        CheckpointReader(dataset)
+
+
+def test_ranks_with_different_versions_are_refused(dataset):
+    plans = []
+    for step in range(2):
+        dcp.save({"step": step}, storage_writer=CheckpointWriter(dataset))
+        reader = CheckpointReader(f"{dataset}@latest")
+        plans.append(reader.prepare_local_plan(dcp.LoadPlan([])))
+    with pytest.raises(tidepool.ConflictError, match=r"@1.*@2"):
+        reader.prepare_global_plan(plans)
+
+
+def test_file_system_checkpoint_loads_through_fsspec(client, dataset, tmp_path):
+    dcp.save({"weights": torch.arange(100_000)}, checkpoint_id=tmp_path)
+    with client.publish(dataset) as draft:
+        draft.write_directory(tmp_path)
+    state = {"weights": torch.zeros(100_000, dtype=torch.int64)}
+    dcp.load(state, checkpoint_id=f"tidepool://{dataset}@1")
+    assert state["weights"].equal(torch.arange(100_000))
+
+
+def test_killed_training_job_resumes_with_identical_losses(client, dataset, start_ranks):
+    # A corpus this small makes the job cross several epoch boundaries.
+    corpus_files = sorted(EXAMPLES_DIRECTORY.glob("*.py")) * 2
+    publish = [sys.executable, EXAMPLES_DIRECTORY / "publish_corpus.py", "--dataset", dataset]
+    subprocess.run([*publish, *corpus_files], check=True)
+
+    def start_training(name, step_count):
+        arguments = f"--corpus {dataset} --checkpoints {dataset}-{name} --step-count {step_count}"
+        script = EXAMPLES_DIRECTORY / "train_language_model.py"
+        return start_ranks(2, script, "--checkpoint-interval", 5, *arguments.split())
+
+    def read_output(ranks):
+        lines = ranks[0].stdout.readlines()
+        assert [rank.wait() for rank in ranks] == [0, 0]
+        return lines
+
+    # Step 11 starts after the checkpoint of step 5 is published, and during that of step 10.
+    killed_ranks = start_training("restarted", step_count=10**6)
+    assert any(line.startswith("step 11 ") for line in killed_ranks[0].stdout)
+    for rank in killed_ranks:
+        os.killpg(rank.pid, signal.SIGKILL)
+    step_count = 30 + len(killed_ranks[0].stdout.readlines())
+
+    jobs = [start_training(name, step_count) for name in ("restarted", "uninterrupted")]
+    (restore_message, *losses), expected_losses = map(read_output, jobs)
+    assert restore_message.startswith("restored")
+    assert losses == expected_losses[int(restore_message.split()[-1]) :]
+    assert float(losses[-1].split()[-1]) < 0.7 * float(expected_losses[0].split()[-1])
+    wait_until(lambda: not client.list_pins(dataset))

@@ -1,0 +1,128 @@
+import contextlib
+import errno
+import json
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+import tidepool
+from tests.support.trees import KIB, MIB, make_bytes, read_tree
+
+pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+
+
+@pytest.fixture
+def mountpoint(tmp_path):
+    (tmp_path / "mount point").mkdir()
+    return tmp_path / "mount point"
+
+
+@pytest.fixture
+def mount_version(cluster, mountpoint):
+    """A function that mounts DATASET[@VERSION] on `mountpoint`, and returns the process."""
+    with contextlib.ExitStack() as stack:
+
+        def start_mount(path, cluster=cluster):
+            process = stack.enter_context(cluster.spawn("mount", path, mountpoint, "--json"))
+            stack.callback(process.terminate)
+            assert process.stdout.readline(), process.stderr.read()
+            return process
+
+        yield start_mount
+
+
+def test_tree_is_identical_and_works_with_tar(cluster, dataset, mount_version, mountpoint, tmp_path):
+    objects = {"large": make_bytes(9 * MIB + 1), "a/b/empty": b"", "a/ü x\n": b"1", "a.txt": b"2"}
+    cluster.publish(dataset, objects)
+    mount_version(dataset)
+    assert read_tree(mountpoint) == objects
+    subprocess.run(["tar", "-cf", tmp_path / "copy.tar", "-C", mountpoint, "."], check=True)
+    subprocess.run(["tar", "-xf", "copy.tar", "--one-top-level"], check=True, cwd=tmp_path)
+    assert read_tree(tmp_path / "copy") == objects
+
+
+def test_memory_maps_work(cluster, dataset, mount_version, mountpoint):
+    tokens = np.frombuffer(make_bytes(6 * MIB), np.uint16)
+    weights = {"first": tokens[:100_001], "second": tokens.reshape(1024, -1)}
+    cluster.publish(dataset, {"tokens": tokens, "weights": safetensors.numpy.save(weights)})
+    mount_version(dataset)
+    indexes = np.random.default_rng(0).integers(len(tokens), size=1000)
+    assert np.array_equal(np.memmap(mountpoint / "tokens", np.uint16, "r")[indexes], tokens[indexes])
+    np.testing.assert_equal(safetensors.numpy.load_file(mountpoint / "weights"), weights)
+
+
+def test_hundreds_of_files_are_read_at_once(cluster, dataset, mount_version, mountpoint):
+    objects = {f"{index}": make_bytes(300 * KIB, index) for index in range(400)}
+    cluster.publish(dataset, objects)
+    mount_version(dataset)
+    with ThreadPoolExecutor(len(objects)) as executor:
+        assert all(executor.map(lambda key: (mountpoint / key).read_bytes() == objects[key], objects))
+
+
+def test_listing_spans_pages_and_omits_keys_that_are_not_paths(publish_objects, mount_version, mountpoint):
+    # The names sort between "a" and "a/", so those two are on different pages.
+    valid_keys = [*(f"a.{index}" for index in range(2500)), "a/b", "b/c"]
+    invalid_keys = ["a", "b", "../outside", "/absolute", "b//c", "b/.", "x" * 256]
+    mount_version(publish_objects(dict.fromkeys(valid_keys + invalid_keys, b"1")).dataset)
+    assert len(list(mountpoint.iterdir())) == len(valid_keys)
+    assert read_tree(mountpoint) == dict.fromkeys(valid_keys, b"1")
+
+
+def test_writes_are_refused(cluster, dataset, mount_version, mountpoint):
+    cluster.publish(dataset, {"a": b"1"})
+    mount_version(dataset)
+    for modify in ((mountpoint / "a").unlink, (mountpoint / "b").touch, (mountpoint / "c").mkdir):
+        with pytest.raises(OSError, match=os.strerror(errno.EROFS)):
+            modify()
+
+
+def test_version_stays_pinned_until_the_mount_ends(cluster, client, dataset, mount_version, mountpoint):
+    cluster.publish(dataset, {"a": b"old"})
+    process = mount_version(f"{dataset}@latest")
+    cluster.publish(dataset, {"a": b"newer", "b": b""})
+    client.delete_version(f"{dataset}@1")
+    client.collect_garbage()
+    assert read_tree(mountpoint) == {"a": b"old"}
+    process.terminate()
+    assert process.wait() == 0
+    assert read_tree(mountpoint) == {}
+    assert client.list_pins(dataset) == []
+
+
+def test_corrupt_source_gives_an_io_error(start_cluster, mount_version, mountpoint, tmp_path):
+    (tmp_path / "source").mkdir()
+    cluster = start_cluster("--source", tmp_path / "source", host_count=1)
+    cluster.publish("tokens", {"data": make_bytes(MIB)})
+    blob = max((tmp_path / "source").rglob("*"), key=lambda path: path.stat().st_size)
+    with blob.open("r+b") as file:
+        file.write(b"corrupt")
+    process = mount_version("tokens", cluster)
+    with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        (mountpoint / "data").read_bytes()
+    assert b"checksum" in process.stderr.readline()
+
+
+def test_termination_ends_a_blocked_read(start_cluster, mount_version, mountpoint):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"data": make_bytes(MIB)})
+    process = mount_version("tokens", cluster)
+    with (mountpoint / "data").open("rb") as file, ThreadPoolExecutor() as executor:
+        cluster.processes["source"].pause()
+        read = executor.submit(file.read)
+        with pytest.raises(TimeoutError):
+            read.result(timeout=0.3)
+        process.terminate()
+        assert process.wait() == 0
+        assert isinstance(read.exception(), OSError)
+    cluster.processes["source"].resume()
+
+
+def test_missing_mountpoint_is_named(cluster, dataset, tmp_path):
+    cluster.publish(dataset, {"a": b"1"})
+    result = cluster.run("mount", dataset, tmp_path / "absent", exit_code=None)
+    assert result.returncode != 0
+    assert "absent" in result.stderr

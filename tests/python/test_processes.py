@@ -1,0 +1,157 @@
+"""Handles and pins across fork, spawn, pickling, process death and namespaces."""
+
+import multiprocessing
+import os
+import pickle
+import sys
+import threading
+import tomllib
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import tidepool
+from tests.support.cluster import wait_until
+from tests.support.trees import MIB, make_bytes
+
+CONTENT = make_bytes(3 * MIB)
+
+# Drops its privileges after the imports, because the checkout may be private to root.
+CONTAINER_SCRIPT = """
+import os, subprocess, sys, zlib, tidepool
+subprocess.run(["mount", "--bind", sys.argv[1], "/tmp"], check=True)
+os.setgroups([])
+os.setgid(54321)
+os.setuid(54321)
+version = tidepool.open(sys.argv[2], config="/tmp/client.toml")
+checksums = {zlib.crc32(version.read("data")) for _ in range(2)}
+print(*checksums, version.client.get_read_counters().memory_bytes, flush=True)
+sys.stdin.readline()
+print(zlib.crc32(version.read("cold")), flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.fixture
+def version(publish_objects):
+    return publish_objects({"data": CONTENT})
+
+
+def count_pins(client, dataset):
+    return len(client.list_pins(dataset))
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn", "forkserver"])
+def test_child_reads_the_deleted_version_of_its_parent(client, version, publish_objects, start_method):
+    publish_objects({"data": b"newer"})
+    client.delete_version(version.info.path)
+    client.collect_garbage()
+    with multiprocessing.get_context(start_method).Pool(1) as pool:
+        assert pool.apply(version.read, ["data"]) == CONTENT
+
+
+def test_forked_child_outlives_the_pin_of_its_parent(client, version):
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(2, timeout=60)
+
+    def read_after_collection():
+        version.stat("data")
+        barrier.wait()
+        barrier.wait()
+        assert version.read("data") == CONTENT
+
+    child = context.Process(target=read_after_collection, daemon=True)
+    child.start()
+    barrier.wait()
+    version.close()
+    client.delete_version(version.info.path)
+    client.collect_garbage()
+    barrier.wait()
+    child.join()
+    assert child.exitcode == 0
+    wait_until(lambda: count_pins(client, version.dataset) == 0)
+
+
+def test_fork_during_reads_disturbs_neither_process(client, version):
+    is_finished = threading.Event()
+
+    def read_until_finished():
+        while not is_finished.is_set():
+            assert version.read_many(version.list_keys()) == [CONTENT]
+
+    def read_and_close():
+        assert version.read("data") == CONTENT
+        version.close()
+
+    with ThreadPoolExecutor() as executor:
+        readers = [executor.submit(read_until_finished) for _ in range(3)]
+        try:
+            for _ in range(20):
+                child = multiprocessing.get_context("fork").Process(target=read_and_close, daemon=True)
+                child.start()
+                child.join(60)
+                assert child.exitcode == 0
+        finally:
+            is_finished.set()
+    assert [reader.exception() for reader in readers] == [None] * 3
+    assert count_pins(client, version.dataset) == 1
+
+
+def test_unpickling_a_released_deleted_version_raises(client, version, publish_objects):
+    pickled = pickle.dumps(version)
+    publish_objects({"data": b"newer"})
+    version.close()
+    client.delete_version(version.info.path)
+    with pytest.raises(tidepool.NotFoundError):
+        pickle.loads(pickled)
+
+
+def test_killed_process_leaves_no_pin_or_shared_memory(client, version, start_process):
+    version.close()
+    script = "import sys, tidepool; v = tidepool.open(sys.argv[1]); input(f'{len(v.read('data'))}\\n')"
+    process = start_process(sys.executable, "-c", script, version.dataset)
+    assert int(process.stdout.readline()) == len(CONTENT)
+    assert count_pins(client, version.dataset) == 1
+
+    # Only mappings without a name in any file system are reclaimed by the kernel.
+    mappings = map(str.split, Path(f"/proc/{process.pid}/maps").read_text().splitlines())
+    shared_files = [fields[5] for fields in mappings if fields[1].endswith("s")]
+    assert any(file.startswith("/memfd:") for file in shared_files)
+    assert not any(file.startswith(("/dev/shm/", "/SYSV")) for file in shared_files)
+
+    process.kill()
+    process.wait()
+    wait_until(lambda: count_pins(client, version.dataset) == 0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces and changing the user need root")
+def test_client_in_a_container_needs_only_the_socket(start_cluster, start_process, tmp_path):
+    cluster = start_cluster("--set", "host.socket_mode=0o666", host_count=1)
+    cluster.publish("tokens", {"cold": CONTENT[::-1], "data": CONTENT})
+    client = tidepool.Client(cluster.client_config)
+    config = tomllib.loads(cluster.client_config.read_text())
+    socket_path = Path(config["node_socket"])
+    for shard_socket in filter(Path.is_socket, socket_path.parent.iterdir()):
+        (tmp_path / shard_socket.name).hardlink_to(shard_socket)
+    (tmp_path / "client.toml").write_text(f"metadata = {config['metadata']}\nnode_socket = '/tmp/{socket_path.name}'\n")
+    tmp_path.chmod(0o755)
+
+    namespaces = ["unshare", "--pid", "--mount", "--ipc", "--mount-proc", "--kill-child"]
+    process = start_process(*namespaces, sys.executable, "-c", CONTAINER_SCRIPT, tmp_path, "tokens")
+    checksum, memory_bytes = map(int, process.stdout.readline().split())
+    assert checksum == zlib.crc32(CONTENT)
+    assert memory_bytes >= len(CONTENT)
+
+    # Once the pin of another dead process is gone, the node has also checked the container's.
+    script = "import os, sys, tidepool; v = tidepool.open('tokens', config=sys.argv[1]); os._exit(0)"
+    assert start_process(sys.executable, "-c", script, cluster.client_config).wait() == 0
+    wait_until(lambda: count_pins(client, "tokens") < 2)
+    client.delete_version("tokens@1")
+    assert client.collect_garbage().blob_count == 0
+    print(file=process.stdin, flush=True)
+    assert int(process.stdout.readline()) == zlib.crc32(CONTENT[::-1])
+
+    process.kill()
+    wait_until(lambda: count_pins(client, "tokens") == 0)
