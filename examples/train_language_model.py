@@ -74,7 +74,12 @@ class Trainer:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.step = state["step"]
         self.dataset.load_state_dict(state["dataset"])
-        set_state_dict(self.model, self.optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"])
+        set_state_dict(
+            self.model,
+            self.optimizer,
+            model_state_dict=state["model"],
+            optim_state_dict=state["optimizer"],
+        )
 
 
 def print_progress(message: str) -> None:
@@ -105,13 +110,17 @@ def train_model(trainer: Trainer, arguments: argparse.Namespace) -> None:
             if pending_save:
                 pending_save.result()
             writer = CheckpointWriter(arguments.checkpoints, draft=f"step-{trainer.step}")
-            pending_save = dcp.async_save({"trainer": trainer}, storage_writer=writer, process_group=checkpoint_group)
+            pending_save = dcp.async_save(
+                {"trainer": trainer}, storage_writer=writer, process_group=checkpoint_group
+            )
     if pending_save:
         pending_save.result()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("--corpus", default="corpus@latest", help="DATASET[@VERSION] of tokens")
     parser.add_argument("--checkpoints", default="language-model", help="dataset of checkpoints")
     parser.add_argument("--step-count", type=int, default=300)

@@ -11,7 +11,11 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 # The wheel is built with the same values as the build directory, so the compiler cache serves it.
-INHERITED_CMAKE_VARIABLES = ("CMAKE_CXX_COMPILER_LAUNCHER", "CMAKE_CXX_FLAGS_RELEASE", "CMAKE_LINKER_TYPE")
+INHERITED_CMAKE_VARIABLES = (
+    "CMAKE_CXX_COMPILER_LAUNCHER",
+    "CMAKE_CXX_FLAGS_RELEASE",
+    "CMAKE_LINKER_TYPE",
+)
 
 
 def read_cmake_cache(build_directory: Path) -> dict[str, str]:
@@ -27,7 +31,14 @@ def get_pip_build_arguments(build_directory: Path) -> list[str]:
     """Return the arguments with which pip builds Tidepool offline in the current environment."""
     cache = read_cmake_cache(build_directory)
     settings = [f"-Ccmake.define.{name}={cache[name]}" for name in INHERITED_CMAKE_VARIABLES]
-    return ["--quiet", "--no-index", "--no-deps", "--no-build-isolation", "-Cbuild-dir=build/wheel", *settings]
+    return [
+        "--quiet",
+        "--no-index",
+        "--no-deps",
+        "--no-build-isolation",
+        "-Cbuild-dir=build/wheel",
+        *settings,
+    ]
 
 
 def build_wheel(build_directory: Path, output_directory: Path) -> Path:
@@ -42,7 +53,16 @@ def build_tarball(build_directory: Path, output_directory: Path, components: lis
         shutil.rmtree(prefix)
     for component in [*components, "dependencies"]:
         subprocess.run(
-            ["cmake", "--install", build_directory, "--strip", "--prefix", prefix, "--component", component],
+            [
+                "cmake",
+                "--install",
+                build_directory,
+                "--strip",
+                "--prefix",
+                prefix,
+                "--component",
+                component,
+            ],
             check=True,
             stdout=subprocess.DEVNULL,
         )
@@ -57,7 +77,9 @@ def main() -> None:
     parser.add_argument("--build-directory", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, default=SOURCE_DIRECTORY / "dist")
     parser.add_argument("--only", choices=["tarball", "wheel"], help="build only this package")
-    parser.add_argument("--with-benchmarks", action="store_true", help="add the benchmark programs to the tarball")
+    parser.add_argument(
+        "--with-benchmarks", action="store_true", help="add the benchmark programs to the tarball"
+    )
     arguments = parser.parse_args()
 
     output_directory = arguments.output_directory.resolve()

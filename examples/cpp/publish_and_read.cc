@@ -15,22 +15,27 @@ constexpr std::string_view kContent = "Hello from libtidepool";
 tidepool::Result<tidepool::VersionInfo> PublishGreeting(const tidepool::Client& client) {
   tidepool::Result<tidepool::Draft> draft = client.Publish("greetings");
   if (!draft) return std::unexpected(draft.error());
-  return draft->Write(kKey, std::as_bytes(std::span(kContent))).and_then([&] { return draft->Commit(); });
+  return draft->Write(kKey, std::as_bytes(std::span(kContent))).and_then([&] {
+    return draft->Commit();
+  });
 }
 
 tidepool::Result<std::string> PublishAndReadGreeting(const tidepool::Client& client) {
-  const tidepool::Result<tidepool::Version> version = PublishGreeting(client).and_then([&](const tidepool::VersionInfo& published) {
-    return client.Open(published.dataset, {.version = published.number});
-  });
+  const tidepool::Result<tidepool::Version> version =
+      PublishGreeting(client).and_then([&](const tidepool::VersionInfo& published) {
+        return client.Open(published.dataset, {.version = published.number});
+      });
   if (!version) return std::unexpected(version.error());
   std::string text(kContent.size(), '\0');
-  return version->ReadInto(kKey, 0, std::as_writable_bytes(std::span(text))).transform([&](size_t byte_count) { return text.substr(0, byte_count); });
+  return version->ReadInto(kKey, 0, std::as_writable_bytes(std::span(text)))
+      .transform([&](size_t byte_count) { return text.substr(0, byte_count); });
 }
 
 }  // namespace
 
 int main() {
-  const tidepool::Result<std::string> text = tidepool::Client::Connect().and_then(PublishAndReadGreeting);
+  const tidepool::Result<std::string> text =
+      tidepool::Client::Connect().and_then(PublishAndReadGreeting);
   if (!text) {
     std::cerr << text.error().message << '\n';
     return 1;

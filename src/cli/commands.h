@@ -17,6 +17,7 @@ void AddInitCommand(CLI::App& app);
 void AddLifecycleCommands(CLI::App& app);  // delete, retention, gc, recover
 void AddListCommand(CLI::App& app);
 void AddLocalClusterCommands(CLI::App& app);  // up, down
+void AddMountCommand(CLI::App& app);
 void AddPinCommands(CLI::App& app);
 void AddPlanCommand(CLI::App& app);
 void AddPublishCommand(CLI::App& app);

@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
   tidepool::AddListCommand(app);
   tidepool::AddReadCommands(app);
   tidepool::AddPlanCommand(app);
+  tidepool::AddMountCommand(app);
   tidepool::AddPinCommands(app);
   tidepool::AddLifecycleCommands(app);
   tidepool::AddLocalClusterCommands(app);

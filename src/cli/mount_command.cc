@@ -19,7 +19,8 @@ struct MountArguments {
 
 void PrintMounted(const VersionInfo& version, const std::string& mountpoint, bool is_json) {
   if (is_json) {
-    PrintJson({{"dataset", version.dataset}, {"version", version.number}, {"mountpoint", mountpoint}});
+    PrintJson(
+        {{"dataset", version.dataset}, {"version", version.number}, {"mountpoint", mountpoint}});
   } else {
     PrintLine("Mounted {} on {}", FormatVersion(version), EscapeText(mountpoint));
   }
@@ -27,12 +28,15 @@ void PrintMounted(const VersionInfo& version, const std::string& mountpoint, boo
 }
 
 Status MountVersion(const ClientContext& context, const MountArguments& arguments) {
-  const Result<Version> version = ParseVersionArgument(arguments.path).and_then([&](const DatasetPath& path) {
-    return context.client.Open(path.dataset, {.version = path.version, .pin = arguments.pin});
-  });
+  const Result<Version> version =
+      ParseVersionArgument(arguments.path).and_then([&](const DatasetPath& path) {
+        return context.client.Open(path.dataset, {.version = path.version, .pin = arguments.pin});
+      });
   if (!version) return std::unexpected(version.error());
   MountOptions options = arguments.options;
-  options.on_mounted = [&] { PrintMounted(version->GetInfo(), options.mountpoint, context.is_json); };
+  options.on_mounted = [&] {
+    PrintMounted(version->GetInfo(), options.mountpoint, context.is_json);
+  };
   return RunMount(*version, options);
 }
 
@@ -40,14 +44,20 @@ Status MountVersion(const ClientContext& context, const MountArguments& argument
 
 void AddMountCommand(CLI::App& app) {
   const auto arguments = std::make_shared<MountArguments>();
-  CLI::App& command = AddClientCommand(app, "mount", "Mount a version as a read-only file system",
+  CLI::App& command = AddClientCommand(
+      app, "mount", "Mount a version as a read-only file system",
       [arguments](const ClientContext& context) { return MountVersion(context, *arguments); });
   command.group(kDataGroup);
   command.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
-  command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")->required();
-  command.add_option("--pin", arguments->pin, "Mount the version of this named pin, creating it if needed");
-  command.add_flag("--allow-other", arguments->options.allow_other_users, "Let other users read the mount");
-  command.footer("Runs until it is interrupted or unmounted.\n\nExample:\n  tidepool mount tokens@latest /mnt/tokens &");
+  command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")
+      ->required();
+  command.add_option("--pin", arguments->pin,
+                     "Mount the version of this named pin, creating it if needed");
+  command.add_flag("--allow-other", arguments->options.allow_other_users,
+                   "Let other users read the mount");
+  command.footer(
+      "Runs until it is interrupted or unmounted.\n\nExample:\n  tidepool mount tokens@latest "
+      "/mnt/tokens &");
 }
 
 }  // namespace tidepool

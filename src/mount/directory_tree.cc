@@ -47,7 +47,8 @@ Result<const DirectoryEntry*> DirectoryCursor::GetEntry(uint64_t index) {
 }
 
 Status DirectoryCursor::LoadNextPage() {
-  const Result<ListPage> page = version_.List({.prefix = prefix_, .start_after = next_start_after_.value_or(""), .delimiter = "/"});
+  const Result<ListPage> page = version_.List(
+      {.prefix = prefix_, .start_after = next_start_after_.value_or(""), .delimiter = "/"});
   if (!page) return std::unexpected(page.error());
 
   std::vector<DirectoryEntry> entries;
@@ -62,7 +63,8 @@ Status DirectoryCursor::LoadNextPage() {
     }
   }
   for (const std::string& prefix : page->common_prefixes) {
-    entries.push_back({.path = prefix.substr(0, prefix.size() - 1), .attributes = {.is_directory = true}});
+    entries.push_back(
+        {.path = prefix.substr(0, prefix.size() - 1), .attributes = {.is_directory = true}});
   }
   std::erase_if(entries, [this](const DirectoryEntry& entry) {
     if (IsValidFileName(GetName(entry))) return false;
@@ -76,7 +78,8 @@ Status DirectoryCursor::LoadNextPage() {
   return {};
 }
 
-Result<bool> DirectoryCursor::IsHiddenByDirectory(const std::string& key, const ListPage& page) const {
+Result<bool> DirectoryCursor::IsHiddenByDirectory(const std::string& key,
+                                                  const ListPage& page) const {
   std::string prefix = key + '/';
   // Keys such as "a.txt" sort between "a" and "a/", so the directory may be on a later page.
   if (page.next_start_after && prefix > *page.next_start_after) {

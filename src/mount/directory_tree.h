@@ -43,7 +43,8 @@ class DirectoryCursor {
 
  private:
   Status LoadNextPage();
-  [[nodiscard]] Result<bool> IsHiddenByDirectory(const std::string& key, const ListPage& page) const;
+  [[nodiscard]] Result<bool> IsHiddenByDirectory(const std::string& key,
+                                                 const ListPage& page) const;
 
   Version version_;
   std::string prefix_;

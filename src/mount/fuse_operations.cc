@@ -51,7 +51,8 @@ struct stat MakeStat(std::string_view path, const FileAttributes& attributes) {
   result.st_gid = kGroupId;
   result.st_size = static_cast<off_t>(attributes.size);
   result.st_blocks = static_cast<blkcnt_t>(CountSectors(attributes.size));
-  result.st_mtime = std::chrono::system_clock::to_time_t(GetMountedVersion().GetInfo().published_at);
+  result.st_mtime =
+      std::chrono::system_clock::to_time_t(GetMountedVersion().GetInfo().published_at);
   result.st_atime = result.st_ctime = result.st_mtime;
   return result;
 }
@@ -66,7 +67,8 @@ void* InitializeSession(fuse_conn_info* connection, fuse_config* config) {
 }
 
 int GetAttributes(const char* path, struct stat* result, fuse_file_info* /*file*/) {
-  const Result<FileAttributes> attributes = GetFileAttributes(GetMountedVersion(), GetRelativePath(path));
+  const Result<FileAttributes> attributes =
+      GetFileAttributes(GetMountedVersion(), GetRelativePath(path));
   if (!attributes && attributes.error().code == ErrorCode::kNotFound) return -ENOENT;
   if (!attributes) return ReportError(path, attributes.error());
   *result = MakeStat(GetRelativePath(path), *attributes);
@@ -76,9 +78,11 @@ int GetAttributes(const char* path, struct stat* result, fuse_file_info* /*file*
 // ENOSYS makes the kernel open files without a request from then on, and keep their page cache.
 int OpenFile(const char* /*path*/, fuse_file_info* /*file*/) { return -ENOSYS; }
 
-int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset, fuse_file_info* /*file*/) {
-  const Result<size_t> byte_count = GetMountedVersion().ReadInto(
-      GetRelativePath(path), static_cast<uint64_t>(offset), std::as_writable_bytes(std::span(buffer, size)));
+int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset,
+                  fuse_file_info* /*file*/) {
+  const Result<size_t> byte_count =
+      GetMountedVersion().ReadInto(GetRelativePath(path), static_cast<uint64_t>(offset),
+                                   std::as_writable_bytes(std::span(buffer, size)));
   return byte_count ? static_cast<int>(*byte_count) : ReportError(path, byte_count.error());
 }
 
@@ -96,18 +100,21 @@ int ReleaseDirectory(const char* /*path*/, fuse_file_info* file) {
 }
 
 // `offset` counts the entries already returned. `add_entry` returns non-zero once `buffer` is full.
-int ReadDirectory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off_t offset, fuse_file_info* file, fuse_readdir_flags /*flags*/) {
+int ReadDirectory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off_t offset,
+                  fuse_file_info* file, fuse_readdir_flags /*flags*/) {
   for (; offset < std::ssize(kDotEntryNames); ++offset) {
     const char* name = kDotEntryNames.at(static_cast<size_t>(offset));
     if (add_entry(buffer, name, nullptr, offset + 1, FUSE_FILL_DIR_DEFAULTS) != 0) return 0;
   }
   DirectoryCursor& cursor = *GetCursor(file);
   for (;; ++offset) {
-    const Result<const DirectoryEntry*> entry = cursor.GetEntry(static_cast<uint64_t>(offset) - kDotEntryNames.size());
+    const Result<const DirectoryEntry*> entry =
+        cursor.GetEntry(static_cast<uint64_t>(offset) - kDotEntryNames.size());
     if (!entry) return ReportError(path, entry.error());
     if (*entry == nullptr) return 0;
     const struct stat attributes = MakeStat((*entry)->path, (*entry)->attributes);
-    if (add_entry(buffer, cursor.GetName(**entry), &attributes, offset + 1, FUSE_FILL_DIR_PLUS) != 0) {
+    if (add_entry(buffer, cursor.GetName(**entry), &attributes, offset + 1, FUSE_FILL_DIR_PLUS) !=
+        0) {
       return 0;
     }
   }

@@ -24,13 +24,14 @@ using FusePointer = std::unique_ptr<fuse, void (*)(fuse*)>;
 FusePointer CreateFileSystem(Version& version, const MountOptions& options) {
   const VersionInfo& info = version.GetInfo();
   const std::string mount_options =
-      std::format("-oro,default_permissions,subtype=tidepool,fsname={}@{}{}", info.dataset, info.number,
-                  options.allow_other_users ? ",allow_other" : "");
+      std::format("-oro,default_permissions,subtype=tidepool,fsname={}@{}{}", info.dataset,
+                  info.number, options.allow_other_users ? ",allow_other" : "");
   fuse_args arguments = {};
   fuse_opt_add_arg(&arguments, "tidepool");
   fuse_opt_add_arg(&arguments, mount_options.c_str());
   const fuse_operations operations = MakeFuseOperations();
-  FusePointer file_system(fuse_new(&arguments, &operations, sizeof(operations), &version), fuse_destroy);
+  FusePointer file_system(fuse_new(&arguments, &operations, sizeof(operations), &version),
+                          fuse_destroy);
   fuse_opt_free_args(&arguments);
   return file_system;
 }
@@ -41,7 +42,8 @@ void RaiseReadAhead(const std::filesystem::path& mountpoint) {
   struct statx attributes = {};
   // With AT_STATX_DONT_SYNC no request is sent to the file system, which is not yet served.
   if (statx(AT_FDCWD, mountpoint.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0) return;
-  const std::string path = std::format("/sys/class/bdi/{}:{}/read_ahead_kb", attributes.stx_dev_major, attributes.stx_dev_minor);
+  const std::string path = std::format("/sys/class/bdi/{}:{}/read_ahead_kb",
+                                       attributes.stx_dev_major, attributes.stx_dev_minor);
   std::ofstream setting(path);
   if (!(setting << kReadAheadKiB << std::flush)) {
     LogInfo("cannot raise the kernel's read-ahead", {{"path", path}});
@@ -61,7 +63,8 @@ Status ServeRequests(fuse* file_system, Version& version) {
   });
 
   // A worker blocks for a whole request, so cold reads need many. They are created on demand.
-  const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> config(fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
+  const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> config(
+      fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
   fuse_loop_cfg_set_max_threads(config.get(), kMaxConcurrentRequestCount);
   const int result = fuse_loop_mt(file_system, config.get());  // A positive result is a signal.
   if (result < 0) return MakeSystemError(-result, "serving FUSE requests");
@@ -74,16 +77,20 @@ Status RunMount(Version version, const MountOptions& options) {
   std::error_code error;
   const std::filesystem::path mountpoint = std::filesystem::canonical(options.mountpoint, error);
   if (error || !std::filesystem::is_directory(mountpoint, error)) {
-    return MakeSystemError(error ? error.value() : ENOTDIR, std::format("mountpoint {}", options.mountpoint.string()));
+    return MakeSystemError(error ? error.value() : ENOTDIR,
+                           std::format("mountpoint {}", options.mountpoint.string()));
   }
   const FusePointer file_system = CreateFileSystem(version, options);
   if (!file_system || fuse_set_signal_handlers(fuse_get_session(file_system.get())) != 0) {
     return MakeError(ErrorCode::kInternal, "cannot create a FUSE session");
   }
-  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> signal_handlers(fuse_get_session(file_system.get()), fuse_remove_signal_handlers);
+  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> signal_handlers(
+      fuse_get_session(file_system.get()), fuse_remove_signal_handlers);
 
   if (fuse_mount(file_system.get(), mountpoint.c_str()) != 0) {
-    return MakeError(ErrorCode::kIoError, "cannot mount on {}: this requires /dev/fuse and either root or fusermount3", mountpoint.string());
+    return MakeError(ErrorCode::kIoError,
+                     "cannot mount on {}: this requires /dev/fuse and either root or fusermount3",
+                     mountpoint.string());
   }
   const FusePointer mounted(file_system.get(), fuse_unmount);
   RaiseReadAhead(mountpoint);

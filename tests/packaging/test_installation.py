@@ -26,13 +26,19 @@ def run_command(*command, **options):
 
 def build_package(kind, output_directory):
     directories = ["--build-directory", BUILD_DIRECTORY, "--output-directory", output_directory]
-    return run_command(sys.executable, PACKAGE_SCRIPT, *directories, "--only", kind).splitlines()[-1]
+    return run_command(sys.executable, PACKAGE_SCRIPT, *directories, "--only", kind).splitlines()[
+        -1
+    ]
 
 
 def run_user_script(prefix, script):
     """Runs a bash script with an environment that refers to nothing but `prefix`."""
     home = prefix.parent
-    environment = {"HOME": str(home), "PATH": f"{prefix}/bin:{os.defpath}", "AWS_EC2_METADATA_DISABLED": "true"}
+    environment = {
+        "HOME": str(home),
+        "PATH": f"{prefix}/bin:{os.defpath}",
+        "AWS_EC2_METADATA_DISABLED": "true",
+    }
     return run_command("bash", "-ec", script, env=environment, cwd=home)
 
 
@@ -57,7 +63,15 @@ def check_python_example(prefix):
 def check_cpp_example(prefix):
     build_directory = prefix.parent / "example"
     source_directory = SOURCE_DIRECTORY / "examples/cpp"
-    run_command("cmake", "-GNinja", "-S", source_directory, "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command(
+        "cmake",
+        "-GNinja",
+        "-S",
+        source_directory,
+        "-B",
+        build_directory,
+        f"-DCMAKE_PREFIX_PATH={prefix}",
+    )
     run_command("cmake", "--build", build_directory)
     assert run_user_script(prefix, "example/publish_and_read") == "Hello from libtidepool\n"
 
@@ -97,7 +111,9 @@ def test_tarball(prefix):
     prefix.mkdir()
     run_command("tar", "-xf", tarball, "--strip-components=1", "-C", prefix)
     shutil.rmtree(prefix.parent / "dist")
-    check_independence_from_build_environment(prefix / "bin/tidepool", prefix / "lib/libtidepool.so")
+    check_independence_from_build_environment(
+        prefix / "bin/tidepool", prefix / "lib/libtidepool.so"
+    )
     check_command_line_example(prefix)
     check_cpp_example(prefix)
 

@@ -73,7 +73,9 @@ def start_ranks(start_process):
             "OMP_NUM_THREADS": "1",
         }
         return [
-            start_process(sys.executable, script, *arguments, environment=environment | {"RANK": str(rank)})
+            start_process(
+                sys.executable, script, *arguments, environment=environment | {"RANK": str(rank)}
+            )
             for rank in range(world_size)
         ]
 

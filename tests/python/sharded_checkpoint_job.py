@@ -10,7 +10,13 @@ from torch.distributed.tensor import Replicate, Shard, distribute_tensor, init_d
 from tidepool.torch import CheckpointReader, CheckpointWriter
 
 # The placement of each tensor when it is saved, and when it is loaded.
-PLACEMENTS = [(Shard(0), Shard(0)), (Shard(0), Shard(1)), (Shard(1), Shard(2)), (Shard(2), Replicate()), (Replicate(), Shard(0))]
+PLACEMENTS = [
+    (Shard(0), Shard(0)),
+    (Shard(0), Shard(1)),
+    (Shard(1), Shard(2)),
+    (Shard(2), Replicate()),
+    (Replicate(), Shard(0)),
+]
 
 
 def main(action, dataset):
@@ -18,7 +24,9 @@ def main(action, dataset):
     mesh = init_device_mesh("cpu", (dist.get_world_size(),))
     torch.manual_seed(0)
     state = {
-        f"tensor-{index}": distribute_tensor(torch.randn(37, 50, 61), mesh, [saved if action == "save" else loaded])
+        f"tensor-{index}": distribute_tensor(
+            torch.randn(37, 50, 61), mesh, [saved if action == "save" else loaded]
+        )
         for index, (saved, loaded) in enumerate(PLACEMENTS)
     }
     if action == "save":

@@ -104,7 +104,9 @@ def test_stream_prefetches_announced_objects(publish_objects, source):
     initial_bytes = source.get_metric("tidepool_source_read_bytes_total")
     stream = version.stream(objects, concurrency=1, prefetch_count=4)
     first_shard = next(stream)
-    wait_until(lambda: source.get_metric("tidepool_source_read_bytes_total") >= initial_bytes + 6 * MIB)
+    wait_until(
+        lambda: source.get_metric("tidepool_source_read_bytes_total") >= initial_bytes + 6 * MIB
+    )
     assert [first_shard, *stream] == list(objects.values())
 
 

@@ -12,7 +12,9 @@ WINDOW_LENGTH = 10
 # Each token is its own index, so a window is identified by its first token.
 SHARDS = np.split(np.arange(1034, dtype=np.uint16), [305, 305, 309, 700])
 WINDOW_STARTS = [
-    int(shard[index]) for shard in SHARDS for index in range(0, len(shard) - WINDOW_LENGTH + 1, WINDOW_LENGTH)
+    int(shard[index])
+    for shard in SHARDS
+    for index in range(0, len(shard) - WINDOW_LENGTH + 1, WINDOW_LENGTH)
 ]
 
 
@@ -60,7 +62,9 @@ def test_order_depends_only_on_seed_and_epoch(version):
 
 
 def test_stride_and_header_select_windows(version):
-    dataset = TokenWindowDataset(version, WINDOW_LENGTH, keys=["shard-0"], stride=9, header_size=14, shuffle=False)
+    dataset = TokenWindowDataset(
+        version, WINDOW_LENGTH, keys=["shard-0"], stride=9, header_size=14, shuffle=False
+    )
     assert get_window_starts(dataset) == list(range(7, 296, 9))
 
 
@@ -74,13 +78,21 @@ def test_ranks_partition_the_epoch(version):
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 def test_persistent_workers_keep_the_order_across_epochs(version, start_method):
     reference, dataset = (TokenWindowDataset(version, WINDOW_LENGTH) for _ in range(2))
-    loader = DataLoader(dataset, batch_size=4, num_workers=2, multiprocessing_context=start_method, persistent_workers=True)
+    loader = DataLoader(
+        dataset,
+        batch_size=4,
+        num_workers=2,
+        multiprocessing_context=start_method,
+        persistent_workers=True,
+    )
     for _ in range(2):
         assert get_window_starts(loader) == get_window_starts(reference)
 
 
 @pytest.mark.parametrize(("old_worker_count", "new_worker_count"), [(0, 2), (3, 0)])
-def test_resume_at_another_world_size_reads_each_sample_once(version, old_worker_count, new_worker_count):
+def test_resume_at_another_world_size_reads_each_sample_once(
+    version, old_worker_count, new_worker_count
+):
     window_starts, states = [], []
     for dataset in make_rank_datasets(version, 2):
         loader = DataLoader(dataset, batch_size=4, num_workers=old_worker_count)
@@ -91,7 +103,9 @@ def test_resume_at_another_world_size_reads_each_sample_once(version, old_worker
     for dataset in make_rank_datasets(version, 3, drop_last=False):
         dataset.load_state_dict(states[0])
         dataset.set_epoch(0)
-        window_starts += get_window_starts(DataLoader(dataset, batch_size=5, num_workers=new_worker_count))
+        window_starts += get_window_starts(
+            DataLoader(dataset, batch_size=5, num_workers=new_worker_count)
+        )
     assert sorted(window_starts) == WINDOW_STARTS
 
 
@@ -114,7 +128,9 @@ def test_state_of_other_content_or_seed_is_refused(version, publish_objects):
 
 def test_shard_dataset_yields_each_object(version):
     shards = list(DataLoader(ShardDataset(version), batch_size=None, num_workers=2))
-    assert sorted(shards) == [(f"shard-{index}", shard.tobytes()) for index, shard in enumerate(SHARDS)]
+    assert sorted(shards) == [
+        (f"shard-{index}", shard.tobytes()) for index, shard in enumerate(SHARDS)
+    ]
 
 
 @pytest.mark.parametrize(

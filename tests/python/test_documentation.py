@@ -9,7 +9,9 @@ from tests.support.documentation import extract_example
 
 @pytest.mark.parametrize("page", ["python.md", "fsspec.md", "pytorch.md"])
 def test_python_example_runs(page, tmp_path):
-    subprocess.run([sys.executable, "-c", extract_example(page, "python")], check=True, cwd=tmp_path)
+    subprocess.run(
+        [sys.executable, "-c", extract_example(page, "python")], check=True, cwd=tmp_path
+    )
 
 
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")

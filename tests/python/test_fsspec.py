@@ -42,7 +42,9 @@ class TestAbstractGet(abstract.AbstractGetTests, abstract.AbstractFixtures):
         return publish_scenario(local_glob_edge_cases_files)
 
     @pytest.fixture
-    def fs_dir_and_file_with_same_name_prefix(self, publish_scenario, local_dir_and_file_with_same_name_prefix):
+    def fs_dir_and_file_with_same_name_prefix(
+        self, publish_scenario, local_dir_and_file_with_same_name_prefix
+    ):
         return publish_scenario(local_dir_and_file_with_same_name_prefix)
 
     @pytest.fixture
@@ -59,7 +61,9 @@ def test_url_opens_in_text_mode(dataset, publish_objects):
 def test_listing_and_metadata(file_system, dataset, publish_objects):
     version = publish_objects({"a": b"123", "marker/": b"", "nested/b": b""})
     assert dataset in file_system.ls("tidepool://", detail=False)
-    assert file_system.ls(f"{dataset}/", detail=False) == [f"{dataset}/{name}" for name in ("a", "marker", "nested")]
+    assert file_system.ls(f"{dataset}/", detail=False) == [
+        f"{dataset}/{name}" for name in ("a", "marker", "nested")
+    ]
     assert file_system.ls(f"{dataset}/a") == [file_system.info(f"{dataset}/a")]
     assert file_system.ls(f"{dataset}/marker") == []
     assert file_system.du(dataset) == 3
@@ -105,7 +109,9 @@ def test_download_stays_inside_output_directory(file_system, dataset, publish_ob
     publish_objects({"../outside": b"1", "a/../../outside": b"2", "a/inside": b"3", "a//b": b"4"})
     with pytest.warns(UserWarning, match="not a valid path"):
         file_system.get(dataset, str(tmp_path / "output"), recursive=True)
-    assert [path for path in tmp_path.rglob("*") if path.is_file()] == [tmp_path / "output/a/inside"]
+    assert [path for path in tmp_path.rglob("*") if path.is_file()] == [
+        tmp_path / "output/a/inside"
+    ]
     assert file_system.cat_file(f"{dataset}/a//b") == b"4"
 
 
@@ -115,7 +121,12 @@ def test_pyarrow_reads_partitioned_parquet(file_system, client, dataset):
         for split in ("test", "train"):
             with draft.open(f"table/split={split}/0.parquet") as file:
                 pq.write_table(table, file, row_group_size=5000)
-    actual = pq.read_table(f"{dataset}@1/table", filesystem=file_system, columns=["id", "text"], filters=[("split", "=", "train")])
+    actual = pq.read_table(
+        f"{dataset}@1/table",
+        filesystem=file_system,
+        columns=["id", "text"],
+        filters=[("split", "=", "train")],
+    )
     assert actual.equals(table)
 
 

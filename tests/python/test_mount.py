@@ -35,7 +35,9 @@ def mount_version(cluster, mountpoint):
         yield start_mount
 
 
-def test_tree_is_identical_and_works_with_tar(cluster, dataset, mount_version, mountpoint, tmp_path):
+def test_tree_is_identical_and_works_with_tar(
+    cluster, dataset, mount_version, mountpoint, tmp_path
+):
     objects = {"large": make_bytes(9 * MIB + 1), "a/b/empty": b"", "a/ü x\n": b"1", "a.txt": b"2"}
     cluster.publish(dataset, objects)
     mount_version(dataset)
@@ -51,7 +53,9 @@ def test_memory_maps_work(cluster, dataset, mount_version, mountpoint):
     cluster.publish(dataset, {"tokens": tokens, "weights": safetensors.numpy.save(weights)})
     mount_version(dataset)
     indexes = np.random.default_rng(0).integers(len(tokens), size=1000)
-    assert np.array_equal(np.memmap(mountpoint / "tokens", np.uint16, "r")[indexes], tokens[indexes])
+    assert np.array_equal(
+        np.memmap(mountpoint / "tokens", np.uint16, "r")[indexes], tokens[indexes]
+    )
     np.testing.assert_equal(safetensors.numpy.load_file(mountpoint / "weights"), weights)
 
 
@@ -60,10 +64,14 @@ def test_hundreds_of_files_are_read_at_once(cluster, dataset, mount_version, mou
     cluster.publish(dataset, objects)
     mount_version(dataset)
     with ThreadPoolExecutor(len(objects)) as executor:
-        assert all(executor.map(lambda key: (mountpoint / key).read_bytes() == objects[key], objects))
+        assert all(
+            executor.map(lambda key: (mountpoint / key).read_bytes() == objects[key], objects)
+        )
 
 
-def test_listing_spans_pages_and_omits_keys_that_are_not_paths(publish_objects, mount_version, mountpoint):
+def test_listing_spans_pages_and_omits_keys_that_are_not_paths(
+    publish_objects, mount_version, mountpoint
+):
     # The names sort between "a" and "a/", so those two are on different pages.
     valid_keys = [*(f"a.{index}" for index in range(2500)), "a/b", "b/c"]
     invalid_keys = ["a", "b", "../outside", "/absolute", "b//c", "b/.", "x" * 256]
@@ -80,7 +88,9 @@ def test_writes_are_refused(cluster, dataset, mount_version, mountpoint):
             modify()
 
 
-def test_version_stays_pinned_until_the_mount_ends(cluster, client, dataset, mount_version, mountpoint):
+def test_version_stays_pinned_until_the_mount_ends(
+    cluster, client, dataset, mount_version, mountpoint
+):
     cluster.publish(dataset, {"a": b"old"})
     process = mount_version(f"{dataset}@latest")
     cluster.publish(dataset, {"a": b"newer", "b": b""})

@@ -44,7 +44,9 @@ def count_pins(client, dataset):
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn", "forkserver"])
-def test_child_reads_the_deleted_version_of_its_parent(client, version, publish_objects, start_method):
+def test_child_reads_the_deleted_version_of_its_parent(
+    client, version, publish_objects, start_method
+):
     publish_objects({"data": b"newer"})
     client.delete_version(version.info.path)
     client.collect_garbage()
@@ -89,7 +91,9 @@ def test_fork_during_reads_disturbs_neither_process(client, version):
         readers = [executor.submit(read_until_finished) for _ in range(3)]
         try:
             for _ in range(20):
-                child = multiprocessing.get_context("fork").Process(target=read_and_close, daemon=True)
+                child = multiprocessing.get_context("fork").Process(
+                    target=read_and_close, daemon=True
+                )
                 child.start()
                 child.join(60)
                 assert child.exitcode == 0
@@ -110,7 +114,9 @@ def test_unpickling_a_released_deleted_version_raises(client, version, publish_o
 
 def test_killed_process_leaves_no_pin_or_shared_memory(client, version, start_process):
     version.close()
-    script = "import sys, tidepool; v = tidepool.open(sys.argv[1]); input(f'{len(v.read('data'))}\\n')"
+    script = (
+        "import sys, tidepool; v = tidepool.open(sys.argv[1]); input(f'{len(v.read('data'))}\\n')"
+    )
     process = start_process(sys.executable, "-c", script, version.dataset)
     assert int(process.stdout.readline()) == len(CONTENT)
     assert count_pins(client, version.dataset) == 1
@@ -135,7 +141,9 @@ def test_client_in_a_container_needs_only_the_socket(start_cluster, start_proces
     socket_path = Path(config["node_socket"])
     for shard_socket in filter(Path.is_socket, socket_path.parent.iterdir()):
         (tmp_path / shard_socket.name).hardlink_to(shard_socket)
-    (tmp_path / "client.toml").write_text(f"metadata = {config['metadata']}\nnode_socket = '/tmp/{socket_path.name}'\n")
+    (tmp_path / "client.toml").write_text(
+        f"metadata = {config['metadata']}\nnode_socket = '/tmp/{socket_path.name}'\n"
+    )
     tmp_path.chmod(0o755)
 
     namespaces = ["unshare", "--pid", "--mount", "--ipc", "--mount-proc", "--kill-child"]
@@ -145,7 +153,9 @@ def test_client_in_a_container_needs_only_the_socket(start_cluster, start_proces
     assert memory_bytes >= len(CONTENT)
 
     # Once the pin of another dead process is gone, the node has also checked the container's.
-    script = "import os, sys, tidepool; v = tidepool.open('tokens', config=sys.argv[1]); os._exit(0)"
+    script = (
+        "import os, sys, tidepool; v = tidepool.open('tokens', config=sys.argv[1]); os._exit(0)"
+    )
     assert start_process(sys.executable, "-c", script, cluster.client_config).wait() == 0
     wait_until(lambda: count_pins(client, "tokens") < 2)
     client.delete_version("tokens@1")

@@ -22,7 +22,15 @@ def version(publish_objects):
 
 @pytest.mark.parametrize(
     ("offset", "length"),
-    [(0, None), (1, 0), (16383, 2), (1000, 3 << 20), (len(CONTENT) - 5, 100), (7, 1 << 60), (len(CONTENT), None)],
+    [
+        (0, None),
+        (1, 0),
+        (16383, 2),
+        (1000, 3 << 20),
+        (len(CONTENT) - 5, 100),
+        (7, 1 << 60),
+        (len(CONTENT), None),
+    ],
 )
 def test_read_returns_range_clamped_to_object(version, offset, length):
     assert version.read("data", offset=offset, length=length) == CONTENT[offset:][:length]
@@ -122,7 +130,13 @@ def test_keys_are_opaque(publish_objects):
     assert version.read_many(keys) == [ascii(key).encode() for key in keys]
 
 
-@settings(derandomize=True, deadline=None, max_examples=50, database=None, suppress_health_check=list(HealthCheck))
+@settings(
+    derandomize=True,
+    deadline=None,
+    max_examples=50,
+    database=None,
+    suppress_health_check=list(HealthCheck),
+)
 @given(st.lists(st.tuples(st.integers(0, len(CONTENT) + 9), st.integers(-1, 70000)), max_size=8))
 def test_file_behaves_like_bytes_io(version, operations):
     reference = io.BytesIO(CONTENT)
