@@ -229,10 +229,13 @@ Task<Result<Message>> FetchService::HandleRepair(ServerCall& call) {
 }
 
 Task<Result<Message>> FetchService::HandleLocalHits(ServerCall& call) {
-  const auto report = Deserialize<wire::LocalHitReportT>(call.request().header.span());
+  const auto report = ParseHitReport(call.request().header.span());
   if (!report) co_return std::unexpected(report.error());
-  for (const wire::ChunkKeyValue& value : report->keys) {
-    const ChunkKey key{value.high(), value.low()};
+  context_.stats.delivered_bytes(Tier::kMemory).Add(report->byte_count);
+  if (context_.activity != nullptr) {
+    context_.activity->RecordLocalHits(context_.clock.Now(), report->byte_count);
+  }
+  for (const ChunkKey& key : report->keys) {
     context_.cache->RecordSharedMemoryHit(key);
     local_reader_.RecordRead(key, ~BlockMask{0});
   }

@@ -7,6 +7,22 @@
 #include "read/tier.h"
 
 namespace tidepool {
+namespace {
+
+template <typename T>
+std::vector<uint8_t> PackValues(std::span<const T> values) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
+  return {bytes, bytes + values.size_bytes()};
+}
+
+template <typename T>
+std::vector<T> UnpackValues(const std::vector<uint8_t>& bytes) {
+  std::vector<T> values(bytes.size() / sizeof(T));
+  std::copy_n(bytes.data(), values.size() * sizeof(T), reinterpret_cast<uint8_t*>(values.data()));
+  return values;
+}
+
+}  // namespace
 
 wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk) {
   return {.blob_store = chunk.blob.store,
@@ -14,7 +30,7 @@ wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk) {
           .blob_version = chunk.blob.version,
           .offset = chunk.offset,
           .length = chunk.length,
-          .checksums = chunk.checksums,
+          .checksums = PackValues(std::span(chunk.checksums)),
           .is_metadata = chunk.kind == ChunkKind::kMetadata,
           .dataset_id = chunk.dataset_id,
           .version = chunk.version,
@@ -26,7 +42,7 @@ Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor) {
                              std::move(descriptor.blob_version)},
                     .offset = descriptor.offset,
                     .length = descriptor.length,
-                    .checksums = std::move(descriptor.checksums),
+                    .checksums = UnpackValues<uint64_t>(descriptor.checksums),
                     .kind = descriptor.is_metadata ? ChunkKind::kMetadata : ChunkKind::kData,
                     .dataset_id = descriptor.dataset_id,
                     .version = descriptor.version,
@@ -82,6 +98,18 @@ Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk) {
                      reply->tier);
   }
   return reply;
+}
+
+Buffer SerializeHitReport(const LocalHitReport& report) {
+  return Serialize(wire::LocalHitReportT{.keys = PackValues(std::span(report.keys)),
+                                         .byte_count = report.byte_count});
+}
+
+Result<LocalHitReport> ParseHitReport(ByteView header) {
+  return Deserialize<wire::LocalHitReportT>(header).transform(
+      [](const wire::LocalHitReportT& report) {
+        return LocalHitReport{UnpackValues<ChunkKey>(report.keys), report.byte_count};
+      });
 }
 
 }  // namespace tidepool

@@ -45,6 +45,14 @@ Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now);
 // Validates the block range and tier of the reply against `chunk`.
 Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk);
 
+struct LocalHitReport {
+  std::vector<ChunkKey> keys;
+  uint64_t byte_count = 0;
+};
+
+Buffer SerializeHitReport(const LocalHitReport& report);
+Result<LocalHitReport> ParseHitReport(ByteView header);
+
 inline BlockRange GetReplyBlocks(const wire::FetchReplyT& reply) {
   return {reply.first_block, uint32_t{reply.first_block} + reply.block_count};
 }

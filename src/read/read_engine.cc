@@ -99,16 +99,19 @@ Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgen
   co_return co_await RunWithoutPayload(context, *chunk, *host, std::move(request), timeout);
 }
 
-void ReadEngine::ReportLocalHits(std::span<const ChunkKey> keys) {
+void ReadEngine::ReportLocalHits(std::span<const ChunkKey> keys, uint64_t byte_count) {
   ReadContext& context = components_->context;
-  std::map<Address, wire::LocalHitReportT> reports;
+  std::map<Address, LocalHitReport> reports;
   for (const ChunkKey& key : keys) {
     if (const auto host = context.router.FindHostNodeHop(key)) {
-      reports[host->address].keys.emplace_back(key.high, key.low);
+      reports[host->address].keys.push_back(key);
     }
   }
+  if (const auto host = context.router.FindHostNodeHop(keys.empty() ? ChunkKey() : keys.front())) {
+    reports[host->address].byte_count = byte_count;
+  }
   for (const auto& [address, report] : reports) {
-    context.SendHint(address, kReportLocalHitsMethod, Serialize(report));
+    context.SendHint(address, kReportLocalHitsMethod, SerializeHitReport(report));
   }
 }
 

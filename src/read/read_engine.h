@@ -83,8 +83,8 @@ class ReadEngine {
   Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency);
 
   // Tells the host's node that these chunks were read from its shared memory, so that it releases
-  // their prefetch buffers.
-  void ReportLocalHits(std::span<const ChunkKey> keys);
+  // their prefetch buffers. `byte_count` is added to the node's count of memory hits.
+  void ReportLocalHits(std::span<const ChunkKey> keys, uint64_t byte_count = 0);
 
   // Makes the owner of `chunk` fetch it, without sending the bytes here.
   Task<Status> Warm(ChunkPtr chunk);

@@ -292,6 +292,10 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
                                   {"stall_ms", (now - stall_start) / 1ms},
                                   {"age_ms", (now - start_time_) / 1ms},
                                   {"skips_to_source", now >= source_time}});
+  if (now >= failover_time &&
+      context_.rpc.GetProgress(latest.hop.address).last_receive_time <= stall_start) {
+    context_.peer_health.Suspect(latest.hop.address);
+  }
   if (now >= source_time) SkipToSource();
   StartNextAttempt();
   return now;
