@@ -6,6 +6,7 @@
 
 #include "base/serialization.h"
 #include "cache/chunk_cache.h"
+#include "read/activity.h"
 #include "read/source_read.h"
 
 namespace tidepool {
