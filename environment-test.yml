@@ -29,5 +29,4 @@ dependencies:
   - minio-server>=2025
   - rclone>=1.70
   - shellcheck>=0.10
-  - prometheus>=2.34
   - wrk=4.*

@@ -29,6 +29,8 @@ struct Quantity {
 
 std::string_view TrimWhitespace(std::string_view text) {
   constexpr std::string_view kWhitespace = " \t\r\n";
+  constexpr std::string_view kNoBreakSpace = "\u00a0";  // Precedes the unit in pasted text.
+  if (text.starts_with(kNoBreakSpace)) text.remove_prefix(kNoBreakSpace.size());
   const size_t begin = text.find_first_not_of(kWhitespace);
   if (begin == std::string_view::npos) return {};
   return text.substr(begin, text.find_last_not_of(kWhitespace) - begin + 1);

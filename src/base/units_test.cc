@@ -8,7 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(UnitsTest, ParsesBinaryAndDecimalSizes) {
-  for (const char* text : {"64 MiB", "64MiB", "64mib", " 64 Mi ", "67108864", "0.0625 GiB"}) {
+  for (const char* text :
+       {"64 MiB", "64MiB", "64mib", "64\u00a0MiB", " 64 Mi ", "67108864", "0.0625 GiB"}) {
     EXPECT_EQ(ParseSize(text), 64 * kMiB) << text;
   }
   for (const char* text : {"64MB", "64 mb", "64000 kB", "64e6", "64000000 bytes"}) {

@@ -24,6 +24,8 @@
 namespace tidepool {
 namespace {
 
+constexpr std::chrono::seconds kConnectTimeout{5};
+
 std::atomic<bool> is_interrupted = false;
 
 // docs/cli.md lists these codes.
@@ -115,22 +117,26 @@ void AddJsonFlag(CLI::App& command, bool& is_json) {
 bool IsInterrupted() { return is_interrupted; }
 
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
-                           std::function<Status(const ClientContext&)> action) {
+                           std::function<Status(const ClientContext&)> action,
+                           ClientOptions options) {
   struct Arguments {
-    std::string config_path;
+    ClientOptions options;
     bool is_json = false;
   };
-  auto arguments = std::make_shared<Arguments>();
+  options.is_interrupted = IsInterrupted;
+  options.connect_timeout = kConnectTimeout;
+  auto arguments = std::make_shared<Arguments>(std::move(options));
   CLI::App& command = *parent.add_subcommand(std::move(name), std::move(description));
   command
-      .add_option("-c,--config", arguments->config_path,
+      .add_option("-c,--config", arguments->options.config_path,
                   "The client.toml (default: $TIDEPOOL_CONFIG, or the cluster of 'tidepool up')")
       ->type_name("FILE");
   AddJsonFlag(command, arguments->is_json);
   SetAction(command, [arguments, action = std::move(action)] {
     InstallInterruptHandler();
-    return Client::Connect({.config_path = arguments->config_path, .is_interrupted = IsInterrupted})
-        .and_then([&](const Client& client) { return action({client, arguments->is_json}); });
+    return Client::Connect(arguments->options).and_then([&](const Client& client) {
+      return action({client, arguments->is_json});
+    });
   });
   return command;
 }
@@ -155,14 +161,15 @@ Status RunWithVersion(const ClientContext& context, const std::string& path, con
 }
 
 CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,
-                            VersionAction action) {
+                            VersionAction action, ClientOptions options) {
   auto path = std::make_shared<std::string>();
   auto pin = std::make_shared<std::string>();
-  CLI::App& command =
-      AddClientCommand(parent, std::move(name), std::move(description),
-                       [path, pin, action = std::move(action)](const ClientContext& context) {
-                         return RunWithVersion(context, *path, *pin, action);
-                       });
+  CLI::App& command = AddClientCommand(
+      parent, std::move(name), std::move(description),
+      [path, pin, action = std::move(action)](const ClientContext& context) {
+        return RunWithVersion(context, *path, *pin, action);
+      },
+      std::move(options));
   command.add_option("PATH", *path, "DATASET[@VERSION][/KEY]; VERSION is a number or 'latest'")
       ->required();
   command.add_option("--pin", *pin, "Use the version of this named pin")->type_name("NAME");

@@ -39,7 +39,8 @@ struct ClientContext {
 
 // Adds a subcommand that has --config and --json, and runs `action` with a client of that cluster.
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
-                           std::function<Status(const ClientContext&)> action);
+                           std::function<Status(const ClientContext&)> action,
+                           ClientOptions options = {});
 
 // Parses "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
 Result<DatasetPath> ParseVersionArgument(std::string_view text);
@@ -59,6 +60,6 @@ Status RunWithVersion(const ClientContext& context, const std::string& path, con
 
 // Like AddClientCommand, with the arguments of RunWithVersion.
 CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,
-                            VersionAction action);
+                            VersionAction action, ClientOptions options = {});
 
 }  // namespace tidepool

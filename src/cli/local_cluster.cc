@@ -113,7 +113,7 @@ Result<ClusterLayout> ConfigureCluster(const fs::path& directory,
   } else if (settings.source.starts_with('/')) {
     fs::create_directories(settings.source);
   }
-  const ClusterLayout layout(directory, settings);
+  ClusterLayout layout(directory, settings);
   return previous_files.and_then(std::bind_front(WriteClusterFiles, layout)).transform([&] {
     return layout;
   });

@@ -161,12 +161,14 @@ Status RunWarm(const VersionContext& context, const ObjectSelection& selection) 
 
 CLI::App& AddSelectionCommand(
     CLI::App& app, std::string name, std::string description,
-    std::function<Status(const VersionContext&, const ObjectSelection&)> action) {
+    std::function<Status(const VersionContext&, const ObjectSelection&)> action,
+    ClientOptions options = {}) {
   const auto run = [action = std::move(action)](const VersionContext& context) {
     return ObjectSelection::Resolve(context.version, context.key)
         .and_then(std::bind_front(action, context));
   };
-  return *AddVersionCommand(app, std::move(name), std::move(description), run).group(kDataGroup);
+  return *AddVersionCommand(app, std::move(name), std::move(description), run, std::move(options))
+              .group(kDataGroup);
 }
 
 }  // namespace
@@ -191,7 +193,8 @@ void AddReadCommands(CLI::App& app) {
   get.footer(
       "Examples:\n  tidepool get tokens@3 ./tokens\n  tidepool get model/rank-0.bin weights.bin");
 
-  AddSelectionCommand(app, "verify", "Read objects and check every checksum", RunVerify)
+  AddSelectionCommand(app, "verify", "Check objects in the source tier against their checksums",
+                      RunVerify, {.bypasses_caches = true})
       .footer("Example:\n  tidepool verify tokens@3");
   AddSelectionCommand(app, "warm", "Load objects into the cluster's caches", RunWarm)
       .footer("Example:\n  tidepool warm tokens@3/validation/");

@@ -27,10 +27,10 @@ def wait_until(predicate, timeout_s=60):
     return value
 
 
-def run_tidepool(*arguments, exit_code=0, environment=None, **options):
+def run_tidepool(*arguments, exit_code=0, environment=None, command_prefix=(), **options):
     """Runs a command and checks `exit_code` unless it is None. stdout is bytes, stderr is text."""
     result = subprocess.run(
-        ["tidepool", *map(str, arguments)],
+        [*command_prefix, "tidepool", *map(str, arguments)],
         env=os.environ | (environment or {}),
         stdin=subprocess.DEVNULL,
         capture_output=True,
@@ -181,6 +181,9 @@ class Cluster:
         with tempfile.TemporaryDirectory() as directory:
             write_tree(Path(directory), objects)
             return self.run_json("publish", dataset, directory, *arguments, **options)["version"]
+
+    def list_versions(self, dataset):
+        return [entry["version"] for entry in self.run_json("ls", dataset, "--versions")]
 
     def check_logs(self):
         for process in self.processes.values():

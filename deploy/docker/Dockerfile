@@ -1,0 +1,18 @@
+# Every role, etcd included, in one image. From the repository's root:
+#   ./dev package --only tarball
+#   docker build --file deploy/docker/Dockerfile --tag tidepool:0.1.0 dist
+FROM debian:12-slim
+
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --uid 7400 --user-group tidepool
+
+RUN --mount=type=bind,target=/dist \
+    mkdir /opt/tidepool \
+    && tar --extract --file /dist/tidepool-*.tar.gz --directory /opt/tidepool --strip-components 1
+
+ENV PATH=/opt/tidepool/bin:$PATH SSL_CERT_FILE=/etc/ssl/certs/ca-certificates.crt
+USER 7400:7400
+ENTRYPOINT ["tidepool"]
+CMD ["--help"]

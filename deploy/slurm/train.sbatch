@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Trains the example model on hosts that each run a Tidepool node. Submit it from the repository's
+# root: sbatch deploy/slurm/train.sbatch [TRAINING_ARGUMENTS]
+#SBATCH --job-name=tidepool-train
+#SBATCH --nodes=4
+#SBATCH --ntasks-per-node=2
+#SBATCH --requeue
+set -euo pipefail
+
+export TIDEPOOL_CONFIG=${TIDEPOOL_CONFIG:-/etc/tidepool/client.toml}
+export MASTER_ADDR=$SLURMD_NODENAME MASTER_PORT=29500 WORLD_SIZE=$SLURM_NTASKS
+
+# A requeued job keeps its id, so it finds this pin and reads the same version as before.
+pin=slurm-$SLURM_JOB_ID
+version=$(tidepool pin create corpus@latest "$pin" --json |
+  python -c 'import json, sys; print(json.load(sys.stdin)["version"])')
+
+# shellcheck disable=SC2016 # Each task expands its own SLURM_PROCID.
+srun --kill-on-bad-exit bash -c 'RANK=$SLURM_PROCID exec "$@"' bash \
+  python examples/train_language_model.py --corpus "corpus@$version" \
+  --checkpoints "model-$SLURM_JOB_ID" "$@"
+
+tidepool pin release corpus "$pin"

@@ -1,0 +1,119 @@
+"""`tidepool pin`, `delete`, `retention`, `gc` and `recover`."""
+
+import shutil
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.trees import MIB, make_bytes
+
+CONTENT = make_bytes(2 * MIB)
+
+
+def get_source_size(cluster):
+    files = (cluster.processes["source"].directory / "data").rglob("*")
+    return sum(path.stat().st_size for path in files if path.is_file())
+
+
+def test_named_pin_keeps_its_version_until_released(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("model", {"weights": CONTENT})
+    assert cluster.run_json("pin", "create", "model@latest", "run-42")["version"] == 1
+    cluster.publish("model", {"weights": b"new"})
+    assert cluster.run_json("pin", "create", "model", "run-42")["version"] == 1
+    cluster.run("pin", "create", "model@2", "run-42", exit_code=5)
+
+    cluster.run("delete", "model@1")
+    cluster.run("cat", "model@1/weights", exit_code=3)
+    assert cluster.run_json("gc")["freed_bytes"] == 0
+    assert cluster.run("cat", "model/weights", "--pin", "run-42").stdout == CONTENT
+
+    cluster.run("pin", "release", "model", "run-42")
+    assert cluster.run_json("gc", "--dry-run")["freed_bytes"] >= len(CONTENT)
+    assert get_source_size(cluster) >= len(CONTENT)
+    assert cluster.run_json("gc")["version_count"] == 1
+    assert get_source_size(cluster) < len(CONTENT)
+    assert cluster.run("cat", "model/weights").stdout == b"new"
+
+
+def test_mistyped_pin_name_is_an_error_and_creates_no_pin(cluster, dataset):
+    cluster.publish(dataset, {"key": b"1"})
+    assert "typo" in cluster.run("cat", f"{dataset}/key", "--pin", "typo", exit_code=3).stderr
+    cluster.run("pin", "release", dataset, "typo", exit_code=3)
+    assert cluster.run_json("pin", "list", dataset) == []
+
+
+def test_process_pin_ends_when_its_reader_is_killed(cluster, dataset):
+    cluster.publish(dataset, {"weights": CONTENT})
+    with cluster.spawn("cat", f"{dataset}/weights") as reader:
+        reader.stdout.read(1)
+        (pin,) = cluster.run_json("pin", "list", dataset)
+        assert str(reader.pid) in pin["holder"]
+        reader.kill()
+    wait_until(lambda: cluster.run_json("pin", "list", dataset) == [])
+
+
+def test_pin_of_a_lost_host_is_stale_until_an_operator_releases_it(start_cluster):
+    cluster = start_cluster(host_count=2)
+    cluster.publish("model", {"weights": CONTENT})
+    with cluster.spawn("cat", "model/weights", "--config", cluster.get_client_config(1)) as reader:
+        reader.stdout.read(1)
+        cluster.processes["host-1"].kill()
+        reader.kill()
+
+    (pin,) = wait_until(lambda: cluster.run_json("pin", "list", "--stale"))
+    assert pin["held_bytes"] == len(CONTENT)
+    cluster.run("pin", "release", "--host", "host-1")
+    assert cluster.run_json("pin", "list") == []
+
+
+@pytest.mark.parametrize(
+    ("suffix", "exit_code"), [("", 2), ("@latest", 2), ("@1/key", 2), ("@2", 3)]
+)
+def test_delete_requires_exactly_an_existing_version(cluster, dataset, suffix, exit_code):
+    cluster.publish(dataset, {"key": b"1"})
+    cluster.run("delete", dataset + suffix, exit_code=exit_code)
+    assert cluster.run("cat", f"{dataset}@1/key").stdout == b"1"
+
+
+def test_collection_keeps_the_blobs_that_a_child_version_shares(cluster, dataset):
+    cluster.publish(dataset, {"shared": CONTENT})
+    cluster.publish(dataset, {"added": b"1"}, "--base", "latest")
+    cluster.run("delete", f"{dataset}@1")
+    cluster.run("gc")
+    assert cluster.run_json("verify", dataset)["object_count"] == 2
+
+
+def test_retention_keeps_the_newest_versions(cluster, dataset):
+    for _ in range(3):
+        cluster.publish(dataset, {"key": b"1"})
+    cluster.run("retention", dataset, "--keep", "0", exit_code=2)
+    cluster.run("retention", dataset, "--keep", "2")
+    wait_until(lambda: cluster.list_versions(dataset) == [2, 3])
+    cluster.publish(dataset, {"key": b"1"})
+    wait_until(lambda: cluster.list_versions(dataset) == [3, 4])
+
+    cluster.run("retention", dataset, "--keep", "all")
+    cluster.publish(dataset, {"key": b"1"})
+    cluster.run("gc")
+    assert cluster.list_versions(dataset) == [3, 4, 5]
+
+
+def test_recover_rebuilds_the_catalog_after_every_etcd_disk_is_lost(start_cluster):
+    cluster = start_cluster(host_count=1)
+    for content in (b"1", b"2", b"3"):
+        cluster.publish("model", {"weights": content})
+    cluster.run("pin", "create", "model@1", "run-42")
+    cluster.run("delete", "model@3")
+    cluster.stop()
+    for member in cluster.get_processes("etcd"):
+        shutil.rmtree(member.directory / "data")
+
+    cluster.start()
+    assert cluster.run_json("status", exit_code=5)["needs_recovery"]
+    assert "recover" in cluster.run("gc", exit_code=None).stderr
+    cluster.run("recover")
+
+    assert cluster.list_versions("model") == [1, 2]
+    assert cluster.run("cat", "model/weights", "--pin", "run-42").stdout == b"1"
+    assert cluster.publish("model", {"weights": b"4"}) > 3

@@ -1,0 +1,184 @@
+"""`tidepool ls`, `cat`, `get`, `plan`, `warm` and `verify`."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from tests.support.trees import KIB, MIB, make_bytes, read_tree
+
+SHARD = make_bytes(5 * MIB + 17)
+OBJECTS = {
+    "empty": b"",
+    "train/a/deep": b"deep",
+    "train/shard": SHARD,
+    "training-notes": b"notes",
+    "z\x1b[2J\nforged": b"z",
+}
+
+
+@pytest.fixture(scope="module")
+def tokens(cluster):
+    return f"read-tokens@{cluster.publish('read-tokens', OBJECTS)}"
+
+
+def test_ls_lists_datasets_versions_and_objects(cluster, dataset):
+    cluster.publish(dataset, {"a": b"1"})
+    cluster.publish(dataset, OBJECTS)
+
+    (entry,) = (entry for entry in cluster.run_json("ls") if entry["dataset"] == dataset)
+    assert (entry["latest_version"], entry["version_count"]) == (2, 2)
+    versions = cluster.run_json("ls", dataset, "--versions")
+    assert [version["object_count"] for version in versions] == [1, len(OBJECTS)]
+    listed = [(entry["key"], entry["size"]) for entry in cluster.run_json("ls", f"{dataset}/")]
+    assert listed == [(key, len(content)) for key, content in OBJECTS.items()]
+    assert f"{dataset}@2".encode() in cluster.run("ls", dataset, "--versions").stdout
+
+
+def test_ls_groups_keys_by_delimiter(cluster, tokens):
+    entries = cluster.run_json("ls", f"{tokens}/train/", "--delimiter", "/")
+    assert [entry.get("prefix") or entry["key"] for entry in entries] == ["train/a/", "train/shard"]
+
+
+def test_ls_lists_more_than_one_page(cluster, dataset):
+    keys = [f"{index:05}" for index in range(2500)]
+    cluster.publish(dataset, dict.fromkeys(keys, b"x"))
+    assert [entry["key"] for entry in cluster.run_json("ls", dataset)] == keys
+
+
+def test_ls_escapes_control_characters(cluster, tokens):
+    output = cluster.run("ls", tokens).stdout
+    assert len(output.splitlines()) == len(OBJECTS)
+    assert b"\x1b" not in output
+
+
+@pytest.mark.parametrize(
+    ("byte_range", "start", "stop"),
+    [("0-0", 0, 1), ("16383-16384", 16383, 16385), ("1MiB-", MIB, None), ("-100", -100, None)],
+)
+def test_cat_returns_the_range(cluster, tokens, byte_range, start, stop):
+    output = cluster.run("cat", f"{tokens}/train/shard", "--range", byte_range).stdout
+    assert output == SHARD[start:stop]
+
+
+def test_cat_returns_whole_objects(cluster, tokens):
+    assert cluster.run("cat", f"tidepool://{tokens}/train/shard", host=1).stdout == SHARD
+    assert cluster.run("cat", f"{tokens}/empty").stdout == b""
+
+
+@pytest.mark.parametrize("byte_range", ["9-5", "5", "a-b", "1-2-3", f"0-{len(SHARD)}", "1GiB-"])
+def test_cat_rejects_a_bad_range(cluster, tokens, byte_range):
+    result = cluster.run("cat", f"{tokens}/train/shard", "--range", byte_range, exit_code=2)
+    assert byte_range in result.stderr
+    assert result.stdout == b""
+
+
+def test_cat_into_a_closed_pipe_is_silent_and_releases_its_pin(cluster, dataset):
+    cluster.publish(dataset, {"shard": SHARD})
+    with cluster.spawn("cat", f"{dataset}/shard") as reader:
+        assert reader.stdout.read(10) == SHARD[:10]
+        reader.stdout.close()
+        assert reader.stderr.read() == b""
+    assert reader.returncode == 141
+    assert cluster.run_json("pin", "list", dataset) == []
+
+
+def test_cat_reports_a_full_output_device(cluster, tokens):
+    with Path("/dev/full").open("wb") as full:
+        reader = cluster.spawn("cat", f"{tokens}/training-notes", stdout=full)
+    assert b"No space left" in reader.communicate()[1]
+    assert reader.returncode != 0
+
+
+@pytest.mark.parametrize("command", ["ls", "cat", "get", "plan", "warm", "verify"])
+@pytest.mark.parametrize(
+    ("path", "message"),
+    [
+        ("absent/empty", "absent"),
+        ("read-tokens@99/empty", "version 99"),
+        ("read-tokens/nothing", "nothing"),
+    ],
+)
+def test_missing_dataset_version_or_key_is_named(cluster, tokens, tmp_path, command, path, message):
+    result = cluster.run(command, path, "--json", exit_code=3, cwd=tmp_path)
+    error = json.loads(result.stderr)["error"]
+    assert (error["code"], error["is_retryable"]) == ("not_found", False)
+    assert message in error["message"]
+    assert result.stdout == b""
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("key", "output", "expected"),
+    [
+        ("train/shard", "renamed", {"renamed": SHARD}),
+        ("train/shard", "new/", {"new/shard": SHARD}),
+        ("train/shard", ".", {"shard": SHARD}),
+        ("train", "out", {"out/a/deep": b"deep", "out/shard": SHARD}),
+        ("train/", "out/", {"out/a/deep": b"deep", "out/shard": SHARD}),
+    ],
+)
+def test_get_maps_keys_to_files(cluster, tokens, tmp_path, key, output, expected):
+    cluster.run("get", f"{tokens}/{key}", output, cwd=tmp_path)
+    assert read_tree(tmp_path) == expected
+
+
+def test_get_does_not_follow_links_out_of_the_output_directory(cluster, tokens, tmp_path):
+    outside, output = tmp_path / "outside", tmp_path / "output"
+    outside.mkdir()
+    output.mkdir()
+    (output / "empty").symlink_to(outside / "file")
+    (output / "train").symlink_to(outside)
+
+    result = cluster.run("get", tokens, output, exit_code=5)
+
+    assert "symbolic link" in result.stderr
+    assert list(outside.iterdir()) == []
+
+
+def test_get_does_not_replace_a_special_file(cluster, tokens, tmp_path):
+    os.mkfifo(tmp_path / "fifo")
+    cluster.run("get", f"{tokens}/empty", tmp_path / "fifo", exit_code=2)
+    assert (tmp_path / "fifo").is_fifo()
+
+
+def test_plan_covers_the_range_from_this_host_to_the_source(cluster, tokens):
+    plan = cluster.run_json("plan", f"{tokens}/train/shard", "--range", "100-3MiB", host=1)
+
+    offset = 100
+    for part in plan:
+        assert part["offset"] == offset
+        assert part["hops"][0]["node"] == "host-1"
+        assert "regional" in [hop["tier"] for hop in part["hops"]]
+        assert part["hops"][-1]["tier"] == "source"
+        offset += part["length"]
+    assert offset == 3 * MIB + 1
+    assert b"local host-0 -> " in cluster.run("plan", tokens).stdout
+
+
+def test_warm_data_is_read_without_the_source(start_cluster):
+    cluster = start_cluster()
+    cluster.publish("tokens", {"shard": SHARD})
+    assert cluster.run_json("warm", "tokens")["total_bytes"] == len(SHARD)
+    cluster.processes["source"].kill()
+    assert cluster.run("cat", "tokens/shard", host=2).stdout == SHARD
+
+
+def test_verify_finds_source_damage_behind_a_warm_cache(cluster, dataset, tmp_path):
+    cluster.publish(dataset, {"cold": make_bytes(MIB, 1), "intact": b"1", "warm": SHARD})
+    assert cluster.run_json("verify", dataset)["damaged_count"] == 0
+    cluster.run("warm", f"{dataset}/warm")
+    for key in ("cold", "warm"):
+        part = cluster.run_json("plan", f"{dataset}/{key}", "--range", f"{100 * KIB}-")[0]
+        with (cluster.processes["source"].directory / "data/tidepool" / part["blob"]).open(
+            "r+b"
+        ) as blob:
+            blob.seek(part["blob_offset"])
+            blob.write(b"damage")
+
+    report = cluster.run_json("verify", dataset, exit_code=6)
+
+    assert [entry["key"] for entry in report["damaged_objects"]] == ["cold", "warm"]
+    assert "checksum" in cluster.run("get", f"{dataset}/cold", tmp_path, exit_code=6).stderr
+    assert list(tmp_path.iterdir()) == []

@@ -1,0 +1,98 @@
+"""Help, usage errors, configuration errors and terminal output."""
+
+import contextlib
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import run_tidepool
+from tests.support.trees import MIB, write_tree
+
+MANUAL = Path(__file__).parents[2] / "docs/cli.md"
+
+
+@contextlib.contextmanager
+def spawn_in_terminal(cluster, *arguments):
+    """Yields the process, and a function that reads its terminal until a pattern appears."""
+    controller, terminal = os.openpty()
+
+    def read_until(pattern):
+        output = b""
+        while not re.search(pattern, output, re.DOTALL):
+            try:
+                output += os.read(controller, 4096)
+            except OSError:
+                pytest.fail(f"{arguments} exited after printing {output}")
+
+    with cluster.spawn(*arguments, stdout=terminal, stderr=terminal) as process:
+        os.close(terminal)
+        try:
+            yield process, read_until
+        finally:
+            process.kill()
+            os.close(controller)
+
+
+def test_every_command_has_help_and_is_in_the_manual():
+    commands = re.findall(r"^  ([a-z]+) ", run_tidepool("--help").stdout.decode(), re.MULTILINE)
+    assert {"publish", "up", "node"} < set(commands)
+    for command in commands:
+        assert f"tidepool {command}".encode() in run_tidepool(command, "--help").stdout
+        assert f"`{command}" in MANUAL.read_text()
+
+
+@pytest.mark.parametrize(
+    "arguments", [[], ["bogus"], ["cat"], ["pin"], ["ls", "--bogus"], ["node"]]
+)
+def test_usage_errors_refer_to_help(arguments):
+    result = run_tidepool(*arguments, exit_code=2)
+    assert "--help" in result.stderr
+    assert result.stdout == b""
+
+
+@pytest.mark.parametrize(
+    ("command", "text", "message"),
+    [
+        ("node", '[cache]\nmemory_size = "lots"', ':2: cache.memory_size = "lots"'),
+        ("node", "[cache]\nmemroy_size = 1", 'unknown key "cache.memroy_size"'),
+        ("node", 'role = "leader"', '"host", "regional"'),
+        ("meta", "gc_interval = 30", "gc_interval = 30"),
+        ("meta", "", "etcd.endpoints"),
+        ("source", 'directory = "d"\nlisten = "127.0.0.1"', "listen"),
+        ("source", 'directory = "d"\n[limits]\nread_rate = -1', "read_rate = -1"),
+        ("ls", "metadata = [", "invalid TOML"),
+        ("ls", 'metadata = ["127.0.0.1:99999"]', "127.0.0.1:99999"),
+    ],
+)
+def test_bad_configuration_names_the_file_and_the_cause(tmp_path, command, text, message):
+    path = tmp_path / "bad.toml"
+    path.write_text(text)
+    result = run_tidepool(command, "--config", path, exit_code=2)
+    assert str(path) in result.stderr
+    assert message in result.stderr
+
+
+def test_configuration_saved_on_windows_is_accepted(cluster, tmp_path):
+    path = tmp_path / "client.toml"
+    path.write_text(cluster.client_config.read_text(), encoding="utf-8-sig", newline="\r\n")
+    expected = cluster.run_json("status")["cluster_id"]
+    assert cluster.run_json("status", "--config", path)["cluster_id"] == expected
+
+
+def test_long_work_draws_a_progress_bar_only_on_a_terminal(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "source.limits.latency_median=400ms", host_count=1)
+    write_tree(tmp_path, {"shard": bytes(6 * MIB)})
+    assert cluster.run("publish", "tokens", tmp_path).stderr == ""
+    for arguments in (["publish", "tokens", tmp_path], ["verify", "tokens"], ["warm", "tokens"]):
+        with spawn_in_terminal(cluster, *arguments) as (_, read_until):
+            read_until(rb"ing \[[= ]+\] +\d+% of 6.00 MiB")
+
+
+def test_top_refreshes_on_a_terminal_until_interrupted(cluster):
+    with spawn_in_terminal(cluster, "top", "--interval", "100ms") as (process, read_until):
+        read_until(rb"Throughput.*\x1b\[H.*Throughput")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 0
