@@ -1,10 +1,9 @@
 // Publishes a version of many small objects from many writers, or reads it back, in a running
 // cluster. The two steps are separate runs, so that each reports its own peak memory.
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <atomic>
+#include <fstream>
 #include <print>
 #include <thread>
 
@@ -30,6 +29,20 @@ double MeasureSeconds(const std::function<void()>& function) {
   const TimePoint start = std::chrono::steady_clock::now();
   function();
   return ToSeconds(std::chrono::steady_clock::now() - start);
+}
+
+// The kernel's peak resident size would include the pages of the node's shared arena.
+void ReportPeakPrivateMemory(const std::stop_token& stop) {
+  constexpr std::string_view kField = "RssAnon:";
+  uint64_t peak_kibibytes = 0;
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(20ms)) {
+    std::ifstream status("/proc/self/status");
+    for (std::string line; std::getline(status, line);) {
+      if (!line.starts_with(kField)) continue;
+      peak_kibibytes = std::max(peak_kibibytes, std::stoul(line.substr(kField.size())));
+    }
+  }
+  std::println("peak private memory: {} MiB", peak_kibibytes / 1024);
 }
 
 void WriteShare(Draft draft, size_t writer, const ScaleOptions& options) {
@@ -121,10 +134,8 @@ int main(int argc, char** argv) try {
   publish->add_flag("--interleaved", options.is_interleaved,
                     "Assign keys round-robin, not in ranges");
   app.add_subcommand("read")->callback([&] { tidepool::ReadVersion(options.dataset); });
+  const std::jthread memory_monitor(tidepool::ReportPeakPrivateMemory);
   CLI11_PARSE(app, argc, argv);
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  std::println("peak resident memory: {} MiB", usage.ru_maxrss / 1024);
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;
