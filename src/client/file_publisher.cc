@@ -96,18 +96,19 @@ class FilePublisher {
   // `directory.key` is the prefix of its entries' keys. A cycle of symbolic links ends with an
   // error when the kernel's limit on links in one path is reached.
   Task<Status> SubmitDirectory(InputFile directory) {
-    const auto entries = co_await runtime_.disk().ListDirectory(directory.path);
+    auto entries = co_await runtime_.disk().ListDirectory(directory.path);
     if (!entries) co_return std::unexpected(entries.error());
-    for (const DirectoryEntry& entry : *entries) {
+    for (DirectoryEntry& entry : *entries) {
       if (entry.info.type == FileType::kRegular) progress_.AddToTotals(entry.info.size);
+      if (entry.info.type == FileType::kDirectory) entry.name += '/';
     }
+    std::ranges::sort(*entries, {}, &DirectoryEntry::name);
     if (!directory.path.ends_with('/')) directory.path += '/';
     for (const DirectoryEntry& entry : *entries) {
       InputFile input{.key = directory.key + entry.name,
                       .path = directory.path + entry.name,
                       .info = entry.info};
       const bool is_directory = entry.info.type == FileType::kDirectory;
-      if (is_directory) input.key += '/';
       Task<Status> submit =
           is_directory ? SubmitDirectory(std::move(input)) : SubmitFile(std::move(input));
       if (Status status = co_await submit; !status) co_return status;
@@ -136,15 +137,20 @@ class FilePublisher {
 
   Task<Status> WriteSmallFiles(std::shared_ptr<const std::vector<InputFile>> files,
                                size_t total_size) {
+    const uint64_t batch_index = started_batch_count_++;
     const Result<Buffer> contents =
         co_await runtime_.RunBlocking([=] { return ReadSmallFiles(*files, total_size); });
     if (!contents) co_return std::unexpected(contents.error());
+    // Packing in key order lets a reader that follows a listing be read ahead.
+    while (packed_batch_count_ != batch_index) co_await batch_packed_.Wait();
     ByteView remaining = contents->span();
     for (const InputFile& file : *files) {
       Status status = co_await WriteSmallFile(file.key, remaining.first(file.info.size));
       if (!status) co_return status;
       remaining = remaining.subspan(file.info.size);
     }
+    ++packed_batch_count_;
+    batch_packed_.NotifyAll();
     progress_.object_count.Add(files->size());
     progress_.byte_count.Add(total_size);
     co_return {};
@@ -207,6 +213,9 @@ class FilePublisher {
   ProgressCounters& progress_;
   std::vector<InputFile> batch_;
   size_t batch_size_ = 0;
+  uint64_t started_batch_count_ = 0;
+  uint64_t packed_batch_count_ = 0;
+  Signal batch_packed_;
   TaskPool pool_{kFileConcurrency};
 };
 

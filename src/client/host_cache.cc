@@ -27,6 +27,7 @@ HostCache::HostCache(Runtime& runtime, RpcClient& rpc, ReadStats& stats, const C
 void HostCache::SetEngine(ReadEngine& engine) {
   engine_ = &engine;
   engine_->SetHostNode(link_);
+  tasks_.Spawn(ReportPeriodically());
 }
 
 size_t HostCache::Read(const ChunkSlice& slice, MutableByteView output) {
@@ -111,20 +112,31 @@ void HostCache::RecordHit(const ChunkSlice& slice, size_t length) {
     }
   }
   stats_.delivered_bytes(tier).Add(length);
-  if (should_start_reporting) post_([this] { tasks_.Spawn(ReportConsumedChunks()); });
+  unreported_bytes_.fetch_add(length, std::memory_order_relaxed);
+  if (should_start_reporting) post_([this] { tasks_.Spawn(ReportUntilIdle()); });
 }
 
-Task<> HostCache::ReportConsumedChunks() {
+bool HostCache::SendReport() {
+  std::vector<ChunkKey> keys;
+  {
+    const std::scoped_lock lock(mutex_);
+    keys.swap(consumed_chunks_);
+    is_reporting_ = is_reporting_ && !keys.empty();
+  }
+  const uint64_t byte_count = unreported_bytes_.exchange(0, std::memory_order_relaxed);
+  if (byte_count > 0 || !keys.empty()) engine_->ReportLocalHits(keys, byte_count);
+  return !keys.empty();
+}
+
+Task<> HostCache::ReportUntilIdle() {
+  while (SendReport()) co_await runtime_.clock().Sleep(kReportInterval);
+}
+
+// Hits that consume no chunk only feed the node's metrics, so they never wake the event loop.
+Task<> HostCache::ReportPeriodically() {
   while (true) {
-    std::vector<ChunkKey> keys;
-    {
-      const std::scoped_lock lock(mutex_);
-      keys.swap(consumed_chunks_);
-      is_reporting_ = !keys.empty();
-    }
-    if (keys.empty()) co_return;
-    engine_->ReportLocalHits(keys);
-    co_await runtime_.clock().Sleep(kReportInterval);
+    co_await runtime_.clock().Sleep(1s);
+    SendReport();
   }
 }
 

@@ -40,6 +40,9 @@ class HostCache {
   // Called when `slice` was read through the engine, which does its own accounting.
   void ForgetPrefetch(const ChunkSlice& slice);
 
+  // Tells the node about the hits since the last report. Returns whether a chunk was consumed.
+  bool SendReport();
+
  private:
   struct PrefetchedChunk {
     Tier tier;
@@ -49,7 +52,8 @@ class HostCache {
   Task<> MaintainConnection(std::string socket_path);
   void AttachNode(const std::string& socket_path, const PeerIdentity& node);
   void RecordHit(const ChunkSlice& slice, size_t length);
-  Task<> ReportConsumedChunks();
+  Task<> ReportUntilIdle();
+  Task<> ReportPeriodically();
 
   Runtime& runtime_;
   RpcClient& rpc_;
@@ -59,6 +63,7 @@ class HostCache {
   HostNodeLink link_;
   std::atomic<std::shared_ptr<const ArenaView>> arena_;
 
+  std::atomic<uint64_t> unreported_bytes_ = 0;
   std::atomic<bool> has_prefetched_chunks_ = false;
   std::mutex mutex_;  // Guards the next three members.
   std::unordered_map<ChunkKey, PrefetchedChunk> prefetched_chunks_;

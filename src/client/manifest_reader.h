@@ -35,6 +35,16 @@ struct ResolvedExtent {
   [[nodiscard]] bool Contains(uint64_t offset) const {
     return offset - extent.object_offset < extent.length;
   }
+  [[nodiscard]] bool IsPacked() const {
+    return extent.length > 0 && extent.length < extent.segment->length;
+  }
+  // Returns an extent that presents the whole segment as one object.
+  [[nodiscard]] ResolvedExtent GetWholeSegment() const {
+    const uint32_t size = extent.segment->length;
+    return {.leaf = leaf,
+            .extent = {.object_size = size, .length = size, .segment = extent.segment},
+            .chunks = chunks};
+  }
   // Returns the first slice of the object's range [begin, end). The extent must contain `begin`.
   [[nodiscard]] ChunkSlice GetSlice(uint64_t begin, uint64_t end) const;
 };

@@ -16,10 +16,12 @@ Prefetcher::Prefetcher(const ClientContext& context, ManifestReader& manifest, u
   dispatcher_.Spawn(DispatchRanges());
 }
 
-void Prefetcher::Announce(std::string key, ByteRange range, TimePoint needed_at) {
+void Prefetcher::Announce(std::string key, ByteRange range, TimePoint needed_at,
+                          std::optional<ResolvedExtent> extent) {
   if (range.empty() || queue_.size() == kMaxQueuedRangeCount) return;
   const Rank rank(needed_at, next_sequence_++);
-  const QueuedRange& queued = queue_[rank] = {.key = std::move(key), .range = range};
+  const QueuedRange& queued =
+      queue_[rank] = {.key = std::move(key), .range = range, .extent = std::move(extent)};
   queue_by_position_.emplace(queued.key, range.begin, rank);
   state_changed_.NotifyAll();
 }
@@ -50,8 +52,8 @@ Task<> Prefetcher::DispatchRanges() {
     RequestUpcomingMetadata();
     const Rank rank = queue_.begin()->first;
     const QueuedRange next = queue_.begin()->second;
-    const Result<ResolvedExtent> resolved =
-        co_await manifest_.LoadExtent(next.key, next.range.begin);
+    Result<ResolvedExtent> resolved = next.extent.value_or(ResolvedExtent());
+    if (!next.extent) resolved = co_await manifest_.LoadExtent(next.key, next.range.begin);
     if (!queue_.contains(rank) || queue_.at(rank).range != next.range) continue;
     if (!resolved) {
       AdvanceRange(rank, next.range.end);
@@ -69,7 +71,7 @@ Task<> Prefetcher::DispatchRanges() {
 void Prefetcher::RequestUpcomingMetadata() {
   for (QueuedRange& queued : queue_ | std::views::values | std::views::take(kMetadataLookahead)) {
     if (metadata_loads_.size() == kMetadataLookahead) return;
-    if (std::exchange(queued.is_metadata_requested, true)) continue;
+    if (queued.extent || std::exchange(queued.is_metadata_requested, true)) continue;
     metadata_loads_.Spawn([this, queued]() -> Task<> {
       std::ignore = co_await manifest_.LoadExtent(queued.key, queued.range.begin);
     });

@@ -20,7 +20,9 @@ class Prefetcher {
 
   Prefetcher(const ClientContext& context, ManifestReader& manifest, uint64_t job_id);
 
-  void Announce(std::string key, ByteRange range, TimePoint needed_at);
+  // If `extent` is set, it maps `range` to chunks in place of the manifest's entry for `key`.
+  void Announce(std::string key, ByteRange range, TimePoint needed_at,
+                std::optional<ResolvedExtent> extent = std::nullopt);
   // Called when a read starts: removes `range` from the ranges that are still queued.
   void DiscardQueuedRange(const std::string& key, ByteRange range);
   // Called when `slice` was read: cancels its prefetch if that still waits for buffer space.
@@ -35,6 +37,7 @@ class Prefetcher {
   struct QueuedRange {
     std::string key;
     ByteRange range;
+    std::optional<ResolvedExtent> extent;
     bool is_metadata_requested = false;
   };
 

@@ -25,7 +25,7 @@ ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range
     window = previous.window.load(kRelaxed);
     prefetch.begin = prefetch.end = std::max(range.end, previous.prefetch_end.load(kRelaxed));
     if (!is_local_hit && !previous.is_read_pending.load(kRelaxed)) {
-      window = std::max(2 * window, range.size());
+      window = std::max((window < kChunkSize ? 4 : 2) * window, range.size());
     } else if (!is_local_hit && window < (range.end - start) / 4) {
       window *= 2;
     }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kReadConcurrency = 64;
 constexpr size_t kWarmConcurrency = 128;
+constexpr size_t kMaxDetachedPageLoadCount = 64;
 constexpr size_t kWarmListLimit = 16384;
 // Longer timeouts and deadlines are clamped to this, so that time points cannot overflow.
 constexpr Duration kMaxDelay = std::chrono::years(10);
@@ -64,6 +65,7 @@ VersionReader::VersionReader(const ClientContext& context, const ReadPlan& plan,
       manifest_(context.MakeManifestReader({.dataset = info_.dataset, .version = info_.number},
                                            std::move(root), job_id)),
       read_ahead_(context.config.read_ahead),
+      pack_read_ahead_(context.config.read_ahead / 4),
       prefetcher_(std::make_unique<Prefetcher>(context, manifest_, job_id)) {}
 
 std::optional<ObjectInfo> VersionReader::StatCached(std::string_view key) const {
@@ -76,14 +78,23 @@ Task<Result<ObjectInfo>> VersionReader::Stat(std::string key, ReadOptions option
 }
 
 Task<Result<ListPage>> VersionReader::List(ListOptions options) {
-  return ListObjects(std::bind_front(&ManifestReader::LoadPage, &manifest_), manifest_.root(),
+  return ListObjects(std::bind_front(&VersionReader::LoadListedPage, this), manifest_.root(),
                      std::move(options));
+}
+
+// The load outlives its caller, so that one List call's read-ahead serves the next call.
+Task<Result<ManifestPagePtr>> VersionReader::LoadListedPage(PageReference reference) {
+  if (page_loads_.size() < kMaxDetachedPageLoadCount) {
+    page_loads_.Spawn(
+        [this, reference]() -> Task<> { std::ignore = co_await manifest_.LoadPage(reference); });
+  }
+  return manifest_.LoadPage(std::move(reference));
 }
 
 LocalRead VersionReader::ReadLocal(std::string_view key, uint64_t offset, MutableByteView buffer) {
   const ByteRange range = MakeRange(offset, buffer.size());
-  LocalRead local;
   std::optional<ResolvedExtent> resolved = manifest_.FindCachedExtent(key, offset);
+  LocalRead local{.is_metadata_cached = resolved && resolved->chunks};
   const uint64_t object_size = resolved ? resolved->extent.object_size : kToEnd;
   const uint64_t end = std::min(range.end, object_size);
   while (resolved && resolved->chunks && offset + local.length < end) {
@@ -100,6 +111,7 @@ LocalRead VersionReader::ReadLocal(std::string_view key, uint64_t offset, Mutabl
   }
   local.is_complete = resolved && offset + local.length == end;
 
+  if (resolved && resolved->chunks) ReadAheadInPack(*resolved, range, local.is_complete);
   const ByteRange ahead = read_ahead_.RecordReadStart(key, range, local.is_complete);
   if (!ahead.empty() && ahead.begin < object_size) StartReadAhead(key, ahead);
   return local;
@@ -111,17 +123,26 @@ Task<Result<size_t>> VersionReader::FinishRead(std::string key, uint64_t offset,
   if (closed_.is_set()) co_return co_await FailWhenClosed();
   const ByteRange range = MakeRange(offset, buffer.size());
   prefetcher_->DiscardQueuedRange(key, range);
+  Result<size_t> length =
+      co_await ApplyTimeout(context_.runtime.clock(), options,
+                            WhenAny(FetchRemainder(key, offset, buffer, local), FailWhenClosed()));
+  read_ahead_.RecordReadEnd(key, range);
+  co_return length;
+}
+
+Task<Result<size_t>> VersionReader::FetchRemainder(std::string_view key, uint64_t offset,
+                                                   MutableByteView buffer, LocalRead local) {
   auto read_slice = [&](ChunkSlice slice) {
+    if (!local.is_metadata_cached && slice.object_offset == 0) {
+      const std::optional<ResolvedExtent> object = manifest_.FindCachedExtent(key, 0);
+      if (object && object->chunks)
+        ReadAheadInPack(*object, {0, buffer.size()}, /*is_local_hit=*/true);
+    }
     const MutableByteView output = buffer.subspan(slice.object_offset - offset, slice.length);
     return ReadSlice(std::move(slice), output);
   };
-  Task<Result<size_t>> read =
-      WhenAny(manifest_.VisitSlices(key, offset + local.length, buffer.size() - local.length,
-                                    kReadConcurrency, read_slice),
-              FailWhenClosed());
-  const Result<size_t> length =
-      co_await ApplyTimeout(context_.runtime.clock(), options, std::move(read));
-  read_ahead_.RecordReadEnd(key, range);
+  const Result<uint64_t> length = co_await manifest_.VisitSlices(
+      key, offset + local.length, buffer.size() - local.length, kReadConcurrency, read_slice);
   co_return length.transform([&](size_t fetched) { return local.length + fetched; });
 }
 
@@ -149,13 +170,31 @@ Task<Result<size_t>> VersionReader::FailWhenClosed() {
   co_return MakeError(ErrorCode::kCancelled, "the version was closed");
 }
 
-void VersionReader::StartReadAhead(std::string_view key, ByteRange range) {
-  context_.post([weak_reader = weak_from_this(), key = std::string(key), range] {
-    if (const auto reader = weak_reader.lock()) {
-      reader->Prefetch(
-          {{.key = key, .offset = range.begin, .length = range.size(), .needed_in = {}}});
-    }
-  });
+// Reads of whole objects in the order in which they were packed are one sequential read of the
+// pack.
+void VersionReader::ReadAheadInPack(const ResolvedExtent& object, ByteRange range,
+                                    bool is_local_hit) {
+  const Extent& extent = object.extent;
+  if (!object.IsPacked() || extent.length > kChunkSize || range.begin > 0 ||
+      range.end < extent.object_size)
+    return;
+  const std::string& pack = extent.segment->blob.key;
+  range = MakeRange(extent.segment_offset, extent.length);
+  const ByteRange ahead = pack_read_ahead_.RecordReadStart(pack, range, is_local_hit);
+  // Merging small reads saves requests even if the caller pipelines them.
+  pack_read_ahead_.RecordReadEnd(pack, range);
+  const ByteRange clamped{ahead.begin, std::min<uint64_t>(ahead.end, extent.segment->length)};
+  if (!clamped.empty()) StartReadAhead(pack, clamped, object.GetWholeSegment());
+}
+
+void VersionReader::StartReadAhead(std::string_view key, ByteRange range,
+                                   std::optional<ResolvedExtent> extent) {
+  context_.post(
+      [weak_reader = weak_from_this(), key = std::string(key), range, extent = std::move(extent)] {
+        if (const auto reader = weak_reader.lock(); reader && reader->prefetcher_) {
+          reader->prefetcher_->Announce(key, range, reader->context_.runtime.clock().Now(), extent);
+        }
+      });
 }
 
 void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {
@@ -209,6 +248,7 @@ Task<Result<std::vector<PlannedRange>>> VersionReader::Plan(std::string key, uin
 Task<Status> VersionReader::Close() {
   closed_.Set();
   prefetcher_.reset();
+  context_.host_cache.SendReport();
   co_return co_await context_.meta.Close(info_.dataset, pin_);
 }
 

@@ -17,6 +17,7 @@ namespace tidepool {
 struct LocalRead {
   size_t length = 0;  // The verified prefix of the buffer.
   bool is_complete = false;
+  bool is_metadata_cached = false;
 };
 
 // The event-loop side of a Version, whose methods it mirrors. Only the methods that say so are
@@ -51,9 +52,14 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   Task<Status> Close();
 
  private:
+  Task<Result<size_t>> FetchRemainder(std::string_view key, uint64_t offset, MutableByteView buffer,
+                                      LocalRead local);
   Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output);
   Task<Result<size_t>> FailWhenClosed();
-  void StartReadAhead(std::string_view key, ByteRange range);
+  void ReadAheadInPack(const ResolvedExtent& object, ByteRange range, bool is_local_hit);
+  void StartReadAhead(std::string_view key, ByteRange range,
+                      std::optional<ResolvedExtent> extent = std::nullopt);
+  Task<Result<ManifestPagePtr>> LoadListedPage(PageReference reference);
 
   ClientContext context_;
   VersionInfo info_;
@@ -61,8 +67,10 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   uint64_t job_id_;
   ManifestReader manifest_;
   ReadAheadPolicy read_ahead_;
+  ReadAheadPolicy pack_read_ahead_;
   Event closed_;
   std::unique_ptr<Prefetcher> prefetcher_;  // Null once closed.
+  TaskGroup page_loads_;
 };
 
 }  // namespace tidepool
