@@ -57,12 +57,15 @@ class BenchmarkHost {
     agent_->RegisterMethods(*server_);
     GetValueOrExit(server_->Listen(socket_, {}));
     co_await agent_->WaitUntilJoined();
-    while (agent_->GetMembers()->members.size() < options_.member_count) co_await runtime_.clock().Sleep(50ms);
+    while (agent_->GetMembers()->members.size() < options_.member_count)
+      co_await runtime_.clock().Sleep(50ms);
   }
 
   // Omits the copy of the member list from the node to the process, which "open-whole" includes.
   Task<> Open(std::string named_pin) {
-    const wire::PinGroupT request{.dataset = options_.dataset, .holders = {EncodeHolder(process_, {})}, .named_pin = named_pin};
+    const wire::PinGroupT request{.dataset = options_.dataset,
+                                  .holders = {EncodeHolder(process_, {})},
+                                  .named_pin = named_pin};
     pins_.push_back(GetValueOrExit(co_await node_.Call(kOpenLocally, request)).pin);
   }
 
@@ -108,13 +111,15 @@ std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::s
 Task<> RunCommands(Runtime& runtime, const Options& options) {
   Clock& clock = runtime.clock();
   std::list<BenchmarkHost> hosts;
-  for (size_t index = 0; index < options.host_count; ++index) hosts.emplace_back(runtime, options, options.first_host + index);
+  for (size_t index = 0; index < options.host_count; ++index)
+    hosts.emplace_back(runtime, options, options.first_host + index);
   std::string command;
   int64_t start_ns = 0;
   while (co_await runtime.RunBlocking([&] { return !(std::cin >> command >> start_ns).fail(); })) {
     const TimePoint start{Duration(start_ns)};
     std::vector<Task<>> operations = MakeOperations(hosts, command);
-    std::uniform_int_distribution<Duration::rep> delay(0, operations.size() > 1 ? kArrivalSpread.count() : 0);
+    std::uniform_int_distribution<Duration::rep> delay(
+        0, operations.size() > 1 ? kArrivalSpread.count() : 0);
     std::vector<double> end_times;
     TaskGroup group;
     for (Task<>& operation : operations) {

@@ -1,5 +1,7 @@
 #include "reader/step_loop.h"
 
+#include <sched.h>
+
 #include <algorithm>
 
 #include "reader/publisher.h"
@@ -17,6 +19,11 @@ StepLoop::StepLoop(const HostContext& host, uint64_t first_step)
 }
 
 void StepLoop::RunSteps() {
+  // This thread only sleeps and takes timestamps. Real-time priority, if it is permitted, keeps the
+  // other hosts of the machine from delaying it. The threads that it creates do not inherit it.
+  const sched_param parameters{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+
   Nanoseconds start_time = host_.clock.GetTime();
   for (uint64_t step = first_step_; step < host_.job.step_count; ++step) {
     start_time = RunStep(step, start_time);
@@ -32,16 +39,9 @@ Nanoseconds StepLoop::RunStep(uint64_t step, Nanoseconds start_time) {
   }
   StartCheckpointIfDue(step);
 
-  // A data loader submits the reads of later steps while the accelerator computes, so their
-  // submission does not delay a batch that is already complete.
-  const bool was_prefetched =
-      !batches_.empty() && batches_.front().is_issued && batches_.front().group.IsEmpty();
-  Nanoseconds ready_time = host_.clock.GetTime();
   IssueAndAnnounceBatches(step, start_time);
-  if (!was_prefetched) {
-    batches_.front().group.WaitUntilAtMost(0);
-    ready_time = host_.clock.GetTime();
-  }
+  batches_.front().group.WaitUntilAtMost(0);
+  const Nanoseconds ready_time = host_.clock.GetTime();
   batches_.pop_front();
   if (step == first_step_) {
     host_.recorder.RecordEvent("loaded", {{"time_s", ConvertToSeconds(ready_time)}});
@@ -70,17 +70,30 @@ void StepLoop::IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time) {
   for (uint64_t distance = 0; distance < batch_count; ++distance) {
     Batch& batch = batches_[distance];
     if (distance <= job.prefetch_steps) {
-      if (std::exchange(batch.is_issued, true)) continue;
-      for (const ScheduledRead& read : batch.reads) {
-        host_.issuer.StartRead(*versions_[read.stream_index], read.range, start_time, batch.group);
-      }
+      if (!std::exchange(batch.is_issued, true)) IssueBatch(batch, start_time);
     } else if (!std::exchange(batch.is_announced, true)) {
-      const Nanoseconds delay = compute_time_ * static_cast<int64_t>(distance - job.prefetch_steps);
-      for (const ScheduledRead& read : batch.reads) {
-        versions_[read.stream_index]->AnnounceRead(read.range, delay);
-      }
+      AnnounceBatch(batch, compute_time_ * static_cast<int64_t>(distance - job.prefetch_steps));
     }
   }
+}
+
+void StepLoop::IssueBatch(Batch& batch, Nanoseconds scheduled_time) {
+  batch.group.AddRead();  // Keeps the batch incomplete until all of its reads have started.
+  loader_.SubmitTask([this, &batch, scheduled_time] {
+    for (const ScheduledRead& read : batch.reads) {
+      host_.issuer.StartRead(*versions_[read.stream_index], read.range, scheduled_time,
+                             batch.group);
+    }
+    batch.group.RemoveRead();
+  });
+}
+
+void StepLoop::AnnounceBatch(const Batch& batch, Nanoseconds delay) {
+  loader_.SubmitTask([this, reads = batch.reads, delay] {
+    for (const ScheduledRead& read : reads) {
+      versions_[read.stream_index]->AnnounceRead(read.range, delay);
+    }
+  });
 }
 
 void StepLoop::StartCheckpointIfDue(uint64_t step) {

@@ -34,6 +34,8 @@ class StepLoop {
   // Returns the time at which the next step starts.
   Nanoseconds RunStep(uint64_t step, Nanoseconds start_time);
   void IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time);
+  void IssueBatch(Batch& batch, Nanoseconds scheduled_time);
+  void AnnounceBatch(const Batch& batch, Nanoseconds delay);
   void StartCheckpointIfDue(uint64_t step);
 
   const HostContext& host_;
@@ -42,6 +44,7 @@ class StepLoop {
   ReadSchedule schedule_;
   std::vector<std::unique_ptr<PinnedVersion>> versions_;  // By stream.
   std::deque<Batch> batches_;                             // From the current step on.
+  WorkerPool loader_{1};  // Calls the system, as a data loader does beside the computation.
   std::jthread checkpoint_;
 };
 

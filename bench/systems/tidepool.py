@@ -171,13 +171,15 @@ async def _read_etcd_status(endpoint: Endpoint) -> dict[str, Any]:
 
 
 async def _read_metrics(node: Service) -> Counter[str]:
-    """Returns the Prometheus samples by series, or none if the node does not answer."""
+    """Returns the Prometheus samples summed over shards, or none if the node does not answer."""
     try:
         text = (await send_http_request(node.endpoint, Port.METRICS, "GET", "/metrics")).decode()
     except RunError:
         return Counter()
-    samples = re.findall(r"^(tidepool_.*) (\d\S*)$", text, re.MULTILINE)
-    return Counter({series: round(float(value)) for series, value in samples})
+    samples: Counter[str] = Counter()
+    for series, value in re.findall(r"^(tidepool_.*) (\d\S*)$", text, re.MULTILINE):
+        samples[re.sub(r'\{shard="\d+"\}', "", series)] += round(float(value))
+    return samples
 
 
 async def _sum_counters(services: list[Service]) -> Counter[str]:
