@@ -4,8 +4,11 @@
 #include <benchmark/benchmark.h>
 #include <fcntl.h>
 #include <liburing.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <boost/align/align_up.hpp>
+#include <boost/align/aligned_alloc.hpp>
 #include <filesystem>
 #include <vector>
 
@@ -55,13 +58,23 @@ FilledFlash& GetFilledFlash() {
   return flash;
 }
 
+// Huge pages shorten the scatter lists of large reads, as they do in the arena.
+Buffer AllocateHugePages(size_t size) {
+  constexpr size_t kHugePageSize = 2 * kMiB;
+  const size_t padded_size = boost::alignment::align_up(size, kHugePageSize);
+  const std::shared_ptr<void> memory(boost::alignment::aligned_alloc(kHugePageSize, padded_size),
+                                     boost::alignment::aligned_free);
+  madvise(memory.get(), padded_size, MADV_HUGEPAGE);
+  return {memory, {static_cast<std::byte*>(memory.get()), size}};
+}
+
 uint64_t DrawOffset(Random& random, size_t read_size) {
   return random() % (kChunkCount * kChunkSize / read_size) * read_size;
 }
 
 void MeasureBlockingReads(benchmark::State& state) {
   const FileDescriptor file = GetFilledFlash().OpenDataFile();
-  const Buffer buffer = Buffer::AllocateAligned(state.range(0) * kKiB);
+  const Buffer buffer = AllocateHugePages(state.range(0) * kKiB);
   Random random(state.thread_index());
   int64_t byte_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
@@ -74,7 +87,7 @@ void MeasureBlockingReads(benchmark::State& state) {
 void MeasureIoUringReads(benchmark::State& state) {
   const FileDescriptor file = GetFilledFlash().OpenDataFile();
   const size_t read_size = state.range(0) * kKiB;
-  const Buffer buffers = Buffer::AllocateAligned(kFlashReadConcurrency * read_size);
+  const Buffer buffers = AllocateHugePages(kFlashReadConcurrency * read_size);
   io_uring ring{};
   if (io_uring_queue_init(kFlashReadConcurrency, &ring, 0) != 0) {
     state.SkipWithError("io_uring is unavailable");

@@ -46,6 +46,10 @@ void MeasureRawTcp(benchmark::State& state) {
   MeasureStreams(state, [&](size_t stream_index) {
     asio::io_context context;
     asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+    // Pacing congestion controls, such as BBR, are slower on loopback.
+    const std::string_view algorithm = "cubic";
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
+               algorithm.size());
     asio::ip::tcp::socket receiver(context);
     receiver.connect(acceptor.local_endpoint());
     const std::jthread sender([&, socket = acceptor.accept()]() mutable {

@@ -57,10 +57,11 @@ FlashStore::FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t sha
       index_(static_cast<uint32_t>(config.flash_size / shard_count / kBlockSize)) {}
 
 Task<Status> FlashStore::OpenFiles(std::string path_prefix) {
-  const FileOptions options = {.create = true, .direct = true, .lock = true, .mode = 0600};
+  FileOptions options = {.create = true, .direct = true, .lock = true, .mode = 0600};
   auto index_file = co_await runtime_.disk().Open(path_prefix + ".index", options);
   if (!index_file) co_return std::unexpected(index_file.error());
   index_file_ = std::move(*index_file);
+  options.lock = false;  // Reads in flight can keep this file open after the process is killed.
   auto data_file = co_await runtime_.disk().Open(path_prefix + ".data", options);
   if (!data_file) co_return std::unexpected(data_file.error());
   data_file_ = std::move(*data_file);

@@ -1,1 +1,3 @@
-tidepool_add_module(io DEPENDS tidepool_base OpenSSL::SSL)
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET GLOBAL liburing)
+
+tidepool_add_module(io DEPENDS tidepool_base OpenSSL::SSL PkgConfig::liburing)

@@ -135,7 +135,8 @@ class AsioEventLoop final : public EventLoop {
   asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   SystemClock clock_{context_};
   std::unique_ptr<Network> network_ = MakeSocketNetwork(context_, clock_);
-  std::unique_ptr<Disk> disk_ = MakePosixDisk(*this);
+  std::unique_ptr<UringReader> uring_ = UringReader::Create(context_);
+  std::unique_ptr<Disk> disk_ = MakePosixDisk(*this, *uring_);
   Random random_ = SeedFromEntropy();
   Event shutdown_requested_;
   std::optional<asio::signal_set> signals_;

@@ -121,13 +121,15 @@ Result<OpenFile> OpenPath(const std::string& path, const FileOptions& options) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(Runtime& runtime, OpenFile file)
-      : runtime_(runtime), file_(std::make_shared<OpenFile>(std::move(file))) {}
+  PosixFile(Runtime& runtime, UringReader& uring, OpenFile file)
+      : runtime_(runtime), uring_(uring), file_(std::make_shared<OpenFile>(std::move(file))) {}
 
   Task<Result<size_t>> ReadAt(uint64_t offset, Buffer buffer) override {
-    return runtime_.RunBlocking([file = file_, offset, buffer = std::move(buffer)] {
-      return file->Read(offset, buffer.span());
-    });
+    if (file_->is_direct && co_await uring_.TryRead({file_, &file_->descriptor}, offset, buffer)) {
+      co_return buffer.size();
+    }
+    auto read = [file = file_, offset, buffer] { return file->Read(offset, buffer.span()); };
+    co_return co_await runtime_.RunBlocking(std::move(read));
   }
 
   Task<Status> WriteAt(uint64_t offset, Buffer buffer) override {
@@ -158,18 +160,19 @@ class PosixFile final : public File {
 
  private:
   Runtime& runtime_;
+  UringReader& uring_;
   std::shared_ptr<const OpenFile> file_;
 };
 
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(Runtime& runtime) : runtime_(runtime) {}
+  PosixDisk(Runtime& runtime, UringReader& uring) : runtime_(runtime), uring_(uring) {}
 
   Task<Result<std::unique_ptr<File>>> Open(std::string path, FileOptions options) override {
     auto open_path = [path = std::move(path), options] { return OpenPath(path, options); };
     auto file = co_await runtime_.RunBlocking(std::move(open_path));
     if (!file) co_return std::unexpected(file.error());
-    co_return std::make_unique<PosixFile>(runtime_, std::move(*file));
+    co_return std::make_unique<PosixFile>(runtime_, uring_, std::move(*file));
   }
 
   Task<Result<FileInfo>> GetInfo(std::string path) override {
@@ -219,12 +222,13 @@ class PosixDisk final : public Disk {
 
  private:
   Runtime& runtime_;
+  UringReader& uring_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> MakePosixDisk(Runtime& runtime) {
-  return std::make_unique<PosixDisk>(runtime);
+std::unique_ptr<Disk> MakePosixDisk(Runtime& runtime, UringReader& uring) {
+  return std::make_unique<PosixDisk>(runtime, uring);
 }
 
 }  // namespace tidepool

@@ -3,11 +3,12 @@
 #include <memory>
 
 #include "io/runtime.h"
+#include "io/uring_reader.h"
 
 namespace tidepool {
 
-// Returns the Disk of real files, whose system calls run on the workers of `runtime`. Internal to
-// src/io.
-std::unique_ptr<Disk> MakePosixDisk(Runtime& runtime);
+// Returns the Disk of real files, whose system calls run on the workers of `runtime`, except for
+// direct reads. Internal to src/io.
+std::unique_ptr<Disk> MakePosixDisk(Runtime& runtime, UringReader& uring);
 
 }  // namespace tidepool
