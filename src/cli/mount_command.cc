@@ -1,3 +1,4 @@
+#include <functional>
 #include <memory>
 #include <string>
 #include <utility>
@@ -27,17 +28,15 @@ void PrintMounted(const VersionInfo& version, const std::string& mountpoint, boo
   std::ignore = FlushOutput();  // The mount does not depend on anyone reading the output.
 }
 
-Status MountVersion(const ClientContext& context, const MountArguments& arguments) {
-  const Result<Version> version =
-      ParseVersionArgument(arguments.path).and_then([&](const DatasetPath& path) {
-        return context.client.Open(path.dataset, {.version = path.version, .pin = arguments.pin});
-      });
-  if (!version) return std::unexpected(version.error());
-  MountOptions options = arguments.options;
-  options.on_mounted = [&] {
-    PrintMounted(version->GetInfo(), options.mountpoint, context.is_json);
-  };
-  return RunMount(*version, options);
+Status MountVersion(const VersionContext& context, MountOptions options) {
+  options.on_mounted = [&] { PrintMounted(context.version.GetInfo(), options.mountpoint, context.is_json); };
+  return RunMount(context.version, options);
+}
+
+Status RunMountCommand(const ClientContext& context, const MountArguments& arguments) {
+  return ParseVersionArgument(arguments.path).and_then([&](const DatasetPath&) {
+    return RunWithVersion(context, arguments.path, arguments.pin, std::bind_back(MountVersion, arguments.options));
+  });
 }
 
 }  // namespace
@@ -46,13 +45,13 @@ void AddMountCommand(CLI::App& app) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App& command = AddClientCommand(
       app, "mount", "Mount a version as a read-only file system",
-      [arguments](const ClientContext& context) { return MountVersion(context, *arguments); });
+      [arguments](const ClientContext& context) { return RunMountCommand(context, *arguments); });
   command.group(kDataGroup);
   command.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
   command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")
       ->required();
   command.add_option("--pin", arguments->pin,
-                     "Mount the version of this named pin, creating it if needed");
+                     "Use the version of this named pin")->type_name("NAME");
   command.add_flag("--allow-other", arguments->options.allow_other_users,
                    "Let other users read the mount");
   command.footer(

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <chrono>
+#include <csignal>
 #include <fstream>
 #include <memory>
 #include <string>
@@ -80,6 +81,8 @@ Status RunMount(Version version, const MountOptions& options) {
     return MakeSystemError(error ? error.value() : ENOTDIR,
                            std::format("mountpoint {}", options.mountpoint.string()));
   }
+  // libfuse installs its handlers only for signals that have the default disposition.
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
   const FusePointer file_system = CreateFileSystem(version, options);
   if (!file_system || fuse_set_signal_handlers(fuse_get_session(file_system.get())) != 0) {
     return MakeError(ErrorCode::kInternal, "cannot create a FUSE session");
