@@ -19,6 +19,8 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import psutil
+
 from tests.support.cluster import Cluster
 from tests.support.etcd import find_leader, get_revision
 
@@ -37,9 +39,21 @@ class Benchmark:
         self.workers = workers
         self.results: dict[str, list[float]] = defaultdict(list)
 
+    def get_counters(self) -> dict[str, float]:
+        """Returns the catalog's write count and the CPU seconds of each role."""
+        pids = {"host": [worker.pid for worker in self.workers]}
+        for role in ("meta", "etcd"):
+            processes = self.cluster.get_processes(role)
+            pids[role] = [process.get_pid() for process in processes if process.is_running()]
+        return {"etcd_writes": get_revision(self.cluster)} | {
+            f"{role}_cpu_s": sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in role_pids)
+            for role, role_pids in pids.items()
+        }
+
     def run_command(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> int:
         """Kills `victim_pids` 100 ms after the start, and returns the number of operations."""
         time.sleep(SETTLE_TIME_S)
+        counters = {} if victim_pids else self.get_counters()
         start_ns = time.monotonic_ns() + int(START_DELAY_S * 1e9)
         for worker in self.workers:
             print(command, start_ns, file=worker.stdin, flush=True)
@@ -51,6 +65,9 @@ class Benchmark:
             assert worker.stdout
             end_times += json.loads(worker.stdout.readline())
         self.results[label].append(max(end_times))
+        totals = self.get_counters() if counters else {}
+        costs = [f"{name}={total - counters[name]:.4g}" for name, total in totals.items()]
+        print(f"{label}: {max(end_times):.3f} s", *costs, flush=True)
         return len(end_times)
 
     def measure_opens(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> None:
@@ -98,6 +115,7 @@ def start_workers(
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
+            env=os.environ | {"TIDEPOOL_LOG": "error"},
         )
         workers.append(stack.enter_context(worker))
         stack.callback(worker.kill)

@@ -108,8 +108,7 @@ class HostAgentImpl final : public HostAgent {
     Result<PinnedVersion> opened = co_await pins_.Open(std::move(request));
     if (!opened) co_return std::unexpected(opened.error());
     // A failing disk does not fail the open: a restarted node also finds the pin in the catalog.
-    StartSave(pin_file_);
-    std::ignore = co_await WithTimeout(clock_, kSaveTimeout, pin_file_.Save());
+    if (!co_await WithTimeout(clock_, kSaveTimeout, pin_file_.Save())) StartSave(pin_file_);
     co_return wire::LocalOpenReplyT{.version = SerializeToString(opened->version),
                                     .pin = std::move(opened->pin),
                                     .member_list_number = members_.list()->number};

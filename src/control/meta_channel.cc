@@ -10,6 +10,7 @@ constexpr Duration kCheckInterval = 125ms;
 constexpr Duration kSilenceBeforePing = 3 * kCheckInterval;
 constexpr Duration kInitialPingTimeout = 1s;
 constexpr Duration kMaxPingTimeout = 4s;
+constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
 
 }  // namespace
@@ -29,7 +30,8 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     co_return MakeError(ErrorCode::kInvalidArgument, "the 'metadata' address list is empty");
   }
   Clock& clock = runtime_.clock();
-  const TimePoint deadline = clock.Now() + retry_timeout_;
+  const TimePoint start = clock.Now();
+  const TimePoint deadline = start + retry_timeout_;
   const bool is_bounded = duration == CallDuration::kBounded && retry_timeout_ > 0s;
   Backoff backoff(10ms, 250ms);
   for (Duration ping_timeout = kInitialPingTimeout;;
@@ -43,7 +45,8 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
                          MonitorServer(address, ping_timeout));
     if (reply || !reply.error().IsRetryable()) co_return reply;
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
-    if (clock.Now() >= deadline) {
+    const bool needs_recovery = reply.error().message.ends_with(kRecoveryInstruction);
+    if (clock.Now() >= deadline || (needs_recovery && clock.Now() >= start + kRecoveryTimeout)) {
       co_return AddContext(reply.error(), std::format("metadata service at {}", address));
     }
     co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));

@@ -7,8 +7,7 @@
 #include <csignal>
 #include <format>
 #include <fstream>
-#include <iterator>
-#include <sstream>
+#include <ranges>
 #include <vector>
 
 namespace tidepool {
@@ -26,12 +25,15 @@ std::optional<ProcessStat> ReadProcessStat(const std::string& directory) {
   std::string text;
   std::getline(std::ifstream(std::format("/proc/{}/stat", directory)), text, '\0');
   // The command name may contain spaces and parentheses, so fields are counted from its end.
-  std::istringstream stream(text.substr(text.rfind(')') + 1));
-  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  std::vector<std::string_view> fields;
+  const size_t name_end = text.rfind(") ");
+  if (name_end == std::string::npos) return std::nullopt;
+  for (const auto field : std::string_view(text).substr(name_end + 2) | std::views::split(' '))
+    fields.emplace_back(field);
   if (fields.size() <= kStartTimeIndex) return std::nullopt;
   // A main thread that exited before the other threads is also reported as a zombie.
   return ProcessStat{.is_zombie = fields[0] == "Z" && fields[kThreadCountIndex] == "1",
-                     .start_time = std::stoull(fields[kStartTimeIndex])};
+                     .start_time = std::stoull(std::string(fields[kStartTimeIndex]))};
 }
 
 class SystemProcessTable final : public ProcessTable {

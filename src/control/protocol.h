@@ -19,6 +19,10 @@ inline constexpr Duration kHeartbeatInterval = 1s;
 inline constexpr size_t kMaxActivitySize = 4096;
 inline constexpr size_t kMaxPinsPerRequest = 32;
 
+// Ends the message of a kUnavailable error that lasts until an operator acts. The code stays
+// retryable, because an earlier attempt of the same call may have taken effect.
+inline constexpr std::string_view kRecoveryInstruction = "; run `tidepool recover`";
+
 inline constexpr RoleSet kPublisherRoles = {Role::kPublisher, Role::kAdmin};
 inline constexpr RoleSet kAdminRoles = {Role::kAdmin};
 inline constexpr RoleSet kNodeRoles = {Role::kNode};
@@ -74,19 +78,24 @@ inline constexpr ControlMethod<wire::EmptyT, wire::RecoverReplyT> kRecoverCatalo
     21, kAdminRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::HostRequestT, wire::EmptyT> kReleaseHost{22, kAdminRoles};
 
-// `handler(Request, const PeerIdentity&)` returns a Task<Result<Reply>>.
+// `handler(Request, const PeerIdentity&)` returns a Task<Result<Reply>>, or a Task<Result<Buffer>>
+// with a serialized Reply.
 template <typename Request, typename Reply, typename Handler>
 void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> method,
                            Handler handler) {
-  server.RegisterUnary(
-      method.GetId(), method.allowed_roles,
-      [handler = std::move(handler)](ServerCall& call) -> Task<Result<Message>> {
-        Result<Request> request = Deserialize<Request>(call.request().header.span());
-        if (!request) co_return std::unexpected(request.error());
-        const Result<Reply> reply = co_await handler(std::move(*request), call.peer());
-        if (!reply) co_return std::unexpected(reply.error());
-        co_return Message{.header = Serialize(*reply)};
-      });
+  server.RegisterUnary(method.GetId(), method.allowed_roles,
+                       [handler = std::move(handler)](ServerCall& call) -> Task<Result<Message>> {
+                         Result<Request> request =
+                             Deserialize<Request>(call.request().header.span());
+                         if (!request) co_return std::unexpected(request.error());
+                         const auto reply = co_await handler(std::move(*request), call.peer());
+                         if (!reply) co_return std::unexpected(reply.error());
+                         if constexpr (std::is_same_v<decltype(*reply), const Buffer&>) {
+                           co_return Message{.header = *reply};
+                         } else {
+                           co_return Message{.header = Serialize<Reply>(*reply)};
+                         }
+                       });
 }
 
 void RegisterControlPing(RpcServer& server);

@@ -43,15 +43,14 @@ Task<Result<Buffer>> StateFile::ReadContent() {
   co_return MakeError(ErrorCode::kMalformedData, "state file {} is corrupt", path_);
 }
 
-Task<Status> StateFile::WriteContent() {
-  if (Status created = co_await disk_.CreateDirectories(directory_); !created) co_return created;
+Task<Status> StateFile::WriteContent(Buffer bytes) {
+  if (saved_trailer_.empty()) {
+    if (Status created = co_await disk_.CreateDirectories(directory_); !created) co_return created;
+  }
   const std::string temporary_path = path_ + ".new";
   const Result<std::unique_ptr<File>> file =
       co_await disk_.Open(temporary_path, {.create = true, .mode = 0600});
   if (!file) co_return std::unexpected(file.error());
-  const Buffer content = serialize_();
-  const Buffer bytes =
-      Buffer::FromString(std::string(AsString(content.span())) + MakeTrailer(content.span()));
   Status status = co_await (*file)->WriteAt(0, bytes);
   if (status) status = co_await (*file)->Resize(bytes.size());
   if (status) status = co_await disk_.Rename(temporary_path, path_, RenameMode::kReplace);
@@ -60,7 +59,12 @@ Task<Status> StateFile::WriteContent() {
 
 Task<Status> StateFile::WriteOrRemove() {
   if (directory_.empty()) co_return {};
-  const Status status = co_await WriteContent();
+  const Buffer content = serialize_();
+  const std::string trailer = MakeTrailer(content.span());
+  if (trailer == saved_trailer_) co_return {};
+  const Status status =
+      co_await WriteContent(Buffer::FromString(std::string(AsString(content.span())) + trailer));
+  saved_trailer_ = status ? trailer : "";
   if (!status && co_await disk_.Remove(path_)) {
     LogWarning("cannot write state file", {{"path", path_}, {"error", status.error().message}});
   }

@@ -30,12 +30,13 @@ class StateFile {
 
  private:
   Task<Result<Buffer>> ReadContent();
-  Task<Status> WriteContent();
+  Task<Status> WriteContent(Buffer bytes);
   Task<Status> WriteOrRemove();
 
   Disk& disk_;
   std::string directory_;
   std::string path_;
+  std::string saved_trailer_;  // The checksum of the last successful write.
   std::function<Buffer()> serialize_;
   Batcher<std::monostate, void> writes_;
 };

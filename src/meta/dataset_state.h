@@ -122,9 +122,8 @@ class DatasetTransaction {
     deleted_ranges_.push_back(MakePrefixRange(std::move(prefix)));
   }
 
-  [[nodiscard]] bool HasWrites() const {
-    return changed_state_ || !writes_.empty() || !deleted_ranges_.empty();
-  }
+  [[nodiscard]] size_t GetWriteCount() const { return writes_.size() + deleted_ranges_.size(); }
+  [[nodiscard]] bool HasWrites() const { return changed_state_ || GetWriteCount() != 0; }
   // Returns the writes, conditional on everything that was read being unchanged.
   [[nodiscard]] CatalogTransaction MakeCatalogTransaction() const;
   // Returns the dataset's state after that transaction succeeded at `revision`.

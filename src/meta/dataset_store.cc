@@ -5,7 +5,7 @@
 namespace tidepool {
 namespace {
 
-constexpr size_t kKeyBatchConcurrency = 4;
+constexpr size_t kKeyBatchConcurrency = 8;
 
 DatasetStatePtr MakeEmptyState(const std::string& dataset) {
   auto state = std::make_shared<DatasetState>();
@@ -18,9 +18,11 @@ DatasetStatePtr MakeEmptyState(const std::string& dataset) {
 DatasetStore::DatasetStore(Clock& clock, Catalog& catalog)
     : clock_(clock),
       catalog_(catalog),
-      record_updates_({kMaxKeysPerTransaction, 1}, std::bind_front(&DatasetStore::RunBatch, this)),
+      record_updates_({}, std::bind_front(&DatasetStore::RunBatch, this)),
       key_updates_({kMaxKeysPerTransaction, kKeyBatchConcurrency},
-                   std::bind_front(&DatasetStore::RunBatch, this)) {}
+                   std::bind_front(&DatasetStore::RunBatch, this)),
+      key_inserts_({kMaxKeysPerTransaction, kKeyBatchConcurrency},
+                   std::bind_front(&DatasetStore::RunInsertBatch, this)) {}
 
 Task<Result<DatasetStatePtr>> DatasetStore::ReadState(std::string dataset) {
   return UpdateKeys(std::move(dataset), {},
@@ -46,28 +48,55 @@ Task<Result<std::vector<DatasetStatePtr>>> DatasetStore::ReadAllStates() {
   co_return states;
 }
 
-Task<Status> DatasetStore::RunBatch(const std::string& dataset,
-                                    const RequestBatcher::Batch& batch) {
+Task<Status> DatasetStore::RunBatch(const std::string& dataset, Entries batch) {
   if (Status valid = ValidateDatasetName(dataset); !valid) co_return valid;
-  while (true) {
+  while (!batch.empty()) {
     Result<DatasetTransaction> transaction = co_await BeginTransaction(dataset, batch);
     if (!transaction) co_return std::unexpected(transaction.error());
-    for (const auto& entry : batch) {
-      if (!entry->is_cancelled) entry->request.apply(*transaction);
-    }
-    if (!transaction->HasWrites()) co_return {};
-    const Result<CatalogReply> reply =
-        co_await catalog_.Execute(transaction->MakeCatalogTransaction());
-    if (!reply) co_return std::unexpected(reply.error());
-    if (reply->succeeded) {
-      CacheState(transaction->Finish(reply->revision));
-      co_return {};
-    }
+    const size_t applied_count = ApplyOperations(batch, *transaction);
+    Result<bool> is_committed = true;
+    if (transaction->HasWrites()) is_committed = co_await CommitTransaction(*transaction);
+    if (!is_committed) co_return std::unexpected(is_committed.error());
+    if (*is_committed) batch = batch.subspan(applied_count);
   }
+  co_return {};
 }
 
-Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(
-    const std::string& dataset, const RequestBatcher::Batch& batch) {
+Task<Status> DatasetStore::RunInsertBatch(const std::string& dataset, Entries batch) {
+  std::map<std::string, CatalogEntry> absent_entries;
+  for (const auto& entry : batch) {
+    for (const std::string& key : entry->request.keys) absent_entries.try_emplace(key);
+  }
+  DatasetTransaction transaction(GetCachedState(dataset), std::move(absent_entries),
+                                 clock_.GetWallTime());
+  if (ApplyOperations(batch, transaction) == batch.size() && transaction.HasWrites()) {
+    const Result<bool> is_committed = co_await CommitTransaction(transaction);
+    if (!is_committed) co_return std::unexpected(is_committed.error());
+    if (*is_committed) co_return {};
+  }
+  co_return co_await RunBatch(dataset, batch);
+}
+
+size_t DatasetStore::ApplyOperations(Entries batch, DatasetTransaction& transaction) {
+  size_t applied_count = 0;
+  for (const auto& entry : batch) {
+    if (transaction.GetWriteCount() + entry->weight > kMaxKeysPerTransaction) break;
+    if (!entry->is_cancelled) entry->request.apply(transaction);
+    ++applied_count;
+  }
+  return applied_count;
+}
+
+Task<Result<bool>> DatasetStore::CommitTransaction(DatasetTransaction& transaction) {
+  const Result<CatalogReply> reply =
+      co_await catalog_.Execute(transaction.MakeCatalogTransaction());
+  if (!reply) co_return std::unexpected(reply.error());
+  if (reply->succeeded) CacheState(transaction.Finish(reply->revision));
+  co_return reply->succeeded;
+}
+
+Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(const std::string& dataset,
+                                                                Entries batch) {
   CatalogTransaction query{.reads = {{.begin = GetDatasetHeadKey(dataset)}}};
   for (const auto& entry : batch) {
     for (const std::string& key : entry->request.keys) query.reads.push_back({.begin = key});

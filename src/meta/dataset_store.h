@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <type_traits>
 #include <utility>
@@ -42,6 +43,15 @@ class DatasetStore {
     return Submit(key_updates_, std::move(dataset), std::move(keys), weight, std::move(operation));
   }
 
+  // Like UpdateKeys, for `keys` that are probably absent. It first assumes that they are and that
+  // the cached state is current. The write verifies both, so it usually needs no read.
+  template <typename Operation>
+  Task<OperationResult<Operation>> InsertKeys(std::string dataset, std::vector<std::string> keys,
+                                              Operation operation) {
+    const size_t weight = keys.size();
+    return Submit(key_inserts_, std::move(dataset), std::move(keys), weight, std::move(operation));
+  }
+
   Task<Result<DatasetStatePtr>> ReadState(std::string dataset);
   Task<Result<std::vector<DatasetStatePtr>>> ReadAllStates();
 
@@ -51,6 +61,7 @@ class DatasetStore {
     std::function<void(DatasetTransaction&)> apply;
   };
   using RequestBatcher = Batcher<Request, void>;
+  using Entries = std::span<const RequestBatcher::Batch::value_type>;
 
   template <typename Operation>
   static Task<OperationResult<Operation>> Submit(RequestBatcher& batcher, std::string dataset,
@@ -64,9 +75,13 @@ class DatasetStore {
     co_return result;
   }
 
-  Task<Status> RunBatch(const std::string& dataset, const RequestBatcher::Batch& batch);
-  Task<Result<DatasetTransaction>> BeginTransaction(const std::string& dataset,
-                                                    const RequestBatcher::Batch& batch);
+  Task<Status> RunBatch(const std::string& dataset, Entries batch);
+  Task<Result<DatasetTransaction>> BeginTransaction(const std::string& dataset, Entries batch);
+  Task<Status> RunInsertBatch(const std::string& dataset, Entries batch);
+  // Returns how many leading operations fit in one catalog transaction.
+  static size_t ApplyOperations(Entries batch, DatasetTransaction& transaction);
+  // Returns false after a conflict.
+  Task<Result<bool>> CommitTransaction(DatasetTransaction& transaction);
   // Returns the state at `revision` or later.
   Task<Result<DatasetStatePtr>> RefreshState(const std::string& dataset, Revision revision);
   [[nodiscard]] DatasetStatePtr GetCachedState(const std::string& dataset) const;
@@ -77,6 +92,7 @@ class DatasetStore {
   std::map<std::string, DatasetStatePtr> cache_;
   RequestBatcher record_updates_;
   RequestBatcher key_updates_;
+  RequestBatcher key_inserts_;
 };
 
 }  // namespace tidepool

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <utility>
 
 #include "base/base64.h"
@@ -20,38 +21,39 @@ constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr Duration kRetryTimeout = 5s;
 constexpr Duration kRetryDelay = 25ms;
 
-Json EncodeRange(const KeyRange& range) {
-  Json json = {{"key", EncodeBase64(range.begin)}};
-  if (!range.end.empty()) json["range_end"] = EncodeBase64(range.end);
-  if (range.limit != 0) json["limit"] = range.limit;
-  if (range.min_revision != 0) json["min_mod_revision"] = range.min_revision;
-  return json;
+// Requests hold only numbers and base64, which need no escaping, so they are formatted directly.
+std::string EncodeRange(const KeyRange& range) {
+  std::string fields = std::format(R"("key":"{}")", EncodeBase64(range.begin));
+  if (!range.end.empty()) fields += std::format(R"(,"range_end":"{}")", EncodeBase64(range.end));
+  if (range.limit != 0) fields += std::format(R"(,"limit":{})", range.limit);
+  if (range.min_revision != 0)
+    fields += std::format(R"(,"min_mod_revision":{})", range.min_revision);
+  return fields;
 }
 
-Json EncodeCondition(const CatalogCondition& condition) {
+std::string EncodeCondition(const CatalogCondition& condition) {
   const std::string key = EncodeBase64(condition.key);
   if (condition.value) {
-    return {{"key", key}, {"target", "VALUE"}, {"value", EncodeBase64(*condition.value)}};
+    return std::format(R"({{"key":"{}","target":"VALUE","value":"{}"}})", key,
+                       EncodeBase64(*condition.value));
   }
-  return {{"key", key}, {"target", "MOD"}, {"mod_revision", condition.revision}};
+  return std::format(R"({{"key":"{}","target":"MOD","mod_revision":{}}})", key, condition.revision);
 }
 
-Json EncodeTransaction(const CatalogTransaction& transaction) {
-  Json json = Json::object();
-  for (const CatalogCondition& condition : transaction.conditions) {
-    json["compare"].push_back(EncodeCondition(condition));
-  }
+std::string EncodeTransaction(const CatalogTransaction& transaction) {
+  std::vector<std::string> operations;
   for (const KeyRange& range : transaction.reads) {
-    json["success"].push_back({{"request_range", EncodeRange(range)}});
+    operations.push_back(std::format(R"({{"request_range":{{{}}}}})", EncodeRange(range)));
   }
   for (const CatalogEntry& put : transaction.puts) {
-    json["success"].push_back(
-        {{"request_put", {{"key", EncodeBase64(put.key)}, {"value", EncodeBase64(put.value)}}}});
+    operations.push_back(std::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})",
+                                     EncodeBase64(put.key), EncodeBase64(put.value)));
   }
   for (const KeyRange& range : transaction.deletes) {
-    json["success"].push_back({{"request_delete_range", EncodeRange(range)}});
+    operations.push_back(std::format(R"({{"request_delete_range":{{{}}}}})", EncodeRange(range)));
   }
-  return json;
+  return std::format(R"({{"compare":{::s},"success":{::s}}})",
+                     transaction.conditions | std::views::transform(EncodeCondition), operations);
 }
 
 // The gateway omits fields that have default values, and encodes 64-bit integers as strings.
@@ -91,7 +93,7 @@ class EtcdCatalog final : public Catalog {
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override {
     const Result<std::string> body =
-        co_await PostWithRetries("/v3/kv/txn", EncodeTransaction(transaction).dump());
+        co_await PostWithRetries("/v3/kv/txn", EncodeTransaction(transaction));
     if (!body) co_return std::unexpected(body.error());
     co_return DecodeTransactionReply(*body, transaction.reads.size());
   }

@@ -16,6 +16,7 @@ constexpr Duration kMinUpdateInterval = 200ms;
 constexpr Duration kMaxUpdateInterval = 1s;
 constexpr Duration kUpdateIntervalPerMember = 250us;
 constexpr int kMaxContradictionCount = 8;
+constexpr size_t kMaxCachedUpdateCount = 64;
 constexpr size_t kMaxAddressCount = 256;
 // Keeps a transaction of members with many long addresses below etcd's limit of 1.5 MiB.
 constexpr size_t kMaxTransactionBytes = size_t{1} << 20;
@@ -62,6 +63,7 @@ Task<Status> Membership::Refresh() {
       co_return status;
     if (head_revision_ == 0) min_base_number_ = head->last_removal_number;
     head_ = *head;
+    updates_by_base_.clear();
     head_revision_ = reply->GetEntry(0).revision;
     co_return {};
   }
@@ -180,12 +182,20 @@ Task<uint64_t> Membership::WaitForChange(uint64_t number) {
   co_return head_.number;
 }
 
-wire::MemberUpdateT Membership::MakeUpdate(const wire::MemberRequestT& request) const {
+Buffer Membership::GetSerializedUpdate(const wire::MemberRequestT& request) {
+  const bool has_base = request.cluster_id == context_.catalog.epoch().cluster_id &&
+                        request.number >= min_base_number_;
+  const uint64_t base_number = has_base ? std::min(request.number, head_.number) : 0;
+  if (updates_by_base_.size() > kMaxCachedUpdateCount) updates_by_base_.clear();
+  Buffer& update = updates_by_base_[base_number];
+  if (update.empty()) update = Serialize(MakeUpdate(base_number));
+  return update;
+}
+
+wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
   wire::MemberUpdateT update{.cluster_id = context_.catalog.epoch().cluster_id,
-                             .number = head_.number};
-  if (request.cluster_id == update.cluster_id && request.number >= min_base_number_)
-    update.base_number = request.number;
-  if (update.base_number >= head_.number) return update;
+                             .number = head_.number,
+                             .base_number = base_number};
   for (const Node& node : nodes_ | std::views::values) {
     if (node.listed.list_number > update.base_number &&
         (update.base_number != 0 || IsListed(node.listed.member))) {

@@ -29,7 +29,8 @@ class Membership {
   // Returns the list's number once it differs from `number`, or after one heartbeat interval.
   Task<uint64_t> WaitForChange(uint64_t number);
 
-  [[nodiscard]] wire::MemberUpdateT MakeUpdate(const wire::MemberRequestT& request) const;
+  // Returns a wire::MemberUpdate. Hosts that have the same list share one buffer.
+  Buffer GetSerializedUpdate(const wire::MemberRequestT& request);
   [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
@@ -55,11 +56,13 @@ class Membership {
   [[nodiscard]] std::optional<Member> GetChange(const Node& node) const;
   // Returns whether there were changes to write.
   Task<Result<bool>> WriteChanges();
+  [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number) const;
   [[nodiscard]] bool IsRecent(Duration time) const;
 
   ServiceContext& context_;
   std::map<std::string, Node> nodes_;
   std::map<std::string, Duration> heartbeat_times_by_boot_id_;
+  std::map<uint64_t, Buffer> updates_by_base_;
   MemberHead head_;
   Revision head_revision_ = 0;
   uint64_t min_base_number_ = 0;  // Removals up to this list are unknown here.

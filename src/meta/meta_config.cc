@@ -3,6 +3,7 @@
 #include "base/config.h"
 #include "base/units.h"
 #include "control/protocol.h"
+#include "io/address_config.h"
 
 namespace tidepool {
 namespace {
@@ -35,8 +36,8 @@ EtcdConfig ParseEtcdConfig(ConfigTable& table) {
 
 MetaConfig ParseMetaConfig(ConfigTable& table) {
   MetaConfig config;
-  config.listen = table.GetString("listen", config.listen);
-  config.metrics_listen = table.GetString("metrics_listen");
+  config.listen = GetAddress(table, "listen", config.listen);
+  config.metrics_listen = GetAddress(table, "metrics_listen");
   config.security = table.ParseTable("security", ParseSecurityConfig);
   config.source = table.ParseTable("source", ParseSourceConfig);
   config.etcd = table.ParseTable("etcd", ParseEtcdConfig);

@@ -92,7 +92,7 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
         if (const std::shared_ptr<EpochServices> services = services_) {
           reply = ToReply(co_await invoke(*services, std::move(request), peer));
         } else {
-          reply = MakeError(ErrorCode::kUnavailable, "{}", startup_error_.message);
+          reply = MakeStartupError();
         }
         if (!reply && reply.error().IsRetryable()) failure_count_.Add();
         co_return reply;
@@ -102,12 +102,13 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
 void MetaService::RegisterMethods() {
   using Services = EpochServices;
   RegisterControlPing(server_);
+  RegisterControlMethod(
+      server_, kGetMembers,
+      [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
+        if (!services_) co_return MakeStartupError();
+        co_return services_->membership.GetSerializedUpdate(request);
+      });
   RegisterEpochMethod(kHeartbeat, std::identity(), &Services::HandleHeartbeat);
-  RegisterEpochMethod(kGetMembers, &Services::membership,
-                      [](Membership& membership,
-                         wire::MemberRequestT request) static -> Task<Result<wire::MemberUpdateT>> {
-                        co_return membership.MakeUpdate(request);
-                      });
   RegisterEpochMethod(kOpenVersion, &Services::process_pins, &ProcessPinService::OpenVersion);
   RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
                       &ProcessPinService::ReleasePins);
@@ -143,7 +144,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   if (!services) {
     const Result<EpochRecord> epoch =
         co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
-    if (epoch) co_return MakeError(ErrorCode::kUnavailable, "{}", startup_error_.message);
+    if (epoch) co_return MakeStartupError();
     if (epoch.error().code != ErrorCode::kConflict) co_return std::unexpected(epoch.error());
     status.needs_recovery = true;
     co_return status;
@@ -157,10 +158,14 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   co_return status;
 }
 
+std::unexpected<Error> MetaService::MakeStartupError() const {
+  return MakeError(ErrorCode::kUnavailable, "{}", startup_error_.message);
+}
+
 Task<> MetaService::FollowEpochs() {
   while (true) {
     Error error = (co_await RunEpoch()).error();
-    if (error.code == ErrorCode::kConflict) error.message += "; run `tidepool recover`";
+    if (error.code == ErrorCode::kConflict) error.message += kRecoveryInstruction;
     if (error.message != startup_error_.message)
       LogWarning("not serving", {{"reason", error.message}});
     startup_error_ = std::move(error);

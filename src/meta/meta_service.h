@@ -40,6 +40,7 @@ class MetaService {
   void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
                            Function function);
   Task<Result<wire::ClusterStatusT>> GetClusterStatus();
+  [[nodiscard]] std::unexpected<Error> MakeStartupError() const;
   // Runs the services of each epoch until it ends.
   Task<> FollowEpochs();
   // Returns why the epoch could not start, or ended.

@@ -141,6 +141,8 @@ Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT grou
     if (!existing) PutGroup(transaction, group, **version);
     return plan;
   };
+  if (keys.size() == 1)
+    co_return co_await context_.datasets.InsertKeys(group.dataset, keys, create_pins);
   co_return co_await context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
 }
 
