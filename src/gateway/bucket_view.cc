@@ -42,25 +42,19 @@ S3Result<std::vector<VersionInfo>> BucketView::ListVersions() const {
 
 S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   const auto number = ParseVersionNumber(segment);
-  if (number && *number != kLatestVersion) {
+  if (number == kLatestVersion) {
+    auto version = OpenNewestVersion();
+    if (version) history_.RecordUse(client_id_, dataset_, version->GetInfo().number, now_);
+    return version;
+  }
+  if (number) {
     auto version = versions_.OpenVersion(dataset_, *number, now_);
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
-  // Retention can delete the newest version between the two calls, once there is a newer one.
-  for (uint64_t missing_number = 0;;) {
-    const auto visible = ListVersions();
-    if (!visible) return std::unexpected(visible.error());
-    const uint64_t newest_number = visible->back().number;
-    if (number != kLatestVersion || newest_number == missing_number) {
-      return MakeS3Error(404, "NoSuchKey",
-                         "dataset {:?} has no version {:?}; keys have the form VERSION/KEY",
-                         dataset_, segment);
-    }
-    auto version = versions_.OpenVersion(dataset_, newest_number, now_);
-    if (version) history_.RecordUse(client_id_, dataset_, newest_number, now_);
-    if (version || version.error().code != ErrorCode::kNotFound) return version;
-    missing_number = newest_number;
-  }
+  if (const auto visible = ListVersions(); !visible) return std::unexpected(visible.error());
+  return MakeS3Error(404, "NoSuchKey",
+                     "dataset {:?} has no version {:?}; keys have the form VERSION/KEY", dataset_,
+                     segment);
 }
 
 S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_key,
@@ -83,23 +77,60 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
   return StatObject(*version, key);
 }
 
+S3Result<Version> BucketView::OpenNewestVersion() const {
+  // Retention can delete the newest version between the two calls, once there is a newer one.
+  for (uint64_t previous_number = 0;;) {
+    const auto visible = ListVersions();
+    if (!visible) return std::unexpected(visible.error());
+    const uint64_t number = visible->back().number;
+    auto version = versions_.OpenVersion(dataset_, number, now_);
+    if (version || version.error().code != ErrorCode::kNotFound || number == previous_number)
+      return version;
+    previous_number = number;
+  }
+}
+
+S3Result<std::vector<Version>> BucketView::OpenCandidateVersions(bool has_etag_condition) const {
+  const LatestHistory::Entry seen = history_.GetEntry(client_id_, dataset_);
+  std::vector<Version> candidates;
+  for (const auto& [number, last_use_time] : seen.last_use_times) {
+    const auto version = versions_.OpenVersion(dataset_, number, now_);
+    if (version) {
+      candidates.push_back(*version);
+    } else if (version.error().code != ErrorCode::kNotFound) {
+      return std::unexpected(version.error());
+    } else if (!has_etag_condition) {
+      return MakeS3Error(412, "PreconditionFailed",
+                         "this client last saw version {} as \"latest\", which has been deleted: "
+                         "name a version, send If-Match or start with HEAD",
+                         number);
+    }
+  }
+  // After a long pause, the request may equally be the start of a new download.
+  if (seen.is_expired) {
+    const auto newest = OpenNewestVersion();
+    if (!newest) return std::unexpected(newest.error());
+    candidates.push_back(*newest);
+  }
+  return candidates;
+}
+
 S3Result<std::optional<ResolvedObject>> BucketView::FindDownloadInProgress(
     std::string_view key, std::string_view etag_condition) const {
+  const auto candidates = OpenCandidateVersions(etag_condition != "*");
+  if (!candidates) return std::unexpected(candidates.error());
   std::optional<ResolvedObject> found;
-  for (const uint64_t number : history_.GetVersions(client_id_, dataset_)) {
-    auto object =
-        versions_.OpenVersion(dataset_, number, now_).and_then([&](const Version& version) {
-          return StatObject(version, key);
-        });
+  for (const Version& version : *candidates) {
+    auto object = StatObject(version, key);
     if (!object && object.error().code != ErrorCode::kNotFound) {
       return std::unexpected(object.error());
     }
     if (!object || !MatchesEtag(etag_condition, object->info.etag)) continue;
     if (found && found->info.etag != object->info.etag) {
       return MakeS3Error(412, "PreconditionFailed",
-                         "this client has seen versions {0} and {1} as \"latest\", and {2:?} "
-                         "differs between them: read \"{1}/{2}\" or send If-Match",
-                         found->version.GetInfo().number, number, key);
+                         "{2:?} differs between versions {0} and {1}, and this range may continue "
+                         "a download of either: read \"{1}/{2}\" or send If-Match",
+                         found->version.GetInfo().number, version.GetInfo().number, key);
     }
     found = std::move(*object);
   }

@@ -41,6 +41,10 @@ class BucketView {
                                                        const HttpHeaders& headers) const;
 
  private:
+  // Unlike OpenVersion, it does not add the version to the client's history.
+  [[nodiscard]] S3Result<Version> OpenNewestVersion() const;
+  // Returns the versions that a download by this client may have started from, oldest first.
+  [[nodiscard]] S3Result<std::vector<Version>> OpenCandidateVersions(bool has_etag_condition) const;
   // Returns nullopt if the client has seen no object at `key` that matches `etag_condition`.
   [[nodiscard]] S3Result<std::optional<ResolvedObject>> FindDownloadInProgress(
       std::string_view key, std::string_view etag_condition) const;

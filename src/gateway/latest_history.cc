@@ -1,7 +1,5 @@
 #include "gateway/latest_history.h"
 
-#include <ranges>
-
 #include "base/checksum.h"
 
 namespace tidepool {
@@ -16,20 +14,26 @@ S3ClientId ComputeS3ClientId(std::string_view peer_address, std::string_view use
 void LatestHistory::RecordUse(S3ClientId client_id, const std::string& dataset, uint64_t number,
                               TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  last_use_times_[{client_id, dataset, number}] = now;
+  Entry& entry = entries_[{client_id, dataset}];
+  if (std::exchange(entry.is_expired, false)) entry.last_use_times.clear();
+  entry.last_use_times[number] = now;
 }
 
-std::vector<uint64_t> LatestHistory::GetVersions(S3ClientId client_id,
-                                                 const std::string& dataset) const {
+LatestHistory::Entry LatestHistory::GetEntry(S3ClientId client_id,
+                                             const std::string& dataset) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::subrange(last_use_times_.lower_bound({client_id, dataset, 0}),
-                               last_use_times_.upper_bound({client_id, dataset, UINT64_MAX})) |
-         std::views::keys | std::views::elements<2> | std::ranges::to<std::vector>();
+  const auto entry = entries_.find({client_id, dataset});
+  return entry == entries_.end() ? Entry() : entry->second;
 }
 
 void LatestHistory::ExpireBefore(TimePoint cutoff) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(last_use_times_, [&](const auto& entry) { return entry.second < cutoff; });
+  for (auto& [key, entry] : entries_) {
+    const auto newest = *entry.last_use_times.rbegin();
+    std::erase_if(entry.last_use_times, [&](const auto& use) { return use.second < cutoff; });
+    entry.is_expired = entry.last_use_times.empty();
+    if (entry.is_expired) entry.last_use_times.insert(newest);
+  }
 }
 
 }  // namespace tidepool

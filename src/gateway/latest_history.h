@@ -5,8 +5,7 @@
 #include <mutex>
 #include <string>
 #include <string_view>
-#include <tuple>
-#include <vector>
+#include <utility>
 
 #include "base/time.h"
 
@@ -21,15 +20,20 @@ S3ClientId ComputeS3ClientId(std::string_view peer_address, std::string_view use
 // The versions that "latest" has recently meant to each client. Thread-safe.
 class LatestHistory {
  public:
+  struct Entry {
+    std::map<uint64_t, TimePoint> last_use_times;  // By version number.
+    bool is_expired = false;
+  };
+
   void RecordUse(S3ClientId client_id, const std::string& dataset, uint64_t number, TimePoint now);
-  // Returns the version numbers in ascending order.
-  [[nodiscard]] std::vector<uint64_t> GetVersions(S3ClientId client_id,
-                                                  const std::string& dataset) const;
+  [[nodiscard]] Entry GetEntry(S3ClientId client_id, const std::string& dataset) const;
+  // Drops the versions last used before `cutoff`. A client's last version is only marked expired,
+  // so that a download that resumes much later is still recognized.
   void ExpireBefore(TimePoint cutoff);
 
  private:
   mutable std::mutex mutex_;
-  std::map<std::tuple<S3ClientId, std::string, uint64_t>, TimePoint> last_use_times_;
+  std::map<std::pair<S3ClientId, std::string>, Entry> entries_;
 };
 
 }  // namespace tidepool

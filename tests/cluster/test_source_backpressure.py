@@ -64,6 +64,6 @@ def test_s3_credentials_are_reloaded_after_a_refusal(start_cluster, minio, tmp_p
     assert cluster.run("cat", "tokens/shard").stdout == CONTENT
     # The nodes, which had cached the revoked key, fetched the object themselves.
     nodes = cluster.get_processes("host", "regional")
-    assert sum(node.get_metric("tidepool_source_read_bytes_total") for node in nodes) >= len(
+    assert sum(node.get_metric("tidepool_source_received_bytes_total") for node in nodes) >= len(
         CONTENT
     )

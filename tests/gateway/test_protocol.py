@@ -111,12 +111,25 @@ def test_errors_name_their_cause(s3, cluster, dataset):
             write(Bucket=dataset, Key="1/key")
 
 
-def test_an_idle_version_is_released(cluster, dataset):
-    cluster.publish(dataset, {"key": b"x"})
-    with run_server("gateway", "--pin-timeout", "100ms", environment=cluster.environment) as server:
-        assert server.send_request("GET", f"/{dataset}/1/key").body == b"x"
+def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset):
+    cluster.publish(dataset, {"key": b"old-old"})
+    path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
+
+    def wait_for_release():
         wait_until(lambda: dataset.encode() not in cluster.run("pin", "list").stdout)
-        assert server.send_request("GET", f"/{dataset}/1/key").body == b"x"
+
+    with run_server("gateway", "--pin-timeout", "100ms", environment=cluster.environment) as server:
+        assert server.send_request("HEAD", path).status == 200
+        wait_for_release()
+        assert server.send_request("GET", path, rest).body == b"-old"
+        wait_for_release()
+        cluster.publish(dataset, {"key": b"new-new"})
+        assert b"differs between versions 1 and 2" in server.send_request("GET", path, rest).body
+        wait_for_release()
+        cluster.run("delete", f"{dataset}@1")
+        assert server.send_request("GET", path, rest).status == 412
+        assert server.send_request("HEAD", path).status == 200
+        assert server.send_request("GET", path, rest).body == b"-new"
 
 
 def test_corruption_ends_the_response_before_a_wrong_byte(gateway, cluster, dataset):

@@ -4,6 +4,7 @@ import io
 import json
 import os
 import subprocess
+import sys
 
 import pyarrow as pa
 import pyarrow.fs
@@ -13,6 +14,7 @@ import s3fs
 from botocore.exceptions import ClientError
 
 from tests.support.cluster import run_tidepool
+from tests.support.documentation import extract_example
 from tests.support.servers import run_server
 from tests.support.trees import MIB, make_bytes, read_tree
 
@@ -128,3 +130,11 @@ def test_an_address_beyond_loopback_requires_a_key(cluster):
     result = cluster.run("gateway", "--listen", "192.0.2.1:0", exit_code=None)
     assert result.returncode != 0
     assert "--insecure" in result.stderr
+
+
+def test_documentation_example(gateway, cluster, dataset):
+    cluster.publish(dataset, {"shard-00000.bin": bytes(MIB)})
+    program = extract_example("s3-gateway.md", "python").replace("tokens", dataset)
+    environment = os.environ | {"AWS_ENDPOINT_URL": gateway.endpoint}
+    output = subprocess.check_output([sys.executable, "-c", program], env=environment)
+    assert output == b"1/shard-00000.bin 16384\n"
