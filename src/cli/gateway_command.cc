@@ -1,6 +1,5 @@
 #include <memory>
 
-#include "base/log.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/commands.h"
@@ -55,7 +54,7 @@ void AddGatewayCommand(CLI::App& app) {
           "The bucket is the dataset, and a key starts with the version. Example:\n"
           "  aws --endpoint-url http://127.0.0.1:7480 --no-sign-request s3 ls s3://tokens/latest/");
   SetAction(command, [config] {
-    SetDefaultLogLevel(LogLevel::kInfo);
+    PrepareServerProcess();
     return RunGateway(*config);
   });
 }

@@ -1,6 +1,7 @@
 #include "source_server/source_server_config.h"
 
 #include "base/config.h"
+#include "io/address_config.h"
 
 namespace tidepool {
 
@@ -20,11 +21,11 @@ SourceLimits ParseSourceLimits(ConfigTable& table) {
 
 SourceServerConfig ParseSourceServerConfig(ConfigTable& table) {
   SourceServerConfig config;
-  config.listen = table.GetString("listen", config.listen);
-  config.metrics_listen = table.GetString("metrics_listen");
+  config.listen = GetAddress(table, "listen", config.listen);
+  config.metrics_listen = GetAddress(table, "metrics_listen");
   table.Require("directory");
   config.directory = table.GetPath("directory");
-  config.thread_count = table.GetInteger("threads", config.thread_count, 0, 256);
+  config.thread_count = table.GetInteger("thread_count", config.thread_count, 0, 256);
   config.security = table.ParseTable("security", ParseSecurityConfig);
   config.limits = table.ParseTable("limits", ParseSourceLimits);
   return config;

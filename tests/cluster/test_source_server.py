@@ -16,7 +16,7 @@ from tests.support.trees import MIB, make_bytes, read_tree
 @pytest.fixture
 def config_file(tmp_path):
     path = tmp_path / "source.toml"
-    path.write_text('directory = "data"\nthreads = 3\n')
+    path.write_text('directory = "data"\nthread_count = 3\n')
     return path
 
 
