@@ -67,10 +67,10 @@ class RetryingSourceStore final : public SourceStore {
                           "source object {:?} has {} bytes; the limit is {}", key, object->size,
                           kMaxGetSize);
     }
-    const Buffer content = Buffer::Allocate(object->size);
+    Buffer content = Buffer::Allocate(object->size);
     const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
                                              MakeBoundedPolicy());
-    co_return status.transform([&] { return content; });
+    co_return status.transform([&] { return std::move(content); });
   }
 
   Task<Result<SourceObject>> Stat(BlobLocation blob) override {
