@@ -2,11 +2,13 @@
 
 #include <aws/auth/auth.h>
 #include <aws/auth/credentials.h>
+#include <aws/common/thread.h>
 #include <aws/io/channel_bootstrap.h>
 #include <aws/io/event_loop.h>
 #include <aws/io/host_resolver.h>
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -19,6 +21,7 @@ namespace {
 
 constexpr Duration kMaxReloadInterval = 5min;
 constexpr Duration kMinReloadInterval = 1s;
+constexpr Duration kThreadJoinTimeout = 1s;
 
 using CredentialsPromise = std::promise<Result<ExpiringCredentials>>;
 
@@ -54,10 +57,7 @@ void FulfillPromise(aws_credentials* credentials, int error_code, void* user_dat
   }
 }
 
-}  // namespace
-
-// The chain is built for each call, so its threads do not outlive the call or matter to fork().
-Result<ExpiringCredentials> LoadDefaultCredentials() {
+Result<ExpiringCredentials> QueryNewProviderChain() {
   aws_allocator* allocator = aws_default_allocator();
   static std::once_flag initialized;
   std::call_once(initialized, aws_auth_library_init, allocator);
@@ -85,6 +85,26 @@ Result<ExpiringCredentials> LoadDefaultCredentials() {
     return MakeChainError(aws_last_error());
   }
   return future.get();
+}
+
+// The CRT can only join all of its threads. Another library in the process, such as pyarrow, may
+// keep some running, so the wait needs the CRT's process-wide timeout.
+void JoinProviderThreads() {
+  static std::atomic_flag is_joining;
+  if (is_joining.test_and_set()) return;
+  aws_thread_set_managed_join_timeout_ns(kThreadJoinTimeout.count());
+  aws_thread_join_all_managed();
+  aws_thread_set_managed_join_timeout_ns(0);
+  is_joining.clear();
+}
+
+}  // namespace
+
+// The chain is built for each call, so that a forked child depends on none of its threads.
+Result<ExpiringCredentials> LoadDefaultCredentials() {
+  auto credentials = QueryNewProviderChain();
+  JoinProviderThreads();
+  return credentials;
 }
 
 CredentialsCache::CredentialsCache(Runtime& runtime, Loader loader)
