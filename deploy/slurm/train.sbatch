@@ -10,14 +10,7 @@ set -euo pipefail
 export TIDEPOOL_CONFIG=${TIDEPOOL_CONFIG:-/etc/tidepool/client.toml}
 export MASTER_ADDR=$SLURMD_NODENAME MASTER_PORT=29500 WORLD_SIZE=$SLURM_NTASKS
 
-# A requeued job keeps its id, so it finds this pin and reads the same version as before.
-pin=slurm-$SLURM_JOB_ID
-version=$(tidepool pin create corpus@latest "$pin" --json |
-  python -c 'import json, sys; print(json.load(sys.stdin)["version"])')
-
+# A requeued job keeps its id, so it finds its checkpoints and its named pin of the corpus again.
 # shellcheck disable=SC2016 # Each task expands its own SLURM_PROCID.
 srun --kill-on-bad-exit bash -c 'RANK=$SLURM_PROCID exec "$@"' bash \
-  python examples/train_language_model.py --corpus "corpus@$version" \
-  --checkpoints "model-$SLURM_JOB_ID" "$@"
-
-tidepool pin release corpus "$pin"
+  python examples/train_language_model.py --checkpoints "model-$SLURM_JOB_ID" "$@"

@@ -7,8 +7,15 @@
 namespace tidepool {
 namespace {
 
+// Returns `finish()`, which may wait long for buffered uploads.
+template <typename Function>
+auto RunWithStatusLine(Function finish) {
+  const ProgressBar bar("Making the objects durable");
+  return finish();
+}
+
 Status FinishWriter(const ClientContext& context, const DraftArguments& arguments, Draft& draft) {
-  return draft.Finish().transform([&] {
+  return RunWithStatusLine([&] { return draft.Finish(); }).transform([&] {
     const std::string& writer = arguments.options.writer;
     PrintResult(context.is_json,
                 {{"dataset", arguments.dataset}, {"draft", draft.GetName()}, {"writer", writer}},
@@ -17,12 +24,13 @@ Status FinishWriter(const ClientContext& context, const DraftArguments& argument
 }
 
 Status CommitDraft(const ClientContext& context, const DraftArguments& arguments, Draft& draft) {
-  return draft.Commit(arguments.committed_writers).transform([&](const VersionInfo& version) {
-    PrintResult(
-        context.is_json, version,
-        std::format("Published {}: {}, {}", FormatVersion(version),
-                    FormatCount(version.object_count, "object"), FormatSize(version.total_bytes)));
-  });
+  return RunWithStatusLine([&] { return draft.Commit(arguments.committed_writers); })
+      .transform([&](const VersionInfo& version) {
+        PrintResult(context.is_json, version,
+                    std::format("Published {}: {}, {}", FormatVersion(version),
+                                FormatCount(version.object_count, "object"),
+                                FormatSize(version.total_bytes)));
+      });
 }
 
 }  // namespace

@@ -22,8 +22,9 @@ constexpr std::string_view kEnableWrapping = "\x1b[?7h";
 }  // namespace
 
 ProgressBar::ProgressBar(std::string label)
-    : label_(std::move(label)),
-      next_draw_time_(isatty(STDERR_FILENO) != 0 ? start_time_ + kDrawInterval : kNoDeadline) {}
+    : label_(std::move(label)), is_visible_(isatty(STDERR_FILENO) != 0) {
+  if (is_visible_) std::cerr << kEraseLine << label_ << "...";
+}
 
 ProgressBar::~ProgressBar() {
   if (is_visible_) std::cerr << kEraseLine;
@@ -31,9 +32,8 @@ ProgressBar::~ProgressBar() {
 
 void ProgressBar::Update(const Progress& progress) {
   const TimePoint now = TimePoint::clock::now();
-  if (now < next_draw_time_) return;
+  if (!is_visible_ || now < next_draw_time_) return;
   next_draw_time_ = now + kDrawInterval;
-  is_visible_ = true;
 
   const uint64_t total_bytes = std::max(progress.total_byte_count, progress.byte_count);
   const double fraction = total_bytes == 0 ? 0 : 1.0 * progress.byte_count / total_bytes;

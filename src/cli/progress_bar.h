@@ -8,7 +8,7 @@
 namespace tidepool {
 
 // Draws the progress of long work on standard error if that is a terminal, and erases it on
-// destruction. Not thread-safe.
+// destruction. Until the first update it shows only the label. Not thread-safe.
 class ProgressBar {
  public:
   explicit ProgressBar(std::string label);
@@ -27,7 +27,7 @@ class ProgressBar {
   std::string label_;
   TimePoint start_time_ = TimePoint::clock::now();
   TimePoint next_draw_time_;
-  bool is_visible_ = false;
+  bool is_visible_;
 };
 
 }  // namespace tidepool

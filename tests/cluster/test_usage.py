@@ -83,7 +83,8 @@ def test_configuration_saved_on_windows_is_accepted(cluster, tmp_path):
 
 
 def test_long_work_draws_a_progress_bar_only_on_a_terminal(start_cluster, tmp_path):
-    cluster = start_cluster("--set", "source.limits.latency_median=400ms", host_count=1)
+    settings = ["source.limits.latency_median=400ms", "client.upload_buffer=4MiB"]
+    cluster = start_cluster("--set", *settings, host_count=1)
     write_tree(tmp_path, {"shard": bytes(6 * MIB)})
     assert cluster.run("publish", "tokens", tmp_path).stderr == ""
     for arguments in (["publish", "tokens", tmp_path], ["verify", "tokens"], ["warm", "tokens"]):
