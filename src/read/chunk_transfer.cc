@@ -42,8 +42,10 @@ BlockRun ChunkTransfer::GetRun(BlockMask blocks, uint32_t max_block_count) const
   return {range, std::move(bytes), Tier::kMemory};
 }
 
-void ChunkTransfer::RecordOwnerRead(BlockMask blocks) const {
-  while (handle_ && blocks != 0) handle_->RecordRead(PopFirstRun(blocks));
+bool ChunkTransfer::RecordOwnerRead(BlockMask blocks) {
+  bool is_retained = false;
+  while (handle_ && blocks != 0) is_retained |= handle_->RecordRead(PopFirstRun(blocks));
+  return is_retained;
 }
 
 Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {

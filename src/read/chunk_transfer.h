@@ -42,8 +42,9 @@ class ChunkTransfer {
   // Returns a run of at most `max_block_count` of the available `blocks`, starting with the first.
   [[nodiscard]] BlockRun GetRun(BlockMask blocks, uint32_t max_block_count = kBlocksPerChunk) const;
 
-  // Counts a read of `blocks` for eviction. Only owners call it, so each tier retains one copy.
-  void RecordOwnerRead(BlockMask blocks) const;
+  // Counts a read of `blocks` for eviction, and returns whether the cache retains any of them. Only
+  // owners call it, so each tier retains one copy.
+  bool RecordOwnerRead(BlockMask blocks);
 
   // Returns memory that receives `blocks`, from the cache if possible.
   [[nodiscard]] Buffer AllocateBlocks(BlockRange blocks) const;

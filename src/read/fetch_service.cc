@@ -16,6 +16,8 @@ namespace {
 constexpr uint32_t kMinSharedBlockCount = 4;
 // How long shared blocks stay pinned for a client that does not end its call.
 constexpr Duration kSharedBlockTimeout = 500ms;
+// Beyond this, a cold restore bypasses a regional node, which would otherwise limit its rate.
+constexpr uint64_t kMaxRegionalRestoreBacklog = uint64_t{4} * kChunkSize;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
 
@@ -153,7 +155,13 @@ std::optional<wire::FetchReplyT> FetchService::AdmitPeerRequest(const FetchReque
     return MakeReply(wire::ReplyKind::Declined);
   }
   if (request.fields.level == kOwnerLevel || context_.role == NodeRole::kRegional) {
-    subscription.transfer()->RecordOwnerRead(subscription.blocks());
+    const bool is_retained = subscription.transfer()->RecordOwnerRead(subscription.blocks());
+    const bool would_delay_restore =
+        request.fields.is_hot && context_.upload_backlog >= kMaxRegionalRestoreBacklog;
+    if (request.fields.accepts_bypass && (!is_retained || would_delay_restore) &&
+        !subscription.IsCovered()) {
+      return MakeReply(wire::ReplyKind::Declined);
+    }
   }
   auto redirect =
       redirector_.RouteRequest(request, context_.router.host_count(), context_.clock.Now());

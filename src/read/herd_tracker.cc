@@ -24,6 +24,18 @@ bool HerdTracker::IsHerd(const Chunk& chunk, TimePoint now) const {
   return chunk.kind == ChunkKind::kData && entry != expiry_by_version_.end() && now < entry->second;
 }
 
+void HerdTracker::RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now) {
+  if (chunk.kind != ChunkKind::kData) return;
+  latest_relay_ = relay;
+  redirected_version_ = {chunk.dataset_id, chunk.version};
+  redirect_expiry_ = now + kHerdLifetime;
+}
+
+bool HerdTracker::IsHot(const Chunk& chunk, TimePoint now) const {
+  return IsHerd(chunk, now) || (now < redirect_expiry_ &&
+                                redirected_version_ == VersionId(chunk.dataset_id, chunk.version));
+}
+
 void HerdTracker::RecordLocalRead(const ChunkKey& key, TimePoint now) {
   idle_time_ = now + kIdleDelay;
   ForgetEndedHerds(now);

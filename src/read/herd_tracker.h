@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <string>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
@@ -30,6 +31,12 @@ class HerdTracker {
   void RecordHerd(const Chunk& chunk, TimePoint now);
   [[nodiscard]] bool IsHerd(const Chunk& chunk, TimePoint now) const;
 
+  // Records that a request for `chunk` was redirected to the host named `relay`.
+  void RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now);
+  [[nodiscard]] const std::string& latest_relay() const { return latest_relay_; }
+  // Returns whether the version of `chunk` has a herd or had the latest redirect, recently.
+  [[nodiscard]] bool IsHot(const Chunk& chunk, TimePoint now) const;
+
   void RecordLocalRead(const ChunkKey& key, TimePoint now);
 
   // Decides whether to fetch an absent chunk for a child. The host refuses if it has read and
@@ -38,10 +45,15 @@ class HerdTracker {
   RelayDecision DecideRelay(const ChunkKey& key, TimePoint now);
 
  private:
+  using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
+
   void ForgetEndedHerds(TimePoint now);
 
   size_t max_unread_count_;
-  std::map<std::pair<uint64_t, uint64_t>, TimePoint> expiry_by_version_;
+  std::map<VersionId, TimePoint> expiry_by_version_;
+  std::string latest_relay_;
+  VersionId redirected_version_;
+  TimePoint redirect_expiry_;
   TimePoint idle_time_;  // When the host counts as having no reads of its own.
   std::unordered_map<ChunkKey, TimePoint> expiry_by_unread_chunk_;
   std::unordered_set<ChunkKey> read_chunks_;

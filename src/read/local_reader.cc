@@ -23,8 +23,9 @@ Task<Result<Tier>> WaitForRelease(HoldTable::Hold& hold) {
 LocalReader::LocalReader(ReadContext& context)
     : context_(context),
       read_window_(context.clock,
-                   std::min(context.buffer_limit, context.config.max_inflight_bytes)),
-      prefetch_window_(context.clock, context.config.max_inflight_bytes / 2),
+                   std::min(context.buffer_limit / 2, context.config.max_inflight_bytes)),
+      prefetch_window_(context.clock,
+                       std::min(context.buffer_limit, context.config.max_inflight_bytes) / 2),
       prefetch_buffer_(context.clock, context.buffer_limit),
       holds_(context.clock) {}
 

@@ -11,15 +11,19 @@ namespace {
 // A record expires this long after its last request, when relays may have evicted the chunk.
 constexpr Duration kRecordLifetime = 2s;
 constexpr size_t kMaxRecordCount = 4096;
-constexpr size_t kRelaySampleSize = 16;
+constexpr size_t kRelaySampleSize = 256;
 // With fewer hosts, owners share the uploads evenly enough.
 constexpr size_t kMinHerdHostCount = 8;
-constexpr uint64_t kChildCost = 4;
-constexpr uint64_t kDepthCost = 2;
+// A relay with one child uploads no more than it downloads, so chains are preferred: a further
+// child costs as much as this many levels of depth.
+constexpr uint64_t kChildCost = 8;
+// Up to this depth a requester keeps its previous parent, so that its chunks arrive in order on one
+// connection.
+constexpr int kMaxPreferredDepth = 12;
 
 // Small replies cost little to send, so their trees are wide and shallow.
 uint32_t GetFanOut(uint64_t byte_count) {
-  return static_cast<uint32_t>(std::clamp<uint64_t>(kChunkSize / 2 / byte_count, 3, 16));
+  return static_cast<uint32_t>(std::clamp<uint64_t>(kChunkSize / 2 / byte_count, 2, 16));
 }
 
 void AppendRelay(wire::FetchReplyT& reply, const std::string& name, int depth) {
@@ -59,7 +63,7 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
     if (const Requester* backup = SelectRelay(record, fields, parent)) {
       AppendRelay(*reply, backup->name, backup->depth);
     }
-    parent->upload_backlog += kChildCost * byte_count;
+    parent->cost += kChildCost * byte_count;
     // A requester that cannot relay adds no capacity, so it must not use up its parent.
     if (!fields.relay_name.empty() && ++parent->child_count >= fan_out) {
       std::swap(*parent, record.relays.back());
@@ -70,7 +74,7 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
       record.relays.size() < host_count) {
     record.relays.push_back({.name = fields.relay_name,
                              .blocks = fields.blocks,
-                             .upload_backlog = fields.upload_backlog,
+                             .cost = (fields.upload_backlog / 2) + (depth * byte_count),
                              .depth = depth});
   }
   return reply;
@@ -96,9 +100,6 @@ Redirector::ChunkRecord& Redirector::GetRecord(const ChunkKey& key, TimePoint no
 Redirector::Requester* Redirector::SelectRelay(ChunkRecord& record,
                                                const wire::FetchRequestT& request,
                                                const Requester* primary) {
-  const auto get_cost = [&](const Requester& relay) {
-    return relay.upload_backlog + (kDepthCost * relay.depth * CountMaskBytes(request.blocks));
-  };
   const size_t relay_count = record.relays.size();
   Requester* best = nullptr;
   for (size_t draw = 0; draw < std::min(relay_count, kRelaySampleSize); ++draw) {
@@ -106,7 +107,11 @@ Redirector::Requester* Redirector::SelectRelay(ChunkRecord& record,
         record.relays[relay_count > kRelaySampleSize ? random_() % relay_count : draw];
     if ((request.blocks & ~relay.blocks) != 0 || relay.name == request.relay_name) continue;
     if (primary != nullptr && (&relay == primary || relay.depth > primary->depth)) continue;
-    if (best == nullptr || get_cost(relay) < get_cost(*best)) best = &relay;
+    if (relay.child_count == 0 && relay.depth < kMaxPreferredDepth &&
+        relay.name == request.preferred_relay) {
+      return &relay;
+    }
+    if (best == nullptr || relay.cost < best->cost) best = &relay;
   }
   return best;
 }

@@ -27,7 +27,7 @@ class Redirector {
   struct Requester {
     std::string name;
     BlockMask blocks = 0;
-    uint64_t upload_backlog = 0;  // As reported, plus the bytes of children assigned since.
+    uint64_t cost = 0;  // Grows with its reported upload backlog, its depth and its children.
     uint32_t child_count = 0;
     int depth = 0;  // 0 if the owner serves it.
   };
@@ -40,7 +40,7 @@ class Redirector {
   };
 
   ChunkRecord& GetRecord(const ChunkKey& key, TimePoint now);
-  // Returns the least loaded of a sample of the relays that cover `request`, or null.
+  // Returns the cheapest of a sample of the relays that cover `request`, or null.
   Requester* SelectRelay(ChunkRecord& record, const wire::FetchRequestT& request,
                          const Requester* primary);
 

@@ -48,7 +48,10 @@ void Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int ma
   const Member* owner =
       max_level > kOwnerLevel ? placement_->FindOwner(key, NodeRole::kHost) : nullptr;
   if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
-    AppendHop(route, regional, key, {.kind = HopKind::kRegional, .level = kRegionalLevel});
+    AppendHop(route, regional, key,
+              {.kind = HopKind::kRegional,
+               .level = kRegionalLevel,
+               .accepts_bypass = node_role_.has_value()});
     return;
   }
 

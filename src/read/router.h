@@ -39,7 +39,8 @@ struct Hop {
   std::string node_name;
   Address address;
   bool accepts_redirect = false;
-  bool is_tree_root = false;  // The requester is the root of the chunk's relay tree.
+  bool accepts_bypass = false;  // Reading the source instead would lose no coalescing.
+  bool is_tree_root = false;    // The requester is the root of the chunk's relay tree.
 };
 
 // Chooses the hops of a fetch. It performs no I/O.

@@ -155,9 +155,12 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
     request.mode = wire::FetchMode::ReadShared;
   }
   request.knows_herd = knows_herd_;
+  request.accepts_bypass = hop.accepts_bypass;
+  request.is_hot = context_.herd_tracker.IsHot(chunk, attempt.start_time);
   if (hop.accepts_redirect) {
     request.accepts_redirect = true;
     if (context_.cache != nullptr) request.relay_name = context_.node_name;
+    request.preferred_relay = context_.herd_tracker.latest_relay();
     request.upload_backlog = context_.upload_backlog;
     request.is_tree_root = hop.is_tree_root;
   }
@@ -227,6 +230,8 @@ void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
     auto hop = context_.router.FindRedirectHop(transfer_->chunk().key, relay->name, relay->depth);
     if (hop) route_.insert(route_.begin(), std::move(*hop));
   }
+  context_.herd_tracker.RecordRedirect(transfer_->chunk(), route_.front().node_name,
+                                       context_.clock.Now());
 }
 
 void UpstreamFetch::HandleNodeError(const Hop& hop, const Error& error) {
