@@ -20,7 +20,7 @@ constexpr Duration kHeartbeatRetryDelay = 250ms;
 constexpr Duration kMemberFetchTimeout = 10s;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kPinSynchronizationInterval = 10s;
-constexpr Duration kSaveTimeout = 250ms;
+constexpr Duration kSaveTimeout = 1s;
 constexpr Duration kLeaveTimeout = 2s;
 
 class HostAgentImpl final : public HostAgent {
@@ -31,14 +31,19 @@ class HostAgentImpl final : public HostAgent {
         options_(std::move(options)),
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
-        pins_(runtime.random(), service_, {.host = options_.member.name, .boot_id = boot_id_}),
+        pins_(runtime.random(), service_, {.host = options_.member.name, .boot_ids = {boot_id_}}),
+        boot_file_(
+            runtime.disk(), options_.state_directory, "boots.state",
+            [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),
         pin_file_(runtime.disk(), options_.state_directory, "pins.state",
                   [this] { return Serialize(pins_.ExportState()); }),
         member_file_(runtime.disk(), options_.state_directory, "members.state",
                      [this] { return Serialize(members_.MakeUpdate({})); }) {}
 
   Task<> LoadAndStart() {
-    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>());
+    const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
+    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history);
+    StartSave(boot_file_);
     members_.ApplyUpdate(co_await member_file_.Load<wire::MemberUpdateT>());
     tasks_.Spawn([this]() -> Task<> {
       if (members_.list()->number != 0) NotifyMembersChanged();
@@ -86,6 +91,11 @@ class HostAgentImpl final : public HostAgent {
     if (options_.on_members_changed) options_.on_members_changed(members_.list());
   }
 
+  Task<Status> SavePins() {
+    if (Status saved = co_await boot_file_.Save(); !saved) co_return saved;
+    co_return co_await pin_file_.Save();
+  }
+
   void StartSave(StateFile& file) {
     tasks_.Spawn([&file]() -> Task<> { std::ignore = co_await file.Save(); });
   }
@@ -105,10 +115,15 @@ class HostAgentImpl final : public HostAgent {
     if (std::exchange(process.boot_id, boot_id_) != boot_id_) process.pid_namespace = 0;
     request.holders = {EncodeHolder(process, peer.name)};
 
-    Result<PinnedVersion> opened = co_await pins_.Open(std::move(request));
+    Result<PinnedVersion> opened = co_await pins_.Open(request);
     if (!opened) co_return std::unexpected(opened.error());
-    // A failing disk does not fail the open: a restarted node also finds the pin in the catalog.
-    if (!co_await WithTimeout(clock_, kSaveTimeout, pin_file_.Save())) StartSave(pin_file_);
+    // After a restart, the node could not report an unsaved pin to a recovery. The client then
+    // opens without the node.
+    if (const Status saved = co_await WithTimeout(clock_, kSaveTimeout, SavePins()); !saved) {
+      std::ignore = co_await pins_.Release(request.dataset, opened->pin);
+      co_return MakeError(ErrorCode::kUnavailable, "cannot save the pin: {}",
+                          saved.error().message);
+    }
     co_return wire::LocalOpenReplyT{.version = SerializeToString(opened->version),
                                     .pin = std::move(opened->pin),
                                     .member_list_number = members_.list()->number};
@@ -216,6 +231,7 @@ class HostAgentImpl final : public HostAgent {
   Signal members_fetched_;
   Signal epoch_changed_;
   PinSession pins_;
+  StateFile boot_file_;
   StateFile pin_file_;
   StateFile member_file_;
   TaskGroup tasks_;

@@ -80,7 +80,7 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
       direct_pins_(std::make_unique<PinSession>(
           runtime.random(), *service_,
           PinSession::Options{
-              .host = options_.host, .boot_id = options_.process.boot_id, .is_direct = true})) {
+              .host = options_.host, .boot_ids = {options_.process.boot_id}, .is_direct = true})) {
   if (!options_.node.empty()) {
     node_ = std::make_unique<MetaChannel>(runtime, rpc, std::vector{options_.node}, 0s);
   }

@@ -115,7 +115,7 @@ void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT&
 
 Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
   while (true) {
-    wire::HostPinsT request{.host = options_.host, .boot_id = options_.boot_id, .epoch = epoch_};
+    wire::HostPinsT request{.host = options_.host, .boot_ids = options_.boot_ids, .epoch = epoch_};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
       if (group.epoch < epoch_) request.groups.push_back(group);
     }
@@ -166,11 +166,20 @@ wire::HostPinsT PinSession::ExportState() const {
           .is_complete = is_complete_};
 }
 
-void PinSession::ImportState(wire::HostPinsT state) {
-  if (state.host != options_.host) return;
-  epoch_ = state.epoch;
-  is_complete_ = state.is_complete;
-  for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
+void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {
+  constexpr size_t kMaxBootCount = 8;
+  if (state.host == options_.host) {
+    epoch_ = state.epoch;
+    is_complete_ = state.is_complete;
+    for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
+  }
+  if (boot_history.host != options_.host || boot_history.boot_ids.empty()) return;
+  const std::string boot_id = std::exchange(options_.boot_ids, boot_history.boot_ids).back();
+  if (boot_id == options_.boot_ids.back()) return;
+  // The machine has rebooted, so no process holds a pin, whatever happened to `state`.
+  is_complete_ = true;
+  options_.boot_ids.push_back(boot_id);
+  if (options_.boot_ids.size() > kMaxBootCount) options_.boot_ids.erase(options_.boot_ids.begin());
 }
 
 const wire::HolderT* PinSession::FindHolder(const std::string& pin) const {

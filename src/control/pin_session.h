@@ -28,7 +28,7 @@ class PinSession {
  public:
   struct Options {
     std::string host;
-    std::string boot_id;
+    std::vector<std::string> boot_ids;  // Of this machine, with the current one last.
     bool is_direct = false;
   };
 
@@ -47,7 +47,11 @@ class PinSession {
   Task<Result<std::vector<wire::PinGroupT>>> Synchronize();
 
   [[nodiscard]] wire::HostPinsT ExportState() const;
-  void ImportState(wire::HostPinsT state);
+  // `boot_history` is a durable ExportBootHistory(), saved before any pin of its boot was used.
+  void ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history);
+  [[nodiscard]] wire::HostPinsT ExportBootHistory() const {
+    return {.host = options_.host, .boot_ids = options_.boot_ids};
+  }
 
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }

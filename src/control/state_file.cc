@@ -1,5 +1,6 @@
 #include "control/state_file.h"
 
+#include <filesystem>
 #include <utility>
 
 #include "base/checksum.h"
@@ -20,12 +21,13 @@ std::string MakeTrailer(ByteView content) {
 }  // namespace
 
 StateFile::StateFile(Disk& disk, std::string directory, std::string_view name,
-                     std::function<Buffer()> serialize)
+                     std::function<Buffer()> serialize, bool is_durable)
     : disk_(disk),
       directory_(std::move(directory)),
       path_(std::format("{}/{}", directory_, name)),
       serialize_(std::move(serialize)),
-      writes_({}, [this](const auto&, const auto&) { return WriteOrRemove(); }) {}
+      is_durable_(is_durable),
+      writes_({}, [this](const auto&, const auto&) { return WriteIfChanged(); }) {}
 
 Task<Result<Buffer>> StateFile::ReadContent() {
   if (directory_.empty()) co_return Buffer();
@@ -53,19 +55,22 @@ Task<Status> StateFile::WriteContent(Buffer bytes) {
   if (!file) co_return std::unexpected(file.error());
   Status status = co_await (*file)->WriteAt(0, bytes);
   if (status) status = co_await (*file)->Resize(bytes.size());
+  if (status && is_durable_) status = co_await (*file)->Sync();
   if (status) status = co_await disk_.Rename(temporary_path, path_, RenameMode::kReplace);
+  if (status && is_durable_) status = co_await disk_.SyncDirectory(directory_);
+  if (status && is_durable_)
+    status = co_await disk_.SyncDirectory(std::filesystem::path(directory_).parent_path());
   co_return status;
 }
 
-Task<Status> StateFile::WriteOrRemove() {
+Task<Status> StateFile::WriteIfChanged() {
   if (directory_.empty()) co_return {};
   const Buffer content = serialize_();
   const std::string trailer = MakeTrailer(content.span());
   if (trailer == saved_trailer_) co_return {};
   const Status status =
       co_await WriteContent(Buffer::FromString(std::string(AsString(content.span())) + trailer));
-  saved_trailer_ = status ? trailer : "";
-  if (!status && co_await disk_.Remove(path_)) {
+  if (!std::exchange(saved_trailer_, status ? trailer : "").empty() && !status) {
     LogWarning("cannot write state file", {{"path", path_}, {"error", status.error().message}});
   }
   co_return status;

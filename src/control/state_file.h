@@ -11,12 +11,12 @@
 namespace tidepool {
 
 // A checksummed file that carries one value across a restart of the process. It is replaced
-// atomically but never synced, because its content is irrelevant after a reboot.
+// atomically, and survives a power loss only if `is_durable` is set.
 class StateFile {
  public:
   // `serialize` returns the current value. With an empty `directory`, nothing is stored.
   StateFile(Disk& disk, std::string directory, std::string_view name,
-            std::function<Buffer()> serialize);
+            std::function<Buffer()> serialize, bool is_durable = false);
 
   // Returns a default value if the file is missing or corrupt.
   template <typename Object>
@@ -25,19 +25,20 @@ class StateFile {
     co_return Deserialize<Object>(content.span()).value_or(Object{});
   }
 
-  // Concurrent calls share one write. A failure removes the file, since it is outdated.
+  // Concurrent calls share one write.  An unchanged value is not written.
   Task<Status> Save() { return writes_.Submit({}, {}); }
 
  private:
   Task<Result<Buffer>> ReadContent();
   Task<Status> WriteContent(Buffer bytes);
-  Task<Status> WriteOrRemove();
+  Task<Status> WriteIfChanged();
 
   Disk& disk_;
   std::string directory_;
   std::string path_;
   std::string saved_trailer_;  // The checksum of the last successful write.
   std::function<Buffer()> serialize_;
+  bool is_durable_;
   Batcher<std::monostate, void> writes_;
 };
 

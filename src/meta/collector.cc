@@ -128,9 +128,22 @@ Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state) {
 }
 
 Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const DraftRecord& draft) {
-  const WallTime cutoff = context_.runtime.clock().GetWallTime() - context_.config.draft_timeout;
-  if (draft.state != DraftState::kOpen || draft.created_at_ms > ToUnixMilliseconds(cutoff))
+  if (draft.state != DraftState::kOpen) {
+    draft_progress_.erase(draft.attempt);
     co_return false;
+  }
+  // The wall clock covers restarts of this node, and the monotonic clock covers wrong wall clocks.
+  const Clock& clock = context_.runtime.clock();
+  const auto is_expired = [&](const DraftProgress& progress) {
+    const WallTime cutoff = clock.GetWallTime() - context_.config.draft_timeout;
+    return clock.Now() - progress.observed_at >= context_.config.draft_timeout ||
+           (progress.last_upload <= cutoff && draft.created_at_ms <= ToUnixMilliseconds(cutoff));
+  };
+  const auto [entry, is_new] =
+      draft_progress_.try_emplace(draft.attempt, WallTime::min(), clock.Now());
+  DraftProgress& progress = entry->second;
+  if (!is_new && !is_expired(progress)) co_return false;
+
   WallTime last_upload = WallTime::min();
   const auto find_last_upload = [&](std::vector<SourceObject> page) -> Task<Status> {
     for (const SourceObject& blob : page)
@@ -139,7 +152,9 @@ Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const Draf
   };
   const Status status = co_await ForEachSourcePage(
       context_.source, GetAttemptPrefix(dataset, draft.attempt), find_last_upload);
-  co_return status.transform([&] { return last_upload <= cutoff; });
+  if (!status) co_return std::unexpected(status.error());
+  if (last_upload != progress.last_upload) progress = {last_upload, clock.Now()};
+  co_return is_expired(progress);
 }
 
 Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {

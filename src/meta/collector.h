@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -45,6 +46,11 @@ class Collector {
     std::set<std::string> attempts;
   };
 
+  struct DraftProgress {
+    WallTime last_upload;
+    TimePoint observed_at;  // When this node first saw `last_upload`.
+  };
+
   Task<Status> CollectDataset(DatasetStatePtr state, CollectionMode mode,
                               wire::CollectReplyT& report);
   Task<Result<Plan>> ProposePlan(DatasetStatePtr state);
@@ -57,7 +63,8 @@ class Collector {
   Task<Status> FinishPlan(const Plan& plan);
 
   ServiceContext& context_;
-  Semaphore lock_{1};  // Bounds memory to one mark set.
+  Semaphore lock_{1};                                    // Bounds memory to one mark set.
+  std::map<std::string, DraftProgress> draft_progress_;  // Of the open attempts.
   uint64_t freed_bytes_ = 0;
 };
 

@@ -94,6 +94,16 @@ TEST_F(CollectorTest, WriterPausedPastItsDraftsCleanupIsFenced) {
   EXPECT_THAT(ListBlobs(), IsEmpty());
 }
 
+TEST_F(CollectorTest, AbandonedDraftIsCollectedAfterTheClockJumpsBack) {
+  config.draft_timeout = 1min;
+  config.gc_interval = 5s;
+  StartMeta(1);
+  PrepareDraft("abandoned");
+  metas[1].process.clock().ShiftWallTime(-1000h);
+  simulator.RunFor(2min);
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
 TEST_F(CollectorTest, UnreadableManifestStopsTheSweep) {
   Publish("a");
   for (const std::string& blob : ListBlobs()) Require(source->Delete(blob));

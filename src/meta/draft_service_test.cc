@@ -80,6 +80,7 @@ TEST_F(DraftTest, InvalidRequestsAreRefused) {
 
 TEST_F(DraftTest, FullSourceRefusesTheCommitUntilItHasSpace) {
   const DraftInfo draft = PrepareDraft("step");
+  EXPECT_THAT(Run(client.Open({kDataset})), FailsWith(ErrorCode::kNotFound));
   source_machine.file_system().conditions().is_full = true;
   EXPECT_THAT(Run(client.Commit(kDataset, draft.attempt, {"main"})),
               FailsWith(ErrorCode::kStorageFull));

@@ -76,7 +76,7 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   if (!member) co_return std::unexpected(member.error());
   if (const Status status = membership.RecordHeartbeat(*member, heartbeat); !status)
     co_return std::unexpected(status.error());
-  if (member->role == NodeRole::kHost) hosts.AddHost(member->name);
+  if (member->role == NodeRole::kHost) hosts.RecordHostInBackground(member->name);
   const uint64_t list_number = co_await membership.WaitForChange(heartbeat.member_list_number);
   co_return wire::HeartbeatReplyT{.epoch = context.catalog.epoch().number,
                                   .member_list_number = list_number};

@@ -7,8 +7,7 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kWaitTimeout = 2s;
-constexpr Duration kRetryDelay = 1s;
+constexpr const char* kSeenHostsDirectory = "seen/";
 
 }  // namespace
 
@@ -16,8 +15,8 @@ std::string GetReportingHost(const wire::PinGroupT& group) {
   return group.is_direct ? "direct:" + group.host : group.host;
 }
 
-Task<Result<std::set<std::string>>> ReadKnownHosts(SourceStore& source, const EpochRecord& epoch) {
-  const auto paths = co_await ListSourceKeys(source, GetHostListPath(epoch));
+Task<Result<std::set<std::string>>> ReadHostLists(SourceStore& source, std::string prefix) {
+  const auto paths = co_await ListSourceKeys(source, std::move(prefix));
   if (!paths) co_return std::unexpected(paths.error());
   std::set<std::string> hosts;
   const auto read_batch = [&](size_t index) -> Task<Status> {
@@ -39,41 +38,44 @@ Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog) {
   co_return status.transform([&] { return std::move(hosts); });
 }
 
+HostRegistry::HostRegistry(ServiceContext& context)
+    : context_(context),
+      writes_({}, [this](const auto&, const auto& batch) { return WriteBatch(batch); }) {}
+
 Task<Status> HostRegistry::Load() {
-  Result<std::set<std::string>> hosts =
-      co_await ReadKnownHosts(context_.source, context_.catalog.epoch());
+  Result<std::set<std::string>> hosts = co_await ReadHostLists(
+      context_.source, GetHostListPath(context_.catalog.epoch(), kSeenHostsDirectory));
   if (!hosts) co_return std::unexpected(hosts.error());
   recorded_hosts_ = std::move(*hosts);
   co_return {};
 }
 
-void HostRegistry::AddHost(const std::string& host) {
-  if (recorded_hosts_.contains(host)) return;
-  wait_deadlines_.try_emplace(host, context_.runtime.clock().Now() + kWaitTimeout);
-  if (writer_.empty()) writer_.Spawn(WritePendingHosts());
+Task<Status> HostRegistry::RecordHost(std::string host) {
+  if (recorded_hosts_.contains(host)) co_return {};
+  co_return co_await writes_.Submit({}, std::move(host));
 }
 
-Task<> HostRegistry::AddHostAndWait(std::string host) {
-  AddHost(host);
-  while (wait_deadlines_.contains(host)) {
-    if (!co_await WaitUntil(context_.runtime.clock(), wait_deadlines_[host], hosts_recorded_))
-      break;
-  }
+void HostRegistry::RecordHostInBackground(const std::string& host) {
+  if (recorded_hosts_.contains(host) || !background_hosts_.insert(host).second) return;
+  tasks_.Spawn([this, host]() -> Task<> {
+    std::ignore = co_await RecordHost(host);
+    background_hosts_.erase(host);
+  });
 }
 
-Task<> HostRegistry::WritePendingHosts() {
-  while (!wait_deadlines_.empty()) {
-    const HostListRecord batch{wait_deadlines_ | std::views::keys | std::ranges::to<std::vector>()};
-    const std::string path =
-        GetHostListPath(context_.catalog.epoch(), GenerateId(context_.runtime.random()));
-    if (!co_await WriteSourceRecord(context_.source, path, batch)) {
-      co_await context_.runtime.clock().Sleep(kRetryDelay);
-      continue;
-    }
-    for (const std::string& host : batch.hosts) wait_deadlines_.erase(host);
-    recorded_hosts_.insert_range(batch.hosts);
-    hosts_recorded_.NotifyAll();
+Task<Status> HostRegistry::WriteBatch(const HostBatcher::Batch& batch) {
+  std::set<std::string> hosts;
+  for (const auto& entry : batch) {
+    if (!recorded_hosts_.contains(entry->request)) hosts.insert(entry->request);
   }
+  if (hosts.empty()) co_return {};
+  const std::string path = GetHostListPath(
+      context_.catalog.epoch(), kSeenHostsDirectory + GenerateId(context_.runtime.random()));
+  const Status status =
+      co_await WriteSourceRecord(context_.source, path, HostListRecord{{std::from_range, hosts}});
+  if (!status) co_return AddContext(status.error(), "cannot record a new host in the source");
+  recorded_hosts_.merge(hosts);
+  co_return {};
 }
 
 }  // namespace tidepool

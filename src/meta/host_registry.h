@@ -16,8 +16,8 @@ inline constexpr std::string_view kAwaitedHostsBatch = "awaited";
 // machine that open without a node. Those are not enumerable, so only an operator releases them.
 std::string GetReportingHost(const wire::PinGroupT& group);
 
-// Returns the hosts that may have held a process pin during `epoch`.
-Task<Result<std::set<std::string>>> ReadKnownHosts(SourceStore& source, const EpochRecord& epoch);
+// Returns the union of the host lists below `prefix`.
+Task<Result<std::set<std::string>>> ReadHostLists(SourceStore& source, std::string prefix);
 
 // Returns the hosts that have not reported their pins since the latest recovery.
 Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog);
@@ -26,22 +26,24 @@ Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog);
 // epoch, so that a recovery knows whose pins it may have lost.
 class HostRegistry {
  public:
-  explicit HostRegistry(ServiceContext& context) : context_(context) {}
+  explicit HostRegistry(ServiceContext& context);
 
   Task<Status> Load();
-  // Records `host` in the background, retrying until it succeeds.
-  void AddHost(const std::string& host);
-  // Also waits for the record, unless the source is too slow: opens must work during its outage.
-  Task<> AddHostAndWait(std::string host);
+  // Must succeed before a pin of `host` is acknowledged.
+  Task<Status> RecordHost(std::string host);
+  // Takes that write off the path of the host's first open.
+  void RecordHostInBackground(const std::string& host);
 
  private:
-  Task<> WritePendingHosts();
+  using HostBatcher = Batcher<std::string, void>;
+
+  Task<Status> WriteBatch(const HostBatcher::Batch& batch);
 
   ServiceContext& context_;
   std::set<std::string> recorded_hosts_;
-  std::map<std::string, TimePoint> wait_deadlines_;  // Of the hosts that are not recorded yet.
-  Signal hosts_recorded_;
-  TaskGroup writer_;
+  std::set<std::string> background_hosts_;
+  HostBatcher writes_;
+  TaskGroup tasks_;
 };
 
 }  // namespace tidepool

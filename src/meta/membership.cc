@@ -50,6 +50,7 @@ MemberHead MakeInitialMemberHead(uint64_t epoch_number) {
 
 Task<Status> Membership::Refresh() {
   const Result<CatalogEntry> entry = co_await context_.catalog.ReadEntry(kMemberHeadKey);
+  if (entry) last_refresh_time_ = context_.runtime.clock().Now();
   if (!entry || entry->revision == head_revision_) co_return DiscardValue(entry);
   for (Revision base_revision = head_revision_;; base_revision = 0) {
     const Result<CatalogReply> reply = co_await context_.catalog.Execute(

@@ -35,6 +35,8 @@ class Membership {
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
+  // When the catalog last answered. It is asked at least once a second.
+  [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }
 
  private:
   struct Node {
@@ -65,6 +67,7 @@ class Membership {
   std::map<uint64_t, Buffer> updates_by_base_;
   MemberHead head_;
   Revision head_revision_ = 0;
+  TimePoint last_refresh_time_;
   uint64_t min_base_number_ = 0;  // Removals up to this list are unknown here.
   // Elapsed time without the pauses of this process, during which it receives no heartbeats.
   Duration observed_time_{};

@@ -14,6 +14,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kEpochRetryDelay = 200ms;
+constexpr Duration kCatalogSilenceTimeout = 3s;
 
 Result<wire::EmptyT> ToReply(const Status& status) {
   return status.transform([] { return wire::EmptyT{}; });
@@ -61,16 +62,11 @@ Status MetaService::OpenAndListen() {
   if (!address) return std::unexpected(address.error());
   address_ = *address;
   tasks_.Spawn(FollowEpochs());
-  const auto check_readiness = [this]() -> Status {
-    // A node that waits for `tidepool recover` must be reachable.
-    if (services_ || startup_error_.code == ErrorCode::kConflict) return {};
-    return std::unexpected(startup_error_);
-  };
   return StartMonitoring(runtime_, tasks_,
                          {.listen = config_.metrics_listen,
                           .security = *security,
                           .write_metrics = std::bind_front(&MetaService::WriteMetrics, this),
-                          .check_readiness = check_readiness});
+                          .check_readiness = std::bind_front(&MetaService::CheckReadiness, this)});
 }
 
 template <typename Request, typename Reply, typename Component, typename Function>
@@ -188,7 +184,19 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   co_return MakeError(ErrorCode::kUnavailable, "the catalog was emptied, restored or recovered");
 }
 
+Status MetaService::CheckReadiness() const {
+  // A node that waits for `tidepool recover` must be reachable.
+  if (!services_ && startup_error_.code != ErrorCode::kConflict) return MakeStartupError();
+  if (services_ &&
+      runtime_.clock().Now() - services_->membership.last_refresh_time() > kCatalogSilenceTimeout) {
+    return MakeError(ErrorCode::kUnavailable, "the catalog in etcd does not answer");
+  }
+  return {};
+}
+
 void MetaService::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddGauge("tidepool_meta_catalog_available", "1 if the catalog answers this node.",
+                  CheckReadiness().has_value());
   writer.AddCounter("tidepool_meta_requests_total", "Requests received.", request_count_.value());
   writer.AddCounter("tidepool_meta_failures_total", "Requests that failed with a retryable error.",
                     failure_count_.value());

@@ -45,6 +45,7 @@ class MetaService {
   Task<> FollowEpochs();
   // Returns why the epoch could not start, or ended.
   Task<std::unexpected<Error>> RunEpoch();
+  [[nodiscard]] Status CheckReadiness() const;
   void WriteMetrics(MetricsWriter& writer) const;
 
   Runtime& runtime_;

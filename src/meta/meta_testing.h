@@ -61,6 +61,11 @@ class TestCluster {
     std::unique_ptr<HostAgent> agent;
     std::unique_ptr<RpcServer> server;
 
+    void RemoveStateFile(std::string_view name) const {
+      EXPECT_THAT(process.machine().file_system().Remove(std::format("/state/{}.state", name)),
+                  IsOk());
+    }
+
     void StopNode() {
       server.reset();
       agent.reset();

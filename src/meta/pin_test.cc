@@ -89,7 +89,7 @@ TEST_F(PinTest, PinsSurviveNodeRestartsAndEndWithTheirProcesses) {
   simulator.RunFor(1s);
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plan.pin)));
 
-  ASSERT_THAT(host.process.machine().file_system().Remove("/state/pins.state"), IsOk());
+  host.RemoveStateFile("pins");
   StartNode(host);
   simulator.RunFor(1min);
   EXPECT_THAT(ListPins(), SizeIs(1));
@@ -100,6 +100,7 @@ TEST_F(PinTest, PinsSurviveNodeRestartsAndEndWithTheirProcesses) {
 
 TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   Require(reader.Open({kDataset}));
+  host.RemoveStateFile("pins");
   host.processes.boot_id = "rebooted";
   StartNode(host);
   simulator.RunFor(1s);
@@ -107,7 +108,8 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
 
   Require(AddReader(host, 200).Open({kDataset}));
   simulator.RunFor(1s);
-  ASSERT_THAT(host.process.machine().file_system().Remove("/state/pins.state"), IsOk());
+  host.RemoveStateFile("pins");
+  host.RemoveStateFile("boots");
   host.processes.boot_id = "another machine";
   StartNode(host);
   simulator.RunFor(1min);
@@ -145,14 +147,20 @@ TEST_F(PinTest, ReleaseDuringACatalogOutageCompletesLater) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
-TEST_F(PinTest, OpenSucceedsWhileTheSourceAndTheStateDiskAreFull) {
+TEST_F(PinTest, FullSourceRefusesOnlyHostsThatARecoveryWouldNotKnow) {
   source_machine.file_system().conditions().is_full = true;
+  EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());
+  EXPECT_TRUE(Run(client.Open({kDataset})).error_or(Error{}).IsRetryable());
+  source_machine.file_system().conditions().is_full = false;
+  EXPECT_THAT(Run(client.Open({kDataset})), IsOk());
+}
+
+TEST_F(PinTest, OpenBypassesANodeThatCannotSaveThePin) {
   host.process.machine().file_system().conditions().is_full = true;
   EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());
-  EXPECT_THAT(Run(client.Open({kDataset})), IsOk());
   StartNode(host);
   simulator.RunFor(1min);
-  EXPECT_THAT(ListPins(), SizeIs(2));
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::holder, "direct:host pid 100")));
 }
 
 TEST_F(PinTest, OnlyTheOwnerOrAnAdministratorReleasesAPin) {

@@ -118,11 +118,15 @@ ProcessPinService::ProcessPinService(ServiceContext& context, HostRegistry& host
       hosts_(hosts),
       index_refreshes_({}, [this](const auto&, const auto&) { return RefreshIndex(); }) {}
 
+Task<Status> ProcessPinService::AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer) {
+  if (Status valid = AuthorizeGroup(group, peer); !valid) co_return valid;
+  co_return co_await hosts_.RecordHost(GetReportingHost(group));
+}
+
 Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT group,
                                                             const PeerIdentity& peer) {
-  if (const Status valid = AuthorizeGroup(group, peer); !valid)
-    co_return std::unexpected(valid.error());
-  co_await hosts_.AddHostAndWait(GetReportingHost(group));
+  if (const Status admitted = co_await AdmitGroup(group, peer); !admitted)
+    co_return std::unexpected(admitted.error());
 
   std::vector<std::string> keys = {GetPinGroupKey(group.dataset, group.id)};
   if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
@@ -174,8 +178,7 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
 }
 
 Task<Status> ProcessPinService::RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer) {
-  if (Status valid = AuthorizeGroup(group, peer); !valid) co_return valid;
-  co_await hosts_.AddHostAndWait(GetReportingHost(group));
+  if (Status admitted = co_await AdmitGroup(group, peer); !admitted) co_return admitted;
   const std::string key = GetPinGroupKey(group.dataset, group.id);
   const auto restore_pins = [&](DatasetTransaction& transaction) -> Status {
     const auto version = FindPinnedVersion(transaction.state(), group.version);
@@ -196,13 +199,15 @@ Task<Result<wire::HostPinsT>> ProcessPinService::SynchronizePins(wire::HostPinsT
   if (status) status = co_await index_refreshes_.Submit({}, {});
   reply.is_complete = !index_.awaited_hosts.contains(request.host);
   if (status && !reply.is_complete && request.is_complete && peer.roles.Contains(Role::kNode)) {
-    co_await hosts_.AddHostAndWait(request.host);
-    status = co_await StopAwaitingHost(request.host);
+    status = co_await hosts_.RecordHost(request.host);
+    if (status) status = co_await StopAwaitingHost(request.host);
   }
   if (!status) co_return std::unexpected(status.error());
-  for (const std::string& host : {request.host, std::string()}) {
-    const auto groups = index_.groups.find({request.boot_id, host});
-    if (groups != index_.groups.end()) reply.groups.append_range(groups->second);
+  for (const std::string& boot_id : std::set(std::from_range, request.boot_ids)) {
+    for (const std::string& host : {request.host, std::string()}) {
+      const auto groups = index_.groups.find({boot_id, host});
+      if (groups != index_.groups.end()) reply.groups.append_range(groups->second);
+    }
   }
   co_return reply;
 }

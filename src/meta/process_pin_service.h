@@ -37,6 +37,7 @@ class ProcessPinService {
     std::set<std::string> awaited_hosts;
   };
 
+  Task<Status> AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer);
   Task<Status> RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer);
   Task<Status> RefreshIndex();
   Task<Status> StopAwaitingHost(const std::string& host);

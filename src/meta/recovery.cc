@@ -83,7 +83,8 @@ class CatalogBuilder {
   }
 
   Task<Status> CopyHosts() {
-    const Result<std::set<std::string>> hosts = co_await ReadKnownHosts(source_, old_epoch_);
+    const Result<std::set<std::string>> hosts =
+        co_await ReadHostLists(source_, GetHostListPath(old_epoch_));
     if (!hosts) co_return std::unexpected(hosts.error());
     for (const std::string& host : *hosts) entries_.push_back({GetAwaitedHostKey(host), host});
     co_return co_await WriteSourceRecord(source_, GetHostListPath(new_epoch_, kAwaitedHostsBatch),

@@ -77,6 +77,27 @@ TEST_F(RecoveryTest, CollectionWaitsForAPausedHostToReportItsPins) {
   EXPECT_EQ(Collect().version_count, 1);
 }
 
+TEST_F(RecoveryTest, SecondRecoveryWaitsForAHostThatReportedToTheFirstUntilItReboots) {
+  Host& host = AddHost("host");
+  Publish("a");
+  simulator.RunFor(1s);
+  Require(AddReader(host, 100).Open({kDataset}));
+  Delete(1);
+  Require(client.Recover());
+  simulator.RunFor(5s);
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, IsEmpty());
+  host.StopNode();
+  RestoreCatalog({});
+  Require(client.Recover());
+  EXPECT_EQ(Collect().version_count, 0);
+
+  host.process.machine().file_system().LosePower(simulator.random());
+  host.processes.boot_id = "rebooted";
+  StartNode(host);
+  simulator.RunFor(5s);
+  EXPECT_EQ(Collect().version_count, 1);
+}
+
 TEST_F(RecoveryTest, HostsThatCannotEnumerateTheirPinsNeedAnOperator) {
   Host& host = AddHost("host");
   Publish("a");
@@ -84,7 +105,7 @@ TEST_F(RecoveryTest, HostsThatCannotEnumerateTheirPinsNeedAnOperator) {
   Delete(1);
   Delete(Publish("b"));
   simulator.RunFor(1s);
-  ASSERT_THAT(host.process.machine().file_system().Remove("/state/pins.state"), IsOk());
+  host.RemoveStateFile("pins");
   RestoreCatalog({});
   StartNode(host);
   Require(client.Recover());
