@@ -20,6 +20,8 @@ def file_system():
 class TestAbstractGet(abstract.AbstractGetTests, abstract.AbstractFixtures):
     """fsspec's download tests. Its other suites write to the file system under test."""
 
+    test_get_directory_recursive = None  # It creates its input through the file system.
+
     @pytest.fixture
     def fs(self, file_system):
         return file_system

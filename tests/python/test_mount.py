@@ -120,9 +120,10 @@ def test_termination_ends_a_blocked_read(start_cluster, mount_version, mountpoin
     cluster = start_cluster(host_count=1)
     cluster.publish("tokens", {"data": make_bytes(MIB)})
     process = mount_version("tokens", cluster)
-    with (mountpoint / "data").open("rb") as file, ThreadPoolExecutor() as executor:
+    assert (mountpoint / "data").stat().st_size == MIB
+    with ThreadPoolExecutor() as executor:
         cluster.processes["source"].pause()
-        read = executor.submit(file.read)
+        read = executor.submit((mountpoint / "data").read_bytes)
         with pytest.raises(TimeoutError):
             read.result(timeout=0.3)
         process.terminate()

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import pickle
+import signal
 import sys
 import threading
 import tomllib
@@ -146,7 +147,7 @@ def test_client_in_a_container_needs_only_the_socket(start_cluster, start_proces
     )
     tmp_path.chmod(0o755)
 
-    namespaces = ["unshare", "--pid", "--mount", "--ipc", "--mount-proc", "--kill-child"]
+    namespaces = ["unshare", "--pid", "--mount", "--ipc", "--mount-proc", "--fork"]
     process = start_process(*namespaces, sys.executable, "-c", CONTAINER_SCRIPT, tmp_path, "tokens")
     checksum, memory_bytes = map(int, process.stdout.readline().split())
     assert checksum == zlib.crc32(CONTENT)
@@ -163,5 +164,5 @@ def test_client_in_a_container_needs_only_the_socket(start_cluster, start_proces
     print(file=process.stdin, flush=True)
     assert int(process.stdout.readline()) == zlib.crc32(CONTENT[::-1])
 
-    process.kill()
+    os.killpg(process.pid, signal.SIGKILL)
     wait_until(lambda: count_pins(client, "tokens") == 0)
