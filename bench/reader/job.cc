@@ -56,12 +56,9 @@ uint64_t FindResumeStep(const HostContext& host) {
   return host.step_barrier.ReduceMaximum(static_cast<int64_t>(step));
 }
 
-void RestoreSlice(const HostContext& host, const RestoreSpec& spec, Nanoseconds start_time) {
-  const uint64_t seed = DeriveSeed(host.job.seed, host.rank, host.job.earlier_incarnations.size());
+void RestoreSlice(const HostContext& host, const RestoreSpec& spec, uint64_t size_seed) {
   const std::vector<ObjectRange> ranges = host.job.datasets[spec.dataset_index].SplitSlice(
-      host.rank % spec.slice_count, spec.slice_count, spec.range_sizes, seed);
-  host.clock.SleepUntil(start_time +
-                        FromMilliseconds(spec.start_spread_ms * ConvertToFraction(seed)));
+      host.rank % spec.slice_count, spec.slice_count, spec.range_sizes, size_seed);
   host.issuer.ReadRanges(*host.PinDataset(spec.dataset_index), ranges);
 }
 
@@ -91,8 +88,12 @@ void RunMeasuredJob(const HostContext& host, Nanoseconds start_time) {
     host.recorder.RecordEvent("resumed", {{"step", first_step}});
     host.recorder.PrintMeasurements();
   }
+  const uint64_t seed = DeriveSeed(job.seed, host.rank, job.earlier_incarnations.size());
+  const double spread_ms = job.restore ? job.restore->start_spread_ms : 0;
+  host.clock.SleepUntil(start_time + FromMilliseconds(spread_ms * ConvertToFraction(seed)));
   StepLoop steps(host, first_step);
-  if (job.restore) RestoreSlice(host, *job.restore, start_time);
+  steps.IssueFirstBatches();
+  if (job.restore) RestoreSlice(host, *job.restore, seed);
   if (first_step >= job.step_count) {
     host.recorder.RecordEvent("loaded", {{"time_s", ConvertToSeconds(host.clock.GetTime())}});
   }

@@ -18,6 +18,15 @@ StepLoop::StepLoop(const HostContext& host, uint64_t first_step)
   }
 }
 
+void StepLoop::IssueFirstBatches() {
+  const JobSpec& job = host_.job;
+  while (batches_.size() < job.prefetch_steps && first_step_ + batches_.size() < job.step_count) {
+    Batch& batch = batches_.emplace_back();
+    batch.reads = schedule_.GenerateNextStep();
+    IssueBatch(batch, host_.clock.GetTime());
+  }
+}
+
 void StepLoop::RunSteps() {
   // This thread only sleeps and takes timestamps. Real-time priority, if it is permitted, keeps the
   // other hosts of the machine from delaying it. The threads that it creates do not inherit it.
@@ -70,7 +79,7 @@ void StepLoop::IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time) {
   for (uint64_t distance = 0; distance < batch_count; ++distance) {
     Batch& batch = batches_[distance];
     if (distance <= job.prefetch_steps) {
-      if (!std::exchange(batch.is_issued, true)) IssueBatch(batch, start_time);
+      if (!batch.is_issued) IssueBatch(batch, start_time);
     } else if (!std::exchange(batch.is_announced, true)) {
       AnnounceBatch(batch, compute_time_ * static_cast<int64_t>(distance - job.prefetch_steps));
     }
@@ -78,6 +87,7 @@ void StepLoop::IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time) {
 }
 
 void StepLoop::IssueBatch(Batch& batch, Nanoseconds scheduled_time) {
+  batch.is_issued = true;
   batch.group.AddRead();  // Keeps the batch incomplete until all of its reads have started.
   loader_.SubmitTask([this, &batch, scheduled_time] {
     for (const ScheduledRead& read : batch.reads) {

@@ -20,6 +20,9 @@ class StepLoop {
   // Pins the latest version of each stream until destruction.
   StepLoop(const HostContext& host, uint64_t first_step);
 
+  // Issues the reads that `prefetch_steps` makes due before the first step.
+  void IssueFirstBatches();
+
   // Returns after the last step and the last checkpoint.
   void RunSteps();
 
