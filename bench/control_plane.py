@@ -9,6 +9,7 @@ processes and three etcd members. Times run from the first arrival, so they incl
 import argparse
 import contextlib
 import json
+import math
 import os
 import resource
 import signal
@@ -25,6 +26,7 @@ from tests.support.cluster import Cluster
 from tests.support.etcd import find_leader, get_revision
 
 DATASET = "tokens"
+CHECKPOINT_OBJECT_COUNT = 10_000_000
 OPENS_PER_HOST = 8
 START_DELAY_S = 0.1
 SETTLE_TIME_S = 2
@@ -52,16 +54,17 @@ class Benchmark:
 
     def run_command(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> int:
         """Kills `victim_pids` 100 ms after the start, and returns the number of operations."""
+        workers = self.workers[:1] if command in ("open-whole", "commit") else self.workers
         time.sleep(SETTLE_TIME_S)
         counters = {} if victim_pids else self.get_counters()
         start_ns = time.monotonic_ns() + int(START_DELAY_S * 1e9)
-        for worker in self.workers:
+        for worker in workers:
             print(command, start_ns, file=worker.stdin, flush=True)
         time.sleep(START_DELAY_S + 0.1)
         for pid in victim_pids:
             os.kill(pid, signal.SIGKILL)
         end_times: list[float] = []
-        for worker in self.workers:
+        for worker in workers:
             assert worker.stdout
             end_times += json.loads(worker.stdout.readline())
         self.results[label].append(max(end_times))
@@ -88,6 +91,23 @@ class Benchmark:
         for victim in reversed(victims):
             victim.start()
         self.run_command("restart", "join")
+        self.run_command("lone open with the member list", "open-whole")
+
+    def measure_publish(self) -> None:
+        """Every host writes to one draft. Collection then marks it and removes the previous one."""
+        self.run_command("write and finish fragments", "write")
+        self.run_command("commit", "commit")
+        (*_, version) = self.cluster.run_json("ls", "checkpoint", "--versions")
+        if version["object_count"] < CHECKPOINT_OBJECT_COUNT:
+            raise RuntimeError(f"the version has only {version['object_count']} objects")
+        self.cluster.run("retention", "checkpoint", "--keep", 1)
+        start_s = time.monotonic()
+        report = self.cluster.run_json("gc")
+        self.results["collection"].append(time.monotonic() - start_s)
+        print("collection:", report)
+        for meta in self.cluster.get_processes("meta"):
+            status = Path(f"/proc/{meta.get_pid()}/status").read_text().splitlines()
+            print(meta.name, *(line for line in status if line.startswith("VmHWM")))
 
     def count_idle_writes(self) -> int:
         """Returns the etcd writes during a mass restart and the steady state after it."""
@@ -103,15 +123,15 @@ def start_workers(
 ) -> list[subprocess.Popen[str]]:
     # Every real host has a disk of its own, so the state files are kept in memory here.
     directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-    member_count = host_count + len(cluster.get_processes("host", "regional"))
     command = ["control_plane_hosts", f"--directory={directory}", f"--dataset={DATASET}"]
     command += [f"--metadata={meta.address}" for meta in cluster.get_processes("meta")]
+    command.append(f"--objects-per-host={math.ceil(CHECKPOINT_OBJECT_COUNT / host_count)}")
     workers = []
     for index in range(process_count):
         first, end = (host_count * bound // process_count for bound in (index, index + 1))
         share = [f"--first-host={first}", f"--host-count={end - first}"]
         worker = subprocess.Popen(
-            [*command, *share, f"--member-count={member_count}"],
+            [*command, *share, f"--total-host-count={host_count}"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -127,21 +147,24 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=4096)
     parser.add_argument("--processes", type=int, default=16)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--publish", action="store_true", help="measure commits instead of opens")
     arguments = parser.parse_args()
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
 
     with contextlib.ExitStack() as stack:
         cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())))
-        cluster.start("--hosts", 1, "--memory", "64MiB", "--flash", "64MiB")
+        cluster.start("--hosts", 1, "--memory", "64MiB", "--set", "meta.gc_interval=0s")
         stack.callback(cluster.stop)
         cluster.publish(DATASET, {f"shard-{index}": b"tokens" for index in range(1000)})
         workers = start_workers(stack, cluster, arguments.hosts, arguments.processes)
         benchmark = Benchmark(cluster, workers)
         benchmark.run_command("first join", "join")
         for _ in range(arguments.rounds):
-            benchmark.measure_round()
-        benchmark.run_command("lone open with the member list", "open-whole")
+            if arguments.publish:
+                benchmark.measure_publish()
+            else:
+                benchmark.measure_round()
         idle_write_count = benchmark.count_idle_writes()
 
     print(f"{arguments.hosts} hosts, {arguments.hosts * OPENS_PER_HOST} opens; slowest operation:")

@@ -10,12 +10,16 @@
 #include "control/host_agent.h"
 #include "control/meta_client.h"
 #include "control/pin_session.h"
+#include "format/blob_name.h"
+#include "format/fragment_writer.h"
 #include "io/event_loop.h"
+#include "source/manifest_io.h"
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kOpensPerHost = 8;
+constexpr size_t kOtherMemberCount = 2;  // The host and the regional node of `tidepool up`.
 constexpr Duration kArrivalSpread = 300ms;
 
 struct Options {
@@ -24,7 +28,8 @@ struct Options {
   std::string dataset;
   size_t first_host = 0;
   size_t host_count = 0;
-  size_t member_count = 0;
+  size_t total_host_count = 0;
+  size_t objects_per_host = 0;
 };
 
 template <typename T>
@@ -36,12 +41,14 @@ T GetValueOrExit(Result<T> result) {
   return std::move(result).value();
 }
 
+std::string GetHostName(size_t index) { return std::format("load-{:05}", index); }
+
 class BenchmarkHost {
  public:
   BenchmarkHost(Runtime& runtime, const Options& options, size_t index)
       : runtime_(runtime),
         options_(options),
-        name_(std::format("load-{:05}", index)),
+        name_(GetHostName(index)),
         socket_(std::format("unix:{}/{}.sock", options.directory, name_)) {}
 
   // Starts or restarts the node, and waits until it has the whole member list.
@@ -57,7 +64,7 @@ class BenchmarkHost {
     agent_->RegisterMethods(*server_);
     GetValueOrExit(server_->Listen(socket_, {}));
     co_await agent_->WaitUntilJoined();
-    while (agent_->GetMembers()->members.size() < options_.member_count)
+    while (agent_->GetMembers()->members.size() < options_.total_host_count + kOtherMemberCount)
       co_await runtime_.clock().Sleep(50ms);
   }
 
@@ -80,6 +87,30 @@ class BenchmarkHost {
     GetValueOrExit(co_await node_.Call(kReleaseProcessPins, request));
   }
 
+  Task<> WriteFragment() {
+    MetaClient client(runtime_, *node_rpc_, {.metadata = options_.metadata});
+    draft_ = GetValueOrExit(co_await client.BeginDraft(
+        {.dataset = "checkpoint", .name = "step", .token = "after " + draft_.attempt}));
+    const auto source = GetValueOrExit(
+        OpenSourceStore(runtime_, GetValueOrExit(ApplySourceLocation({}, draft_.source))));
+    BlobUploader uploader(MakeBlobSink(*source),
+                          GenerateBlobPrefix(draft_.dataset, draft_.attempt, runtime_.random()));
+    FragmentWriter writer(uploader);
+    for (size_t index = 0; index < options_.objects_per_host; ++index) {
+      writer.AddPackedObject(std::format("{}/{}", name_, index), AsBytes("x"));
+    }
+    const ManifestRoot fragment = GetValueOrExit(co_await writer.Finish(MakePageLoader(*source)));
+    GetValueOrExit(co_await client.FinishWriter(draft_.dataset, draft_.attempt, name_, fragment));
+  }
+
+  Task<> Commit() {
+    MetaClient client(runtime_, *node_rpc_, {.metadata = options_.metadata});
+    std::vector<std::string> writers;
+    for (size_t index = 0; index < options_.total_host_count; ++index)
+      writers.push_back(GetHostName(index));
+    GetValueOrExit(co_await client.Commit(draft_.dataset, draft_.attempt, std::move(writers)));
+  }
+
  private:
   Runtime& runtime_;
   const Options& options_;
@@ -92,12 +123,15 @@ class BenchmarkHost {
   RpcClient client_rpc_{runtime_, {}};
   MetaChannel node_{runtime_, client_rpc_, {socket_}, 0s};
   std::vector<std::string> pins_;
+  DraftInfo draft_;
 };
 
 std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::string& command) {
   std::vector<Task<>> operations;
   if (command == "open-whole") operations.push_back(hosts.front().OpenWholePlan());
+  if (command == "commit") operations.push_back(hosts.front().Commit());
   for (BenchmarkHost& host : hosts) {
+    if (command == "write") operations.push_back(host.WriteFragment());
     if (command == "join") operations.push_back(host.Join());
     for (size_t index = 0; index < kOpensPerHost; ++index) {
       if (command == "open") operations.push_back(host.Open({}));
@@ -145,7 +179,8 @@ int main(int argc, char** argv) {
   app.add_option("--dataset", options.dataset)->required();
   app.add_option("--first-host", options.first_host)->required();
   app.add_option("--host-count", options.host_count)->required();
-  app.add_option("--member-count", options.member_count)->required();
+  app.add_option("--total-host-count", options.total_host_count)->required();
+  app.add_option("--objects-per-host", options.objects_per_host)->required();
   CLI11_PARSE(app, argc, argv);
   const auto loop = tidepool::EventLoop::Create({.worker_count = 3});
   loop->Run(tidepool::RunCommands(*loop, options));

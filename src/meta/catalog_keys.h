@@ -24,6 +24,7 @@ inline std::string GetDatasetHeadKey(std::string_view dataset = {}) {
   return std::format("tidepool/heads/{}", dataset);
 }
 
+inline constexpr const char* kRecordedHostsPrefix = "tidepool/recorded-hosts/";
 inline constexpr const char* kAllRecordsPrefix = "tidepool/records/";
 inline constexpr const char* kAllPinGroupsPrefix = "tidepool/pins/";
 inline constexpr const char* kAllWritersPrefix = "tidepool/writers/";

@@ -51,7 +51,6 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
 Task<Status> EpochServices::Start() {
   Status status = co_await context.catalog.VerifySource();
   if (status) status = co_await VerifyRecords(context, {});
-  if (status) status = co_await hosts.Load();
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   tasks_.Spawn(membership.MaintainList());

@@ -7,7 +7,7 @@
 namespace tidepool {
 namespace {
 
-constexpr const char* kSeenHostsDirectory = "seen/";
+constexpr size_t kMaxBatchSize = 2048;
 
 }  // namespace
 
@@ -15,8 +15,8 @@ std::string GetReportingHost(const wire::PinGroupT& group) {
   return group.is_direct ? "direct:" + group.host : group.host;
 }
 
-Task<Result<std::set<std::string>>> ReadHostLists(SourceStore& source, std::string prefix) {
-  const auto paths = co_await ListSourceKeys(source, std::move(prefix));
+Task<Result<std::set<std::string>>> ReadKnownHosts(SourceStore& source, const EpochRecord& epoch) {
+  const auto paths = co_await ListSourceKeys(source, GetHostListPath(epoch));
   if (!paths) co_return std::unexpected(paths.error());
   std::set<std::string> hosts;
   const auto read_batch = [&](size_t index) -> Task<Status> {
@@ -40,13 +40,19 @@ Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog) {
 
 HostRegistry::HostRegistry(ServiceContext& context)
     : context_(context),
-      writes_({}, [this](const auto&, const auto& batch) { return WriteBatch(batch); }) {}
+      writes_({.max_weight = kMaxBatchSize},
+              [this](const auto&, const auto& batch) { return WriteBatch(batch); }) {}
 
-Task<Status> HostRegistry::Load() {
-  Result<std::set<std::string>> hosts = co_await ReadHostLists(
-      context_.source, GetHostListPath(context_.catalog.epoch(), kSeenHostsDirectory));
-  if (!hosts) co_return std::unexpected(hosts.error());
-  recorded_hosts_ = std::move(*hosts);
+Task<Status> HostRegistry::ReadRecordedBatches() {
+  const Result<CatalogReply> reply = co_await context_.catalog.Execute(
+      {.reads = {MakePrefixRange(kRecordedHostsPrefix, read_revision_ + 1)}});
+  if (!reply) co_return std::unexpected(reply.error());
+  for (const CatalogEntry& entry : reply->reads.front()) {
+    const Result<HostListRecord> batch = DecodeRecord<HostListRecord>(entry.value);
+    if (!batch) co_return std::unexpected(batch.error());
+    recorded_hosts_.insert_range(batch->hosts);
+  }
+  read_revision_ = reply->revision;
   co_return {};
 }
 
@@ -64,16 +70,20 @@ void HostRegistry::RecordHostInBackground(const std::string& host) {
 }
 
 Task<Status> HostRegistry::WriteBatch(const HostBatcher::Batch& batch) {
+  if (Status status = co_await ReadRecordedBatches(); !status) co_return status;
   std::set<std::string> hosts;
   for (const auto& entry : batch) {
     if (!recorded_hosts_.contains(entry->request)) hosts.insert(entry->request);
   }
   if (hosts.empty()) co_return {};
-  const std::string path = GetHostListPath(
-      context_.catalog.epoch(), kSeenHostsDirectory + GenerateId(context_.runtime.random()));
-  const Status status =
-      co_await WriteSourceRecord(context_.source, path, HostListRecord{{std::from_range, hosts}});
+  const std::string id = GenerateId(context_.runtime.random());
+  const HostListRecord record{{std::from_range, hosts}};
+  const Status status = co_await WriteSourceRecord(
+      context_.source, GetHostListPath(context_.catalog.epoch(), id), record);
   if (!status) co_return AddContext(status.error(), "cannot record a new host in the source");
+  const Result<CatalogReply> reply = co_await context_.catalog.Execute(
+      {.puts = {{kRecordedHostsPrefix + id, EncodeRecord(record)}}});
+  if (!reply) co_return std::unexpected(reply.error());
   recorded_hosts_.merge(hosts);
   co_return {};
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 
@@ -16,8 +15,8 @@ inline constexpr std::string_view kAwaitedHostsBatch = "awaited";
 // machine that open without a node. Those are not enumerable, so only an operator releases them.
 std::string GetReportingHost(const wire::PinGroupT& group);
 
-// Returns the union of the host lists below `prefix`.
-Task<Result<std::set<std::string>>> ReadHostLists(SourceStore& source, std::string prefix);
+// Returns the hosts that may have held a process pin during `epoch`.
+Task<Result<std::set<std::string>>> ReadKnownHosts(SourceStore& source, const EpochRecord& epoch);
 
 // Returns the hosts that have not reported their pins since the latest recovery.
 Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog);
@@ -28,7 +27,6 @@ class HostRegistry {
  public:
   explicit HostRegistry(ServiceContext& context);
 
-  Task<Status> Load();
   // Must succeed before a pin of `host` is acknowledged.
   Task<Status> RecordHost(std::string host);
   // Takes that write off the path of the host's first open.
@@ -37,10 +35,13 @@ class HostRegistry {
  private:
   using HostBatcher = Batcher<std::string, void>;
 
+  // Batches are repeated in the catalog, so a failover during a source outage needs no write there.
+  Task<Status> ReadRecordedBatches();
   Task<Status> WriteBatch(const HostBatcher::Batch& batch);
 
   ServiceContext& context_;
   std::set<std::string> recorded_hosts_;
+  Revision read_revision_ = 0;
   std::set<std::string> background_hosts_;
   HostBatcher writes_;
   TaskGroup tasks_;

@@ -83,8 +83,7 @@ class CatalogBuilder {
   }
 
   Task<Status> CopyHosts() {
-    const Result<std::set<std::string>> hosts =
-        co_await ReadHostLists(source_, GetHostListPath(old_epoch_));
+    const Result<std::set<std::string>> hosts = co_await ReadKnownHosts(source_, old_epoch_);
     if (!hosts) co_return std::unexpected(hosts.error());
     for (const std::string& host : *hosts) entries_.push_back({GetAwaitedHostKey(host), host});
     co_return co_await WriteSourceRecord(source_, GetHostListPath(new_epoch_, kAwaitedHostsBatch),
@@ -155,6 +154,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Catalog& catalog, SourceStore& 
                                  .deletes = {{.begin = kWatermarkKey},
                                              MakePrefixRange(GetDatasetHeadKey()),
                                              MakePrefixRange(GetAwaitedHostKey()),
+                                             MakePrefixRange(kRecordedHostsPrefix),
                                              MakePrefixRange(kAllRecordsPrefix),
                                              MakePrefixRange(kAllWritersPrefix)}};
   Result<CatalogReply> reply = co_await catalog.Execute(fence);
