@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "cli/json.h"
 #include "cli/output.h"
+#include "cli/progress_bar.h"
 
 namespace tidepool {
 namespace {
