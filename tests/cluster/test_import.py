@@ -117,14 +117,15 @@ def test_hosts_import_disjoint_shards(cluster, dataset, tmp_path):
     objects = {f"file-{index}": make_bytes(100, index) for index in range(50)}
     originals = write_tree(tmp_path / "originals", objects)
 
-    def import_shard(index, commit_flag="--no-commit"):
-        draft = ["--draft=import", "--attempt=1", f"--writer={index}", commit_flag]
-        shard = [f"--shard-index={index}", "--shard-count=3"]
+    draft = ["--draft=import", "--attempt=first"]
+
+    def import_shard(index):
+        shard = [f"--writer={index}", f"--shard-index={index}", "--shard-count=3", "--no-commit"]
         cluster.run("import", dataset, originals, *draft, *shard, host=index)
 
     with ThreadPoolExecutor() as executor:
-        list(executor.map(import_shard, [1, 2]))
-    import_shard(0, "--commit-writers=0,1,2")
+        list(executor.map(import_shard, range(3)))
+    cluster.publish(dataset, {}, *draft, "--writer=commit", "--commit-writers=0,1,2,commit")
     assert download_version(cluster, dataset, tmp_path / "output") == objects
 
 
