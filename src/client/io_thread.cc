@@ -48,17 +48,22 @@ struct IoThread::LoopState {
   std::unique_ptr<EventLoop> loop = EventLoop::Create();
   std::unique_ptr<ClientCore> core;
   std::unordered_map<OperationPtr, TaskGroup> operations;
+  Signal operation_ended;
   Event stop_requested;
+  bool is_detached = false;
 
   void EndOperation(const OperationPtr& operation) {
     // Destroying the task can run a callback's destructor, which may end other operations, so the
     // map must be consistent by then.
     std::ignore = operations.extract(operation);
     operation->MarkDone();
+    operation_ended.NotifyAll();
   }
 
   Task<> RunUntilStopped() {
     co_await stop_requested.Wait();
+    // Destructors on this thread could not wait for the release of their pins.
+    while (is_detached && !operations.empty()) co_await operation_ended.Wait();
     while (!operations.empty()) EndOperation(OperationPtr(operations.begin()->first));
     core.reset();
   }
@@ -93,6 +98,7 @@ IoThread::IoThread(std::shared_ptr<LoopState> state, std::function<bool()> is_in
 IoThread::~IoThread() {
   Post([state = state_.get()] { state->stop_requested.Set(); });
   if (IsCurrentThread()) {
+    state_->is_detached = true;
     thread_.detach();
   } else {
     thread_.join();

@@ -38,7 +38,7 @@ class IoThread {
  public:
   static Result<std::unique_ptr<IoThread>> Start(const ClientConfig& config,
                                                  const ClientOptions& options);
-  // Cancels the operations that still run.
+  // Cancels the operations that still run, or lets them finish if it is called on this thread.
   ~IoThread();
 
   // Apart from its thread-safe methods, only tasks on this thread may use it.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 #include <future>
 #include <thread>
 
@@ -75,12 +76,14 @@ TEST_F(VersionTest, CallbackCannotBlockButMayOwnTheLastHandle) {
     const Version version = Unwrap(Unwrap(Client::Connect()).Open(dataset_));
     auto callback = [&, version](const auto&) {
       handles_released.get_future().wait();
-      nested_error.set_value_at_thread_exit(GetErrorCode(version.List()));
+      thread_local const boost::scope::scope_exit report_at_thread_exit(
+          [&, code = GetErrorCode(version.List())] { nested_error.set_value(code); });
     };
     version.ReadAsync("shard", 0, buffer_, {}, callback).Detach();
   }
   handles_released.set_value();
   EXPECT_EQ(nested_error.get_future().get(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(CountPins(), 1);
 }
 
 TEST_F(VersionTest, PinEndsWithCloseOrTheLastCopy) {

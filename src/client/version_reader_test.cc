@@ -1,0 +1,114 @@
+#include "client/version_reader.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/units.h"
+#include "format/fragment_writer.h"
+#include "format/test_content.h"
+#include "sim/simulator.h"
+#include "source/manifest_io.h"
+
+namespace tidepool {
+namespace {
+
+// A reader without nodes, so that every fetch shows in the source's statistics.
+class VersionReaderTest : public testing::Test {
+ protected:
+  // Afterwards the metadata of the first object is cached.
+  void OpenVersion(std::map<std::string, std::string> objects) {
+    objects_ = std::move(objects);
+    BlobUploader uploader(MakeBlobSink(*source_), "blob-");
+    FragmentWriter writer(uploader);
+    for (const auto& [key, content] : objects_) {
+      ObjectBuilder object(writer, key);
+      object.Append(AsBytes(content));
+      object.Finish();
+    }
+    const ManifestRoot root = Unwrap(simulator_.Run(writer.Finish(MakePageLoader(*source_))));
+    reader_ =
+        std::make_shared<VersionReader>(ClientContext{process_, config_, post_, meta_, *source_,
+                                                      engine_, host_cache_, manifest_cache_},
+                                        ReadPlan(), Unwrap(ManifestPage::ParseRoot(root)), 0);
+    Unwrap(simulator_.Run(reader_->Plan(objects_.begin()->first, 0, kToEnd)));
+    initial_statistics_ = source_->statistics();
+  }
+
+  void VerifyRange(const std::string& key, size_t offset, size_t length) {
+    const Buffer buffer = Buffer::Allocate(length);
+    ASSERT_EQ(simulator_.Run(reader_->Read(key, offset, buffer.span())), length);
+    ASSERT_TRUE(AsString(buffer.span()) == objects_.at(key).substr(offset, length));
+  }
+
+  // Lets prefetches finish first.
+  uint64_t CountFetchedBytes() {
+    simulator_.RunFor(1s);
+    return source_->statistics().read_bytes.value() - initial_statistics_.read_bytes.value();
+  }
+
+  uint64_t CountRequests() {
+    return source_->statistics().request_count.value() - initial_statistics_.request_count.value();
+  }
+
+  Simulator simulator_;
+  SimProcess& process_ = simulator_.AddMachine("host").AddProcess();
+  ClientConfig config_;
+  LoopPoster post_ = [](auto function) { function(); };
+  ReadStats stats_;
+  RpcClient rpc_{process_, {}};
+  MetaClient meta_{process_, rpc_, {}};
+  std::unique_ptr<SourceStore> source_ =
+      Unwrap(OpenSourceStore(process_, {.directory = "/source"}));
+  ReadEngine engine_{process_, config_.read, {.rpc = rpc_, .source = *source_, .stats = stats_}};
+  HostCache host_cache_{process_, rpc_, stats_, config_, post_};
+  ManifestCache manifest_cache_{config_.manifest_cache};
+  std::map<std::string, std::string> objects_;
+  SourceStatistics initial_statistics_;
+  std::shared_ptr<VersionReader> reader_;
+};
+
+TEST_F(VersionReaderTest, RandomReadsFetchOnlyTheirBlocks) {
+  OpenVersion({{"shard", GenerateContent(8 * kMiB, 1)}});
+  for (const size_t block : {300, 7, 63, 120})
+    VerifyRange("shard", (block * kBlockSize) + 1, kBlockSize);
+  EXPECT_EQ(CountFetchedBytes(), 8 * kBlockSize);
+}
+
+TEST_F(VersionReaderTest, AnnouncedRangeIsFetchedOnceAndBeforeItsRead) {
+  OpenVersion({{"shard", GenerateContent(8 * kMiB, 1)}});
+  reader_->Prefetch({{.key = "absent"}, {.key = "shard", .offset = 3 * kMiB}});
+  EXPECT_EQ(CountFetchedBytes(), 5 * kMiB);
+  VerifyRange("shard", 3 * kMiB, 5 * kMiB);
+  EXPECT_EQ(CountFetchedBytes(), 5 * kMiB);
+}
+
+TEST_F(VersionReaderTest, ReadThatOvertakesItsAnnouncementsDiscardsThem) {
+  OpenVersion({{"shard", GenerateContent(8 * kMiB, 1)}});
+  for (size_t offset = 0; offset < 8 * kMiB; offset += kBlockSize) {
+    reader_->Prefetch({{.key = "shard", .offset = offset, .length = kBlockSize}});
+  }
+  VerifyRange("shard", 0, 8 * kMiB);
+  EXPECT_EQ(CountFetchedBytes(), 8 * kMiB);
+}
+
+TEST_F(VersionReaderTest, SmallSequentialReadsBecomeLargeRequests) {
+  OpenVersion({{"shard", GenerateContent(8 * kMiB, 1)}});
+  for (size_t offset = 0; offset < 8 * kMiB; offset += 4 * kKiB)
+    VerifyRange("shard", offset, 4 * kKiB);
+  EXPECT_LT(CountFetchedBytes(), 9 * kMiB);
+  EXPECT_LT(CountRequests(), 64);
+}
+
+TEST_F(VersionReaderTest, PackedObjectsInWriteOrderBecomeLargeRequests) {
+  std::map<std::string, std::string> objects;
+  for (size_t index = 0; index < 2000; ++index)
+    objects[std::to_string(index)] = GenerateContent(3000, index);
+  OpenVersion(objects);
+  for (const auto& [key, content] : objects) VerifyRange(key, 0, content.size());
+  EXPECT_LT(CountFetchedBytes(), 7'000'000);
+  EXPECT_LT(CountRequests(), 64);
+}
+
+}  // namespace
+}  // namespace tidepool
