@@ -11,6 +11,7 @@ import os
 import re
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.parse
@@ -30,7 +31,7 @@ SHARD_SIZE = 64 * MIB
 SAMPLE_SIZE = 16 * KIB
 SHARD_KEYS = [f"shard-{index}" for index in range(4)]
 # MinIO stores each key as a directory and a file, which makes a million keys slow to create.
-SMALL_KEY_COUNT = 20_000
+SMALL_KEY_COUNT = 5_000
 
 
 @dataclass
@@ -185,6 +186,7 @@ def main() -> None:
             bucket = testbed.store_objects(shards)
             testbed.drop_page_cache(bucket)
             for server, address in testbed.addresses.items():
+                print(f"{time.strftime('%X')} measuring {server}", file=sys.stderr)
                 results = [
                     *measure_one_connection(address, bucket, shards),
                     *measure_many_connections(f"http://{address}/{bucket}/1/{SHARD_KEYS[-1]}"),
