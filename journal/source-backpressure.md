@@ -1,0 +1,45 @@
+# Queuing and backpressure at the source
+
+## Problem
+
+A saturated source must delay reads without failing them, and the read engine must be able to tell
+a long queue from a source that it cannot reach. In plain HTTP both are silence.
+
+## Decisions
+
+**Heartbeats.** A request with `Prefer: processing` gets `102 Processing` every 100 ms. The
+alternative, a separate probe request, was not built: it says nothing about the request's own
+connection, and the server would not notice a cancelled request. With heartbeats, a failed write
+removes the request from the queue. Real S3 sends none, but it refuses instead of queuing, and a 503
+counts as an answer. The throttle grants 1 MiB at a time so that a chunk waits only before its
+response head, while heartbeats are still possible.
+
+**One queue for all threads.** The first server had a queue per thread over shared token buckets. By
+calculation, a demand read then waits for one reservation of each of 8 threads, 80 ms at 100 MiB/s,
+however urgent it is. Limited requests now wait on the main thread, and unlimited ones skip that
+hop. The per-thread version was not measured. With one queue, 200 connections got 169.8 of a
+configured 170 MiB/s.
+
+**Aging instead of strict priority.** Strict priority starves publishes under sustained reads. A
+prefetch counts as due 1 s late and a publish 5 s late, so one deadline order serves all classes.
+
+**Backoff holds the concurrency slot.** Otherwise the retry rate grows with the queue length. In
+simulation, 2,000 reads against a source stopped for 5 minutes send fewer than 1,000 requests, and
+all finish within 3 s of its restart.
+
+## Check with real processes
+
+40 readers of 4 MiB each on 4 hosts, `read_rate = "2 MiB/s"`, `max_pending_requests = 16`, one run:
+all got the right bytes, the last at 80 s, which is the floor. The source refused 69 requests, sent
+1.0005 times the data and peaked at 18 MB resident. A publish during the overload succeeded.
+
+## What failed
+
+- boto3 waited 60 s on the request after an empty PUT. It had sent `Expect: 100-continue`, and the
+  server, with no body to read, answered 200 directly. The server now closes such a connection.
+- Concurrent first uploads each ran the cleanup of abandoned temporary files, and in simulation one
+  removed another's new file. The cleanup now runs once, and a lost temporary file is retryable.
+- A full disk could not have been cleaned, because deletion writes a record before it frees a blob.
+  Blobs now leave 16 MiB free. On a 100 MiB tmpfs, a publish failed with 507, and `delete`, `gc` and
+  the same publish then succeeded.
+- ThreadSanitizer reported that the AWS provider chain left a finished thread unjoined.
