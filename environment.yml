@@ -17,7 +17,7 @@ dependencies:
   - xxhash=0.8.*
   - isa-l=2.*
   - liburing=2.*
-  - libfuse3=3.*
+  - libfuse3=3.17.* # The build of 3.18.2 never answers statx requests.
   - spdlog>=1.10
   - cli11=2.*
   - tomlplusplus=3.*

@@ -21,7 +21,9 @@ pytestmark = pytest.mark.timeout(1800)
 
 
 def run_command(*command, **options):
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, **options)
+    assert result.returncode == 0, result.stdout
+    return result.stdout
 
 
 def build_package(kind, output_directory):
