@@ -23,6 +23,7 @@ constexpr size_t kChunkCount = 1024;
 
 struct FilledFlash {
   FilledFlash() {
+    arena->PopulateShard(0);
     loop->Run(cache.OpenFlash()).value();
     for (size_t seed = 0; seed < kChunkCount; ++seed) {
       const TestChunk data = MakeTestChunk(seed);
@@ -47,9 +48,10 @@ struct FilledFlash {
   std::filesystem::path directory =
       std::filesystem::temp_directory_path() / std::format("tidepool-flash-hit-{}", getpid());
   std::unique_ptr<EventLoop> loop = CreateShardEventLoop();
+  std::shared_ptr<Arena> arena = Arena::CreateShared(32 * kMiB, 1).value();
   ChunkCache cache{*loop,
                    {.flash_size = kChunkCount * kChunkSize, .flash_directory = directory},
-                   {.arena = Arena::CreateShared(32 * kMiB, 1).value()}};
+                   {.arena = arena}};
   std::vector<ChunkPtr> chunks;
 };
 

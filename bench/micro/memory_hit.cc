@@ -19,6 +19,7 @@ constexpr size_t kChunkCount = 1024;
 
 struct FilledCache {
   FilledCache() {
+    arena->PopulateShard(0);
     for (size_t seed = 0; seed < kChunkCount; ++seed) {
       const TestChunk data = MakeTestChunk(seed);
       cache.Open(data.chunk).Commit(data.chunk->all_blocks(), data.bytes);

@@ -105,7 +105,7 @@ void MeasurePeerHits(benchmark::State& state) {
   NodeConfig config = {
       .listen = "127.0.0.1:0",
       .thread_count = static_cast<uint32_t>(state.range(0)),
-      .cache = {.memory_size = 8 * kChunkCount * kChunkSize},
+      .cache = {.memory_size = 2 * kChunkCount * kChunkSize, .checkpoint_share = 0.75},
       .source = {.directory = std::filesystem::temp_directory_path() / "tidepool-empty-source"}};
   NodeConfig reader_config = config;
   if (state.range(1) != 0) {

@@ -12,11 +12,13 @@
 #include <new>
 #include <utility>
 
+#include "base/units.h"
+
 namespace tidepool {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
-constexpr size_t kHeaderSize = 4096;
+constexpr size_t kSystemPageSize = 4096;
 constexpr size_t kHugePageSize = size_t{2} << 20;
 // The index and the per-chunk bookkeeping take at most this fraction of a cache of whole chunks.
 constexpr uint64_t kOverheadDivisor = 256;
@@ -47,7 +49,7 @@ Arena::Layout Arena::Layout::Compute(uint64_t size, uint32_t shard_count) {
 }
 
 size_t Arena::Layout::GetIndexOffset(size_t shard_index) const {
-  return kHeaderSize +
+  return kSystemPageSize +
          (shard_index * BlockIndex::GetBucketCount(pages_per_shard) * sizeof(BlockIndex::Bucket));
 }
 
@@ -66,6 +68,11 @@ Result<std::shared_ptr<Arena>> Arena::MapMemory(Layout layout, int protection, i
 }
 
 Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, uint32_t shard_count) {
+  const uint64_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (size > physical_size) {
+    return MakeError(ErrorCode::kInvalidArgument, "cache.memory_size is {}, but the machine has {}",
+                     FormatSize(size), FormatSize(physical_size));
+  }
   const Layout layout = Layout::Compute(size, shard_count);
   FileDescriptor file(memfd_create("tidepool-cache", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ftruncate(file.get(), static_cast<off_t>(layout.GetSize())) != 0) {
@@ -112,13 +119,17 @@ Result<std::shared_ptr<const Arena>> Arena::MapReadOnly(int descriptor) {
   return MapMemory(layout, PROT_READ, MAP_SHARED, descriptor);
 }
 
-// Shared memory gets transparent huge pages only on request, under the default system settings.
-bool Arena::AllocateHugePage(std::byte* page) const {
-  if (!descriptor_) return false;
-  if ((page - base_) % kHugePageSize != 0 || page + kHugePageSize > base_ + layout_.GetSize())
-    return true;
-  *page = std::byte{0};  // The kernel does not collapse an empty range.
-  return madvise(page, kHugePageSize, kAdviceCollapse) == 0 || errno == EAGAIN;
+void Arena::PopulateShard(size_t shard_index) const {
+  const size_t begin = layout_.GetPagesOffset(shard_index);
+  const size_t end = layout_.GetPagesOffset(shard_index + 1);
+  // Under default system settings, shared memory gets huge pages only on request. A failure means
+  // an older kernel or fragmented memory, where further attempts would be slow.
+  for (size_t offset = boost::alignment::align_up(begin, kHugePageSize);
+       offset + kHugePageSize <= end; offset += kHugePageSize) {
+    base_[offset] = std::byte{0};  // The kernel does not collapse an empty range.
+    if (madvise(base_ + offset, kHugePageSize, kAdviceCollapse) != 0 && errno != EAGAIN) break;
+  }
+  for (size_t offset = begin; offset < end; offset += kSystemPageSize) base_[offset] = std::byte{0};
 }
 
 Arena::~Arena() { munmap(base_, layout_.GetSize()); }

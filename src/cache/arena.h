@@ -25,8 +25,8 @@ struct ArenaShard {
   }
 };
 
-// The memory mapping that holds a node's cached blocks and their indexes. The kernel allocates its
-// pages on first use. The object is immutable, and only a shard's thread writes to that shard.
+// The memory mapping that holds a node's cached blocks and their indexes. The object is immutable,
+// and only a shard's thread writes to that shard.
 class Arena {
  public:
   // Creates anonymous shared memory of about `size` bytes that other processes can map read-only.
@@ -39,9 +39,9 @@ class Arena {
   Arena(Arena&&) = delete;
   ~Arena();
 
-  // If the unused `page` starts a 2 MiB range, backs that range with a huge page, which saves page
-  // faults and TLB misses here and in every client. Returns false if the kernel cannot.
-  bool AllocateHugePage(std::byte* page) const;
+  // Allocates the physical memory of a shard that is not in use yet, so that reads never wait for
+  // it. It blocks. Huge pages, where available, also save page faults in every client.
+  void PopulateShard(size_t shard_index) const;
 
   [[nodiscard]] ArenaShard GetShard(size_t shard_index) const;
   [[nodiscard]] uint32_t shard_count() const { return layout_.shard_count; }

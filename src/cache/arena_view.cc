@@ -8,9 +8,20 @@
 namespace tidepool {
 namespace {
 
-// The node may overwrite `page` at any time, so only the private copy is verified.
-bool CopyVerifiedBlock(const std::byte* page, uint64_t checksum, MutableByteView output) {
+const std::byte* FindPage(const ArenaShard& shard, const ChunkKey& key, uint32_t block) {
+  const std::optional<uint32_t> page = shard.index.FindPage(key, block);
+  return page && *page < shard.page_count ? shard.GetPage(*page) : nullptr;
+}
+
+// The node may overwrite `page` at any time, so only the private copy is verified. `next_page`, if
+// not null, is loaded from DRAM meanwhile.
+bool CopyVerifiedBlock(const std::byte* page, const std::byte* next_page, uint64_t checksum,
+                       MutableByteView output) {
+  constexpr size_t kCacheLineSize = 64;
   std::memcpy(output.data(), page, output.size());
+  for (size_t offset = 0; next_page != nullptr && offset < kBlockSize; offset += kCacheLineSize) {
+    __builtin_prefetch(next_page + offset, /*rw=*/0, /*locality=*/2);
+  }
   if (ComputeChecksum(output) == checksum) return true;
   std::ranges::fill(output, std::byte{0});
   return false;
@@ -28,24 +39,22 @@ size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView outp
   const ArenaShard shard = arena_->GetShard(GetShardIndex(chunk.key, shard_count()));
   size_t copied_size = 0;
   size_t skipped_size = offset % kBlockSize;
-  for (uint32_t block = offset / kBlockSize; copied_size < output.size(); ++block) {
-    const std::optional<uint32_t> page = shard.index.FindPage(chunk.key, block);
-    if (!page || *page >= shard.page_count) break;
+  alignas(64) std::array<std::byte, kBlockSize> staging;  // For a block that is read in part.
+  const std::byte* page =
+      output.empty() ? nullptr : FindPage(shard, chunk.key, offset / kBlockSize);
+  for (uint32_t block = offset / kBlockSize; page != nullptr; ++block) {
     const size_t block_size = chunk.GetByteCount({block, block + 1});
-    const MutableByteView part = output.subspan(
-        copied_size, std::min(block_size - skipped_size, output.size() - copied_size));
-    if (part.size() == block_size) {
-      if (!CopyVerifiedBlock(shard.GetPage(*page), chunk.checksums[block], part)) break;
-    } else {
-      alignas(64) std::array<std::byte, kBlockSize> staging;
-      if (!CopyVerifiedBlock(shard.GetPage(*page), chunk.checksums[block],
-                             {staging.data(), block_size})) {
-        break;
-      }
-      std::memcpy(part.data(), &staging[skipped_size], part.size());
-    }
-    copied_size += part.size();
+    const MutableByteView rest = output.subspan(copied_size);
+    const size_t part_size = std::min(block_size - skipped_size, rest.size());
+    const std::byte* next_page =
+        part_size < rest.size() ? FindPage(shard, chunk.key, block + 1) : nullptr;
+    const bool is_partial = part_size < block_size;
+    const MutableByteView copy(is_partial ? staging.data() : rest.data(), block_size);
+    if (!CopyVerifiedBlock(page, next_page, chunk.checksums[block], copy)) break;
+    if (is_partial) std::memcpy(rest.data(), &staging[skipped_size], part_size);
+    copied_size += part_size;
     skipped_size = 0;
+    page = next_page;
   }
   return copied_size;
 }

@@ -80,7 +80,7 @@ void ChunkCache::RecordSharedMemoryHit(const ChunkKey& key) {
   retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present, runtime_.clock().Now()));
 }
 
-void ChunkCache::SetOwnedFraction(double fraction) { retained_->SetOwnedFraction(fraction); }
+void ChunkCache::SetTierShare(const TierShare& share) { retained_->SetTierShare(share); }
 
 uint64_t ChunkCache::GetBufferLimit() const {
   return uint64_t{memory_->page_count()} * kBlockSize / 2;

@@ -10,6 +10,7 @@
 #include "cache/cache_config.h"
 #include "cache/cache_stats.h"
 #include "cache/chunk_handle.h"
+#include "cache/eviction_policy.h"
 #include "format/members.h"
 #include "io/runtime.h"
 
@@ -53,8 +54,7 @@ class ChunkCache {
   // Counts a read of the chunk's present blocks that a client made through its ArenaView.
   void RecordSharedMemoryHit(const ChunkKey& key);
 
-  // Sets the fraction of all chunks that placement assigns to this shard, in (0, 1].
-  void SetOwnedFraction(double fraction);
+  void SetTierShare(const TierShare& share);
 
   // Returns how many bytes prefetches and relays may keep pinned.
   [[nodiscard]] uint64_t GetBufferLimit() const;

@@ -16,6 +16,13 @@ struct PolicyOptions {
   bool reverse_rank = false;
 };
 
+// What the member list says about the reads that reach one cache.
+struct TierShare {
+  double owned_fraction = 1;  // Of all chunks, in (0, 1].
+  // The total size of the caches whose misses this one serves: the hosts, for a regional node.
+  uint64_t downstream_capacity = 0;
+};
+
 // Orders the chunks of a scanned dataset, higher ranks first to be retained. It is independent of
 // placement and of the read order, so misses spread evenly over hosts and time.
 constexpr uint64_t GetStableRank(const ChunkKey& key, bool reverse_rank) {
@@ -40,8 +47,7 @@ class EvictionPolicy {
   // Removes and returns the resident with CacheExtent::id() `id`, if there is one.
   virtual std::optional<CacheExtent> Remove(uint64_t id) = 0;
 
-  // Sets the fraction of each dataset that placement directs to this cache.
-  virtual void SetOwnedFraction(double /*fraction*/) {}
+  virtual void SetTierShare(const TierShare& /*share*/) {}
 };
 
 std::unique_ptr<EvictionPolicy> CreateEvictionPolicy(EvictionPolicyKind kind,

@@ -68,10 +68,6 @@ Buffer MemoryStore::AllocatePages(const EntryPin& entry, BlockRange blocks) {
     if (run.count == 0) return {};
     entry->base_page = run.first - blocks.begin;
   }
-  if (run.first >= first_unused_page_) {
-    use_huge_pages_ = use_huge_pages_ && arena_->AllocateHugePage(shard_.GetPage(run.first));
-    first_unused_page_ = run.first + run.count;
-  }
   std::fill_n(is_uncommitted_.begin() + run.first, run.count, true);
   buffer_page_count_ += run.count;
   UpdateUsage();

@@ -86,8 +86,6 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   CacheStats& stats_;
   ReleaseHandler on_release_;
   PageAllocator allocator_;
-  uint32_t first_unused_page_ = 0;
-  bool use_huge_pages_ = true;
   std::vector<bool> is_uncommitted_;  // By page.
   // Uncommitted pages, and the pages of pinned entries other than those of `retained` blocks.
   uint32_t buffer_page_count_ = 0;

@@ -23,6 +23,12 @@ constexpr size_t kSkewSampleAttemptCount = 8;
 constexpr size_t kSampleCount = 64;
 constexpr size_t kHistoryEntriesPerResident = 8;
 constexpr double kMaxCountWeight = 2;
+// The part of their capacity that downstream caches are assumed to retain; buffers take the rest.
+constexpr double kDownstreamRetainedFraction = 0.75;
+
+double GetRankFraction(const ChunkKey& key, bool reverse_rank) {
+  return static_cast<double>(GetStableRank(key, reverse_rank)) * 0x1p-64;
+}
 
 }  // namespace
 
@@ -49,6 +55,7 @@ void RateRankedPolicy::RecordMiss(const CacheExtent& extent) {
 }
 
 std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate) {
+  if (candidate != nullptr && IsRetainedDownstream(*candidate)) return std::nullopt;
   double lowest_score = candidate == nullptr
                             ? std::numeric_limits<double>::infinity()
                             : ComputeScore(*candidate, history_.GetCount(candidate->id()));
@@ -158,9 +165,18 @@ double RateRankedPolicy::GetActivity(const Dataset& dataset) const {
   return (is_idle ? kIdleActivityFactor : 1) * dataset.recent_read_bytes / dataset.read_bytes;
 }
 
+// Predicts from its rank that the downstream tier keeps a missed extent, until a second miss shows
+// otherwise. A restore would else displace its own size in both tiers.
+bool RateRankedPolicy::IsRetainedDownstream(const CacheExtent& extent) const {
+  const double better_ranked_size =
+      GetRankFraction(extent.key, options_.reverse_rank) * static_cast<double>(extent.dataset_size);
+  return better_ranked_size <
+             kDownstreamRetainedFraction * static_cast<double>(share_.downstream_capacity) &&
+         history_.GetCount(extent.id()) <= static_cast<float>(count_weight_);
+}
+
 double RateRankedPolicy::ComputeScore(const CacheExtent& extent, float read_count) const {
-  const double rank =
-      static_cast<double>(GetStableRank(extent.key, options_.reverse_rank)) * 0x1p-64;
+  const double rank = GetRankFraction(extent.key, options_.reverse_rank);
   const auto found = datasets_.find(extent.dataset_tag);
   if (found == datasets_.end()) return rank - 1;
   const Dataset& dataset = found->second;
@@ -168,7 +184,7 @@ double RateRankedPolicy::ComputeScore(const CacheExtent& extent, float read_coun
   if (dataset.skew.value > kMinSkew) return GetActivity(dataset) * count * (1 + (kRankSpread / 2));
 
   const double owned_size =
-      std::max<double>(static_cast<double>(dataset.size) * owned_fraction_, kBlockSize);
+      std::max<double>(static_cast<double>(dataset.size) * share_.owned_fraction, kBlockSize);
   const double mean_count = dataset.ordinary_read_bytes / count_weight_ / owned_size;
   // The mean of prior counts is the higher one if the reads cover only part of the dataset.
   const double typical_count = std::max(mean_count, dataset.prior_count.value);

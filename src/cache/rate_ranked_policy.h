@@ -25,7 +25,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
   void Insert(const CacheExtent& extent) override;
   std::optional<CacheExtent> Remove(uint64_t id) override;
-  void SetOwnedFraction(double fraction) override { owned_fraction_ = fraction; }
+  void SetTierShare(const TierShare& share) override { share_ = share; }
 
  private:
   // Counts decay by forward weighting: a read adds the current weight, which grows exponentially
@@ -61,11 +61,12 @@ class RateRankedPolicy final : public EvictionPolicy {
   [[nodiscard]] double GetSampleWeight(double byte_count) const;
   void AdvanceTime(double byte_count);
   [[nodiscard]] double GetActivity(const Dataset& dataset) const;
+  [[nodiscard]] bool IsRetainedDownstream(const CacheExtent& extent) const;
   [[nodiscard]] double ComputeScore(const CacheExtent& extent, float read_count) const;
 
   PolicyOptions options_;
   std::minstd_rand random_;
-  double owned_fraction_ = 1;
+  TierShare share_;
   double time_ = 0;  // Bytes read, in multiples of the capacity.
   double count_weight_ = 1;
   double recent_weight_ = 1;

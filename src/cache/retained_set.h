@@ -25,7 +25,7 @@ class RetainedSet {
 
   // Evicts down to `capacity` bytes.
   void SetCapacity(uint64_t capacity);
-  void SetOwnedFraction(double fraction) { policy_->SetOwnedFraction(fraction); }
+  void SetTierShare(const TierShare& share) { policy_->SetTierShare(share); }
 
   // Counts a read of `blocks`, and admits those that are not retained if they are worth it.
   void RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now);

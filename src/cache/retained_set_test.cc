@@ -81,6 +81,17 @@ TEST_F(RetainedSetTest, RegionalTierAddsItsCapacityAfterOneEpoch) {
   }
 }
 
+TEST_F(RetainedSetTest, RegionalTierEvictsForARestoreOnlyIfHostsMissItAgain) {
+  TestTier regional(/*reverse_rank=*/true);
+  regional.retained.SetTierShare({.downstream_capacity = 100 * kMiB});
+  regional.ReadChunks(tokens_);
+  const std::vector<Chunk> checkpoint = MakeDataset(2, 1, 40);
+  regional.ReadChunks(checkpoint);
+  EXPECT_EQ(regional.CountRetained(tokens_), 100);
+  regional.ReadChunks(checkpoint);
+  EXPECT_EQ(regional.CountRetained(checkpoint), 40);
+}
+
 TEST_F(RetainedSetTest, MetadataOutranksDataUpToItsShare) {
   const std::vector<Chunk> pages = MakeDataset(2, 1, 60, ChunkKind::kMetadata);
   tier_.ReadChunks(tokens_);

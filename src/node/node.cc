@@ -27,15 +27,21 @@ Task<Status> CallShards(std::span<const std::unique_ptr<ShardRunner>> shards,
   co_return {};
 }
 
-// Returns the fraction of its tier's chunks that `member` owns, also if `list` lacks it so far.
-double ComputeOwnedFraction(const Member& member, const MemberList& list) {
-  auto tier_capacity = static_cast<double>(member.capacity);
+// `list` may lack `member` so far.
+TierShare ComputeTierShare(const Member& member, const MemberList& list) {
+  uint64_t tier_capacity = member.capacity;
+  uint64_t downstream_capacity = 0;
   for (const Member& other : list.members) {
-    if (other.role == member.role && other.name != member.name) {
-      tier_capacity += static_cast<double>(other.capacity);
+    if (other.name == member.name) continue;
+    if (other.role == member.role) {
+      tier_capacity += other.capacity;
+    } else if (other.role == NodeRole::kHost) {
+      downstream_capacity += other.capacity;
     }
   }
-  return static_cast<double>(member.capacity) / tier_capacity;
+  return {
+      .owned_fraction = static_cast<double>(member.capacity) / static_cast<double>(tier_capacity),
+      .downstream_capacity = downstream_capacity};
 }
 
 Task<Status> ServeUntilShutdown(EventLoop& loop, NodeConfig config) {
@@ -151,10 +157,10 @@ Status Node::CheckReadiness() const {
 
 void Node::ApplyMembers(const MemberListPtr& members) {
   placement_ = std::make_shared<const Placement>(members);
-  const double owned_fraction = ComputeOwnedFraction(member_, *members);
+  const TierShare share = ComputeTierShare(member_, *members);
   for (const auto& runner : shards_) {
-    runner->Post([placement = placement_, owned_fraction](NodeShard& shard) {
-      shard.SetPlacement(placement, owned_fraction);
+    runner->Post([placement = placement_, share](NodeShard& shard) {
+      shard.SetPlacement(placement, share);
     });
   }
 }

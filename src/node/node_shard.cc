@@ -30,6 +30,10 @@ Task<Status> NodeShard::Start() {
     if (code != ErrorCode::kIoError && code != ErrorCode::kStorageFull) co_return status;
     LogError("continuing without flash", {{"error", status.error().message}});
   }
+  if (context_.arena->descriptor()) {  // Simulated nodes have private arenas, which stay sparse.
+    auto populate = [arena = context_.arena, index = index_] { arena->PopulateShard(index); };
+    co_await runtime_.RunOnWorker(std::move(populate));
+  }
   CreateEngine();
   co_return ListenForPeers();
 }
@@ -69,9 +73,10 @@ Status NodeShard::ListenLocally() {
   return {};
 }
 
-void NodeShard::SetPlacement(PlacementPtr placement, double owned_fraction) {
+void NodeShard::SetPlacement(PlacementPtr placement, TierShare share) {
   engine_->SetPlacement(std::move(placement));
-  cache_.SetOwnedFraction(owned_fraction / context_.arena->shard_count());
+  share.owned_fraction /= context_.arena->shard_count();
+  cache_.SetTierShare(share);
 }
 
 Task<Status> NodeShard::Drain() {

@@ -33,8 +33,8 @@ class NodeShard {
   // Starts serving local clients, if the node has a socket.
   Status ListenLocally();
 
-  // `owned_fraction` is the fraction of all chunks that `placement` assigns to the node.
-  void SetPlacement(PlacementPtr placement, double owned_fraction);
+  // `share` is that of the whole node.
+  void SetPlacement(PlacementPtr placement, TierShare share);
 
   // Finishes running calls and pending flash writes, each within the drain timeout.
   Task<Status> Drain();

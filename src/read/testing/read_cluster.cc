@@ -32,8 +32,8 @@ std::unique_ptr<ChunkCache> CreateCache(Runtime& runtime, const ReadClusterOptio
                            .flash_directory = "/flash"};
   auto cache = std::make_unique<ChunkCache>(runtime, config,
                                             CacheShard{.arena = std::move(arena), .role = role});
-  cache->SetOwnedFraction(
-      1.0 / static_cast<double>(is_host ? options.host_count : options.regional_count));
+  const size_t node_count = is_host ? options.host_count : options.regional_count;
+  cache->SetTierShare({.owned_fraction = 1.0 / static_cast<double>(node_count)});
   return cache;
 }
 
