@@ -8,8 +8,8 @@
 namespace tidepool {
 namespace {
 
-// A connection makes progress only in steps of this size, so a trickle counts as a stall.
-constexpr uint64_t kMinProgressBytes = 64 << 10;
+// A connection counts as active only in steps of this size, so a trickle counts as a stall.
+constexpr uint64_t kMinActivityBytes = 64 << 10;
 
 }  // namespace
 
@@ -26,7 +26,8 @@ NodeRequest::NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& ho
       call_(context.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                   {.allocate_payload = std::move(allocate_payload)})),
       activity_time_(context.clock.Now()),
-      connection_bytes_(context.rpc.GetProgress(hop.address).received_bytes) {
+      activity_bytes_(context.rpc.GetProgress(hop.address).received_bytes),
+      progress_bytes_(activity_bytes_) {
   context_.download_backlog += requested_bytes_;
 }
 
@@ -65,7 +66,7 @@ void NodeRequest::RecordReply(const wire::FetchReplyT& reply) {
       std::exchange(is_server_waiting_, reply.kind == wire::ReplyKind::Waiting);
   if (reply.kind == wire::ReplyKind::Sending && !was_waiting) return;
   activity_time_ = now;
-  connection_bytes_ = context_.rpc.GetProgress(hop_.address).received_bytes;
+  activity_bytes_ = progress_bytes_ = context_.rpc.GetProgress(hop_.address).received_bytes;
   if (reply.block_count > 0) {
     progress_time_ = now;
   } else if (reply.progress_age_ms) {
@@ -76,11 +77,15 @@ void NodeRequest::RecordReply(const wire::FetchReplyT& reply) {
 void NodeRequest::SampleConnection() {
   const ConnectionProgress connection = context_.rpc.GetProgress(hop_.address);
   // The host's node sends no payloads, so any reply of it counts.
-  const uint64_t min_bytes = hop_.kind == HopKind::kHostNode ? 1 : kMinProgressBytes;
-  if (connection.received_bytes < connection_bytes_ + min_bytes) return;
-  connection_bytes_ = connection.received_bytes;
-  activity_time_ = connection.last_receive_time;
-  if (!is_server_waiting_) progress_time_ = activity_time_;
+  const uint64_t min_bytes = hop_.kind == HopKind::kHostNode ? 1 : kMinActivityBytes;
+  if (connection.received_bytes >= activity_bytes_ + min_bytes) {
+    activity_bytes_ = connection.received_bytes;
+    activity_time_ = connection.last_receive_time;
+  }
+  if (!is_server_waiting_ && connection.received_bytes >= progress_bytes_ + kBlockSize) {
+    progress_bytes_ = connection.received_bytes;
+    progress_time_ = connection.last_receive_time;
+  }
 }
 
 TimePoint NodeRequest::GetStallStartTime() const {

@@ -47,8 +47,10 @@ class NodeRequest {
   ClientCall call_;
   bool is_server_waiting_ = false;
   TimePoint activity_time_;
-  uint64_t connection_bytes_;  // Received on the connection at `activity_time_`.
   TimePoint progress_time_ = kNever;
+  // The bytes that the connection had received when each of the two times was last updated.
+  uint64_t activity_bytes_;
+  uint64_t progress_bytes_;
 };
 
 }  // namespace tidepool

@@ -9,6 +9,8 @@ namespace {
 
 // Older progress is of no use to a requester.
 constexpr Duration kMaxProgressAge = 1s;
+// A requester that accepts no reply for this long must not delay the others.
+constexpr Duration kMaxSendTime = 200ms;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ void StatusReporter::Registration::ReportWaiting() {
 void StatusReporter::Registration::RecordSend() {
   is_sending_ = true;
   reported_progress_time_.reset();
-  reporter_.latest_progress_time_ = reporter_.clock_.Now();
+  reporter_.latest_progress_time_ = send_time_ = reporter_.clock_.Now();
 }
 
 TimePoint StatusReporter::Registration::GetProgressTime() const {
@@ -58,8 +60,13 @@ Task<> StatusReporter::SendPeriodically() {
   while (!registrations_.empty()) {
     co_await clock_.Sleep(kStatusInterval);
     for (Registration& registration : registrations_) {
-      latest_progress_time_ = std::max(latest_progress_time_, registration.GetProgressTime());
+      if (!registration.is_sending_) {
+        latest_progress_time_ = std::max(latest_progress_time_, registration.GetProgressTime());
+      }
       registration.SendStatus();
+      if (registration.is_sending_ && clock_.Now() - registration.send_time_ > kMaxSendTime) {
+        registration.permit_.reset();
+      }
     }
   }
 }

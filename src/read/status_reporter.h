@@ -21,6 +21,8 @@ class StatusReporter {
     void ReportWaiting();
     // Records that blocks are queued for the network.
     void RecordSend();
+    // Keeps `permit` until the request ends or its requester stops reading.
+    void HoldPermit(FairQueue::Permit permit) { permit_ = std::move(permit); }
 
    private:
     friend class StatusReporter;
@@ -30,7 +32,9 @@ class StatusReporter {
     StatusReporter& reporter_;
     ServerCall& call_;
     const Subscription& subscription_;
+    FairQueue::Permit permit_;
     bool is_sending_ = false;
+    TimePoint send_time_;
     std::optional<TimePoint> reported_progress_time_;  // Of the latest reply, if it was Waiting.
   };
 

@@ -1,0 +1,129 @@
+#include "read/peer_server.h"
+
+#include <boost/scope/defer.hpp>
+#include <utility>
+
+#include "base/serialization.h"
+#include "read/replies.h"
+
+namespace tidepool {
+namespace {
+
+// Beyond this, a cold restore bypasses a regional node, which would otherwise limit its rate.
+constexpr uint64_t kMaxRegionalRestoreBacklog = uint64_t{4} * kChunkSize;
+// With a bandwidth limit, small replies keep every requester supplied.
+constexpr uint32_t kMaxLimitedReplyBlocks = 4;
+
+}  // namespace
+
+PeerServer::PeerServer(ReadContext& context, LocalReader& local_reader)
+    : context_(context),
+      local_reader_(local_reader),
+      redirector_(context.config.relay, context.random),
+      upload_limit_(context.config.peer_bandwidth),
+      unqueued_status_(context.clock),
+      flash_queue_{FairQueue(context.clock, context.buffer_limit / 2),
+                   StatusReporter(context.clock)},
+      miss_queue_{FairQueue(context.clock, context.buffer_limit), StatusReporter(context.clock)} {}
+
+Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
+                               Subscription& subscription) {
+  if (const auto refusal = AdmitRequest(request, subscription)) {
+    call.SetLastReply({Serialize(*refusal)}, kNoDeadline);
+    co_return Status{};
+  }
+  const uint64_t requested_bytes = CountMaskBytes(subscription.blocks());
+  context_.upload_backlog += requested_bytes;
+  const boost::scope::defer_guard on_exit([&] { context_.upload_backlog -= requested_bytes; });
+
+  LoadQueue* queue = SelectQueue(request, subscription);
+  StatusReporter::Registration registration(queue != nullptr ? queue->status : unqueued_status_,
+                                            call, subscription);
+  if (queue != nullptr) {
+    registration.ReportWaiting();
+    registration.HoldPermit(co_await queue->window.Acquire(subscription.urgency(), requested_bytes,
+                                                           &subscription.demanded()));
+  }
+  if (request.fields.mode == wire::FetchMode::Warm) co_return co_await subscription.WaitForBlocks();
+  co_return co_await StreamBlocks(call, request, subscription, registration);
+}
+
+std::optional<wire::FetchReplyT> PeerServer::AdmitRequest(const FetchRequest& request,
+                                                          const Subscription& subscription) {
+  if (request.fields.mode == wire::FetchMode::Join) {
+    if (subscription.IsCovered()) return std::nullopt;
+    return MakeReply(wire::ReplyKind::Declined);
+  }
+  if (request.fields.mode == wire::FetchMode::Relay) {
+    if (AdmitRelay(subscription)) return std::nullopt;
+    return MakeReply(wire::ReplyKind::Declined);
+  }
+  if (request.fields.level == kOwnerLevel || context_.role == NodeRole::kRegional) {
+    const bool is_retained = subscription.transfer()->RecordOwnerRead(subscription.blocks());
+    const bool would_delay_restore =
+        request.fields.is_hot && context_.upload_backlog >= kMaxRegionalRestoreBacklog;
+    if (request.fields.accepts_bypass && (!is_retained || would_delay_restore) &&
+        !subscription.IsCovered()) {
+      return MakeReply(wire::ReplyKind::Declined);
+    }
+  }
+  auto redirect =
+      redirector_.RouteRequest(request, context_.router.host_count(), context_.clock.Now());
+  if (redirect) context_.stats.redirected_requests.Add();
+  return redirect;
+}
+
+bool PeerServer::AdmitRelay(const Subscription& subscription) {
+  const TimePoint now = context_.clock.Now();
+  const RelayDecision decision =
+      subscription.IsCovered() ? RelayDecision::kForward
+                               : context_.herd_tracker.DecideRelay(subscription.chunk().key, now);
+  if (decision == RelayDecision::kDecline) return false;
+  if (decision == RelayDecision::kForwardAndHold) local_reader_.HoldRelayedBlocks(subscription);
+  context_.herd_tracker.RecordHerd(subscription.chunk(), now);
+  return true;
+}
+
+PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
+                                               const Subscription& subscription) {
+  const BlockMask missing = subscription.GetMissingBlocks();
+  if (missing == 0 || request.fields.level > kOwnerLevel) return nullptr;
+  if ((missing & ~subscription.transfer()->GetFlashBlocks()) == 0) return &flash_queue_;
+  return subscription.IsCovered() ? nullptr : &miss_queue_;
+}
+
+Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
+                                      Subscription& subscription,
+                                      StatusReporter::Registration& registration) {
+  // A small reply is joined with the end of the call. A large one keeps its permit until it is
+  // sent.
+  const bool is_small = CountSetBlocks(subscription.blocks()) <= kMaxReplyBlocks;
+  for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
+    const TimePoint now = context_.clock.Now();
+    // The first hosts of a herd get most redirects, so they hand their children over to the tree.
+    if (request.fields.mode == wire::FetchMode::Join && !request.fields.knows_herd &&
+        context_.herd_tracker.IsHerd(subscription.chunk(), now)) {
+      call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
+      break;
+    }
+    const Result<BlockMask> missing = subscription.Poll();
+    if (!missing) co_return std::unexpected(missing.error());
+    BlockMask available = unsent & ~*missing;
+    if (available == 0) {
+      registration.ReportWaiting();
+      co_await subscription.transfer()->changed().Wait();
+      continue;
+    }
+    registration.RecordSend();
+    BlockRun run = subscription.PopRun(
+        available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : kMaxReplyBlocks);
+    unsent &= ~ToBlockMask(run.blocks);
+    const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
+    if (send_time > now) co_await context_.clock.SleepUntil(send_time);
+    context_.stats.peer_sent_bytes.Add(run.bytes.size());
+    co_await SendRun(call, std::move(run), is_small && unsent == 0, subscription.urgency());
+  }
+  co_return Status{};
+}
+
+}  // namespace tidepool

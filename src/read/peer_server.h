@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/token_bucket.h"
+#include "read/local_reader.h"
+#include "read/redirector.h"
+#include "read/status_reporter.h"
+
+namespace tidepool {
+
+// Serves the fetch requests of other hosts: as their owner, regional node or relay.
+class PeerServer {
+ public:
+  PeerServer(ReadContext& context, LocalReader& local_reader);
+
+  Task<Status> Serve(ServerCall& call, const FetchRequest& request, Subscription& subscription);
+
+ private:
+  // Bounds the bytes that are loaded for peers and not yet sent.
+  struct LoadQueue {
+    FairQueue window;
+    StatusReporter status;
+  };
+
+  // Returns the last reply if this node redirects or declines `request`.
+  std::optional<wire::FetchReplyT> AdmitRequest(const FetchRequest& request,
+                                                const Subscription& subscription);
+  bool AdmitRelay(const Subscription& subscription);
+  // Returns null if the request loads nothing or is relayed. Relays could otherwise deadlock on
+  // each other's windows; the windows of their few children bound them.
+  LoadQueue* SelectQueue(const FetchRequest& request, const Subscription& subscription);
+  // Sends the blocks of `subscription` as they become available.
+  Task<Status> StreamBlocks(ServerCall& call, const FetchRequest& request,
+                            Subscription& subscription, StatusReporter::Registration& registration);
+
+  ReadContext& context_;
+  LocalReader& local_reader_;
+  Redirector redirector_;
+  TokenBucket upload_limit_;
+  StatusReporter unqueued_status_;
+  // Separate, so that a saturated source does not delay flash hits.
+  LoadQueue flash_queue_;
+  LoadQueue miss_queue_;
+};
+
+}  // namespace tidepool
