@@ -1,11 +1,13 @@
 #include "io/socket_network.h"
 
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
@@ -28,8 +30,23 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr Duration kRetryDelay = 20ms;
 
+// On a saturated link, BBR starves a connection that has so far carried only small messages; see
+// journal/restart-herd.md. Any other system default is kept. Reno is allowed to every user.
+void ReplaceBbr(int descriptor) {
+  std::array<char, 16> current{};
+  socklen_t size = current.size() - 1;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
+  if (!std::string_view(current.data()).starts_with("bbr")) return;
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
+}
+
 FileDescriptor OpenSocket(const Endpoint& endpoint) {
-  return FileDescriptor(socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
+  const int family = endpoint.protocol().family();
+  FileDescriptor descriptor(socket(family, SOCK_STREAM | kSocketFlags, 0));
+  if (descriptor && family != AF_UNIX) ReplaceBbr(descriptor.get());
+  return descriptor;
 }
 
 // Returns 0 or an errno value.

@@ -19,10 +19,26 @@ constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
 constexpr Duration kMinFailoverDelay = 300ms;
 constexpr Duration kMaxFailoverDelay = 500ms;
+constexpr Duration kAlternateHopTime = 150ms;
+// Only the children of a stalled relay go to the source, and their subtrees wait for them.
+constexpr Duration kRelayDeferral = 800ms;
 
 size_t GetWindowIndex(HopKind kind) {
   if (kind == HopKind::kHostNode) return 0;
   return kind == HopKind::kRegional ? 2 : 1;
+}
+
+// Nodes nearer the source time out first, so that their waiters need not.
+Duration GetProgressTimeout(HopKind first_kind) {
+  switch (first_kind) {
+    case HopKind::kHostNode:
+      return 920ms;
+    case HopKind::kTreeParent:
+    case HopKind::kOwner:
+      return 820ms;
+    default:
+      return 700ms;
+  }
 }
 
 }  // namespace
@@ -48,18 +64,30 @@ void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
   quantile = latencies[index];
 }
 
-Duration HedgePolicy::GetHedgeDelay(HopKind kind, uint64_t download_backlog) const {
-  const Duration quantile = windows_[GetWindowIndex(kind)].quantile;
-  if (mode_ == HedgingMode::kPercentile) return quantile;
-  if (mode_ == HedgingMode::kNone) return GetFailoverDelay(kind);
-  const Duration min_delay = kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
-  const Duration backlog_time = FromSeconds(static_cast<double>(download_backlog) / kSlowLinkRate);
-  return std::min(std::max({3 * quantile, min_delay, backlog_time}), GetFailoverDelay(kind));
-}
+StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
+  const Duration quantile = windows_[GetWindowIndex(fetch.latest_kind)].quantile;
+  const Duration backlog_time =
+      FromSeconds(static_cast<double>(fetch.download_backlog) / kSlowLinkRate);
+  const Duration normal_stall = std::max(3 * quantile, backlog_time);
+  StallDeadlines deadlines{.hedge = kNoDeadline};
+  deadlines.source = std::max(fetch.progress_time + GetProgressTimeout(fetch.first_kind),
+                              fetch.deferral_time + kRelayDeferral);
 
-Duration HedgePolicy::GetFailoverDelay(HopKind kind) const {
-  return std::clamp(6 * windows_[GetWindowIndex(kind)].quantile, kMinFailoverDelay,
-                    kMaxFailoverDelay);
+  // A late stall fails over sooner, so that the next hop can answer before the source is tried.
+  const Duration remaining_time = deadlines.source - kAlternateHopTime - fetch.stall_start_time;
+  const Duration failover_delay =
+      std::clamp(std::min(2 * normal_stall, remaining_time), kMinFailoverDelay, kMaxFailoverDelay);
+  deadlines.failover =
+      fetch.stall_start_time + (fetch.is_latest_suspected ? kMinHedgeDelay : failover_delay);
+
+  if (mode_ == HedgingMode::kPercentile) {
+    deadlines.hedge = fetch.latest_start_time + quantile;
+  } else if (mode_ == HedgingMode::kProgress) {
+    const Duration min_delay =
+        fetch.latest_kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
+    deadlines.hedge = fetch.stall_start_time + std::max(normal_stall, min_delay);
+  }
+  return deadlines;
 }
 
 void HedgePolicy::EarnBudget(uint64_t requested_bytes) {
@@ -69,21 +97,9 @@ void HedgePolicy::EarnBudget(uint64_t requested_bytes) {
 
 bool HedgePolicy::TrySpendBudget(uint64_t hedged_bytes) {
   const auto cost = static_cast<double>(hedged_bytes);
-  if (mode_ == HedgingMode::kNone || cost > budget_bytes_) return false;
+  if (cost > budget_bytes_) return false;
   budget_bytes_ -= cost;
   return true;
-}
-
-Duration GetProgressTimeout(HopKind kind) {
-  switch (kind) {
-    case HopKind::kHostNode:
-      return 920ms;
-    case HopKind::kTreeParent:
-    case HopKind::kOwner:
-      return 820ms;
-    default:
-      return 700ms;
-  }
 }
 
 }  // namespace tidepool

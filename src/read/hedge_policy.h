@@ -12,6 +12,25 @@ namespace tidepool {
 
 inline constexpr Duration kMinHedgeDelay = 20ms;
 
+// What a fetch knows about its attempts on nodes.
+struct FetchProgress {
+  HopKind first_kind = HopKind::kOwner;
+  HopKind latest_kind = HopKind::kOwner;
+  bool is_latest_suspected = false;
+  TimePoint latest_start_time;
+  TimePoint stall_start_time;  // Since when every node has owed a reply.
+  TimePoint progress_time;
+  // When a node last reported that it waits for a relay, and so has a timeout of its own running.
+  TimePoint deferral_time;
+  uint64_t download_backlog = 0;  // The bytes with which the fetch shares this host's link.
+};
+
+struct StallDeadlines {
+  TimePoint hedge;     // Try the next hop if the budget allows.
+  TimePoint failover;  // Try the next hop.
+  TimePoint source;    // Try the source.
+};
+
 // Decides when a stalled request is hedged or failed over, and keeps the hedge budget. Latencies
 // are pooled by tier, because a host rarely meets one peer twice. It performs no I/O.
 class HedgePolicy {
@@ -21,10 +40,7 @@ class HedgePolicy {
   // Records the time to a request's first reply or, in HedgingMode::kPercentile, to its last.
   void RecordLatency(HopKind kind, Duration latency, TimePoint now);
 
-  // Both return a length of stall. A hedge needs budget, and a failover does not. A hedge waits
-  // longer while this host's link is shared by a large `download_backlog`.
-  [[nodiscard]] Duration GetHedgeDelay(HopKind kind, uint64_t download_backlog = 0) const;
-  [[nodiscard]] Duration GetFailoverDelay(HopKind kind) const;
+  [[nodiscard]] StallDeadlines GetDeadlines(const FetchProgress& fetch) const;
 
   // Adds the budget fraction of `requested_bytes` to the budget.
   void EarnBudget(uint64_t requested_bytes);
@@ -46,9 +62,5 @@ class HedgePolicy {
   double budget_bytes_;
   std::array<LatencyWindow, 3> windows_;  // The host's node, peers and regional nodes.
 };
-
-// Returns how long a fetch whose route starts with `kind` may go without progress before it asks
-// the source. Nodes nearer the source time out first, so that their waiters need not.
-Duration GetProgressTimeout(HopKind kind);
 
 }  // namespace tidepool

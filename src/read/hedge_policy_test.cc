@@ -11,14 +11,18 @@ void RecordLatencies(HedgePolicy& policy, Duration latency, Duration time) {
   }
 }
 
+Duration GetHedgeDelay(const HedgePolicy& policy, HopKind kind) {
+  return policy.GetDeadlines({.latest_kind = kind}).hedge - TimePoint();
+}
+
 TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
   HedgePolicy policy(HedgingMode::kProgress, 0.05);
-  const Duration regional_delay = policy.GetHedgeDelay(HopKind::kRegional);
+  const Duration regional_delay = GetHedgeDelay(policy, HopKind::kRegional);
   RecordLatencies(policy, 60ms, 0s);
-  EXPECT_EQ(policy.GetHedgeDelay(HopKind::kOwner), 180ms);
+  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kOwner), 180ms);
   RecordLatencies(policy, 1ms, 10s);
-  EXPECT_EQ(policy.GetHedgeDelay(HopKind::kOwner), 20ms);
-  EXPECT_EQ(policy.GetHedgeDelay(HopKind::kRegional), regional_delay);
+  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kOwner), 20ms);
+  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kRegional), regional_delay);
 }
 
 TEST(HedgePolicyTest, BudgetIsAFractionOfRequestedBytes) {

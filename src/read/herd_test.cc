@@ -15,9 +15,9 @@ class HerdTest : public ReadFixture {
   }
 
   // Returns the bytes that hosts received, divided by those that they read.
-  double RestoreCheckpoint(size_t slice_count = 1) {
+  double RestoreCheckpoint(size_t slice_count = 1, uint64_t max_source_percent = 102) {
     ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = slice_count, .concurrency = 12}));
-    EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * 102 / 100);
+    EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * max_source_percent / 100);
     uint64_t received_bytes = 0;
     for (ClusterMachine& host : cluster_->hosts()) {
       received_bytes += host.machine.link().received_bytes;
@@ -51,7 +51,8 @@ TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
   StartHerd(RelayMode::kTree);
   ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.
   faults_.Spawn(PauseNode(*cluster_, cluster_->hosts()[2], 900ms, 1h));
-  EXPECT_LT(RestoreCheckpoint(), 1.25);
+  // The chunks that the failed hosts owned may be read from the source again.
+  EXPECT_LT(RestoreCheckpoint(1, 110), 1.25);
 }
 
 TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {

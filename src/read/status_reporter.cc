@@ -49,6 +49,7 @@ void StatusReporter::Registration::SendStatus() {
   if (!is_sending_) {
     const TimePoint progress_time = GetProgressTime();
     reported_progress_time_ = progress_time;
+    reply.is_relayed = subscription_.IsWaitingForTree();
     if (const TimePoint now = reporter_.clock_.Now(); progress_time + kMaxProgressAge > now) {
       reply.progress_age_ms = static_cast<uint32_t>((now - progress_time) / 1ms);
     }

@@ -54,9 +54,9 @@ UpstreamFetch::UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockRa
 }
 
 int UpstreamFetch::GetLevel() const {
-  int level = attempts_.empty() ? kSourceLevel : kReaderLevel;
+  int level = attempts_.empty() || is_reading_source() ? kSourceLevel : kReaderLevel;
   for (const Attempt& attempt : attempts_) {
-    if (attempt.is_running) level = std::min(level, attempt.hop.level);
+    if (attempt.request) level = std::min(level, attempt.hop.level);
   }
   return level;
 }
@@ -67,7 +67,7 @@ TimePoint UpstreamFetch::GetProgressTime() {
     attempt.request->SampleConnection();
     progress_time_ = std::max(progress_time_, attempt.request->progress_time());
   }
-  if (!is_reading_source_) return progress_time_;
+  if (!is_reading_source()) return progress_time_;
   return std::max(progress_time_, context_.source.GetLastResponseTime(transfer_->chunk().blob));
 }
 
@@ -96,21 +96,24 @@ void UpstreamFetch::StartNextAttempt() {
   }
   // The source, which ends every route, is never suspected and never leaves the route.
   while (context_.peer_health.IsSuspected(route_.front().address)) route_.erase(route_.begin());
-  if (route_.front().kind != HopKind::kSource) {
-    Attempt& attempt = attempts_.emplace_back(std::move(route_.front()), context_.clock.Now());
-    route_.erase(route_.begin());
-    SendRequest(attempt);
-    tasks_.Spawn(RunNodeAttempt(attempt));
-  } else if (!std::exchange(is_reading_source_, true)) {
-    attempts_.emplace_back(route_.front(), context_.clock.Now());
-    tasks_.Spawn(ReadSource());
+  if (route_.front().kind == HopKind::kSource) {
+    StartSourceAttempt();
+    return;
   }
-  attempt_started_.NotifyAll();
-  transfer_->changed().NotifyAll();
+  Attempt& attempt = attempts_.emplace_back(std::move(route_.front()), context_.clock.Now());
+  route_.erase(route_.begin());
+  SendRequest(attempt);
+  tasks_.Spawn(RunNodeAttempt(attempt));
+  attempts_changed_.NotifyAll();
+}
+
+void UpstreamFetch::StartSourceAttempt() {
+  if (!is_reading_source()) source_attempt_.Spawn(ReadSource());
 }
 
 void UpstreamFetch::Finish(Status status) {
   tasks_.CancelAll();
+  source_attempt_.CancelAll();
   for (Attempt& attempt : attempts_) {
     if (attempt.request && attempt.is_stalled) {
       attempt.request->SampleConnection();
@@ -176,10 +179,18 @@ Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
   const Status status = co_await ReceiveReplies(attempt, *attempt.request);
   progress_time_ = GetProgressTime();
   attempt.request.reset();
-  attempt.is_running = false;
-  if (!status) HandleNodeError(attempt.hop, status.error());
-  const bool has_other_attempt = std::ranges::any_of(attempts_, &Attempt::is_running);
-  if (&attempt == &attempts_.back() || !has_other_attempt || GetMissingBlocks() == 0) {
+  if (!status) {
+    LogDebug("fetch from a node failed",
+             {{"address", attempt.hop.address}, {"error", status.error().message}});
+    context_.stats.failover_bytes.Add(CountMaskBytes(GetMissingBlocks()));
+    if (IsSourceError(status.error())) {
+      // Only the source itself can fail a read.
+      route_.erase(route_.begin(), route_.end() - 1);
+    } else {
+      context_.peer_health.Suspect(attempt.hop.address);
+    }
+  }
+  if (&attempt == &attempts_.back() || !HasNodeAttempt() || GetMissingBlocks() == 0) {
     StartNextAttempt();
   }
   transfer_->changed().NotifyAll();
@@ -205,9 +216,8 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     } else if (fields.kind == wire::ReplyKind::Redirect || fields.kind == wire::ReplyKind::Herd) {
       if (max_level_ >= kFirstTreeLevel) FollowRedirect(hop, fields);
       co_return Status{};
-    } else if (fields.progress_age_ms) {
-      transfer_->changed().NotifyAll();
     }
+    HandleProgress(request, fields);
   }
   if (measures_last_reply) record_latency();
   context_.peer_health.RecordSuccess(hop.address);
@@ -234,23 +244,24 @@ void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
                                        context_.clock.Now());
 }
 
-void UpstreamFetch::HandleNodeError(const Hop& hop, const Error& error) {
-  LogDebug("fetch from a node failed", {{"address", hop.address}, {"error", error.message}});
-  context_.stats.failover_bytes.Add(CountMaskBytes(GetMissingBlocks()));
-  if (IsSourceError(error)) {
-    // Only the source itself can fail a read.
-    SkipToSource();
-  } else {
-    context_.peer_health.Suspect(hop.address);
+void UpstreamFetch::HandleProgress(const NodeRequest& request, const wire::FetchReplyT& reply) {
+  const TimePoint now = context_.clock.Now();
+  if (reply.kind == wire::ReplyKind::Waiting) deferral_time_ = reply.is_relayed ? now : kNever;
+  // When the caches recover from a timeout, their waiters must not all keep reading the source.
+  if (has_timed_out_ && request.progress_time() + 2 * kStatusInterval > now) {
+    has_timed_out_ = false;
+    source_attempt_.CancelAll();
+    attempts_changed_.NotifyAll();
   }
+  transfer_->changed().NotifyAll();
 }
 
 Task<> UpstreamFetch::MonitorProgress() {
   Clock& clock = context_.clock;
   while (!is_finished_) {
     const TimePoint check_time =
-        is_reading_source_ ? CheckSourceAttempt(clock.Now()) : CheckCacheAttempts(clock.Now());
-    co_await WaitUntil(clock, check_time, attempt_started_);
+        is_reading_source() ? CheckSourceAttempt(clock.Now()) : CheckCacheAttempts(clock.Now());
+    co_await WaitUntil(clock, check_time, attempts_changed_);
     // The time in which this process did not run counts against no node, and the replies that
     // arrived in it are read first.
     if (const Duration lateness = clock.Now() - check_time; lateness > kMaxTimerLateness) {
@@ -261,61 +272,72 @@ Task<> UpstreamFetch::MonitorProgress() {
 }
 
 TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
-  const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
-  const TimePoint progress_time = std::max(start_time_, GetProgressTime());
   Attempt& latest = attempts_.back();
-  HedgePolicy& policy = context_.hedge_policy;
+  const TimePoint progress_time = std::max(start_time_, GetProgressTime());
   const TimePoint stall_start = GetStallStartTime();
-  const bool is_timer_hedge = context_.config.hedging == HedgingMode::kPercentile;
-  const Duration hedge_delay = policy.GetHedgeDelay(latest.hop.kind, context_.download_backlog);
-  const TimePoint hedge_time = (is_timer_hedge ? latest.start_time : stall_start) + hedge_delay;
-  // A late stall fails over sooner, so that the next hop has time to answer before `source_time`.
-  const TimePoint source_time = progress_time + GetProgressTimeout(attempts_.front().hop.kind);
-  const Duration failover_delay =
-      std::clamp(source_time - kAlternateHopTime - stall_start, kAlternateHopTime,
-                 policy.GetFailoverDelay(latest.hop.kind));
-  const TimePoint failover_time = context_.peer_health.IsSuspected(latest.hop.address)
-                                      ? stall_start + kMinHedgeDelay
-                                      : stall_start + failover_delay;
+  const StallDeadlines deadlines = context_.hedge_policy.GetDeadlines(
+      {.first_kind = attempts_.front().hop.kind,
+       .latest_kind = latest.hop.kind,
+       .is_latest_suspected = context_.peer_health.IsSuspected(latest.hop.address),
+       .latest_start_time = latest.start_time,
+       .stall_start_time = stall_start,
+       .progress_time = progress_time,
+       .deferral_time = deferral_time_,
+       .download_backlog = context_.download_backlog});
 
-  if (now >= std::min(source_time, failover_time)) {
+  const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
+  const TimePoint failover_time = std::min(deadlines.failover, deadlines.source);
+  if (now >= failover_time) {
     context_.stats.failover_bytes.Add(missing_bytes);
-  } else if (now >= hedge_time && policy.TrySpendBudget(missing_bytes)) {
+  } else if (now >= deadlines.hedge && context_.hedge_policy.TrySpendBudget(missing_bytes)) {
     context_.stats.hedged_bytes.Add(missing_bytes);
   } else {
-    return std::min({source_time, failover_time, now < hedge_time ? hedge_time : kNoDeadline});
+    return now < deadlines.hedge ? std::min(deadlines.hedge, failover_time) : failover_time;
   }
 
-  // A node that answers but whose upstream makes no progress still serves its hits.
-  latest.is_stalled = now >= stall_start + hedge_delay;
-  if (latest.is_stalled && context_.activity != nullptr) {
-    context_.activity->RecordStall(now, latest.hop.node_name, now - stall_start);
-  }
   LogDebug("trying another hop", {{"node", context_.node_name},
                                   {"address", latest.hop.address},
                                   {"level", latest.hop.level},
                                   {"stall_ms", (now - stall_start) / 1ms},
-                                  {"age_ms", (now - start_time_) / 1ms},
-                                  {"skips_to_source", now >= source_time}});
-  if (now >= failover_time &&
-      context_.rpc.GetProgress(latest.hop.address).last_receive_time <= stall_start) {
-    context_.peer_health.Suspect(latest.hop.address);
+                                  {"no_progress_ms", (now - progress_time) / 1ms},
+                                  {"skips_to_source", now >= deadlines.source}});
+  // A node that answers, but whose upstream makes no progress, still serves its hits.
+  if (now - stall_start >= kMinHedgeDelay)
+    RecordStall(latest, stall_start, now >= deadlines.failover);
+  has_timed_out_ = now >= deadlines.source;
+  if (has_timed_out_) {
+    StartSourceAttempt();
+  } else {
+    StartNextAttempt();
   }
-  if (now >= source_time) SkipToSource();
-  StartNextAttempt();
   return now;
 }
 
+void UpstreamFetch::RecordStall(Attempt& attempt, TimePoint stall_start, bool is_failover) {
+  const Hop& hop = attempt.hop;
+  attempt.is_stalled = true;
+  if (is_failover && context_.rpc.GetProgress(hop.address).last_receive_time <= stall_start) {
+    context_.peer_health.Suspect(hop.address);
+  }
+  if (context_.activity == nullptr) return;
+  const TimePoint now = context_.clock.Now();
+  context_.activity->RecordStall(now, hop.node_name, now - stall_start);
+}
+
 TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
-  const TimePoint retry_time =
-      std::max(attempts_.back().start_time, GetProgressTime()) + kCacheRetryInterval;
+  const TimePoint retry_time = std::max(start_time_, GetProgressTime()) + kCacheRetryInterval;
   if (now < retry_time) return retry_time;
-  std::erase_if(attempts_, [](const Attempt& attempt) { return !attempt.is_running; });
-  if (attempts_.size() == 1) {
+  if (!HasNodeAttempt()) {
+    attempts_.clear();
     PlanRoute();
     StartNextAttempt();
   }
   return now + kCacheRetryInterval;
+}
+
+bool UpstreamFetch::HasNodeAttempt() const {
+  return std::ranges::any_of(attempts_,
+                             [](const Attempt& attempt) { return attempt.request.has_value(); });
 }
 
 TimePoint UpstreamFetch::GetStallStartTime() const {

@@ -36,15 +36,16 @@ class UpstreamFetch {
   struct Attempt {
     Hop hop;
     TimePoint start_time;
-    std::optional<NodeRequest> request;  // Set while an attempt on a node runs.
-    bool is_running = true;
+    std::optional<NodeRequest> request;  // Set while the attempt runs.
     bool is_stalled = false;
   };
 
   [[nodiscard]] BlockMask GetMissingBlocks() const;
+  [[nodiscard]] bool HasNodeAttempt() const;
+  [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
   void PlanRoute();
-  void SkipToSource() { route_.erase(route_.begin(), route_.end() - 1); }
   void StartNextAttempt();
+  void StartSourceAttempt();
   void Finish(Status status);
 
   Task<> ReadFlash();
@@ -53,13 +54,14 @@ class UpstreamFetch {
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
   void FollowRedirect(Hop server, const wire::FetchReplyT& reply);
-  void HandleNodeError(const Hop& hop, const Error& error);
+  void HandleProgress(const NodeRequest& request, const wire::FetchReplyT& reply);
 
   Task<> MonitorProgress();
   // Each starts another attempt if one is due, and returns when to check again.
   TimePoint CheckCacheAttempts(TimePoint now);
   TimePoint CheckSourceAttempt(TimePoint now);
   [[nodiscard]] TimePoint GetStallStartTime() const;
+  void RecordStall(Attempt& attempt, TimePoint stall_start, bool is_failover);
 
   ReadContext& context_;
   TransferPtr transfer_;
@@ -70,14 +72,16 @@ class UpstreamFetch {
 
   std::vector<Hop> route_;  // The hops not yet tried.
   bool knows_herd_ = false;
-  bool is_reading_source_ = false;
-  std::list<Attempt> attempts_;
+  std::list<Attempt> attempts_;  // On nodes, in the order of their start.
 
   TimePoint start_time_;
   TimePoint progress_time_ = kNever;
+  TimePoint deferral_time_ = kNever;
+  bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
   bool is_finished_ = false;
   Status status_;
-  Signal attempt_started_;
+  Signal attempts_changed_;
+  TaskGroup source_attempt_;
   TaskGroup tasks_;
 };
 
