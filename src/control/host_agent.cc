@@ -174,10 +174,10 @@ class HostAgentImpl final : public HostAgent {
 
   Task<> SendHeartbeats(Address address) {
     uint64_t list_number = 0;
-    while (true) {
+    for (bool was_failing = false;;) {
       const TimePoint start = clock_.Now();
       const Result<uint64_t> result = co_await SendHeartbeat(address, list_number);
-      if (!result && (list_number != 0 || !result.error().IsRetryable())) {
+      if (!std::exchange(was_failing, !result) && !result) {
         LogWarning("heartbeat failed", {{"address", address}, {"error", result.error().message}});
       }
       if (!result && result.error().code == ErrorCode::kDeadlineExceeded &&

@@ -21,9 +21,8 @@ Task<Result<CatalogEntry>> Catalog::ReadEntry(std::string key) {
 }
 
 Task<Status> Catalog::ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit) {
-  constexpr size_t kPageSize = 512;
   KeyRange range = MakePrefixRange(std::move(prefix));
-  range.limit = kPageSize;
+  range.limit = kCatalogPageSize;
   while (true) {
     Result<CatalogReply> reply = co_await Execute({.reads = {range}});
     if (!reply) co_return std::unexpected(reply.error());
@@ -32,7 +31,7 @@ Task<Status> Catalog::ScanPrefix(std::string prefix, std::function<Status(Catalo
     for (CatalogEntry& entry : page) {
       if (Status status = visit(entry); !status) co_return status;
     }
-    if (page.size() < kPageSize) co_return {};
+    if (page.size() < kCatalogPageSize) co_return {};
   }
 }
 

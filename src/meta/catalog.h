@@ -17,6 +17,9 @@ inline constexpr size_t kMaxTransactionSize = 128;
 // Keys that a caller may put in a transaction, leaving capacity for the layers below it.
 inline constexpr size_t kMaxKeysPerTransaction = 120;
 
+// Entries per read. Records reach 8 KiB, and etcd's JSON gateway refuses replies above 4 MiB.
+inline constexpr size_t kCatalogPageSize = 384;
+
 // Increases with each transaction that writes.
 using Revision = int64_t;
 

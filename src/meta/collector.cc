@@ -82,16 +82,11 @@ Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mod
   if (!plan) co_return std::unexpected(plan.error());
   if (mode == CollectionMode::kBackground && plan->versions.empty() && plan->attempts.empty())
     co_return {};
-  if (Status status = co_await context_.catalog.VerifySource(); !status) co_return status;
   if (Status status = co_await VerifyRecords(context_, state->name); !status) co_return status;
   if (mode != CollectionMode::kDryRun) plan = co_await CommitPlan(*plan);
   if (!plan) co_return std::unexpected(plan.error());
 
-  MarkSet marks(context_.config.gc_memory / sizeof(uint64_t));
-  for (bool has_pass = true; has_pass; has_pass = marks.StartNextPass()) {
-    if (Status status = co_await MarkBlobs(*plan, marks); !status) co_return status;
-    if (Status status = co_await SweepBlobs(*plan, marks, mode, report); !status) co_return status;
-  }
+  if (Status status = co_await DeleteGarbage(*plan, mode, report); !status) co_return status;
   report.version_count += plan->versions.size();
   report.draft_count += plan->attempts.size();
   if (mode == CollectionMode::kDryRun) co_return {};
@@ -191,6 +186,26 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   co_return status.transform([&] { return std::move(plan); });
 }
 
+Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
+                                      wire::CollectReplyT& report) {
+  const std::string& dataset = plan.state->name;
+  MarkSet marks(context_.config.gc_memory / sizeof(uint64_t));
+  Status status;
+  if (mode == CollectionMode::kBackground && plan.versions.empty()) {
+    // No version references an aborted attempt, so no manifest needs to be read.
+    for (const std::string& attempt : plan.attempts) {
+      if (status)
+        status = co_await SweepBlobs(plan, GetAttemptPrefix(dataset, attempt), marks, mode, report);
+    }
+    co_return status;
+  }
+  for (bool has_pass = true; status && has_pass; has_pass = marks.StartNextPass()) {
+    status = co_await MarkBlobs(plan, marks);
+    if (status) status = co_await SweepBlobs(plan, GetDatasetPrefix(dataset), marks, mode, report);
+  }
+  co_return status;
+}
+
 Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
   for (const VersionRecord& version : plan.state->GetRecords<VersionRecord>()) {
     if (version.IsTombstone() || plan.versions.contains(version.number)) continue;
@@ -212,8 +227,8 @@ Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
   co_return {};
 }
 
-Task<Status> Collector::SweepBlobs(const Plan& plan, const MarkSet& marks, CollectionMode mode,
-                                   wire::CollectReplyT& report) {
+Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, const MarkSet& marks,
+                                   CollectionMode mode, wire::CollectReplyT& report) {
   const std::string prefix = GetDatasetPrefix(plan.state->name);
   const std::string first_new_attempt =
       FormatAttemptPrefix(context_.catalog.epoch().number, plan.state->head.attempt_count + 1);
@@ -235,7 +250,7 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, const MarkSet& marks, Colle
       return context_.source.Delete(page[index].key);
     });
   };
-  co_return co_await ForEachSourcePage(context_.source, prefix, sweep_page);
+  co_return co_await ForEachSourcePage(context_.source, std::move(blob_prefix), sweep_page);
 }
 
 Task<Status> Collector::FinishPlan(const Plan& plan) {

@@ -57,9 +57,10 @@ class Collector {
   Task<Result<bool>> IsAbandoned(const std::string& dataset, const DraftRecord& draft);
   // Makes the decisions permanent in the catalog and the source, and returns those that still held.
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
+  Task<Status> DeleteGarbage(const Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
-  Task<Status> SweepBlobs(const Plan& plan, const MarkSet& marks, CollectionMode mode,
-                          wire::CollectReplyT& report);
+  Task<Status> SweepBlobs(const Plan& plan, std::string blob_prefix, const MarkSet& marks,
+                          CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> FinishPlan(const Plan& plan);
 
   ServiceContext& context_;

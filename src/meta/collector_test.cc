@@ -98,10 +98,13 @@ TEST_F(CollectorTest, AbandonedDraftIsCollectedAfterTheClockJumpsBack) {
   config.draft_timeout = 1min;
   config.gc_interval = 5s;
   StartMeta(1);
+  Publish("kept");
+  Collect();
+  const std::vector<std::string> kept_blobs = ListBlobs();
   PrepareDraft("abandoned");
   metas[1].process.clock().ShiftWallTime(-1000h);
   simulator.RunFor(2min);
-  EXPECT_THAT(ListBlobs(), IsEmpty());
+  EXPECT_EQ(ListBlobs(), kept_blobs);
 }
 
 TEST_F(CollectorTest, UnreadableManifestStopsTheSweep) {

@@ -49,11 +49,12 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
               .catalog = {catalog, source, {ClusterState::kReady, std::move(epoch)}}} {}
 
 Task<Status> EpochServices::Start() {
-  Status status = co_await context.catalog.VerifySource();
-  if (status) status = co_await VerifyRecords(context, {});
+  Status status = co_await VerifyRecords(context, {});
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   tasks_.Spawn(membership.MaintainList());
+  tasks_.Spawn(
+      RunPeriodically("verification", kWatermarkInterval, [this] { return VerifyAfterOutage(); }));
   tasks_.Spawn(RunPeriodically("watermark", kWatermarkInterval,
                                [this] { return context.catalog.AdvanceWatermark(); }));
   tasks_.Spawn(
@@ -94,6 +95,15 @@ Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
   }
 }
 
+Task<Status> EpochServices::VerifyAfterOutage() {
+  Event& interrupted = membership.catalog_interrupted();
+  co_await interrupted.Wait();
+  interrupted.Reset();
+  const Status status = co_await VerifyRecords(context, {});
+  if (!status) interrupted.Set();
+  co_return status;
+}
+
 Task<Status> EpochServices::RollForwardAll() {
   const auto states = co_await context.datasets.ReadAllStates();
   if (!states) co_return std::unexpected(states.error());
@@ -129,9 +139,10 @@ Task<Status> EpochServices::CollectInBackground() {
   co_return DiscardValue(report);
 }
 
-// The service never reads at an old revision, so it needs no history.
+// Only a paged read needs history, so one interval of it is kept.
 Task<Status> EpochServices::CompactCatalog() {
-  const Revision revision = context.catalog.latest_revision();
+  const Revision revision =
+      std::exchange(next_compaction_revision_, context.catalog.latest_revision());
   if (revision == compacted_revision_) co_return {};
   const Status status = co_await context.catalog.Compact(revision);
   if (status) compacted_revision_ = revision;

@@ -38,6 +38,8 @@ class EpochServices {
  private:
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
+  // An outage of the catalog may have been the restore of a snapshot.
+  Task<Status> VerifyAfterOutage();
   Task<Status> RollForwardAll();
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
   Task<Status> EraseOldTombstones();
@@ -46,6 +48,7 @@ class EpochServices {
 
   std::vector<DatasetStatePtr> previous_states_;
   Revision compacted_revision_ = 0;
+  Revision next_compaction_revision_ = 0;
   TaskGroup tasks_;
 };
 

@@ -25,10 +25,18 @@ constexpr Duration kRetryDelay = 25ms;
 std::string EncodeRange(const KeyRange& range) {
   std::string fields = std::format(R"("key":"{}")", EncodeBase64(range.begin));
   if (!range.end.empty()) fields += std::format(R"(,"range_end":"{}")", EncodeBase64(range.end));
-  if (range.limit != 0) fields += std::format(R"(,"limit":{})", range.limit);
-  if (range.min_revision != 0)
-    fields += std::format(R"(,"min_mod_revision":{})", range.min_revision);
   return fields;
+}
+
+// A `revision` of 0 is the current one.
+std::string EncodeRead(const KeyRange& range, Revision revision) {
+  std::string fields = EncodeRange(range);
+  if (!range.end.empty()) {
+    fields += std::format(R"(,"limit":{},"min_mod_revision":{},"revision":{})",
+                          range.limit == 0 ? kCatalogPageSize : range.limit, range.min_revision,
+                          revision);
+  }
+  return std::format(R"({{"request_range":{{{}}}}})", fields);
 }
 
 std::string EncodeCondition(const CatalogCondition& condition) {
@@ -40,10 +48,10 @@ std::string EncodeCondition(const CatalogCondition& condition) {
   return std::format(R"({{"key":"{}","target":"MOD","mod_revision":{}}})", key, condition.revision);
 }
 
-std::string EncodeTransaction(const CatalogTransaction& transaction) {
+std::string EncodeTransaction(const CatalogTransaction& transaction, Revision read_revision) {
   std::vector<std::string> operations;
   for (const KeyRange& range : transaction.reads) {
-    operations.push_back(std::format(R"({{"request_range":{{{}}}}})", EncodeRange(range)));
+    operations.push_back(EncodeRead(range, read_revision));
   }
   for (const CatalogEntry& put : transaction.puts) {
     operations.push_back(std::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})",
@@ -92,10 +100,13 @@ class EtcdCatalog final : public Catalog {
   }
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override {
-    const Result<std::string> body =
-        co_await PostWithRetries("/v3/kv/txn", EncodeTransaction(transaction));
-    if (!body) co_return std::unexpected(body.error());
-    co_return DecodeTransactionReply(*body, transaction.reads.size());
+    Result<CatalogReply> reply = co_await PostTransaction(transaction, 0);
+    if (!reply) co_return reply;
+    for (auto&& [range, entries] : std::views::zip(transaction.reads, reply->reads)) {
+      const Status status = co_await ReadRemainingPages(range, reply->revision, entries);
+      if (!status) co_return std::unexpected(status.error());
+    }
+    co_return reply;
   }
 
   Task<Status> Compact(Revision revision) override {
@@ -106,6 +117,28 @@ class EtcdCatalog final : public Catalog {
   }
 
  private:
+  Task<Result<CatalogReply>> PostTransaction(const CatalogTransaction& transaction,
+                                             Revision read_revision) {
+    const Result<std::string> body =
+        co_await PostWithRetries("/v3/kv/txn", EncodeTransaction(transaction, read_revision));
+    if (!body) co_return std::unexpected(body.error());
+    co_return DecodeTransactionReply(*body, transaction.reads.size());
+  }
+
+  // Reading at the first page's `revision` keeps the result atomic.
+  Task<Status> ReadRemainingPages(const KeyRange& range, Revision revision,
+                                  std::vector<CatalogEntry>& entries) {
+    for (size_t page_size = entries.size(); range.limit == 0 && page_size == kCatalogPageSize;) {
+      CatalogTransaction query{.reads = {range}};
+      query.reads.front().begin = entries.back().key + '\0';
+      const Result<CatalogReply> page = co_await PostTransaction(query, revision);
+      if (!page) co_return std::unexpected(page.error());
+      page_size = page->reads.front().size();
+      entries.append_range(page->reads.front());
+    }
+    co_return {};
+  }
+
   Task<Result<std::string>> PostWithRetries(std::string path, std::string body) {
     const HttpRequest request{
         .method = "POST", .target = std::move(path), .body = {Buffer::FromString(std::move(body))}};

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kMinUpdateInterval = 200ms;
 constexpr Duration kMaxUpdateInterval = 1s;
 constexpr Duration kUpdateIntervalPerMember = 250us;
+constexpr Duration kMinOutageDuration = 1s;
 constexpr int kMaxContradictionCount = 8;
 constexpr size_t kMaxCachedUpdateCount = 64;
 constexpr size_t kMaxAddressCount = 256;
@@ -49,8 +50,10 @@ MemberHead MakeInitialMemberHead(uint64_t epoch_number) {
 }
 
 Task<Status> Membership::Refresh() {
+  const TimePoint start = context_.runtime.clock().Now();
   const Result<CatalogEntry> entry = co_await context_.catalog.ReadEntry(kMemberHeadKey);
   if (entry) last_refresh_time_ = context_.runtime.clock().Now();
+  if (!entry || last_refresh_time_ - start > kMinOutageDuration) catalog_interrupted_.Set();
   if (!entry || entry->revision == head_revision_) co_return DiscardValue(entry);
   for (Revision base_revision = head_revision_;; base_revision = 0) {
     const Result<CatalogReply> reply = co_await context_.catalog.Execute(

@@ -37,6 +37,8 @@ class Membership {
   [[nodiscard]] size_t CountMembers(bool is_available) const;
   // When the catalog last answered. It is asked at least once a second.
   [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }
+  // Set when one of those reads fails or takes as long as a restart of etcd.
+  Event& catalog_interrupted() { return catalog_interrupted_; }
 
  private:
   struct Node {
@@ -73,6 +75,7 @@ class Membership {
   Duration observed_time_{};
   Duration last_heartbeat_time_{};
   Signal list_changed_;
+  Event catalog_interrupted_;
 };
 
 }  // namespace tidepool

@@ -21,10 +21,13 @@ Result<wire::PinGroupT> DecodeGroup(const std::string& value) {
 
 // Only a node may name the owners of pins, which it has authenticated itself.
 Status AuthorizeGroup(wire::PinGroupT& group, const PeerIdentity& peer) {
-  constexpr size_t kMaxGroupSize = size_t{12} << 10;
-  if (group.holders.empty() || Serialize(group).size() > kMaxGroupSize) {
+  // A whole batch of groups must fit in one etcd request.
+  constexpr size_t kMaxGroupSize = size_t{8} << 10;
+  if (group.holders.empty() || group.holders.size() > kMaxPinsPerRequest ||
+      Serialize(group).size() > kMaxGroupSize) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "an open request needs a holder and at most {} bytes", kMaxGroupSize);
+                     "an open request has 1 to {} holders and at most {} bytes", kMaxPinsPerRequest,
+                     kMaxGroupSize);
   }
   group.is_direct = group.is_direct || !peer.roles.Contains(Role::kNode);
   if (group.is_direct) {

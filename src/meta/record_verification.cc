@@ -44,6 +44,7 @@ Task<Result<std::string>> FindMissingRecord(ServiceContext& context, const std::
 }  // namespace
 
 Task<Status> VerifyRecords(ServiceContext& context, std::string dataset) {
+  if (Status status = co_await context.catalog.VerifySource(); !status) co_return status;
   // A listed pin is also missing if it was released and its tombstone was erased after the listing.
   // The next listing shows that release, so only a record that is missing twice is proof.
   for (std::string previous_path;;) {

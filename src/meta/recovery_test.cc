@@ -132,6 +132,20 @@ TEST_F(RecoveryTest, RunningNodesDetectARestoredSnapshot) {
   EXPECT_TRUE(IsReadable(2));
 }
 
+TEST_F(RecoveryTest, NodeThatNeverSawTheLostWritesDetectsThemAfterTheOutage) {
+  Publish("a");
+  simulator.RunFor(3s);
+  const CatalogData snapshot = etcd.data;
+  metas[0].breakpoint.Arm(0);
+  Delete(1);
+  metas[1].service.reset();
+  simulator.RunFor(2s);
+  etcd.data = snapshot;
+  metas[0].breakpoint.Resume();
+  simulator.RunFor(100ms);
+  EXPECT_TRUE(Require(first.GetClusterStatus()).needs_recovery);
+}
+
 TEST_F(RecoveryTest, WatermarkDetectsASnapshotThatLacksOnlyAProcessPin) {
   Publish("a");
   const CatalogData snapshot = etcd.data;

@@ -1,10 +1,16 @@
 """The catalog on real etcd: member faults, and the procedures of docs/recovery.md."""
 
+import base64
+import itertools
 import json
 import shutil
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import send_http_request, wait_until
 from tests.support.etcd import find_leader, get_member_status, run_etcdctl
+
+
+def encode_base64(text):
+    return base64.b64encode(text.encode()).decode()
 
 
 def read_settings(member):
@@ -101,3 +107,25 @@ def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
     wait_until(lambda: not cluster.run_json("status", exit_code=None)["awaited_hosts"])
     assert cluster.run_json("gc")["version_count"] == 1
     assert cluster.publish("tokens", {"key": b"newer"}) == 3
+
+
+def test_dataset_whose_records_exceed_one_gateway_reply_is_loaded(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"key": b"value"})
+    cluster.stop("--only", "meta")
+    member = cluster.processes["etcd-0"]
+    prefix = "tidepool/records/tokens/versions/"
+    record = json.loads(run_etcdctl([member], "get", "--prefix", "--print-value-only", prefix))
+    # Copies with the size of the largest manifest root stand for 1,000 publishes.
+    for numbers in itertools.batched(range(2, 1002), 100):
+        operations = []
+        for number in numbers:
+            value = json.dumps(record | {"number": number}).ljust(6000)
+            put = {"key": encode_base64(f"{prefix}{number:012}"), "value": encode_base64(value)}
+            operations.append({"request_put": put})
+        body = json.dumps({"success": operations})
+        assert send_http_request(member.address, "/v3/kv/txn", method="POST", body=body)[0] == 200
+
+    cluster.start("--only", "meta")
+    versions = cluster.run_json("ls", "tokens", "--versions")
+    assert [version["version"] for version in versions] == list(range(1, 1002))
