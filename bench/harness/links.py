@@ -42,7 +42,7 @@ def check_network_support(scenario: Scenario, network: Network, ignore_link_limi
             )
 
 
-async def shape_links(testbed: Testbed) -> None:
+async def shape_links(testbed: Testbed, has_regional_latency: bool) -> None:
     """Applies the scenario's rates and latencies to the local endpoints until the run ends."""
     layout, regional = testbed.layout, testbed.scenario.regional
     groups = testbed.scenario.list_hosts()
@@ -56,7 +56,7 @@ async def shape_links(testbed: Testbed) -> None:
                 testbed,
                 endpoint,
                 regional.bandwidth_mib_s / len(layout.regionals),
-                regional.latency_ms,
+                regional.latency_ms if has_regional_latency else 0,
             )
             for endpoint in testbed.select_local(layout.regionals)
         ),

@@ -76,7 +76,7 @@ class Run:
         await self._run_setup_job("publish", scenario.datasets, barrier_index=0)
         await finish_phase("published the datasets")
         if testbed.network.interface:
-            await shape_links(testbed)
+            await shape_links(testbed, self._system.has_regional_latency)
         await self._system.start_caches(self._active_hosts)
         await finish_phase("started the caches")
         if scenario.warm_datasets and self._system.has_caches:
@@ -97,7 +97,7 @@ class Run:
         hosts = self._active_hosts or self._testbed.layout.hosts
         readers = ReaderGroup(self._testbed, kind, hosts, check_record)
         spec = build_setup_spec(self._testbed.scenario, kind, datasets)
-        await readers.launch_readers(spec, barrier_index, self._system.describe_store)
+        await readers.launch_readers(spec, barrier_index, self._system.describe_setup_store)
         readers.schedule_start(time.monotonic_ns(), 0)
         await readers.wait_for_readers()
 

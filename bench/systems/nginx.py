@@ -66,6 +66,10 @@ class NginxSystem(DirectSystem):
     def describe_store(self, host: Endpoint) -> dict[str, Any]:
         return super().describe_store(host) | {"proxy_url": f"http://{host.ip}:{Port.PROXY}"}
 
+    def describe_setup_store(self, host: Endpoint) -> dict[str, Any]:
+        """Uses a listener without peer timeouts, because a warm-up saturates the links."""
+        return self.describe_store(host) | {"proxy_url": f"http://{host.ip}:{Port.WARM_UP_PROXY}"}
+
     def create_services(self, endpoint: Endpoint) -> list[Service]:
         if endpoint.role == "regional":
             return [
@@ -138,13 +142,20 @@ class NginxSystem(DirectSystem):
             }}"""
 
     def _format_proxy(self, host: Endpoint) -> str:
+        return f"""
+            {self._format_ring(self.testbed.layout.hosts, Port.PEER, "$uri$slice_range")}
+            {self._format_proxy_server(host, Port.PROXY)}
+            {self._format_proxy_server(host, Port.WARM_UP_PROXY)}"""
+
+    def _format_proxy_server(self, host: Endpoint, port: int) -> str:
         scenario = self.testbed.scenario
         overrides = select_section(self.testbed.settings, "nginx")
+        if port == Port.WARM_UP_PROXY:
+            overrides["peer_timeout_ms"] = _UNLIMITED_TIMEOUT_MS
         locations = ""
         for dataset in scenario.datasets:
-            tuning = decode_value(
-                Tuning, vars(choose_tuning(scenario, dataset.name)) | overrides, "nginx"
-            )
+            fields = vars(choose_tuning(scenario, dataset.name)) | overrides
+            tuning = decode_value(Tuning, fields, "nginx")
             locations += f"""
                 location ~ ^/bench/[0-9]+/{dataset.name}/ {{
                     slice {tuning.slice_kib}k;
@@ -153,9 +164,8 @@ class NginxSystem(DirectSystem):
                     proxy_pass http://ring;
                 }}"""
         return f"""
-            {self._format_ring(self.testbed.layout.hosts, Port.PEER, "$uri$slice_range")}
             server {{
-                listen {host.format_listen_address(Port.PROXY)};
+                listen {host.format_listen_address(port)};
                 proxy_buffering off;
                 proxy_set_header Connection "";
                 proxy_set_header Range $slice_range;

@@ -18,6 +18,7 @@ class System(ABC):
     """
 
     has_caches = True
+    has_regional_latency = True
     setting_sections: tuple[str, ...] = ()
 
     def __init__(self, testbed: Testbed) -> None:
@@ -34,6 +35,10 @@ class System(ABC):
     @abstractmethod
     def describe_store(self, host: Endpoint) -> dict[str, Any]:
         """Returns the StoreSpec (reader/job_spec.h) of a reader on `host`."""
+
+    def describe_setup_store(self, host: Endpoint) -> dict[str, Any]:
+        """Returns the StoreSpec with which `host` publishes and warms the datasets."""
+        return self.describe_store(host)
 
     def create_services(self, endpoint: Endpoint) -> list[Service]:
         """Returns the services of a local host or regional endpoint."""

@@ -22,10 +22,12 @@ _SYSTEM_PYTHON = "/usr/bin/python3"
 
 # `--set libtorrent.KEY` replaces these, or any setting of libtorrent itself. See
 # journal/competing-systems.md for the measurements behind them.
-_TUNING = {"piece_kib": 1024, "neighbor_count": 6, "is_sequential": True}
+_TUNING = {"piece_kib": 1024, "neighbor_count": 3, "is_sequential": False}
 
 
 class TorrentSystem(DirectSystem):
+    # libtorrent binds its sockets to a device, so it misses packets from the delay device.
+    has_regional_latency = False
     setting_sections = ("libtorrent",)
 
     def __init__(self, testbed: Testbed) -> None:
