@@ -18,6 +18,8 @@ target_compile_features(tidepool_shared PUBLIC cxx_std_23)
 target_link_libraries(tidepool_shared PRIVATE tidepool_client)
 target_link_options(tidepool_shared
   PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
+# A linker with a sysroot, such as conda's, does not find the dependencies through the RUNPATH.
+target_link_options(tidepool_shared INTERFACE LINKER:--allow-shlib-undefined)
 set_target_properties(tidepool tidepool_shared tidepool_bench
   PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
 

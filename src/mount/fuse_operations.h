@@ -6,6 +6,7 @@
 
 namespace tidepool {
 
+// Limits both the kernel's read-ahead requests and the worker threads.
 inline constexpr unsigned kMaxConcurrentRequestCount = 256;
 
 // Returns the callbacks of the read-only file system. Their private data must be a `Version*`.

@@ -1,7 +1,6 @@
 """Installs each kind of package outside the checkout and runs the examples of docs/install.md."""
 
 import os
-import re
 import runpy
 import shutil
 import subprocess

@@ -1,8 +1,8 @@
 import os
 import signal
+import socket
 import subprocess
 import sys
-import socket
 
 import pytest
 
@@ -18,7 +18,7 @@ def client(cluster, monkeypatch):
 
 @pytest.fixture
 def publish_objects(client, dataset):
-    """A function that publishes a mapping of keys to buffers to `dataset`, and opens the version."""
+    """A function that publishes a mapping of keys to buffers to `dataset` and opens it."""
 
     def publish_and_open(objects):
         with client.publish(dataset) as draft:

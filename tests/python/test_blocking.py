@@ -101,12 +101,11 @@ def test_leaving_a_draft_waits_for_durability(client, dataset, source):
 def test_stream_prefetches_announced_objects(publish_objects, source):
     objects = {f"shard-{index}": make_bytes(MIB, index) for index in range(6)}
     version = publish_objects(objects)
-    initial_bytes = source.get_metric("tidepool_source_server_read_bytes_total")
+    metric = "tidepool_source_server_read_bytes_total"
+    initial_bytes = source.get_metric(metric)
     stream = version.stream(objects, concurrency=1, prefetch_count=4)
     first_shard = next(stream)
-    wait_until(
-        lambda: source.get_metric("tidepool_source_server_read_bytes_total") >= initial_bytes + 6 * MIB
-    )
+    wait_until(lambda: source.get_metric(metric) >= initial_bytes + 6 * MIB)
     assert [first_shard, *stream] == list(objects.values())
 
 

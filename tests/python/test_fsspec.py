@@ -1,6 +1,4 @@
-import io
 import pickle
-import tarfile
 
 import fsspec
 import pyarrow as pa

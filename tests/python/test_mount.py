@@ -1,6 +1,5 @@
 import contextlib
 import errno
-import json
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +8,6 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-import tidepool
 from tests.support.trees import KIB, MIB, make_bytes, read_tree
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
