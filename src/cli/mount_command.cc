@@ -29,13 +29,16 @@ void PrintMounted(const VersionInfo& version, const std::string& mountpoint, boo
 }
 
 Status MountVersion(const VersionContext& context, MountOptions options) {
-  options.on_mounted = [&] { PrintMounted(context.version.GetInfo(), options.mountpoint, context.is_json); };
+  options.on_mounted = [&] {
+    PrintMounted(context.version.GetInfo(), options.mountpoint, context.is_json);
+  };
   return RunMount(context.version, options);
 }
 
 Status RunMountCommand(const ClientContext& context, const MountArguments& arguments) {
   return ParseVersionArgument(arguments.path).and_then([&](const DatasetPath&) {
-    return RunWithVersion(context, arguments.path, arguments.pin, std::bind_back(MountVersion, arguments.options));
+    return RunWithVersion(context, arguments.path, arguments.pin,
+                          std::bind_back(MountVersion, arguments.options));
   });
 }
 
@@ -50,8 +53,8 @@ void AddMountCommand(CLI::App& app) {
   command.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
   command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")
       ->required();
-  command.add_option("--pin", arguments->pin,
-                     "Use the version of this named pin")->type_name("NAME");
+  command.add_option("--pin", arguments->pin, "Use the version of this named pin")
+      ->type_name("NAME");
   command.add_flag("--allow-other", arguments->options.allow_other_users,
                    "Let other users read the mount");
   command.footer(

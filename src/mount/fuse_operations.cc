@@ -34,7 +34,7 @@ DirectoryCursor* GetCursor(const fuse_file_info* file) {
 uint64_t CountSectors(uint64_t byte_count) { return (byte_count + kSectorSize - 1) / kSectorSize; }
 
 // An errno value cannot carry the cause, so it goes to the log.
-int ReportError(const char* path, const Error& error) {
+int ReportError(std::string_view path, const Error& error) {
   LogError("file system request failed", {{"path", path}, {"error", error.message}});
   return -EIO;
 }

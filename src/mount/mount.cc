@@ -1,11 +1,7 @@
 #include "mount/mount.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <chrono>
 #include <csignal>
-#include <fstream>
 #include <memory>
 #include <string>
 #include <thread>
@@ -17,7 +13,6 @@
 namespace tidepool {
 namespace {
 
-constexpr int kReadAheadKiB = 4096;
 constexpr std::chrono::milliseconds kExitPollInterval{100};
 
 using FusePointer = std::unique_ptr<fuse, void (*)(fuse*)>;
@@ -35,20 +30,6 @@ FusePointer CreateFileSystem(Version& version, const MountOptions& options) {
                           fuse_destroy);
   fuse_opt_free_args(&arguments);
   return file_system;
-}
-
-// The kernel's default of 128 KiB limits a sequential reader to two small requests at a time. Only
-// root may raise it.
-void RaiseReadAhead(const std::filesystem::path& mountpoint) {
-  struct statx attributes = {};
-  // With AT_STATX_DONT_SYNC no request is sent to the file system, which is not yet served.
-  if (statx(AT_FDCWD, mountpoint.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0) return;
-  const std::string path = std::format("/sys/class/bdi/{}:{}/read_ahead_kb",
-                                       attributes.stx_dev_major, attributes.stx_dev_minor);
-  std::ofstream setting(path);
-  if (!(setting << kReadAheadKiB << std::flush)) {
-    LogInfo("cannot raise the kernel's read-ahead", {{"path", path}});
-  }
 }
 
 Status ServeRequests(fuse* file_system, Version& version) {
@@ -96,7 +77,6 @@ Status RunMount(Version version, const MountOptions& options) {
                      mountpoint.string());
   }
   const FusePointer mounted(file_system.get(), fuse_unmount);
-  RaiseReadAhead(mountpoint);
   if (options.on_mounted) options.on_mounted();
   return ServeRequests(file_system.get(), version);
 }

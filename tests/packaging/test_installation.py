@@ -98,10 +98,10 @@ def test_wheel(prefix):
 @pytest.mark.skipif(not (SOURCE_DIRECTORY / ".git").exists(), reason="needs a git repository")
 def test_git_url(prefix):
     build_arguments = runpy.run_path(PACKAGE_SCRIPT)["get_pip_build_arguments"](BUILD_DIRECTORY)
-    run_command(sys.executable, "-m", "venv", "--without-pip", prefix)
+    run_command(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", prefix)
     # pip clones into TMPDIR. Relative to that directory, the compiler cache finds its entries.
     environment = os.environ | dict.fromkeys(["TMPDIR", "CCACHE_BASEDIR"], str(prefix.parent))
-    command = [sys.executable, "-m", "pip", "install", "--ignore-installed", "--prefix", prefix]
+    command = [prefix / "bin/python", "-m", "pip", "install"]
     run_command(*command, *build_arguments, f"git+{SOURCE_DIRECTORY.as_uri()}", env=environment)
     check_command_line_example(prefix)
     check_python_example(prefix)

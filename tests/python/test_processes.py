@@ -19,16 +19,30 @@ from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(3 * MIB)
 
+# The number of reads varies, because a client bypasses a node that is slow to respond.
+READ_FROM_SHARED_MEMORY = """
+checksums = set()
+while version.client.get_read_counters().memory_bytes < version.stat("data").size:
+    checksums.add(zlib.crc32(version.read("data")))
+print(*checksums, flush=True)
+"""
+
+READER_SCRIPT = f"""
+import sys, zlib, tidepool
+version = tidepool.open(sys.argv[1])
+{READ_FROM_SHARED_MEMORY}
+sys.stdin.read()
+"""
+
 # Drops its privileges after the imports, because the checkout may be private to root.
-CONTAINER_SCRIPT = """
+CONTAINER_SCRIPT = f"""
 import os, subprocess, sys, zlib, tidepool
 subprocess.run(["mount", "--bind", sys.argv[1], "/tmp"], check=True)
 os.setgroups([])
 os.setgid(54321)
 os.setuid(54321)
 version = tidepool.open(sys.argv[2], config="/tmp/client.toml")
-checksums = {zlib.crc32(version.read("data")) for _ in range(2)}
-print(*checksums, version.client.get_read_counters().memory_bytes, flush=True)
+{READ_FROM_SHARED_MEMORY}
 sys.stdin.readline()
 print(zlib.crc32(version.read("cold")), flush=True)
 sys.stdin.read()
@@ -115,11 +129,8 @@ def test_unpickling_a_released_deleted_version_raises(client, version, publish_o
 
 def test_killed_process_leaves_no_pin_or_shared_memory(client, version, start_process):
     version.close()
-    script = (
-        "import sys, tidepool; v = tidepool.open(sys.argv[1]); input(f'{len(v.read('data'))}\\n')"
-    )
-    process = start_process(sys.executable, "-c", script, version.dataset)
-    assert int(process.stdout.readline()) == len(CONTENT)
+    process = start_process(sys.executable, "-c", READER_SCRIPT, version.dataset)
+    assert int(process.stdout.readline()) == zlib.crc32(CONTENT)
     assert count_pins(client, version.dataset) == 1
 
     # Only mappings without a name in any file system are reclaimed by the kernel.
@@ -149,9 +160,7 @@ def test_client_in_a_container_needs_only_the_socket(start_cluster, start_proces
 
     namespaces = ["unshare", "--pid", "--mount", "--ipc", "--mount-proc", "--fork"]
     process = start_process(*namespaces, sys.executable, "-c", CONTAINER_SCRIPT, tmp_path, "tokens")
-    checksum, memory_bytes = map(int, process.stdout.readline().split())
-    assert checksum == zlib.crc32(CONTENT)
-    assert memory_bytes >= len(CONTENT)
+    assert int(process.stdout.readline()) == zlib.crc32(CONTENT)
 
     # Once the pin of another dead process is gone, the node has also checked the container's.
     script = (
