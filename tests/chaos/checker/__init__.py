@@ -1,0 +1,21 @@
+"""Checks a history against docs/guarantees.md. It imports nothing from Tidepool."""
+
+from tests.chaos.checker import availability, content, latency, linearizability
+from tests.chaos.checker.versions import PublishedVersions
+
+
+def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
+    """Returns the violations. Two processes' clocks may differ by `clock_tolerance_s`."""
+    versions = PublishedVersions(history)
+    return [
+        *availability.check_run(history),
+        *versions.violations,
+        *content.check_reads(history, versions),
+        *content.check_listings(history, versions),
+        *content.check_source_copies(history, versions),
+        *content.check_released_buffers(history),
+        *linearizability.check_datasets(history, versions, clock_tolerance_s),
+        *availability.check_errors(history, clock_tolerance_s),
+        *availability.check_completion(history),
+        *(latency.check_failover_bound(history) if checks_latency else ()),
+    ]

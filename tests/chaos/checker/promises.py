@@ -1,0 +1,23 @@
+"""The promises of docs/guarantees.md."""
+
+import enum
+from typing import NamedTuple
+
+
+class Promise(enum.StrEnum):
+    EXACT_BYTES = enum.auto()
+    DURABLE_PUBLISH = enum.auto()
+    PIN_ISOLATION = enum.auto()
+    BOUNDED_FAILOVER = enum.auto()
+    BACKPRESSURE = enum.auto()
+    LINEARIZABILITY = enum.auto()
+    VALID_RUN = enum.auto()  # No process crashed, and the history is complete enough to check.
+
+
+class Violation(NamedTuple):
+    promise: Promise
+    description: str
+    evidence: object = ""
+
+    def __str__(self):
+        return f"{self.promise}: {self.description}\n  {self.evidence}"

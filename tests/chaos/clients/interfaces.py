@@ -1,0 +1,94 @@
+"""Recorded reads through `tidepool gateway` and `tidepool mount`."""
+
+import contextlib
+import os
+import subprocess
+import tempfile
+from http import HTTPStatus
+from pathlib import Path
+from urllib.parse import quote
+from xml.etree import ElementTree
+
+from tests.chaos.clients.recorded_client import RecordedVersion, parse_command_output
+from tidepool.errors import create_error
+
+_ERROR_CODES = {HTTPStatus.NOT_FOUND: "not_found", HTTPStatus.SERVICE_UNAVAILABLE: "unavailable"}
+
+
+class GatewayVersion(RecordedVersion):
+    """Resolves `latest` with a request for `probe_key`, and then reads that version by number."""
+
+    def __init__(self, client, gateway, dataset, probe_key):
+        self._gateway = gateway
+        self._dataset = dataset
+        number = _record_open(client, dataset, lambda: self._resolve_latest(probe_key))
+        super().__init__(client.recorder, "s3", dataset, number)
+
+    def _resolve_latest(self, key):
+        response = self._send_request("HEAD", f"/latest/{key}")
+        return int(response.getheader("x-amz-meta-tidepool-version"))
+
+    def _fetch_sizes(self):
+        prefix = f"{self.number}/"
+        listing = self._send_request("GET", f"?list-type=2&prefix={prefix}").body
+        return {
+            entry.findtext("{*}Key").removeprefix(prefix): int(entry.findtext("{*}Size"))
+            for entry in ElementTree.fromstring(listing).iterfind("{*}Contents")
+        }
+
+    def _fetch_range(self, key, offset, length):
+        headers = {"Range": f"bytes={offset}-{offset + length - 1}"}
+        return self._send_request("GET", f"/{self.number}/{quote(key)}", headers).body
+
+    def _send_request(self, method, path, headers=None):
+        response = self._gateway.send_request(method, f"/{self._dataset}{path}", headers)
+        if not HTTPStatus(response.status).is_success:
+            code = _ERROR_CODES.get(response.status, "internal")
+            raise create_error(code, f"status {response.status}: {response.body}")
+        return response
+
+
+class MountedVersion(RecordedVersion):
+    def __init__(self, recorder, dataset, number, mountpoint):
+        super().__init__(recorder, "mount", dataset, number)
+        self._mountpoint = mountpoint
+
+    def _fetch_sizes(self):
+        files = filter(Path.is_file, self._mountpoint.rglob("*"))
+        return {str(path.relative_to(self._mountpoint)): path.stat().st_size for path in files}
+
+    def _fetch_range(self, key, offset, length):
+        with (self._mountpoint / key).open("rb") as file:
+            return os.pread(file.fileno(), length, offset)
+
+
+@contextlib.contextmanager
+def mount_latest_version(client, dataset):
+    with tempfile.TemporaryDirectory() as mountpoint, contextlib.ExitStack() as stack:
+
+        def start_mount():
+            log = stack.enter_context(tempfile.NamedTemporaryFile())
+            process = subprocess.Popen(
+                ["tidepool", "mount", dataset, mountpoint, "--json"],
+                env=os.environ | {"TIDEPOOL_CONFIG": str(client.config_path)},
+                stdout=subprocess.PIPE,
+                stderr=log,
+            )
+            stack.enter_context(process)
+            stack.callback(process.terminate)
+            first_line = process.stdout.readline()
+            return parse_command_output(first_line, Path(log.name).read_text())["version"]
+
+        number = _record_open(client, dataset, start_mount)
+        yield MountedVersion(client.recorder, dataset, number, Path(mountpoint))
+
+
+def _record_open(client, dataset, open_latest):
+    return client.call_recorded(
+        "open",
+        open_latest,
+        lambda number: {"version": number},
+        dataset=dataset,
+        version="latest",
+        pin=None,
+    )

@@ -1,0 +1,234 @@
+"""Wrappers of the Python package and the CLI that record each call and its outcome."""
+
+import contextlib
+import json
+import time
+import uuid
+
+import tidepool
+from tests.chaos.history import generate_content, summarize_bytes
+from tests.support.cluster import run_tidepool
+from tests.support.trees import MIB
+from tidepool.errors import create_error
+
+MAX_READ_LENGTH = 2 * MIB
+
+
+def retry_call(function, *arguments, **options):
+    """Repeats the call until it succeeds or fails with an error that is not retryable."""
+    while True:
+        with contextlib.suppress(tidepool.RetryableError):
+            return function(*arguments, **options)
+        time.sleep(0.2)
+
+
+def parse_command_output(stdout, stderr):
+    """Returns the result of a command with --json, or raises its error."""
+    document = json.loads(stdout or stderr.splitlines()[-1])
+    if "error" in document:
+        raise create_error(document["error"]["code"], document["error"]["message"])
+    return document
+
+
+class RecordedClient:
+    """Thread-safe. Its methods repeat a call after a retryable error, and record each call."""
+
+    def __init__(self, config_path, recorder):
+        self.config_path = config_path
+        self.recorder = recorder
+        self.library = tidepool.Client(config_path)
+
+    def call_recorded(self, kind, function, describe_value=lambda _: {}, **arguments):
+        """Returns `function()`, and records `describe_value` of it as the result."""
+
+        def call_once():
+            with self.recorder.record_operation(kind, **arguments) as result:
+                value = function()
+                result.update(describe_value(value))
+            return value
+
+        return retry_call(call_once)
+
+    def run_command(self, *arguments):
+        process = run_tidepool(*arguments, "--json", "--config", self.config_path, exit_code=None)
+        return parse_command_output(process.stdout, process.stderr)
+
+    def open_version(self, dataset, version="latest", pin=None):
+        handle = self.call_recorded(
+            "open",
+            lambda: self.library.open(f"{dataset}@{version}", pin=pin),
+            lambda opened: {"version": opened.number, **_describe_drafts([opened.info])},
+            dataset=dataset,
+            version=version,
+            pin=pin,
+        )
+        return LibraryVersion(self.recorder, handle)
+
+    def begin_draft(self, dataset, name=None, base=None, is_checkpoint=False):
+        attempt = uuid.uuid4().hex[:12]
+        options = {"draft": name or attempt, "base": base, "is_checkpoint": is_checkpoint}
+        handle = self.call_recorded(
+            "begin",
+            lambda: self.library.publish(dataset, **options),
+            dataset=dataset,
+            attempt=attempt,
+            **options,
+        )
+        return RecordedDraft(self, attempt, handle)
+
+    def publish_objects(self, dataset, sizes, **options):
+        """Returns the number of a new version with the object `sizes`, by key."""
+        while True:
+            with contextlib.suppress(tidepool.ConflictError):
+                draft = self.begin_draft(dataset, **options)
+                draft.write_objects(sizes)
+                return draft.commit_version()
+
+    def list_versions(self, dataset):
+        try:
+            versions = self.call_recorded(
+                "list_versions",
+                lambda: self.library.list_versions(dataset),
+                _describe_drafts,
+                dataset=dataset,
+            )
+        except tidepool.NotFoundError:
+            return []
+        return [version.number for version in versions]
+
+    def list_pins(self, dataset):
+        """Returns the version number of each named pin."""
+
+        def list_named_pins():
+            pins = self.library.list_pins(dataset)
+            return {pin.name: pin.version for pin in pins if pin.is_named}
+
+        try:
+            return self.call_recorded(
+                "list_pins", list_named_pins, lambda pins: {"pins": pins}, dataset=dataset
+            )
+        except tidepool.NotFoundError:
+            return {}
+
+    def create_pin(self, dataset, version, pin):
+        self.call_recorded(
+            "create_pin",
+            lambda: self.library.create_pin(f"{dataset}@{version}", pin),
+            lambda created: {"version": created.version},
+            dataset=dataset,
+            version=version,
+            pin=pin,
+        )
+
+    def release_pin(self, dataset, pin):
+        self.call_recorded(
+            "release_pin", lambda: self.library.release_pin(dataset, pin), dataset=dataset, pin=pin
+        )
+
+    def delete_version(self, dataset, version):
+        self.call_recorded(
+            "delete",
+            lambda: self.library.delete_version(f"{dataset}@{version}"),
+            dataset=dataset,
+            version=version,
+        )
+
+    def verify_version(self, dataset, version="latest", pin=None):
+        """Reads a whole version from the source tier, past every cache."""
+        pin_option = ["--pin", pin] if pin else []
+        self.call_recorded(
+            "verify",
+            lambda: self.run_command("verify", f"{dataset}@{version}", *pin_option),
+            dict,
+            dataset=dataset,
+            version=version,
+            pin=pin,
+        )
+
+    def collect_garbage(self):
+        self.call_recorded("collect", self.library.collect_garbage, vars)
+
+    def recover_catalog(self):
+        self.call_recorded("recover", self.library.recover_catalog, vars)
+
+
+def _describe_drafts(versions):
+    return {"drafts": [(version.number, version.draft) for version in versions]}
+
+
+class RecordedDraft:
+    def __init__(self, client, attempt, handle):
+        self.name = handle.name
+        self._client = client
+        self._attempt = attempt
+        self._handle = handle
+
+    def join_as_writer(self, writer):
+        library = self._client.library
+        handle = self._call("join", lambda: library.join_draft(self._handle.handle, writer))
+        return RecordedDraft(self._client, self._attempt, handle)
+
+    def write_objects(self, sizes):
+        for key, size in sizes.items():
+            self._write_object(key, generate_content(self._attempt, key, size))
+
+    def remove_object(self, key):
+        self._call("remove", lambda: self._handle.remove(key), key=key)
+
+    def finish_writer(self):
+        self._call("finish", self._handle.finish)
+
+    def commit_version(self, writers=()):
+        return self._call(
+            "commit", lambda: self._handle.commit(writers), lambda info: {"version": info.number}
+        ).number
+
+    def _write_object(self, key, content):
+        self._call("write", lambda: self._handle.write(key, content), key=key, size=len(content))
+
+    def _call(self, *arguments, **options):
+        return self._client.call_recorded(*arguments, attempt=self._attempt, **options)
+
+
+class RecordedVersion:
+    """The base class of the three read interfaces. Reads are never repeated after an error."""
+
+    def __init__(self, recorder, interface, dataset, number):
+        self.number = number
+        self._recorder = recorder
+        self._arguments = {"interface": interface, "dataset": dataset, "version": number}
+
+    def list_objects(self):
+        """Returns the size of each object by key."""
+        with self._recorder.record_operation("list_objects", **self._arguments) as result:
+            result["sizes"] = self._fetch_sizes()
+        return result["sizes"]
+
+    def read_range(self, key, offset, length):
+        with self._recorder.record_operation(
+            "read", key=key, offset=offset, length=length, **self._arguments
+        ) as result:
+            data = self._fetch_range(key, offset, length)
+            result.update(summarize_bytes(data))
+        return data
+
+    def read_all_objects(self):
+        for key, size in self.list_objects().items():
+            for offset in range(0, size or 1, MAX_READ_LENGTH):
+                self.read_range(key, offset, MAX_READ_LENGTH)
+
+
+class LibraryVersion(RecordedVersion, contextlib.AbstractContextManager):
+    def __init__(self, recorder, handle):
+        super().__init__(recorder, "python", handle.dataset, handle.number)
+        self.handle = handle
+
+    def __exit__(self, *_):
+        self.handle.close()
+
+    def _fetch_sizes(self):
+        return {entry.key: entry.size for entry in self.handle.list_objects()}
+
+    def _fetch_range(self, key, offset, length):
+        buffer = memoryview(bytearray(length))
+        return buffer[: self.handle.read_into(key, buffer, offset)]

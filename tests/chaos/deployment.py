@@ -1,0 +1,155 @@
+"""The programs and configuration files of each machine, whether it is real or a namespace."""
+
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from bench.harness.layout import Port
+from bench.harness.processes import Program
+from bench.harness.settings import format_toml
+
+SERVICE_ROLES = [("source", 0), ("metadata", 0), ("metadata", 1), ("metadata", 2), ("regional", 0)]
+CONTINUOUS_WORKLOADS = ("reader", "writer", "interfaces")
+DRAFT_TIMEOUT_S = 6
+
+# Writers give up early, so that faults of a few seconds cause refusals and unknown outcomes.
+_WRITER_SETTINGS = {"metadata_timeout": "2s", "source.retry_timeout": "1s"}
+
+
+def list_roles(host_count):
+    return SERVICE_ROLES + [("host", index) for index in range(host_count)]
+
+
+class Deployment:
+    """Creates programs without starting them. Logs and configuration files join the history."""
+
+    def __init__(self, network, endpoints, directories, seed, report_crash):
+        self.network = network
+        self.endpoints = endpoints
+        self.directories = directories
+        (self.source,) = self._select_role("source")
+        self.metadata = self._select_role("metadata")
+        self.hosts = self._select_role("host")
+        self.caches = self.hosts + self._select_role("regional")
+        self._seed = seed
+        self._report_crash = report_crash
+
+    def get_directory(self, endpoint):
+        directory = self.directories.data / endpoint.name
+        directory.mkdir(parents=True, exist_ok=True)
+        return directory
+
+    def create_servers(self, endpoint, command_prefix=()):
+        """Returns programs by name. `command_prefix` precedes each `tidepool` command."""
+        servers = {}
+        if endpoint.role == "source":
+            settings = {"directory": self.get_directory(endpoint), "thread_count": 1}
+            role, path = "source", self._write_server_config(endpoint, Port.SOURCE, settings)
+        elif endpoint.role == "metadata":
+            servers["etcd"] = self._create_etcd(endpoint)
+            role, path = "meta", self._write_meta_config(endpoint)
+        else:
+            role, path = "node", self.write_node_config(endpoint)
+        command = [*command_prefix, "tidepool", role, path]
+        return servers | {role: self._create_program(endpoint, role, command)}
+
+    def create_workers(self, endpoint):
+        """Returns the programs of the background load by name."""
+        if endpoint.role != "host":
+            return {}
+        workloads = ["reader", "writer"]
+        workloads += ["interfaces"] if endpoint.index % 2 else []
+        workloads += ["shard_publisher"] if endpoint.index == 0 else []
+        return {workload: self.create_worker(endpoint, workload) for workload in workloads}
+
+    def create_worker(self, host, workload, *arguments):
+        settings = _WRITER_SETTINGS if workload == "writer" else {}
+        command = [
+            *(sys.executable, "-m", "tests.chaos.clients", workload, *arguments),
+            f"--host={host.name}",
+            f"--seed={self._seed}",
+            f"--config={self.write_client_config(host, workload, settings)}",
+            f"--history-dir={self.directories.history}",
+        ]
+        return self._create_program(host, workload, command)
+
+    def write_client_config(self, host, name, overrides):
+        settings = {
+            "metadata": self._list_metadata_addresses(Port.METADATA),
+            "node_socket": self.get_directory(host) / "socket",
+            "node_name": host.name,
+        }
+        return self._write_config(f"{host.name}.{name}", settings | overrides)
+
+    def write_node_config(self, endpoint, memory_size="8 MiB", flash_size="16 MiB"):
+        directory = self.get_directory(endpoint)
+        settings = {
+            "name": endpoint.name,
+            "role": endpoint.role,
+            "advertise_host": endpoint.host_name,
+            "metadata": self._list_metadata_addresses(Port.METADATA),
+            "socket": directory / "socket",
+            "state_directory": directory,
+            "source.endpoints": [self.source.format_address(Port.SOURCE)],
+            "cache.memory_size": memory_size,
+            "cache.flash_size": flash_size,
+            "cache.flash_directory": directory / "flash",
+        }
+        return self._write_server_config(endpoint, Port.PEER, settings)
+
+    def _write_meta_config(self, endpoint):
+        settings = {
+            "etcd.endpoints": self._list_metadata_addresses(Port.ETCD_CLIENT),
+            "source.endpoints": [self.source.format_address(Port.SOURCE)],
+            "gc_interval": "3s",
+            "draft_timeout": f"{DRAFT_TIMEOUT_S}s",
+        }
+        return self._write_server_config(endpoint, Port.METADATA, settings)
+
+    def _write_server_config(self, endpoint, port, settings):
+        listeners = {
+            "listen": endpoint.format_listen_address(port),
+            "metrics_listen": endpoint.format_listen_address(Port.METRICS),
+            "security.insecure": True,
+        }
+        return self._write_config(endpoint.name, listeners | settings)
+
+    def _write_config(self, name, settings):
+        path = self.directories.history / f"{name}.toml"
+        path.write_text(format_toml(settings))
+        return path
+
+    def _create_etcd(self, endpoint):
+        members = (f"{each.name}=http://{each.ip}:{Port.ETCD_PEER}" for each in self.metadata)
+        command = [
+            "etcd",
+            "--log-level=error",
+            f"--name={endpoint.name}",
+            f"--data-dir={self.get_directory(endpoint)}/etcd",
+            f"--listen-client-urls=http://{endpoint.format_listen_address(Port.ETCD_CLIENT)}",
+            f"--advertise-client-urls=http://{endpoint.ip}:{Port.ETCD_CLIENT}",
+            f"--listen-peer-urls=http://{endpoint.format_listen_address(Port.ETCD_PEER)}",
+            f"--initial-advertise-peer-urls=http://{endpoint.ip}:{Port.ETCD_PEER}",
+            f"--initial-cluster={','.join(members)}",
+        ]
+        return self._create_program(endpoint, "etcd", command)
+
+    def _create_program(self, endpoint, name, command):
+        log_path = self.directories.history / f"{endpoint.name}.{name}.log"
+        return Program(self.network.wrap_command(endpoint, command), log_path, self._handle_exit)
+
+    def _handle_exit(self, message):
+        if "exited with status -9:" not in message:  # SIGKILL is an injected fault.
+            self._report_crash(message)
+
+    def _list_metadata_addresses(self, port):
+        return [endpoint.format_address(port) for endpoint in self.metadata]
+
+    def _select_role(self, role):
+        return [endpoint for endpoint in self.endpoints if endpoint.role == role]
+
+
+@dataclass(frozen=True)
+class Directories:
+    data: Path
+    history: Path

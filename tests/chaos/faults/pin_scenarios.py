@@ -1,0 +1,122 @@
+"""Directed scenarios for pins, collection and recovery."""
+
+import asyncio
+import contextlib
+
+import tidepool
+from bench.harness.layout import Port
+from tests.chaos.checker.promises import Promise
+from tests.chaos.cluster import HostClient
+from tests.chaos.faults.basic import jump_clocks
+from tests.chaos.faults.steps import (
+    KEY,
+    delete_and_collect,
+    find_data_blob,
+    publish_temporary_dataset,
+    read_and_close,
+    rebuild_catalog,
+    run_until_paused,
+)
+from tests.support.trees import KIB
+
+# docs/source.md: a client replaces a connection that is silent for 10 s, and backs off for 1 s.
+_RECONNECT_S = 11
+
+
+@contextlib.asynccontextmanager
+async def _pause_pinned_reader(cluster, host):
+    """Yields a dataset whose version 1 a paused process has pinned. It reads on exit."""
+    async with (
+        publish_temporary_dataset(cluster) as dataset,
+        run_until_paused(cluster, host, "paused_reader", dataset),
+    ):
+        blob = find_data_blob(cluster, dataset)
+        yield dataset
+        await cluster.clients[0].collect_garbage()
+        cluster.record_assertion(Promise.PIN_ISOLATION, "the pinned blob exists", blob.exists())
+
+
+async def isolate_pinned_reader(cluster):
+    """A reader is paused and partitioned while its version is deleted and the clocks jump."""
+    client, host = cluster.clients[0], cluster.hosts[2]
+    async with _pause_pinned_reader(cluster, host) as dataset:
+        with cluster.record_outage([host], recovery_s=_RECONNECT_S):
+            async with cluster.keep_partitioned([host], cluster.endpoints):
+                await delete_and_collect(client, dataset)
+                await client.publish_objects(dataset, {KEY: KIB})
+                await asyncio.sleep(cluster.options.isolation_duration)
+                await jump_clocks(cluster)
+
+
+async def restart_node_under_pin(cluster):
+    """The reader's node restarts with its state directory, and then with an empty one."""
+    host = cluster.random.choice(cluster.hosts)
+    async with _pause_pinned_reader(cluster, host) as dataset:
+        async with cluster.keep_killed([host], "node"):
+            await delete_and_collect(cluster.clients[0], dataset)
+        await asyncio.sleep(1.5)  # The node reports its pins with a heartbeat, once a second.
+        await cluster.clients[0].collect_garbage()
+        async with cluster.keep_killed([host], "node"):
+            for path in cluster.get_directory(host).iterdir():
+                if path.is_file():
+                    path.unlink()
+        await asyncio.sleep(1.5)
+
+
+async def recover_under_pin(cluster):
+    """Every etcd disk is lost while a reader of a deleted version and its node are paused."""
+    client, host = cluster.clients[0], cluster.hosts[2]
+    async with _pause_pinned_reader(cluster, host) as dataset:
+        await client.delete_version(dataset, 1)
+        async with cluster.keep_paused([host], "node"):
+            await rebuild_catalog(cluster)
+            await client.collect_garbage()
+        await asyncio.sleep(1.5)
+
+
+async def race_pins_with_delete(cluster):
+    """Each pin either fails with not_found, or keeps the version through the collection."""
+    deleter, *readers = cluster.clients
+
+    async def open_version(client, dataset, pin):
+        await asyncio.sleep(cluster.random.uniform(0, 0.01))
+        with contextlib.suppress(tidepool.NotFoundError):
+            return client, await client.open_version(dataset, 1, pin)
+
+    for _ in range(5):
+        async with publish_temporary_dataset(cluster, size=100 * KIB) as dataset:
+            opens = asyncio.gather(*map(open_version, readers, [dataset] * 3, [None, None, "run"]))
+            await asyncio.sleep(0.004)
+            await delete_and_collect(deleter, dataset)
+            for client, version in filter(None, await opens):
+                await read_and_close(client, version)
+            with contextlib.suppress(tidepool.NotFoundError):
+                await deleter.release_pin(dataset, "run")
+
+
+async def pause_collector(cluster):
+    """While a collection is paused, a new version comes to share the blobs of a deleted one."""
+    client, collector = cluster.clients[0], cluster.random.choice(cluster.metadata)
+    settings = {"metadata": [collector.format_address(Port.METADATA)]}
+    administrator = HostClient(cluster, cluster.hosts[0], "collector", settings)
+    async with publish_temporary_dataset(cluster) as dataset:
+        base = await client.publish_objects(dataset, {"second": KIB}, base=1)
+        await client.delete_version(dataset, 1)
+        async with contextlib.AsyncExitStack() as stack:
+            async with cluster.limit_source(latency_median="20ms", latency_p99="30ms"):
+                collection = administrator.collect_garbage()
+                await asyncio.sleep(cluster.random.uniform(0.02, 0.5))
+                await stack.enter_async_context(cluster.keep_paused([collector], "meta"))
+            await client.publish_objects(dataset, {"third": KIB}, base=base)
+            await client.delete_version(dataset, base)
+            await client.collect_garbage()
+        await collection
+
+
+SCENARIOS = [
+    isolate_pinned_reader,
+    restart_node_under_pin,
+    race_pins_with_delete,
+    pause_collector,
+    recover_under_pin,
+]

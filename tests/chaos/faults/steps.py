@@ -1,0 +1,81 @@
+"""Steps that several directed scenarios share."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import uuid
+from pathlib import Path
+
+from tests.chaos.cluster import wait_until
+from tests.support.trees import MIB
+
+KEY = "object"
+
+
+def create_dataset_name():
+    return f"scenario-{uuid.uuid4().hex[:8]}"
+
+
+@contextlib.asynccontextmanager
+async def publish_temporary_dataset(cluster, size=3 * MIB):
+    """Yields the name of a new dataset whose version 1, the object KEY, is in no cache."""
+    client, dataset = cluster.clients[0], create_dataset_name()
+    await client.publish_objects(dataset, {KEY: size})
+    yield dataset
+    for number in await client.list_versions(dataset):
+        await client.verify_version(dataset, number)
+        await read_version(client, dataset, number)
+        await client.delete_version(dataset, number)
+
+
+async def read_version(client, dataset, version="latest"):
+    await read_and_close(client, await client.open_version(dataset, version))
+
+
+async def read_and_close(client, version):
+    await client.start_call(version.read_all_objects)
+    await client.start_call(version.handle.close)
+
+
+async def delete_and_collect(client, dataset):
+    await client.delete_version(dataset, 1)
+    await client.collect_garbage()
+
+
+def find_data_blob(cluster, dataset):
+    return max(cluster.list_blobs(dataset), key=lambda path: path.stat().st_size)
+
+
+async def rebuild_catalog(cluster):
+    """Erases the disk of every etcd member, and recovers the catalog from the source."""
+    async with cluster.keep_killed(cluster.metadata, "etcd"):
+        for endpoint in cluster.metadata:
+            shutil.rmtree(cluster.get_directory(endpoint) / "etcd")
+    await cluster.clients[0].recover_catalog()
+
+
+async def collect_until_removed(cluster, blobs):
+    """Shows that collection does remove `blobs` once nothing holds them."""
+
+    async def are_blobs_removed():
+        await asyncio.sleep(0.2)
+        await cluster.clients[0].collect_garbage()
+        return not any(blob.exists() for blob in blobs)
+
+    await wait_until(are_blobs_removed)
+
+
+@contextlib.asynccontextmanager
+async def run_until_paused(cluster, host, workload, *arguments):
+    """Enters when the worker has stopped itself. Resumes it on exit, and waits for its end."""
+    worker = cluster.create_worker(host, workload, *arguments)
+    status_path = Path(f"/proc/{(await worker.start_process()).pid}/status")
+
+    async def is_stopped():
+        return "T (stopped)" in status_path.read_text()
+
+    await wait_until(is_stopped)
+    yield
+    worker.send_signal(signal.SIGCONT)
+    await worker.wait_for_exit()

@@ -1,0 +1,52 @@
+"""Faults that Tidepool does not claim to survive. They show that a run detects a real violation."""
+
+import asyncio
+
+from tests.chaos.faults.steps import (
+    KEY,
+    create_dataset_name,
+    delete_and_collect,
+    find_data_blob,
+    rebuild_catalog,
+)
+from tests.support.trees import MIB
+
+
+async def _publish_dataset(cluster):
+    dataset = create_dataset_name()
+    await cluster.clients[0].publish_objects(dataset, {KEY: MIB})
+    return dataset
+
+
+async def remove_acknowledged_blob(cluster):
+    """Has the effect of an acknowledgement that precedes the fsync."""
+    find_data_blob(cluster, await _publish_dataset(cluster)).unlink()
+
+
+async def release_pin_of_live_reader(cluster):
+    """Has the effect of a pin that expires."""
+    client, dataset = cluster.clients[0], await _publish_dataset(cluster)
+    version = await client.open_version(dataset)
+    for pin in await client.run_command("pin", "list", dataset):
+        await client.run_command("pin", "release", dataset, pin["name"])
+    await delete_and_collect(client, dataset)
+    await asyncio.gather(client.start_call(version.read_all_objects), return_exceptions=True)
+
+
+async def remove_deletion_record(cluster):
+    """Has the effect of a deletion that is acknowledged before its record is durable."""
+    client, dataset = cluster.clients[0], await _publish_dataset(cluster)
+    await client.create_pin(dataset, 1, "prevents-collection")
+    await client.delete_version(dataset, 1)
+    for record in cluster.get_directory(cluster.source).glob(f"*/control/*/*/{dataset}/*/*.3"):
+        record.unlink()
+    await rebuild_catalog(cluster)
+
+
+async def stall_reads(cluster):
+    """Pauses the source without recording an outage, so the delay counts as a slow failover."""
+    async with cluster.keep_paused([cluster.source], "source"):
+        await asyncio.sleep(8)
+
+
+FAULTS = [remove_acknowledged_blob, release_pin_of_live_reader, remove_deletion_record, stall_reads]

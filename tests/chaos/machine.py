@@ -1,0 +1,84 @@
+"""One machine of a run on separate machines. The operator injects the faults."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import signal
+
+from bench.harness.networks import HostListNetwork
+from tests.chaos.deployment import SERVICE_ROLES, Deployment, list_roles
+from tests.chaos.history import Recorder
+
+STOP_TIMEOUT_S = 120
+_PID_FILE_NAME = "machine.pid"
+
+
+async def stop_workers(workers):
+    """Lets `workers` finish their calls. The checker reports any call that is still unfinished."""
+    for worker in workers:
+        for pid in worker.list_process_ids()[:1]:  # The worker itself stops its children.
+            os.kill(pid, signal.SIGTERM)
+    await wait_for_workers(workers)
+
+
+async def wait_for_workers(workers):
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(STOP_TIMEOUT_S):
+            await asyncio.gather(*(worker.wait_for_exit() for worker in workers))
+
+
+async def run_read_back(deployment, host):
+    worker = deployment.create_worker(host, "read_back")
+    await worker.start_process()
+    await wait_for_workers([worker])
+
+
+async def run_machine(host_names, host_index, directories, seed):
+    """Runs this machine's programs until it is killed. SIGUSR1 ends the load and reads back."""
+    network = HostListNetwork(host_names, interface=None)
+    roles = list_roles(host_count=max(1, len(host_names) - len(SERVICE_ROLES)))
+    endpoints = network.assign_endpoints(roles, list(range(len(host_names))))
+    endpoint = endpoints[host_index]
+    recorder = Recorder(directories.history, f"{endpoint.name}.machine")
+    deployment = Deployment(
+        network,
+        endpoints,
+        directories,
+        seed,
+        lambda message: recorder.record_event("crash", message=message),
+    )
+    read_back_request = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, read_back_request.set)
+
+    with (directories.history / _PID_FILE_NAME).open("a") as pid_file:
+        if not _try_lock(pid_file):
+            raise SystemExit(f"{endpoint.name} is already running")
+        pid_file.truncate(0)
+        print(os.getpid(), file=pid_file, flush=True)
+        recorder.record_event("start_machine")
+        workers = deployment.create_workers(endpoint).values()
+        for program in (*deployment.create_servers(endpoint).values(), *workers):
+            await program.start_process()
+        await read_back_request.wait()
+        if workers:
+            await stop_workers(workers)
+            await run_read_back(deployment, endpoint)
+    await asyncio.Event().wait()  # Other machines may still be reading from this one.
+
+
+def request_read_back(history_directory):
+    """Returns when the `run_machine` process of `history_directory` has finished its read-back."""
+    with (history_directory / _PID_FILE_NAME).open() as pid_file:
+        if _try_lock(pid_file):
+            raise SystemExit("start-machine is not running, or has already read back")
+        os.kill(int(pid_file.read()), signal.SIGUSR1)
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+
+
+def _try_lock(file):
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

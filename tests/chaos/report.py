@@ -1,0 +1,33 @@
+"""Prints what a history contains and what the checker found."""
+
+from collections import Counter
+
+from tests.chaos.checker.latency import select_timed_reads
+
+MAX_PRINTED_VIOLATIONS = 20
+
+
+def summarize_history(history):
+    """Returns named counters."""
+    reads = history.select_successes("read")
+    return {
+        "operations": Counter(operation.kind for operation in history.operations),
+        "reads": Counter(read.arguments["interface"] for read in reads),
+        "errors": Counter(f"{each.kind}:{each.error}" for each in history.operations if each.error),
+        "faults": Counter(fault.arguments["name"] for fault in history.select_operations("fault")),
+    }
+
+
+def print_report(history, violations):
+    for title, counts in summarize_history(history).items():
+        print(f"{title}:", ", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
+    if timed_reads := list(select_timed_reads(history)):
+        slowest = max(timed_reads, key=lambda timed: timed.fetch_time_s)
+        print(
+            f"slowest fetch of {len(timed_reads)} reads outside recorded outages: "
+            f"{slowest.fetch_time_s:.3f} s, plus {slowest.scheduling_delay_s:.3f} s of "
+            "scheduling delay"
+        )
+    for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+        print(f"VIOLATION {violation}")
+    print(f"{len(violations)} violations")

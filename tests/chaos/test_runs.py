@@ -1,0 +1,47 @@
+"""Short runs on real processes. They ignore latency, which depends on the machine's load."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.chaos.checker import check_history
+from tests.chaos.checker.promises import Promise
+from tests.chaos.history import load_history
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for network namespaces")
+
+
+@pytest.fixture
+def run_chaos(tmp_path):
+    def run_with_options(*options, expected_exit_code=0):
+        command = [sys.executable, "-m", "tests.chaos", "--history-dir", tmp_path, *options]
+        command += ["--ignore-latency", "--fault-duration=1", "--isolation-duration=1"]
+        process = subprocess.run(command, capture_output=True, text=True)
+        assert process.returncode == expected_exit_code, process.stdout + process.stderr
+        return load_history(tmp_path)
+
+    return run_with_options
+
+
+@pytest.mark.parametrize("groups", ["nodes network services clients", "reads", "publishes", "pins"])
+def test_promises_hold_under_each_fault(run_chaos, groups):
+    run_chaos(*(f"--fault={group}" for group in groups.split()))
+
+
+def test_promises_hold_under_random_faults(run_chaos):
+    history = run_chaos("--seed=1", "--duration=15")
+    interfaces = {read.arguments["interface"] for read in history.select_successes("read")}
+    assert interfaces >= {"python", "s3"}
+
+
+def test_violations_in_a_real_cluster_fail_the_run(run_chaos):
+    history = run_chaos("--fault=violations", expected_exit_code=1)
+    found = {(each.promise, each.evidence.kind) for each in check_history(history)}
+    assert found >= {
+        (Promise.DURABLE_PUBLISH, "verify"),
+        (Promise.PIN_ISOLATION, "read"),
+        (Promise.BOUNDED_FAILOVER, "read"),
+        (Promise.LINEARIZABILITY, "list_versions"),
+    }
