@@ -42,11 +42,18 @@ bool HostCache::Contains(const ChunkSlice& slice) const {
   return arena && arena->Contains(*slice.chunk, slice.blocks());
 }
 
-void HostCache::RecordPrefetch(const ChunkSlice& slice, Tier tier) {
+void HostCache::RecordPrefetchStart(const ChunkSlice& slice) {
   const std::scoped_lock lock(mutex_);
   if (prefetched_chunks_.size() == kMaxTrackedChunkCount) prefetched_chunks_.clear();
-  prefetched_chunks_[slice.chunk->key] = {.tier = tier, .end = slice.end()};
+  uint32_t& end = prefetched_chunks_[slice.chunk->key].end;
+  end = std::max(end, slice.end());
   has_prefetched_chunks_ = true;
+}
+
+void HostCache::RecordPrefetchEnd(const ChunkSlice& slice, Tier tier) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = prefetched_chunks_.find(slice.chunk->key);
+  if (entry != prefetched_chunks_.end()) entry->second.tier = tier;
 }
 
 void HostCache::ForgetPrefetch(const ChunkSlice& slice) {

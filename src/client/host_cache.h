@@ -35,8 +35,10 @@ class HostCache {
 
   [[nodiscard]] bool Contains(const ChunkSlice& slice) const;
 
-  // Attributes later hits in `slice` to `tier`, and reports its chunk once its end is read.
-  void RecordPrefetch(const ChunkSlice& slice, Tier tier);
+  // A report ends every prefetch of a chunk, so it is deferred until the last of them is read.
+  void RecordPrefetchStart(const ChunkSlice& slice);
+  // Attributes later hits in `slice` to `tier`.
+  void RecordPrefetchEnd(const ChunkSlice& slice, Tier tier);
   // Called when `slice` was read through the engine, which does its own accounting.
   void ForgetPrefetch(const ChunkSlice& slice);
 
@@ -45,8 +47,8 @@ class HostCache {
 
  private:
   struct PrefetchedChunk {
-    Tier tier;
-    uint32_t end;
+    Tier tier = Tier::kMemory;
+    uint32_t end = 0;
   };
 
   Task<> MaintainConnection(std::string socket_path);

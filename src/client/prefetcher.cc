@@ -91,8 +91,9 @@ void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {
 
 Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint needed_at) {
   const Urgency urgency{.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = needed_at};
+  context_.host_cache.RecordPrefetchStart(slice);
   const Result<Tier> tier = co_await context_.engine.Prefetch(slice.chunk, slice.blocks(), urgency);
-  if (tier) context_.host_cache.RecordPrefetch(slice, *tier);
+  if (tier) context_.host_cache.RecordPrefetchEnd(slice, *tier);
   active_prefetches_.erase({slice.chunk->key, slice.end()});
   state_changed_.NotifyAll();
 }

@@ -8,12 +8,21 @@ namespace tidepool {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
+// Covers the tail latency of a source tier.
+constexpr Duration kLeadTime = 250ms;
+
+// Returns what a reader consumes in kLeadTime, or one chunk if that is more.
+uint64_t GetUsefulWindow(uint64_t consumed_bytes, Duration elapsed) {
+  const uint64_t bytes_per_millisecond = consumed_bytes / (std::max<Duration>(elapsed, 1ms) / 1ms);
+  return std::max<uint64_t>(kChunkSize, bytes_per_millisecond * (kLeadTime / 1ms));
+}
 
 }  // namespace
 
-ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range,
-                                           bool is_local_hit) {
+ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range, bool is_local_hit,
+                                           TimePoint now) {
   uint64_t start = range.begin;
+  TimePoint start_time = now;
   uint64_t window = 0;
   ByteRange prefetch{range.end, range.end};
 
@@ -22,6 +31,7 @@ ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range
   if (previous.position_hash.load(kRelaxed) == begin_hash) {
     previous.position_hash.store(0, kRelaxed);
     start = previous.start.load(kRelaxed);
+    start_time = previous.start_time.load(kRelaxed);
     window = previous.window.load(kRelaxed);
     prefetch.begin = prefetch.end = std::max(range.end, previous.prefetch_end.load(kRelaxed));
     if (!is_local_hit && !previous.is_read_pending.load(kRelaxed)) {
@@ -29,7 +39,8 @@ ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range
     } else if (!is_local_hit && window < (range.end - start) / 4) {
       window *= 2;
     }
-    window = std::min(window, max_window_);
+    const uint64_t useful_window = GetUsefulWindow(range.begin - start, now - start_time);
+    window = std::min({window, max_window_, std::max(useful_window, range.size())});
   }
 
   // Requests end at block or chunk boundaries, and cover at least a quarter of the window.
@@ -41,6 +52,7 @@ ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range
   Stream& next = streams_[end_hash % streams_.size()];
   next.position_hash.store(end_hash, kRelaxed);
   next.start.store(start, kRelaxed);
+  next.start_time.store(start_time, kRelaxed);
   next.window.store(window, kRelaxed);
   next.prefetch_end.store(prefetch.end, kRelaxed);
   next.is_read_pending.store(!is_local_hit, kRelaxed);

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace tidepool {
 
 // The bytes [begin, end) of an object.
@@ -18,8 +20,9 @@ struct ByteRange {
 };
 
 // Detects sequential reads and chooses how far to read ahead of them. The window grows only when a
-// read misses, so a slow reader occupies little cache, and it stays closed for a reader that
-// pipelines its own reads, which is likely to stop at a boundary that only it knows.
+// read misses and is limited by the reader's rate, since it displaces cached data. It stays closed
+// for a reader that pipelines its own reads, which is likely to stop at a boundary that only it
+// knows.
 //
 // Lock-free. A race or a hash collision can only misjudge a window.
 class ReadAheadPolicy {
@@ -27,7 +30,8 @@ class ReadAheadPolicy {
   explicit ReadAheadPolicy(uint64_t max_window) : max_window_(max_window) {}
 
   // Returns the range to prefetch, which may be empty or extend beyond the object.
-  ByteRange RecordReadStart(std::string_view key, ByteRange range, bool is_local_hit);
+  ByteRange RecordReadStart(std::string_view key, ByteRange range, bool is_local_hit,
+                            TimePoint now);
   // Called when a read that was not a local hit ends.
   void RecordReadEnd(std::string_view key, ByteRange range);
 
@@ -36,6 +40,7 @@ class ReadAheadPolicy {
   struct Stream {
     std::atomic<uint64_t> position_hash;
     std::atomic<uint64_t> start;
+    std::atomic<TimePoint> start_time;
     std::atomic<uint64_t> window;
     std::atomic<uint64_t> prefetch_end;
     std::atomic<bool> is_read_pending;

@@ -12,11 +12,12 @@ class ReadAheadTest : public testing::Test {
   // Performs a whole read of the MiB at `index`, and returns the range to prefetch.
   ByteRange ReadMebibyte(uint64_t index, bool is_local_hit = false) {
     const ByteRange range{index * kMiB, (index + 1) * kMiB};
-    const ByteRange prefetch = policy_.RecordReadStart("key", range, is_local_hit);
+    const ByteRange prefetch = policy_.RecordReadStart("key", range, is_local_hit, now_);
     policy_.RecordReadEnd("key", range);
     return prefetch;
   }
 
+  TimePoint now_;
   ReadAheadPolicy policy_{8 * kMiB};
 };
 
@@ -41,6 +42,12 @@ TEST_F(ReadAheadTest, WindowStaysSmallWhileReadsHit) {
   }
 }
 
+TEST_F(ReadAheadTest, WindowOfASlowReaderStaysSmallDespiteMisses) {
+  for (uint64_t index = 0; index < 50; ++index, now_ += 125ms) {
+    EXPECT_LE(ReadMebibyte(index).end, (index + 3) * kMiB);
+  }
+}
+
 TEST_F(ReadAheadTest, InterleavedStreamsOfOneObjectAreTrackedSeparately) {
   ReadMebibyte(0);
   ReadMebibyte(100);
@@ -50,7 +57,8 @@ TEST_F(ReadAheadTest, InterleavedStreamsOfOneObjectAreTrackedSeparately) {
 
 TEST_F(ReadAheadTest, ReaderThatPipelinesItsReadsGetsNone) {
   for (uint64_t index = 0; index < 50; ++index) {
-    EXPECT_TRUE(policy_.RecordReadStart("key", {index * kMiB, (index + 1) * kMiB}, false).empty());
+    EXPECT_TRUE(
+        policy_.RecordReadStart("key", {index * kMiB, (index + 1) * kMiB}, false, now_).empty());
   }
 }
 

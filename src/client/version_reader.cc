@@ -112,7 +112,8 @@ LocalRead VersionReader::ReadLocal(std::string_view key, uint64_t offset, Mutabl
   local.is_complete = resolved && offset + local.length == end;
 
   if (resolved && resolved->chunks) ReadAheadInPack(*resolved, range, local.is_complete);
-  const ByteRange ahead = read_ahead_.RecordReadStart(key, range, local.is_complete);
+  const ByteRange ahead =
+      read_ahead_.RecordReadStart(key, range, local.is_complete, context_.runtime.clock().Now());
   if (!ahead.empty() && ahead.begin < object_size) StartReadAhead(key, ahead);
   return local;
 }
@@ -180,7 +181,8 @@ void VersionReader::ReadAheadInPack(const ResolvedExtent& object, ByteRange rang
     return;
   const std::string& pack = extent.segment->blob.key;
   range = MakeRange(extent.segment_offset, extent.length);
-  const ByteRange ahead = pack_read_ahead_.RecordReadStart(pack, range, is_local_hit);
+  const ByteRange ahead =
+      pack_read_ahead_.RecordReadStart(pack, range, is_local_hit, context_.runtime.clock().Now());
   // Merging small reads saves requests even if the caller pipelines them.
   pack_read_ahead_.RecordReadEnd(pack, range);
   const ByteRange clamped{ahead.begin, std::min<uint64_t>(ahead.end, extent.segment->length)};
@@ -193,8 +195,19 @@ void VersionReader::StartReadAhead(std::string_view key, ByteRange range,
       [weak_reader = weak_from_this(), key = std::string(key), range, extent = std::move(extent)] {
         if (const auto reader = weak_reader.lock(); reader && reader->prefetcher_) {
           reader->prefetcher_->Announce(key, range, reader->context_.runtime.clock().Now(), extent);
+          if (extent) reader->LoadLeavesAfter(*extent->leaf);
         }
       });
+}
+
+void VersionReader::LoadLeavesAfter(const ManifestPage& leaf) {
+  const std::string& last_key = leaf.summary().last_key;
+  if (last_key == leaves_requested_after_ || page_loads_.size() >= kMaxDetachedPageLoadCount)
+    return;
+  leaves_requested_after_ = last_key;
+  page_loads_.Spawn([this, options = ListOptions{.start_after = last_key}]() -> Task<> {
+    std::ignore = co_await List(options);
+  });
 }
 
 void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {

@@ -59,6 +59,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   void ReadAheadInPack(const ResolvedExtent& object, ByteRange range, bool is_local_hit);
   void StartReadAhead(std::string_view key, ByteRange range,
                       std::optional<ResolvedExtent> extent = std::nullopt);
+  void LoadLeavesAfter(const ManifestPage& leaf);
   Task<Result<ManifestPagePtr>> LoadListedPage(PageReference reference);
 
   ClientContext context_;
@@ -68,6 +69,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   ManifestReader manifest_;
   ReadAheadPolicy read_ahead_;
   ReadAheadPolicy pack_read_ahead_;
+  std::string leaves_requested_after_;
   Event closed_;
   std::unique_ptr<Prefetcher> prefetcher_;  // Null once closed.
   TaskGroup page_loads_;
