@@ -69,7 +69,7 @@ void ChunkHandle::Commit(BlockRange blocks, const Buffer& bytes) const {
   for (;;) {
     BlockRange absent = GetFirstRun(ToBlockMask(blocks) & ~entry_->present);
     if (absent.empty()) return;
-    const Buffer pages = memory.AllocatePages(entry_, absent);
+    const Buffer pages = memory.AllocatePages(entry_, absent.size());
     if (pages.empty()) return;
     absent.end = absent.begin + CountBlocks(pages.size());
     std::ranges::copy(bytes.span().subspan(absent.byte_offset() - blocks.byte_offset(),
@@ -96,7 +96,7 @@ bool ChunkHandle::RetainPublished() const {
 
 // Returns whole pages for all of `blocks`, or none.
 Buffer ChunkHandle::AllocatePages(BlockRange blocks) const {
-  Buffer pages = cache_->memory_->AllocatePages(entry_, blocks);
+  Buffer pages = cache_->memory_->AllocatePages(entry_, blocks.size());
   if (CountBlocks(pages.size()) == blocks.size()) return pages;
   cache_->stats_.allocation_failures.Add();
   return {};

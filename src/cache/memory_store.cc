@@ -6,7 +6,9 @@ namespace tidepool {
 namespace {
 
 // How many idle entries one allocation evicts only to obtain contiguous pages.
-constexpr int kMaxDefragmentationCount = 4;
+constexpr int kMaxDefragmentationCount = 16;
+// With this many free pages, no retained entry is dropped for that purpose.
+constexpr uint32_t kMaxScatteredPageCount = 4 * PageAllocator::kSlabPageCount;
 
 // Returns the index in `entry.pages` that `block` has, or would have if it were present.
 uint32_t GetPagePosition(const MemoryEntry& entry, uint32_t block) {
@@ -57,17 +59,10 @@ Buffer MemoryStore::GetPages(const EntryPin& entry, BlockRange blocks) const {
   return {entry, {shard_.GetPage(pages[0]), count * kBlockSize}};
 }
 
-Buffer MemoryStore::AllocatePages(const EntryPin& entry, BlockRange blocks) {
-  PageRun run = {entry->base_page.value_or(0) + blocks.begin, blocks.size()};
-  if (!entry->base_page || !allocator_.TryAllocateRun(run)) {
-    // A fetch from block 0 usually continues to the end of the chunk.
-    const uint32_t run_length =
-        blocks.begin == 0 && blocks.size() > 1 ? kBlocksPerChunk : blocks.size();
-    MakeSpace(blocks.size(), run_length);
-    run = allocator_.Allocate(blocks.size(), run_length);
-    if (run.count == 0) return {};
-    entry->base_page = run.first - blocks.begin;
-  }
+Buffer MemoryStore::AllocatePages(const EntryPin& entry, uint32_t page_count) {
+  MakeSpace(page_count);
+  const PageRun run = allocator_.Allocate(page_count);
+  if (run.count == 0) return {};
   std::fill_n(is_uncommitted_.begin() + run.first, run.count, true);
   buffer_page_count_ += run.count;
   UpdateUsage();
@@ -144,16 +139,20 @@ void MemoryStore::LinkEntry(MemoryEntry& entry) {
   UpdateUsage();
 }
 
-void MemoryStore::MakeSpace(uint32_t page_count, uint32_t preferred_run_length) {
+void MemoryStore::MakeSpace(uint32_t page_count) {
+  const auto has_free_run = [&] { return allocator_.GetLongestFreeRun() >= page_count; };
   while (allocator_.free_count() < page_count && !idle_entries_.empty()) EvictIdleEntry();
-  for (int count = 0; count < kMaxDefragmentationCount && !idle_entries_.empty() &&
-                      allocator_.GetLongestFreeRun() < preferred_run_length;
+  for (int count = 0; count < kMaxDefragmentationCount && !idle_entries_.empty() && !has_free_run();
        ++count) {
     EvictIdleEntry();
   }
-  while (allocator_.free_count() < page_count && !retained_entries_.empty()) {
+  while (!retained_entries_.empty() && !has_free_run()) {
     const ChunkKey key = retained_entries_.begin()->second;
     MemoryEntry& entry = entries_.at(key);
+    // A smaller entry is unlikely to make scattered free pages contiguous.
+    if (allocator_.free_count() >= page_count &&
+        (entry.pages.size() < page_count || allocator_.free_count() >= kMaxScatteredPageCount))
+      break;
     stats_.reclaimed_bytes.Add(entry.pages.size() * kBlockSize);
     EvictBlocks(entry, entry.present);
     on_release_(key);

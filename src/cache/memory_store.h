@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_node_map.hpp>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -25,9 +24,6 @@ struct MemoryEntry : ListNode {
   uint64_t priority = 0;   // Orders the entries that have retained blocks.
   boost::container::small_vector<uint32_t, 2> pages;  // Of the present blocks, in block order.
 
-  // Where the latest allocation would place block 0, modulo 2^32. Later ones try to line up with
-  // it.
-  std::optional<uint32_t> base_page;
   std::weak_ptr<MemoryEntry> pin;
   bool is_pinned = false;
   ReadWindow recent_reads;
@@ -58,9 +54,9 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   // Returns the whole pages of the longest contiguous and present prefix of `blocks`.
   [[nodiscard]] Buffer GetPages(const EntryPin& entry, BlockRange blocks) const;
 
-  // Returns uncommitted contiguous pages for a prefix of `blocks`, which is empty only if all pages
-  // are pinned. It evicts idle blocks, then retained blocks in ascending priority.
-  Buffer AllocatePages(const EntryPin& entry, BlockRange blocks);
+  // Returns up to `page_count` uncommitted contiguous pages, and none only if all pages are pinned.
+  // It evicts idle blocks, then retained blocks in ascending priority.
+  Buffer AllocatePages(const EntryPin& entry, uint32_t page_count);
   // Makes the absent ones of `blocks` present without a copy. Returns false, and does nothing,
   // unless `bytes` starts at an uncommitted page.
   bool AdoptPages(MemoryEntry& entry, BlockRange blocks, const std::byte* bytes);
@@ -75,7 +71,7 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   void UnpinEntry(MemoryEntry& entry);
   void UnlinkEntry(MemoryEntry& entry);
   void LinkEntry(MemoryEntry& entry);
-  void MakeSpace(uint32_t page_count, uint32_t preferred_run_length);
+  void MakeSpace(uint32_t page_count);
   void EvictIdleEntry();
   void EvictBlocks(MemoryEntry& entry, BlockMask blocks);
   void FreeUncommittedPages(PageRun run);

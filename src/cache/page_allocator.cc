@@ -24,8 +24,8 @@ uint64_t GetSlabMask(PageRun run) {
 
 PageAllocator::PageAllocator(uint32_t page_count) : slab_count_(page_count / kSlabPageCount) {}
 
-PageRun PageAllocator::Allocate(uint32_t count, uint32_t min_run_length) {
-  const Slab* slab = FindSlab(std::max(count, min_run_length));
+PageRun PageAllocator::Allocate(uint32_t count) {
+  const Slab* slab = FindSlab(count);
   if (slab == nullptr) return {};
   const BlockRange free_run = FindLongestRun(slab->free_mask);
   const PageRun run = {slab->first_page + free_run.begin, std::min(count, free_run.size())};

@@ -26,9 +26,8 @@ class PageAllocator {
   // `page_count` is rounded down to whole slabs.
   explicit PageAllocator(uint32_t page_count);
 
-  // Allocates `count` pages at the start of a free run of at least `min_run_length` pages. If there
-  // is none it uses the longest free run, so the result may be shorter than `count`, or empty.
-  PageRun Allocate(uint32_t count, uint32_t min_run_length = 0);
+  // Allocates `count` consecutive pages or, failing that, the longest free run, which may be empty.
+  PageRun Allocate(uint32_t count);
   // Allocates exactly `run`. Returns false if it is not free or not inside one slab.
   bool TryAllocateRun(PageRun run);
   void Free(PageRun run);

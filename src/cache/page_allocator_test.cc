@@ -10,7 +10,7 @@ TEST(PageAllocatorTest, FillsUsedSlabsBeforeNewOnes) {
   EXPECT_EQ(allocator.Allocate(10), (PageRun{0, 10}));
   EXPECT_EQ(allocator.Allocate(60), (PageRun{64, 60}));
   EXPECT_EQ(allocator.Allocate(4), (PageRun{124, 4}));
-  EXPECT_EQ(allocator.Allocate(4, 64), (PageRun{128, 4}));
+  EXPECT_EQ(allocator.Allocate(4), (PageRun{10, 4}));
   EXPECT_EQ(allocator.used_count(), 78);
 }
 

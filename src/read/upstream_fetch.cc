@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "read/activity.h"
+#include "read/receive_buffer.h"
 #include "read/source_read.h"
 #include "source/source_store.h"
 
@@ -167,11 +168,12 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
     request.upload_backlog = context_.upload_backlog;
     request.is_tree_root = hop.is_tree_root;
   }
-  attempt.request.emplace(context_, chunk, hop, request, [this](ByteView header, size_t) {
-    const auto reply = ParseFetchReply(header, transfer_->chunk());
-    return reply && reply->block_count > 0 ? transfer_->AllocateBlocks(GetReplyBlocks(*reply))
-                                           : Buffer();
-  });
+  auto allocate_payload = [&chunk, buffer = ReceiveBuffer(*transfer_, request.blocks)](
+                              ByteView header, size_t) mutable {
+    const auto reply = ParseFetchReply(header, chunk);
+    return reply && reply->block_count > 0 ? buffer.TakeBlocks(GetReplyBlocks(*reply)) : Buffer();
+  };
+  attempt.request.emplace(context_, chunk, hop, request, std::move(allocate_payload));
 }
 
 Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
