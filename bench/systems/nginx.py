@@ -19,6 +19,8 @@ from bench.harness.testbed import Service, find_program
 from bench.systems.references import DirectSystem
 
 _MAX_SLICE_KIB = 4096
+_RESTORE_SLICE_KIB = 256
+_MIN_PEER_TIMEOUT_MS = 25
 _UNLIMITED_TIMEOUT_MS = 3_600_000
 
 
@@ -40,12 +42,13 @@ def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
         if stream.dataset == dataset_name
     ]
     if not uses:  # In a restore, a slow peer is a busy one, and a retry only adds load.
-        return Tuning(_MAX_SLICE_KIB, _UNLIMITED_TIMEOUT_MS)
+        return Tuning(_RESTORE_SLICE_KIB, _UNLIMITED_TIMEOUT_MS)
     # Slices are fetched whole and one at a time, so they should be as large as the smallest read.
     slice_kib = min(_MAX_SLICE_KIB, *(stream.range_kib or _MAX_SLICE_KIB for _, stream in uses))
     prefetch_ms = min(job.prefetch_steps * job.compute_ms for job, _ in uses)
     return Tuning(
-        math.ceil(slice_kib), round(max(100, 2.5 * scenario.source.latency_p99_ms, prefetch_ms / 4))
+        math.ceil(slice_kib),
+        round(max(_MIN_PEER_TIMEOUT_MS, scenario.source.latency_p99_ms, prefetch_ms / 4)),
     )
 
 
@@ -166,6 +169,9 @@ class NginxSystem(DirectSystem):
         return f"""
             server {{
                 listen {host.format_listen_address(port)};
+                # A slice that times out midway shortens the reply. The reader learns of that
+                # only when the connection closes.
+                keepalive_timeout 100ms;
                 proxy_buffering off;
                 proxy_set_header Connection "";
                 proxy_set_header Range $slice_range;
