@@ -15,6 +15,7 @@ namespace {
 // Pages of read-ahead for all inputs together, and for one.
 constexpr size_t kTotalReadAhead = 512;
 constexpr size_t kMaxInputReadAhead = 32;
+constexpr size_t kStepsPerYield = 1024;
 
 // A k-way merge in which the input with the lowest index provides each key.
 class ManifestMerger {
@@ -23,6 +24,7 @@ class ManifestMerger {
     // The first `exclusive_count` inputs must not share a key.
     size_t exclusive_count = 0;
     bool keep_removals = false;
+    Clock* clock = nullptr;  // If set, the merge yields periodically.
   };
 
   ManifestMerger(PageLoader loader, BlobUploader& uploader, std::vector<WriterFragment> inputs,
@@ -75,7 +77,9 @@ class ManifestMerger {
 
   Task<Status> MergeCursors() {
     Status status;
-    while (status && !heads_.empty()) {
+    for (size_t step = 1; status && !heads_.empty(); ++step) {
+      if (options_.clock != nullptr && step % kStepsPerYield == 0)
+        co_await options_.clock->Sleep(0s);
       const size_t input = PopHead();
       ManifestCursor& cursor = cursors_[input];
       if (const ChildPage* page = cursor.PeekPage(); page == nullptr) {
@@ -141,13 +145,13 @@ class ManifestMerger {
 
 }  // namespace
 
-Task<Result<MergedManifest>> MergeFragments(PageLoader loader, BlobUploader& uploader,
+Task<Result<MergedManifest>> MergeFragments(Clock& clock, PageLoader loader, BlobUploader& uploader,
                                             std::vector<WriterFragment> fragments,
                                             std::optional<ManifestRoot> base) {
   const size_t fragment_count = fragments.size();
   if (base) fragments.push_back({.root = *std::move(base)});
   ManifestMerger merger(std::move(loader), uploader, std::move(fragments),
-                        {.exclusive_count = fragment_count});
+                        {.exclusive_count = fragment_count, .clock = &clock});
   co_return co_await merger.Merge();
 }
 

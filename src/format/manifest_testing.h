@@ -55,7 +55,8 @@ struct MemoryBlobStore {
 
   Result<MergedManifest> Merge(std::vector<WriterFragment> fragments,
                                std::optional<ManifestRoot> base = std::nullopt) {
-    return simulator.Run(MergeFragments(loader, uploader, std::move(fragments), std::move(base)));
+    return simulator.Run(
+        MergeFragments(simulator.clock(), loader, uploader, std::move(fragments), std::move(base)));
   }
 
   Simulator simulator;
