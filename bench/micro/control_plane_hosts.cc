@@ -121,7 +121,7 @@ class BenchmarkHost {
   std::unique_ptr<HostAgent> agent_;
   std::unique_ptr<RpcServer> server_;
   RpcClient client_rpc_{runtime_, {}};
-  MetaChannel node_{runtime_, client_rpc_, {socket_}, 0s};
+  MetaChannel node_{runtime_, client_rpc_, {socket_}, 60s};
   std::vector<std::string> pins_;
   DraftInfo draft_;
 };

@@ -103,10 +103,10 @@ Task<> Membership::MaintainList() {
   Clock& clock = context_.runtime.clock();
   while (true) {
     const TimePoint start = clock.Now();
-    const uint64_t previous_number = head_.number;
-    while (co_await Refresh() && (co_await WriteChanges()).value_or(false)) {
+    for (bool has_more = (co_await Refresh()).has_value(); has_more;) {
+      has_more = (co_await WriteChanges()).value_or(false);
     }
-    if (head_.number != previous_number) list_changed_.NotifyAll();
+    if (std::exchange(announced_number_, head_.number) != head_.number) list_changed_.NotifyAll();
     std::erase_if(heartbeat_times_by_boot_id_,
                   [&](const auto& entry) { return !IsRecent(entry.second); });
     const Duration interval = std::clamp<Duration>(kUpdateIntervalPerMember * nodes_.size(),
@@ -142,6 +142,7 @@ Task<Result<bool>> Membership::WriteChanges() {
   CatalogTransaction transaction{.conditions = {{kMemberHeadKey, head_revision_}}};
   size_t byte_count = 0;
   size_t change_count = 0;
+  bool is_full = false;
   for (const auto& [name, node] : nodes_) {
     std::optional<Member> member = GetChange(node);
     if (!member) continue;
@@ -153,7 +154,8 @@ Task<Result<bool>> Membership::WriteChanges() {
       transaction.deletes.push_back({.begin = GetMemberKey(name)});
       head.last_removal_number = head.number;
     }
-    if (++change_count == kMaxKeysPerTransaction || byte_count > kMaxTransactionBytes) break;
+    is_full = ++change_count == kMaxKeysPerTransaction || byte_count > kMaxTransactionBytes;
+    if (is_full) break;
   }
   if (change_count == 0) co_return false;
   transaction.puts.push_back({kMemberHeadKey, EncodeRecord(head)});
@@ -161,7 +163,8 @@ Task<Result<bool>> Membership::WriteChanges() {
   if (!reply) co_return std::unexpected(reply.error());
   if (reply->succeeded)
     LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});
-  co_return true;
+  const bool has_more = !reply->succeeded || is_full;
+  co_return (co_await Refresh()).transform([&] { return has_more; });
 }
 
 Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
@@ -181,9 +184,9 @@ Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT&
 
 Task<uint64_t> Membership::WaitForChange(uint64_t number) {
   Clock& clock = context_.runtime.clock();
-  if (number == head_.number)
+  if (number == announced_number_)
     co_await WaitUntil(clock, clock.Now() + kHeartbeatInterval, list_changed_);
-  co_return head_.number;
+  co_return announced_number_;
 }
 
 Buffer Membership::GetSerializedUpdate(const wire::MemberRequestT& request) {

@@ -58,7 +58,7 @@ class Membership {
                       bool is_whole_list);
   // Returns the member as it should be listed, or nothing if it is listed correctly.
   [[nodiscard]] std::optional<Member> GetChange(const Node& node) const;
-  // Returns whether there were changes to write.
+  // Writes one transaction, and returns whether changes may remain.
   Task<Result<bool>> WriteChanges();
   [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number) const;
   [[nodiscard]] bool IsRecent(Duration time) const;
@@ -68,6 +68,7 @@ class Membership {
   std::map<std::string, Duration> heartbeat_times_by_boot_id_;
   std::map<uint64_t, Buffer> updates_by_base_;
   MemberHead head_;
+  uint64_t announced_number_ = 0;  // In heartbeat replies. It changes once per update interval.
   Revision head_revision_ = 0;
   TimePoint last_refresh_time_;
   uint64_t min_base_number_ = 0;  // Removals up to this list are unknown here.
