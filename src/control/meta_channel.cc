@@ -31,7 +31,7 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   }
   Clock& clock = runtime_.clock();
   const TimePoint start = clock.Now();
-  const TimePoint deadline = start + retry_timeout_;
+  TimePoint deadline = start + retry_timeout_;
   const bool is_bounded = duration == CallDuration::kBounded && retry_timeout_ > 0s;
   Backoff backoff(10ms, 250ms);
   for (Duration ping_timeout = kInitialPingTimeout;;
@@ -45,6 +45,11 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
                          MonitorServer(address, ping_timeout));
     if (reply || !reply.error().IsRetryable()) co_return reply;
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
+    // The first attempt of an unbounded call may have worked for any time before its server failed.
+    if (!is_bounded && ping_timeout == kInitialPingTimeout &&
+        reply.error().code == ErrorCode::kUnavailable) {
+      deadline = clock.Now() + retry_timeout_;
+    }
     const bool needs_recovery = reply.error().message.ends_with(kRecoveryInstruction);
     if (clock.Now() >= deadline || (needs_recovery && clock.Now() >= start + kRecoveryTimeout)) {
       co_return AddContext(reply.error(), std::format("metadata service at {}", address));
@@ -62,6 +67,8 @@ Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_
     const uint64_t previous_bytes =
         std::exchange(received_bytes, rpc_.GetProgress(address).received_bytes);
     silence = received_bytes == previous_bytes ? silence + kCheckInterval : 0s;
+    // A failover repeats the work, so the timeout grows with the time that the call has run.
+    if (silence == 0s) ping_timeout = std::min(ping_timeout + kCheckInterval, kMaxPingTimeout);
     if (silence == kSilenceBeforePing) {
       ping = rpc_.StartCall(address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})});
     }

@@ -90,6 +90,7 @@ MetaClient::~MetaClient() = default;
 
 Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
   const wire::PinGroupT group{.dataset = std::move(request.dataset),
+                              .id = GenerateId(runtime_.random()),
                               .version = request.version,
                               .holders = {EncodeHolder(options_.process, {})},
                               .named_pin = std::move(request.named_pin),

@@ -29,8 +29,7 @@ Task<Result<wire::PinT>> CreateNamedPin(MetaChannel& service, wire::NamedPinRequ
 }
 
 PinSession::PinSession(Random& random, MetaChannel& service, Options options)
-    : random_(random),
-      service_(service),
+    : service_(service),
       options_(std::move(options)),
       id_prefix_(std::format("{:016x}-", random())),
       opens_(
@@ -59,7 +58,7 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   }
 
   pending_epochs_[group.id] = epoch_;
-  const Result<wire::VersionT> version = co_await OpenGroup(group);
+  const Result<wire::VersionT> version = co_await OpenGroup(group, batch.front()->request.id);
   pending_epochs_.erase(group.id);
   if (!version) co_return std::unexpected(version.error());
 
@@ -72,7 +71,8 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   co_return {};
 }
 
-Task<Result<wire::VersionT>> PinSession::OpenGroup(const wire::PinGroupT& group) {
+Task<Result<wire::VersionT>> PinSession::OpenGroup(const wire::PinGroupT& group,
+                                                   std::string named_pin_id) {
   while (true) {
     Result<wire::VersionT> version = co_await service_.Call(kOpenVersion, group);
     if (version || group.named_pin.empty() || version.error().code != ErrorCode::kNotFound) {
@@ -81,10 +81,18 @@ Task<Result<wire::VersionT>> PinSession::OpenGroup(const wire::PinGroupT& group)
     const Result<wire::PinT> pin =
         co_await CreateNamedPin(service_, {.dataset = group.dataset,
                                            .name = group.named_pin,
-                                           .id = GenerateId(random_),
+                                           .id = named_pin_id,
                                            .version = group.version,
                                            .owner = group.holders.front().owner});
     if (!pin) co_return std::unexpected(pin.error());
+    if (pin->id != named_pin_id) continue;
+    // The open took effect when it created the pin. If the pin has been released since, opening by
+    // name would create it a second time.
+    wire::PinGroupT resolved = group;
+    resolved.version = pin->version;
+    resolved.named_pin.clear();
+    resolved.parent_pin = named_pin_id;
+    co_return co_await service_.Call(kOpenVersion, std::move(resolved));
   }
 }
 

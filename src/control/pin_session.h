@@ -34,7 +34,7 @@ class PinSession {
 
   PinSession(Random& random, MetaChannel& service, Options options);
 
-  // `request` selects a version and has one holder.
+  // `request` selects a version and has one holder. Its id is that of a named pin that it creates.
   Task<Result<PinnedVersion>> Open(wire::PinGroupT request);
   // If it fails, a later Synchronize() completes the release.
   Task<Status> Release(std::string dataset, std::string pin);
@@ -62,12 +62,11 @@ class PinSession {
   using ReleaseBatcher = Batcher<std::string, void>;
 
   Task<Status> OpenBatch(const OpenBatcher::Batch& batch);
-  Task<Result<wire::VersionT>> OpenGroup(const wire::PinGroupT& group);
+  Task<Result<wire::VersionT>> OpenGroup(const wire::PinGroupT& group, std::string named_pin_id);
   Task<Status> ReleaseBatch(const std::string& dataset, const ReleaseBatcher::Batch& batch);
   // Repeats the exchange until the request and the reply have the same epoch.
   Task<Result<wire::HostPinsT>> ExchangePins();
 
-  Random& random_;
   MetaChannel& service_;
   Options options_;
   std::string id_prefix_;  // Of the groups that this object creates.

@@ -225,6 +225,21 @@ TEST(PinRaceTest, RanksAgreeOnANamedPinWhileLatestMoves) {
   }
 }
 
+TEST(PinRaceTest, OpenDoesNotUndoTheReleaseOfTheNamedPinThatItCreated) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    cluster.Publish("a");
+    bool is_released = false;
+    const auto plan = cluster.InterleaveAtStep(step, cluster.first.Open({kDataset, 1, "run"}), [&] {
+      is_released = cluster.Run(cluster.second.ReleasePin(kDataset, "run")).has_value();
+    });
+    if (!plan) break;
+    EXPECT_THAT(*plan, IsOk());
+    EXPECT_NE(std::ranges::any_of(cluster.ListPins(), &PinInfo::is_named), is_released);
+  }
+}
+
 TEST(PinRaceTest, ExactlyOneOfTwoDeletionsSucceeds) {
   for (size_t step = 0;; ++step) {
     TestCluster cluster;

@@ -65,8 +65,11 @@ Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction
     });
   }
   const std::optional<ProcessPinName> parent = ParseProcessPinName(request.parent_pin);
-  if (parent && HasPin(transaction, *parent, request.version))
+  const auto* named_parent = state.FindRecord<NamedPinRecord>(request.parent_pin);
+  if ((parent && HasPin(transaction, *parent, request.version)) ||
+      (named_parent != nullptr && named_parent->version == request.version)) {
     return FindPinnedVersion(state, request.version);
+  }
   return state.ResolveVersion(request.version);
 }
 

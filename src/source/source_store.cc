@@ -70,6 +70,8 @@ class RetryingSourceStore final : public SourceStore {
     Buffer content = Buffer::Allocate(object->size);
     const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
                                              MakeBoundedPolicy());
+    // The object was replaced after the Stat.
+    if (!status && status.error().code == ErrorCode::kConflict) co_return co_await Get(key);
     co_return status.transform([&] { return std::move(content); });
   }
 

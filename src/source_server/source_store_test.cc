@@ -48,6 +48,17 @@ TEST_P(SourceStoreTest, ReadsRanges) {
   EXPECT_EQ(GetOutcome(GetObject("a")), "not_found");
 }
 
+TEST_P(SourceStoreTest, GetSucceedsWhileTheObjectIsReplaced) {
+  ASSERT_TRUE(PutObject("a/b", "old"));
+  TaskGroup writer;
+  writer.Spawn([&]() -> Task<> {
+    for (size_t size = 1; size <= 50; ++size) {
+      std::ignore = co_await store_->Put("a/b", {Buffer::FromString(std::string(size, 'x'))}, {});
+    }
+  });
+  while (!writer.empty()) ASSERT_TRUE(GetObject("a/b"));
+}
+
 TEST_P(SourceStoreTest, ExactlyOneConditionalPutSucceeds) {
   std::vector<Task<Status>> puts;
   for (int index = 0; index < 8; ++index) {

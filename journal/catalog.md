@@ -1,0 +1,48 @@
+# The catalog protocol
+
+## Problem
+
+Publish, pin, release and delete must be linearizable per dataset on stateless metadata nodes. An
+acknowledged change must survive the loss of all of etcd, and any process may pause for any time at
+any step. Leases and grace periods are therefore unusable.
+
+## Decisions
+
+These were decided by working through the races, not by measurement.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Concurrency control | A leader with an etcd lease: a paused leader still needs a fence on every write, and a failover waits for the lease | Optimistic transactions on one head key per dataset |
+| Process pins | Inside the dataset's records: two metadata nodes would conflict on every batch of opens | Separate keys, conditional on the head but not changing it |
+| Durable copy | Source record first: a refused request could still take effect in a recovery. Catalog first: an observed change could be lost | Pending in the catalog, record in the source, final in the catalog. Commits, deletions, named pins and retention share this code |
+| A record written late, after a recovery | Comparing it with the recovered catalog: a commit that was paused before its record looks like a lost version, but its blobs are already collected | A recovery copies the records to a new epoch directory |
+| Attempts that begin during a sweep | Listing all attempt prefixes before the snapshot: one more pass, and memory per attempt | Attempt ids start with a sequence number, followed by 80 random bits |
+| A pin handed to another process during the paged pin scan | A condition on the dataset's revision: a dataset that publishes often would never be collected | A counter in the deleted version's own record |
+| Marks | A Bloom filter: it leaks the same blobs each time unless it is reseeded | Sorted 64-bit hashes, and more passes when they exceed `gc_memory` |
+
+The unit tests hold one metadata node before and after each catalog and source operation in turn,
+and run the conflicting request on the other node.
+
+## What was wrong
+
+All 51 of those tests passed on their first run, and the code still had these bugs.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Cluster simulation, 3 of 401 seeds | **A pinned version was collected after a second recovery.** Hosts carried over by the first recovery counted as recorded in the new epoch, but that list is deleted when the last one reports | Only hosts seen in the epoch count as recorded |
+| Reading that code again | An open waited at most 2 s for its host's record in the source, and 250 ms for the node's state file. I had preferred availability, which made a pin's safety depend on two timeouts | Both are required. A new host cannot open while the source refuses writes, and a client bypasses a node that cannot save |
+| A unit test, after that fix | A host that one metadata node had recorded was new to the other, so a failover during a source outage failed its opens | The batches are repeated in the catalog |
+| Cluster simulation, 3 of 401 seeds | Blobs were never collected. Abandoned drafts expired by the wall clock alone, which can jump back | They also expire by the monotonic clock |
+| Cluster simulation | A rebooted node had lost its unsynced state file, so it could not vouch for its pins and blocked collection | A synced file of the machine's boot ids |
+| History checker | One open created a named pin twice: it was released between the creation and the open by name | The open continues from the pin that it created |
+| Real processes, 3 of 7 runs | `gc` failed with `conflict` when the watermark was replaced between the two requests of a `Get` | `Get` starts again |
+| A direct test of etcd 3.4 | Its JSON gateway refuses replies above 4 MiB, which I had assumed to be unlimited. About 700 versions with 4 KiB roots would have made a dataset unreadable | Reads are paged at one revision |
+
+## What remains
+
+After the fixes from the simulation, 1 of 2,401 seeds still violated a catalog promise. It replaces
+the catalog by a 37 ms old snapshot under running metadata nodes, and the node that had not read the
+catalog in between opens a version that was just deleted. That node's inputs equal those of a run
+without the deletion, so only a source read on every open could tell. That would add the source's
+latency to every open and fail opens during its outages. Instead, nodes verify the source after each
+etcd outage, and the restore procedure stops them first.
