@@ -32,7 +32,7 @@ def create_parser():
     directory = {"type": parse_path, "metavar": "DIRECTORY"}
     add = parser.add_argument
     add("--seed", type=int, default=1, help="selects the faults and the requests (default: 1)")
-    add("--duration", default=120, help="of the random faults (default: 120)", **seconds)
+    add("--duration", help="draw overlapping faults for this long (default: each once)", **seconds)
     add("--fault-duration", default=4, help="the maximum for one fault (default: 4)", **seconds)
     add("--isolation-duration", default=6, help="of isolate_pinned_reader (default: 6)", **seconds)
     add(
@@ -40,7 +40,7 @@ def create_parser():
         action="append",
         choices=[*GROUPS, *FAULTS],
         metavar="NAME",
-        help="run this fault or group instead of random ones; repeatable: %(choices)s",
+        help="use only this fault or group; repeatable: %(choices)s",
     )
     add("--ignore-latency", action="store_true", help="do not check the failover bound")
     add("--history-dir", help="keep the history and the logs here", **directory)

@@ -24,10 +24,10 @@ HOST_COUNT = 4
 SOURCE_BACKOFF_S = 1
 
 
-async def wait_until(predicate):
+async def wait_until(predicate, interval_s=0.05):
     """Polls the coroutine function `predicate`. The timeout of the whole fault applies."""
     while not await predicate():
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(interval_s)
 
 
 class HostClient:
@@ -111,7 +111,7 @@ class LocalCluster(Deployment):
             return True
         return False
 
-    def list_blobs(self, dataset):
+    def list_blobs(self, dataset=""):
         directory = self.get_directory(self.source) / "tidepool/datasets" / dataset
         return [parent / name for parent, _, names in directory.walk() for name in names]
 

@@ -11,7 +11,8 @@ from bench.harness.networks import NamespaceNetwork
 from bench.harness.processes import run_command
 from tests.chaos.cluster import LocalCluster
 from tests.chaos.deployment import CONTINUOUS_WORKLOADS, Directories
-from tests.chaos.faults import generate_random_steps, list_named_steps
+from tests.chaos.faults import TOLERATED_GROUPS, generate_random_steps, select_faults
+from tests.chaos.faults.cleanup import remove_all_data
 from tests.chaos.machine import run_read_back, stop_workers
 from tests.chaos.scheduling import record_scheduling_delays
 
@@ -45,6 +46,7 @@ async def _run_cluster(cluster):
             await _inject_faults(cluster)
             await stop_workers(cluster.select_programs(cluster.hosts, *CONTINUOUS_WORKLOADS))
             await run_read_back(cluster, cluster.hosts[-1])
+            await _run_step(cluster, [remove_all_data])
         except Exception:
             cluster.recorder.record_event("crash", message=traceback.format_exc())
         finally:
@@ -56,11 +58,12 @@ async def _run_cluster(cluster):
 
 async def _inject_faults(cluster):
     options = cluster.options
-    if options.fault:
-        for step in list_named_steps(options.fault):
-            await _run_step(cluster, step)
+    faults = select_faults(options.fault or TOLERATED_GROUPS)
+    if options.duration is None:
+        for fault in faults:
+            await _run_step(cluster, [fault])
         return
-    steps = generate_random_steps(random.Random(options.seed))
+    steps = generate_random_steps(random.Random(options.seed), faults)
     deadline = time.monotonic() + options.duration
     while time.monotonic() < deadline:
         await _run_step(cluster, next(steps))

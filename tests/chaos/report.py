@@ -4,7 +4,7 @@ from collections import Counter
 
 from tests.chaos.checker.latency import select_timed_reads
 
-MAX_PRINTED_VIOLATIONS = 20
+MAX_PRINTED_PER_PROMISE = 5
 
 
 def summarize_history(history):
@@ -28,6 +28,9 @@ def print_report(history, violations):
             f"{slowest.fetch_time_s:.3f} s, plus {slowest.scheduling_delay_s:.3f} s of "
             "scheduling delay"
         )
-    for violation in violations[:MAX_PRINTED_VIOLATIONS]:
-        print(f"VIOLATION {violation}")
+    counts_by_promise = Counter()
+    for violation in violations:
+        counts_by_promise[violation.promise] += 1
+        if counts_by_promise[violation.promise] <= MAX_PRINTED_PER_PROMISE:
+            print(f"VIOLATION {violation}")
     print(f"{len(violations)} violations")

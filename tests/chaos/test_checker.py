@@ -116,7 +116,8 @@ def test_commit_of_a_fenced_attempt(history):
 
 
 @pytest.mark.parametrize(
-    ("error", "expected"), [("unavailable", set()), ("conflict", {Promise.DURABLE_PUBLISH, Promise.LINEARIZABILITY})]
+    ("error", "expected"),
+    [("unavailable", set()), ("conflict", {Promise.DURABLE_PUBLISH, Promise.LINEARIZABILITY})],
 )
 def test_failed_commit_may_take_effect_only_after_a_retryable_error(history, error, expected):
     history.add_draft("third")

@@ -11,6 +11,7 @@ class Promise(enum.StrEnum):
     BOUNDED_FAILOVER = enum.auto()
     BACKPRESSURE = enum.auto()
     LINEARIZABILITY = enum.auto()
+    RECLAMATION = enum.auto()
     VALID_RUN = enum.auto()  # No process crashed, and the history is complete enough to check.
 
 

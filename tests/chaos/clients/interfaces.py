@@ -31,9 +31,12 @@ class GatewayVersion(RecordedVersion):
     def _fetch_sizes(self):
         prefix = f"{self.number}/"
         listing = self._send_request("GET", f"?list-type=2&prefix={prefix}").body
+        entries = ElementTree.fromstring(listing).findall("{*}Contents")
+        if not entries:  # This is how S3 reports a missing prefix. No published version is empty.
+            raise create_error("not_found", f"the prefix {prefix} has no objects")
         return {
             entry.findtext("{*}Key").removeprefix(prefix): int(entry.findtext("{*}Size"))
-            for entry in ElementTree.fromstring(listing).iterfind("{*}Contents")
+            for entry in entries
         }
 
     def _fetch_range(self, key, offset, length):

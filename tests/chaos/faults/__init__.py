@@ -18,17 +18,19 @@ GROUPS = TOLERATED_GROUPS | {"violations": violations.FAULTS}
 FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}
 
 
-def generate_random_steps(generator):
-    """Yields lists of concurrent faults forever. Each fault occurs before any is repeated alone."""
-    faults = [fault for group in TOLERATED_GROUPS.values() for fault in group]
+def select_faults(names):
+    """Returns the faults that `names` selects, directly or by their group."""
+    return [fault for name in names for fault in GROUPS.get(name) or [FAULTS[name]]]
+
+
+def generate_random_steps(generator, faults):
+    """Yields lists of concurrent faults forever, led by each of `faults` in a shuffled order."""
+    groups = [[each for each in group if each in faults] for group in OVERLAPPING_GROUPS.values()]
     while True:
         for fault in generator.sample(faults, len(faults)):
-            other_groups = [group for group in OVERLAPPING_GROUPS.values() if fault not in group]
-            is_scenario = len(other_groups) == len(OVERLAPPING_GROUPS)
-            added_count = 0 if is_scenario else generator.choice([0, 1, 1, 2])
-            yield [fault, *map(generator.choice, generator.sample(other_groups, added_count))]
-
-
-def list_named_steps(names):
-    """Returns a step for each fault that `names` selects, directly or by its group."""
-    return [[fault] for name in names for fault in GROUPS.get(name) or [FAULTS[name]]]
+            can_overlap = any(fault in group for group in groups)
+            other_groups = [
+                group for group in groups if can_overlap and group and fault not in group
+            ]
+            added_groups = [group for group in other_groups if generator.random() < 0.4]
+            yield [fault, *map(generator.choice, added_groups)]

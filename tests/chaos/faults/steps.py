@@ -1,6 +1,5 @@
 """Steps that several directed scenarios share."""
 
-import asyncio
 import contextlib
 import shutil
 import signal
@@ -59,11 +58,10 @@ async def collect_until_removed(cluster, blobs):
     """Shows that collection does remove `blobs` once nothing holds them."""
 
     async def are_blobs_removed():
-        await asyncio.sleep(0.2)
         await cluster.clients[0].collect_garbage()
         return not any(blob.exists() for blob in blobs)
 
-    await wait_until(are_blobs_removed)
+    await wait_until(are_blobs_removed, interval_s=0.2)
 
 
 @contextlib.asynccontextmanager

@@ -1,0 +1,33 @@
+"""The last step of a run, which checks that the faults have leaked no pin and no blob."""
+
+import asyncio
+import contextlib
+
+from tests.chaos.checker.promises import Promise
+from tests.chaos.cluster import wait_until
+
+# docs/versions.md: the pin of a process that opened without its node ends about 10 s after it.
+_CLEANUP_TIMEOUT_S = 60
+
+
+async def remove_all_data(cluster):
+    """Releases and deletes everything through the public interfaces. No worker may be running."""
+    client = cluster.clients[0]
+    for entry in await client.run_command("ls"):
+        for pin in await client.list_pins(entry["dataset"]):
+            await client.release_pin(entry["dataset"], pin)
+        for number in await client.list_versions(entry["dataset"]):
+            await client.delete_version(entry["dataset"], number)
+    for host in (await client.run_command("status"))["awaited_hosts"]:
+        await client.run_command("pin", "release", "--host", host)
+
+    leaked = []
+
+    async def is_empty():
+        await client.collect_garbage()
+        leaked[:] = await client.run_command("pin", "list") + cluster.list_blobs()
+        return not leaked
+
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(wait_until(is_empty, interval_s=0.5), _CLEANUP_TIMEOUT_S)
+    cluster.record_assertion(Promise.RECLAMATION, f"{leaked[:5]} is empty", await is_empty())
