@@ -172,21 +172,25 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "a commit must name one or more writers, each once");
   }
-  // The state is read again after a failure, since a duplicate of the request may have succeeded.
-  for (Status status;;) {
+  // The state is read again after a failed creation, since a duplicate request may have succeeded.
+  for (Status creation;;) {
     const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
     if (!state) co_return std::unexpected(state.error());
     const VersionRecord* version = FindVersionOfAttempt(**state, request.attempt);
-    if (version != nullptr && version->writers_digest != ComputeWritersDigest(request.writers)) {
+    if (version == nullptr) {
+      if (!creation) co_return std::unexpected(creation.error());
+      creation = co_await CreateVersion(**state, request);
+      continue;
+    }
+    if (version->writers_digest != ComputeWritersDigest(request.writers)) {
       co_return MakeError(ErrorCode::kConflict,
                           "draft '{}' was already committed with different writers",
                           version->draft);
     }
-    if (version != nullptr && version->state != VersionState::kCommitting)
+    if (version->state != VersionState::kCommitting)
       co_return EncodeVersion(request.dataset, *version);
+    const Status status = co_await context_.records.RollForward(request.dataset);
     if (!status) co_return std::unexpected(status.error());
-    status = co_await (version == nullptr ? CreateVersion(**state, request)
-                                          : context_.records.RollForward(request.dataset));
   }
 }
 

@@ -136,6 +136,18 @@ TEST(CommitFaultTest, DuplicateOnAnotherNodeAtEveryStepPublishesOnce) {
   }
 }
 
+TEST(CommitFaultTest, SimultaneousDuplicatesBothReturnTheVersion) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    TestCluster cluster(seed);
+    const DraftInfo draft = cluster.PrepareDraft("step");
+    const auto duplicate = cluster.Start(cluster.first.Commit(kDataset, draft.attempt, {"main"}));
+    EXPECT_THAT(cluster.Run(cluster.second.Commit(kDataset, draft.attempt, {"main"})), IsOk())
+        << seed;
+    EXPECT_THAT(cluster.Await(duplicate), IsOk()) << seed;
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(1));
+  }
+}
+
 TEST(CommitFaultTest, AnotherNodeRollsAnInterruptedCommitForward) {
   size_t pending_count = 0;
   for (size_t step = 0;; ++step) {

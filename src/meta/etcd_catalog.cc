@@ -60,6 +60,8 @@ std::string EncodeTransaction(const CatalogTransaction& transaction, Revision re
   for (const KeyRange& range : transaction.deletes) {
     operations.push_back(std::format(R"({{"request_delete_range":{{{}}}}})", EncodeRange(range)));
   }
+  // etcd answers a transaction without operations from the member's local, possibly stale, state.
+  if (operations.empty()) operations.push_back(EncodeRead({.begin = "/"}, 0));
   return std::format(R"({{"compare":{::s},"success":{::s}}})",
                      transaction.conditions | std::views::transform(EncodeCondition), operations);
 }
