@@ -22,11 +22,12 @@ Task<Result<Tier>> WaitForRelease(HoldTable::Hold& hold) {
 
 LocalReader::LocalReader(ReadContext& context)
     : context_(context),
-      read_window_(context.clock,
-                   std::min(context.buffer_limit / 2, context.config.max_inflight_bytes)),
-      prefetch_window_(context.clock,
-                       std::min(context.buffer_limit, context.config.max_inflight_bytes) / 2),
-      prefetch_buffer_(context.clock, context.buffer_limit),
+      window_size_(context.config.max_inflight_bytes / 4,
+                   std::min(context.config.max_inflight_bytes, context.buffer_limit / 2)),
+      read_window_(context.clock, window_size_.size()),
+      prefetch_window_(context.clock, window_size_.size() / 2),
+      prefetch_buffer_(context.clock, context.cache != nullptr ? context.buffer_limit
+                                                               : context.config.max_inflight_bytes),
       holds_(context.clock) {}
 
 Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end) {
@@ -89,14 +90,20 @@ void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
 
 Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription, FairQueue& window) {
   FairQueue::Permit permit;
-  if (const BlockMask missing = subscription.GetMissingBlocks()) {
-    permit = co_await window.Acquire(subscription.urgency(), CountMaskBytes(missing),
-                                     &subscription.demanded());
+  const uint64_t missing_bytes = CountMaskBytes(subscription.GetMissingBlocks());
+  if (missing_bytes > 0) {
+    permit =
+        co_await window.Acquire(subscription.urgency(), missing_bytes, &subscription.demanded());
   }
   if (context_.cache != nullptr && context_.router.IsOwner(subscription.chunk().key)) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
   }
-  co_return co_await subscription.WaitForBlocks();
+  const TimePoint start_time = context_.clock.Now();
+  const Status status = co_await subscription.WaitForBlocks();
+  window_size_.RecordRequest(missing_bytes, context_.clock.Now() - start_time);
+  read_window_.SetCapacity(window_size_.size());
+  prefetch_window_.SetCapacity(window_size_.size() / 2);
+  co_return status;
 }
 
 void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,

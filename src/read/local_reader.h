@@ -1,5 +1,6 @@
 #pragma once
 
+#include "read/adaptive_window.h"
 #include "read/hold_table.h"
 #include "read/read_context.h"
 #include "read/subscription.h"
@@ -33,6 +34,7 @@ class LocalReader {
   bool CopyBlocks(const Subscription& subscription, uint32_t offset, MutableByteView destination);
 
   ReadContext& context_;
+  AdaptiveWindow window_size_;
   FairQueue read_window_;
   FairQueue prefetch_window_;
   FairQueue prefetch_buffer_;
