@@ -14,7 +14,10 @@ constexpr double kAveragingTime = 0.5;
 constexpr double kMinIdleTime = 1.0 / 32;
 
 // The activity of a dataset whose reads have stopped, relative to its decayed read rate.
-constexpr double kIdleActivityFactor = 0.25;
+constexpr double kIdleActivityFactor = 1.0 / 32;
+// The score of a dataset in its first pass, which may never be repeated, relative to its read rate.
+constexpr double kFirstPassFactor = 1.0 / 8;
+constexpr double kMaxFirstPassPriorCount = 0.01;
 // The best stable rank scores this much above the worst. Datasets whose rates differ by less share
 // the cache, and do not displace each other as their rates fluctuate.
 constexpr double kRankSpread = 1;
@@ -189,7 +192,9 @@ double RateRankedPolicy::ComputeScore(const CacheExtent& extent, float read_coun
   // The mean of prior counts is the higher one if the reads cover only part of the dataset.
   const double typical_count = std::max(mean_count, dataset.prior_count.value);
   const double expected_count = std::clamp(typical_count, count - 2, count + 2);
-  return GetActivity(dataset) * expected_count * (1 + (kRankSpread * rank));
+  const bool is_first_pass = dataset.prior_count.value < kMaxFirstPassPriorCount && mean_count < 1;
+  return GetActivity(dataset) * expected_count * (is_first_pass ? kFirstPassFactor : 1) *
+         (1 + (kRankSpread * rank));
 }
 
 }  // namespace tidepool

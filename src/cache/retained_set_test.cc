@@ -109,6 +109,16 @@ TEST_F(RetainedSetTest, ColdRestoreDisplacesOnlyItsOwnSizeAndOnlyForAWhile) {
   EXPECT_EQ(tier_.CountRetained(tokens_), 100);
 }
 
+TEST_F(RetainedSetTest, FirstPassDoesNotDisplaceASlowerJobThatRereads) {
+  const std::vector<Chunk> samples = MakeDataset(2, 1, 80);
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(samples);
+  for (size_t index = 0; index < 390; ++index) {
+    tier_.ReadChunks({tokens_[index]});
+    if (index % 10 == 0) tier_.ReadChunks({samples[index / 10]});
+  }
+  EXPECT_GE(tier_.CountRetained(samples), 75);
+}
+
 TEST_F(RetainedSetTest, OnlyTheNewestCheckpointOfEachDatasetSurvivesAScan) {
   const std::vector<Chunk> older = MakeDataset(2, 1, 8);
   const std::vector<Chunk> newer = MakeDataset(2, 2, 8);
