@@ -1,0 +1,40 @@
+# Mount: page cache, read-ahead and libfuse
+
+The mount serves two patterns that conflict: large sequential reads (`tar`, safetensors) and random
+windows of a few KiB through `np.memmap`. All figures are from a warm 1 GiB object with the page
+cache dropped, on a machine at a load average above 100.
+
+## Kernel read-ahead
+
+The first version raised the mount's `read_ahead_kb` to 4 MiB, on the guess that 128 KiB requests
+limit sequential reads. That was wrong twice. The setting had no effect, because it was written
+before the FUSE handshake and read back as 128 afterwards. And when set by hand, it only did harm
+(median of three):
+
+| Read-ahead | Sequential, MB/s | Mapped 16 KiB windows/s | KiB read for each window |
+|---|---|---|---|
+| **128 KiB (default)** | 582 | 2,724 | 128 |
+| 512 KiB | 523 | 1,417 | 491 |
+| 1 MiB | 462 | 704 | 999 |
+| 4 MiB | 638 | 253 | 3,247 |
+
+The kernel uses the same value for the read-around of a page fault. Commit 499ec0c removes the code.
+On an idle machine a larger value may help sequential reads, but the cost to mappings would remain.
+
+## Page cache or direct I/O
+
+Three alternating runs of 64 MiB reads gave 334, 531 and 504 MB/s through the page cache, and 2,338,
+1,473 and 1,453 MB/s with `O_DIRECT`. The mount process used about 0.5 s of CPU a GiB either way.
+The reader's own CPU time fell from 0.7 s to 0.03 s, so the cost is in the kernel's page cache.
+
+The page cache stays the default. Without it each small read, such as an 8-byte index entry, is a
+round trip to the mount process. The price is 1.96 times rclone's rate on 64 MiB reads, against a
+target of 2. A program that reads large ranges can pass `O_DIRECT` itself.
+
+## libfuse
+
+- `stat(1)` and safetensors hung on the mount while `os.stat` worked. The kernel stack showed a
+  `statx` request without a reply. libfuse 3.18 drops that request if it is built without
+  `HAVE_STATX`, which matches conda-forge's 3.18.2. Version 3.17.4 answers, so it is pinned.
+- SIGTERM did not unmount, because `fuse_set_signal_handlers` skips signals that already have a
+  handler, and the command line installs its own.
