@@ -18,7 +18,7 @@ struct Arguments {
   ReadClusterOptions cluster = {.host_count = 128, .shares_host_memory = true};
   uint64_t data_mib = 512;
   RestoreOptions restore;
-StepOptions steps = {.step_count = 20};
+  StepOptions steps = {.step_count = 20};
   std::vector<double> link_mib_s = {25};
   double source_mib_s = 100;
   double killed_fraction = 0;
@@ -74,19 +74,25 @@ Status SimulateHerd(Arguments arguments) {
   return {};
 }
 
-// Returns `count` chunks that start one block apart, so that the source stays small. All blocks are equal, so the chunks share their checksums.
+// Returns `count` chunks that start one block apart, so that the source stays small. All blocks are
+// equal, so the chunks share their checksums.
 std::vector<ChunkPtr> AddOverlappingChunks(ReadCluster& cluster, size_t count) {
   std::vector<ChunkPtr> chunks;
   while (chunks.size() < count) {
     constexpr uint64_t kBlobSize = 8 * kMiB;
     Chunk chunk = *cluster.AddDataset(kBlobSize).front();
-    for (; chunk.offset + kChunkSize <= kBlobSize && chunks.size() < count; chunk.offset += kBlockSize) { chunks.push_back(MakeChunk(chunk).value()); }
+    for (; chunk.offset + kChunkSize <= kBlobSize && chunks.size() < count;
+         chunk.offset += kBlockSize) {
+      chunks.push_back(MakeChunk(chunk).value());
+    }
   }
   return chunks;
 }
 
-Status SimulatePause(const Arguments& arguments) { ReadCluster cluster(arguments.cluster);
-  const std::vector<ChunkPtr> chunks = AddOverlappingChunks(cluster, 2 * arguments.cluster.host_count);
+Status SimulatePause(const Arguments& arguments) {
+  ReadCluster cluster(arguments.cluster);
+  const std::vector<ChunkPtr> chunks =
+      AddOverlappingChunks(cluster, 2 * arguments.cluster.host_count);
   if (Status status = cluster.simulator().Run(WarmChunks(cluster, chunks)); !status) return status;
 
   const StepOptions& steps = arguments.steps;
@@ -131,9 +137,9 @@ int RunMain(int argument_count, char** argument_values) {
   herd.add_option("--killed", arguments.killed_fraction, "Fraction of nodes killed midway");
   herd.add_option("--paused", arguments.paused_fraction, "Fraction of nodes paused midway");
   CLI::App& pause = *app.add_option_group("pause");
-pause.add_option("--steps", arguments.steps.step_count)->check(CLI::PositiveNumber);
-pause.add_option("--reads-per-step", arguments.steps.reads_per_step)->check(CLI::PositiveNumber);
-CLI11_PARSE(app, argument_count, argument_values);
+  pause.add_option("--steps", arguments.steps.step_count)->check(CLI::PositiveNumber);
+  pause.add_option("--reads-per-step", arguments.steps.reads_per_step)->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argument_count, argument_values);
 
   arguments.cluster.memory_size = memory_mib * kMiB;
   const Status status =

@@ -16,7 +16,7 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
       config_(std::move(config)),
       environment_(std::move(environment)),
       manifest_cache_(config_.manifest_cache),
-      rpc_(runtime, environment_.security),
+      rpc_(runtime, environment_.security, {.max_connection_count = config_.read.max_connections}),
       meta_(runtime, rpc_,
             {.metadata = config_.metadata,
              .node = config_.GetNodeAddress(),

@@ -15,7 +15,8 @@ NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
       index_(index),
       cache_(runtime, context.config.cache,
              {.arena = context.arena, .index = index, .role = context.config.role}),
-      rpc_(runtime, context.security),
+      rpc_(runtime, context.security,
+           {.max_connection_count = context.config.read.max_connections}),
       peer_server_(runtime),
       local_server_(runtime) {}
 

@@ -22,17 +22,14 @@ Task<Result<Tier>> WaitForRelease(HoldTable::Hold& hold) {
 
 LocalReader::LocalReader(ReadContext& context)
     : context_(context),
-      window_size_(context.config.max_inflight_bytes / 4,
-                   std::min(context.config.max_inflight_bytes, context.buffer_limit / 2)),
-      read_window_(context.clock, window_size_.size()),
-      prefetch_window_(context.clock, window_size_.size() / 2),
+      window_(context.clock, context.config.max_inflight_bytes, context.buffer_limit),
       prefetch_buffer_(context.clock, context.cache != nullptr ? context.buffer_limit
                                                                : context.config.max_inflight_bytes),
       holds_(context.clock) {}
 
 Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end) {
   const TimePoint start_time = context_.clock.Now();
-  const Status status = co_await FetchWithinWindow(subscription, read_window_);
+  const Status status = co_await FetchWithinWindow(subscription);
   RecordRead(subscription.chunk().key, subscription.blocks());
   if (status) RecordDelivery(subscription, begin, end, start_time);
   co_return status;
@@ -74,7 +71,7 @@ Task<Result<Tier>> LocalReader::FillHold(HoldTable::Hold& hold, ChunkPtr chunk, 
   hold.permit = co_await prefetch_buffer_.Acquire(urgency, CountMaskBytes(blocks));
   Subscription subscription(context_, std::move(chunk), blocks, kReaderLevel, urgency);
   hold.transfer = subscription.transfer();
-  const Status status = co_await FetchWithinWindow(subscription, prefetch_window_);
+  const Status status = co_await FetchWithinWindow(subscription);
   co_return status.transform([&] { return subscription.GetSlowestTier(); });
 }
 
@@ -88,21 +85,18 @@ void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
   holds_.RecordRead(key, blocks);
 }
 
-Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription, FairQueue& window) {
-  FairQueue::Permit permit;
+Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   const uint64_t missing_bytes = CountMaskBytes(subscription.GetMissingBlocks());
+  std::optional<ReadWindow::Slot> slot;
   if (missing_bytes > 0) {
-    permit =
-        co_await window.Acquire(subscription.urgency(), missing_bytes, &subscription.demanded());
+    slot = co_await window_.AcquireSlot(subscription.urgency(), missing_bytes,
+                                        subscription.demanded());
   }
   if (context_.cache != nullptr && context_.router.IsOwner(subscription.chunk().key)) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
   }
-  const TimePoint start_time = context_.clock.Now();
   const Status status = co_await subscription.WaitForBlocks();
-  window_size_.RecordRequest(missing_bytes, context_.clock.Now() - start_time);
-  read_window_.SetCapacity(window_size_.size());
-  prefetch_window_.SetCapacity(window_size_.size() / 2);
+  if (slot) window_.RecordCompletion(*slot);
   co_return status;
 }
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "read/adaptive_window.h"
 #include "read/hold_table.h"
 #include "read/read_context.h"
+#include "read/read_window.h"
 #include "read/subscription.h"
 
 namespace tidepool {
 
-// Runs the reads and prefetches that originate on this host, each kind within a window of bytes.
-// Requests of peers never enter these windows, so a full window cannot deadlock two hosts.
+// Runs the reads and prefetches that originate on this host, within a window of bytes. Requests of
+// peers never enter it, so a full window cannot deadlock two hosts.
 class LocalReader {
  public:
   explicit LocalReader(ReadContext& context);
@@ -27,16 +27,14 @@ class LocalReader {
 
  private:
   Task<Result<Tier>> FillHold(HoldTable::Hold& hold, ChunkPtr chunk, Urgency urgency);
-  Task<Status> FetchWithinWindow(Subscription& subscription, FairQueue& window);
+  Task<Status> FetchWithinWindow(Subscription& subscription);
   void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
                       TimePoint start_time);
   // Returns false if a block is no longer in the shared memory of the host's node.
   bool CopyBlocks(const Subscription& subscription, uint32_t offset, MutableByteView destination);
 
   ReadContext& context_;
-  AdaptiveWindow window_size_;
-  FairQueue read_window_;
-  FairQueue prefetch_window_;
+  ReadWindow window_;
   FairQueue prefetch_buffer_;
   HoldTable holds_;
 };

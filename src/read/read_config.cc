@@ -22,6 +22,7 @@ ReadEngineConfig ParseReadEngineConfig(ConfigTable& table) {
     table.Reject("max_inflight_bytes", "must be at least 1 MiB");
   }
   config.peer_bandwidth = table.GetRate("peer_bandwidth", config.peer_bandwidth);
+  config.max_connections = table.GetInteger("max_connections", config.max_connections, 16);
   return config;
 }
 

@@ -33,10 +33,12 @@ struct ReadEngineConfig {
   // Hedged bytes as a fraction of requested bytes.
   double hedge_budget = 0.05;
   RelayMode relay = RelayMode::kTree;
-  // Bytes that the reads of local processes fetch concurrently.
+  // The most bytes that the local reads of one job fetch concurrently.
   uint64_t max_inflight_bytes = uint64_t{64} << 20;
   // Bytes per second sent to other hosts; 0 is unlimited.
   double peer_bandwidth = 0;
+  // Above this many outgoing connections, idle ones are closed.
+  size_t max_connections = 8192;
 };
 
 ReadEngineConfig ParseReadEngineConfig(ConfigTable& table);

@@ -135,6 +135,18 @@ TEST_P(ReadEngineTest, DemandReadRaisesThePrefetchThatItJoins) {
   EXPECT_LT(MeasureDuration(cluster_->Read(GetReader(), chunks_[14])), 1500ms);
 }
 
+TEST_P(ReadEngineTest, JobThatWaitsForTheSourceDoesNotDelayAnotherJobsHits) {
+  StartCluster(64 * kMiB, {.source_limits = {.read_rate = kMiB}});
+  const std::vector<ChunkPtr> cached = cluster_->AddDataset(2 * kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, cached));
+  faults_.Spawn([&]() -> Task<> { std::ignore = co_await ReadAllChunks(GetReader(), 64); });
+  cluster_->simulator().RunFor(1s);
+  for (const ChunkPtr& chunk : cached) {
+    EXPECT_LT(MeasureDuration(cluster_->Read(GetReader(), chunk, 0, kChunkSize, {.job_id = 2})),
+              20ms);
+  }
+}
+
 TEST_P(ReadEngineTest, WarmAndFillLoadTheOwners) {
   StartCluster(2 * kMiB);
   ReadEngine& engine = GetReader().client->engine;

@@ -18,7 +18,6 @@ constexpr Duration kMaxTimerLateness = 2ms;
 constexpr Duration kMaxGracePeriod = 50ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
-constexpr Duration kAlternateHopTime = 200ms;
 constexpr size_t kMaxRedirectHopCount = 2;
 
 // Converts the tier that a server reports to the tier as seen from this host.
@@ -304,8 +303,9 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
                                   {"no_progress_ms", (now - progress_time) / 1ms},
                                   {"skips_to_source", now >= deadlines.source}});
   // A node that answers, but whose upstream makes no progress, still serves its hits.
-  if (now - stall_start >= kMinHedgeDelay)
+  if (now - stall_start >= kMinHedgeDelay) {
     RecordStall(latest, stall_start, now >= deadlines.failover);
+  }
   has_timed_out_ = now >= deadlines.source;
   if (has_timed_out_) {
     StartSourceAttempt();
