@@ -117,7 +117,10 @@ void UpstreamFetch::Finish(Status status) {
   for (Attempt& attempt : attempts_) {
     if (attempt.request && attempt.is_stalled) {
       attempt.request->SampleConnection();
-      const Duration stall = context_.clock.Now() - attempt.request->GetStallStartTime();
+      const TimePoint now = context_.clock.Now();
+      const Duration stall = now - attempt.request->GetStallStartTime();
+      // Without the attempts that lose, the samples would hide a common long tail.
+      context_.hedge_policy.RecordLatency(attempt.hop.kind, std::max(stall, kMinHedgeDelay), now);
       if (stall >= kMinHedgeDelay) context_.peer_health.Suspect(attempt.hop.address);
     }
     attempt.request.reset();
