@@ -1,0 +1,69 @@
+# Eviction
+
+## Problem
+
+An epoch is larger than the cache. LRU then gets no hits, and S3-FIFO gets its hits in one stretch of
+the epoch, so the source sees all of the traffic for the rest of it. A trace model had shown that
+ranking by a dataset's read rate and then by a stable hash is optimal for scans, but trails S3-FIFO
+on Zipf 0.9 (75.0% against 78.2%). The policy has to do both without hints.
+
+The trace figures below are hit percentages from `eviction_traces`, with 20,000 chunks a dataset and
+a cache of 30%.
+
+## Telling scans from skewed reads
+
+| Attempt | Zipf 0.9 | Scan with a few hot chunks | Scan after interrupted epochs |
+|---|--:|--:|--:|
+| S3-FIFO, for reference | 77.9 | 58.2 | 16.5 |
+| 1. Skewed if the counts vary; shrink each count one read toward the mean | 77.5 | 52.9 | not run |
+| 2. The same, ranking skewed datasets by the plain count | 78.3 | 52.9 | not run |
+| 3. Exclude outliers from the variance | 78.3 | 64.6 | 21.3 |
+| 4. Skewed if a hit has a higher count than a random resident | 78.3 | 57.0 | 29.8 |
+| 5. The same, and misses decay the evidence (chosen) | 78.3 | 64.1 | 29.8 |
+
+Ranking by count thrashes on a scan: the chunk that was just read has the highest count and the most
+distant next read. So everything depends on not mistaking a scan for skew.
+
+I assumed that unequal counts mean skew. They do not: a job that restarts mid-epoch leaves unequal
+counts that predict nothing, and attempt 3 lost a third of its hits there. Attempt 4 measures the
+prediction directly. It had a stable wrong state, in which a misjudged scan gets no hits and so no
+evidence; attempt 5 removes it.
+
+Count half-lives of 6, 12, 24 and 48 cache sizes gave 74.5, 73.6, 72.8 and 72.4 after the popular
+chunks change, and 57.2, 58.4, 58.8 and 59.0 on steady Zipf with a 5% cache. I kept 12. Those runs
+judged a candidate by its count before the current read; including that read gave 74.4 at 12.
+S3-FIFO remains about one point ahead while the ranks change.
+
+## The regional tier
+
+The first plan was a flag in each request that says whether the host retains the chunk. I rejected it
+on paper: while hosts fill, they accept everything and evict most of it later, so the flag is wrong
+for much of the first epoch, and the regional tier needs a second epoch to converge. Ranking in the
+opposite hash order needs no message and converges in one.
+
+Both tiers still kept a restored checkpoint. A regional node now predicts from the member list which
+ranks the hosts keep, and evicts for those only after a second miss.
+
+## A one-time scan beside another job
+
+In `shared_cache` on 8 hosts, the scan's reads per byte exceed those of the other job's least popular
+ranges, so it displaced them: that job read 455 MiB from the saturated source. This is right for the
+hit ratio only if the scan repeats. Scoring a first pass at an eighth cut it to 6 MiB (one run each).
+It costs one point where the scan does repeat: 41.8 to 40.8 on scan plus Zipf.
+
+## Buffers decide the scenario
+
+On traces the policy is within 0.1 point of the optimum, but `cyclic_scan` read 1.18 times its bound
+from the source. Logging each node's buffer peak showed why: a host retains its capacity minus its
+largest buffer use of the epoch. Single runs on 6 or 8 hosts:
+
+| Change | Source bytes / bound |
+|---|--:|
+| Withhold the peak plus a sixteenth of memory | 1.184 |
+| Withhold the larger of the two | 1.162 |
+| Read-ahead limited to 4 MiB instead of 32 MiB | 1.072 |
+| Buffers no longer escape to the heap (see [cache-memory.md](cache-memory.md)) | 1.094 |
+
+I first suspected partly received chunks, which both the owner and the reader pin. The cause was
+read-ahead: a reader that consumed 16 MiB/s had peaks of 20 to 25 MiB. The client now limits the
+window to 250 ms of the reader's rate.
