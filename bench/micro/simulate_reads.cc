@@ -21,6 +21,7 @@ struct Arguments {
   StepOptions steps = {.step_count = 20};
   std::vector<double> link_mib_s = {25};
   double source_mib_s = 100;
+  double slow_fraction = 0;
   double killed_fraction = 0;
   double paused_fraction = 0;
 };
@@ -52,6 +53,8 @@ Status SimulateHerd(Arguments arguments) {
   TaskGroup faults;
   for (ClusterMachine& host : cluster.hosts()) {
     const double draw = std::uniform_real_distribution()(cluster.simulator().random());
+    TokenBucket& uplink = host.machine.link().uplink;
+    if (draw < arguments.slow_fraction) uplink.set_rate(uplink.rate() / 3);
     if (draw < arguments.killed_fraction) {
       faults.Spawn(KillNode(cluster, host, fault_time));
     } else if (1 - draw < arguments.paused_fraction) {
@@ -134,6 +137,8 @@ int RunMain(int argument_count, char** argument_values) {
   herd.add_option("--source-mib-s", arguments.source_mib_s)->check(CLI::PositiveNumber);
   herd.add_option("--slices", arguments.restore.slice_count)->check(CLI::PositiveNumber);
   herd.add_option("--concurrency", arguments.restore.concurrency, "Chunks in flight on each host");
+  herd.add_option("--slow", arguments.slow_fraction,
+                  "Fraction of hosts with a third of the uplink");
   herd.add_option("--killed", arguments.killed_fraction, "Fraction of nodes killed midway");
   herd.add_option("--paused", arguments.paused_fraction, "Fraction of nodes paused midway");
   CLI::App& pause = *app.add_option_group("pause");
