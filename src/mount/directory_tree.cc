@@ -33,7 +33,7 @@ Result<FileAttributes> GetFileAttributes(const Version& version, std::string_vie
 DirectoryCursor::DirectoryCursor(Version version, std::string_view path)
     : version_(std::move(version)), prefix_(path.empty() ? "" : std::string(path) + '/') {}
 
-Result<const DirectoryEntry*> DirectoryCursor::GetEntry(uint64_t index) {
+Result<const TreeEntry*> DirectoryCursor::GetEntry(uint64_t index) {
   if (index < first_index_) {
     entries_.clear();
     first_index_ = 0;
@@ -51,7 +51,7 @@ Status DirectoryCursor::LoadNextPage() {
       {.prefix = prefix_, .start_after = next_start_after_.value_or(""), .delimiter = "/"});
   if (!page) return std::unexpected(page.error());
 
-  std::vector<DirectoryEntry> entries;
+  std::vector<TreeEntry> entries;
   for (const ObjectInfo& object : page->objects) {
     if (object.key == prefix_ && object.size == 0) continue;  // An S3 directory marker.
     const Result<bool> is_hidden = IsHiddenByDirectory(object.key, *page);
@@ -66,7 +66,7 @@ Status DirectoryCursor::LoadNextPage() {
     entries.push_back(
         {.path = prefix.substr(0, prefix.size() - 1), .attributes = {.is_directory = true}});
   }
-  std::erase_if(entries, [this](const DirectoryEntry& entry) {
+  std::erase_if(entries, [this](const TreeEntry& entry) {
     if (IsValidFileName(GetName(entry))) return false;
     LogWarning("entry is omitted because it is not a valid file name", {{"path", entry.path}});
     return true;

@@ -19,7 +19,7 @@ struct FileAttributes {
   uint64_t size = 0;
 };
 
-struct DirectoryEntry {
+struct TreeEntry {
   std::string path;
   FileAttributes attributes;
 };
@@ -34,10 +34,10 @@ class DirectoryCursor {
 
   // Returns the entry at `index`, or null after the last one. It is valid until the next call.
   // An index before the current page restarts the listing.
-  Result<const DirectoryEntry*> GetEntry(uint64_t index);
+  Result<const TreeEntry*> GetEntry(uint64_t index);
 
   // Returns the last component of `entry.path`, terminated by NUL.
-  [[nodiscard]] const char* GetName(const DirectoryEntry& entry) const {
+  [[nodiscard]] const char* GetName(const TreeEntry& entry) const {
     return &entry.path[prefix_.size()];
   }
 
@@ -48,8 +48,8 @@ class DirectoryCursor {
 
   Version version_;
   std::string prefix_;
-  std::vector<DirectoryEntry> entries_;  // The current page.
-  uint64_t first_index_ = 0;             // The index of entries_[0].
+  std::vector<TreeEntry> entries_;  // The current page.
+  uint64_t first_index_ = 0;        // The index of entries_[0].
   std::optional<std::string> next_start_after_ = "";
 };
 

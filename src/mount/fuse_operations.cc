@@ -108,7 +108,7 @@ int ReadDirectory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off
   }
   DirectoryCursor& cursor = *GetCursor(file);
   for (;; ++offset) {
-    const Result<const DirectoryEntry*> entry =
+    const Result<const TreeEntry*> entry =
         cursor.GetEntry(static_cast<uint64_t>(offset) - kDotEntryNames.size());
     if (!entry) return ReportError(path, entry.error());
     if (*entry == nullptr) return 0;
