@@ -11,7 +11,7 @@ dependencies:
   - pkg-config>=0.29
   - libboost-headers=1.91.*
   - openssl=3.6.*
-  - aws-crt-cpp>=0.30
+  - aws-crt-cpp=0.40.* # The version that pyarrow needs, so adding the test packages keeps it.
   - libcurl>=8
   - flatbuffers>=24
   - xxhash=0.8.*

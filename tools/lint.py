@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,19 @@ def make_lint_commands(files: list[str], build_directory: Path) -> list[Command]
     ]
 
 
+def check_unique_type_names() -> bool:
+    """Returns whether no two headers define one type name, which the linker would merge."""
+    definition = re.compile(r"^(?:struct|class|enum class) (\w+)(?: final)? [:{]", re.MULTILINE)
+    headers: dict[str, set[str]] = {}
+    for header in list_files([ROOT / "src/*.h", ROOT / "include/*.h"]):
+        for name in definition.findall((ROOT / header).read_text()):
+            headers.setdefault(name, set()).add(header)
+    duplicates = {name: paths for name, paths in headers.items() if len(paths) > 1}
+    for name, paths in duplicates.items():
+        print(f"error: tidepool::{name} is defined in {' and '.join(sorted(paths))}")
+    return not duplicates
+
+
 def run_command(command: Command) -> bool:
     """Returns whether `command` succeeded, and prints its output if it did not."""
     result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
@@ -79,7 +93,7 @@ def main() -> int:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         failure_count = list(executor.map(run_command, commands)).count(False)
     print(f"{len(files)} files, {failure_count} of {len(commands)} commands failed")
-    return 1 if failure_count else 0
+    return 0 if (arguments.format or check_unique_type_names()) and failure_count == 0 else 1
 
 
 if __name__ == "__main__":

@@ -117,7 +117,7 @@ void AddJsonFlag(CLI::App& command, bool& is_json) {
 bool IsInterrupted() { return is_interrupted; }
 
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
-                           std::function<Status(const ClientContext&)> action,
+                           std::function<Status(const CommandContext&)> action,
                            ClientOptions options) {
   struct Arguments {
     ClientOptions options;
@@ -148,8 +148,8 @@ Result<DatasetPath> ParseVersionArgument(std::string_view text) {
                    "{:?} names a key, but this command applies to a whole version", text);
 }
 
-Status RunWithVersion(const ClientContext& context, const std::string& path, const std::string& pin,
-                      const VersionAction& action) {
+Status RunWithVersion(const CommandContext& context, const std::string& path,
+                      const std::string& pin, const VersionAction& action) {
   const Result<DatasetPath> parts = ParseDatasetPath(path);
   if (!parts) return std::unexpected(parts.error());
   if (!pin.empty()) {
@@ -166,7 +166,7 @@ CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string desc
   auto pin = std::make_shared<std::string>();
   CLI::App& command = AddClientCommand(
       parent, std::move(name), std::move(description),
-      [path, pin, action = std::move(action)](const ClientContext& context) {
+      [path, pin, action = std::move(action)](const CommandContext& context) {
         return RunWithVersion(context, *path, *pin, action);
       },
       std::move(options));

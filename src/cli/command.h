@@ -32,14 +32,14 @@ CLI::Validator MakeValidator(Parser parse) {
 // Returns whether a client command has received SIGINT or SIGTERM.
 bool IsInterrupted();
 
-struct ClientContext {
+struct CommandContext {
   Client client;  // Its blocking calls fail with kCancelled once IsInterrupted().
   bool is_json = false;
 };
 
 // Adds a subcommand that has --config and --json, and runs `action` with a client of that cluster.
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
-                           std::function<Status(const ClientContext&)> action,
+                           std::function<Status(const CommandContext&)> action,
                            ClientOptions options = {});
 
 // Parses "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
@@ -55,8 +55,8 @@ using VersionAction = std::function<Status(const VersionContext&)>;
 
 // Pins the version of `path`, a "DATASET[@VERSION][/KEY]", while `action` runs. A non-empty `pin`
 // selects the version of that existing named pin.
-Status RunWithVersion(const ClientContext& context, const std::string& path, const std::string& pin,
-                      const VersionAction& action);
+Status RunWithVersion(const CommandContext& context, const std::string& path,
+                      const std::string& pin, const VersionAction& action);
 
 // Like AddClientCommand, with the arguments of RunWithVersion.
 CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,

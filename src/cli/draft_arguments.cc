@@ -15,7 +15,7 @@ auto RunWithStatusLine(Function finish) {
   return finish();
 }
 
-Status FinishWriter(const ClientContext& context, const DraftArguments& arguments, Draft& draft) {
+Status FinishWriter(const CommandContext& context, const DraftArguments& arguments, Draft& draft) {
   return RunWithStatusLine([&] { return draft.Finish(); }).transform([&] {
     const std::string& writer = arguments.options.writer;
     PrintResult(context.is_json,
@@ -24,7 +24,7 @@ Status FinishWriter(const ClientContext& context, const DraftArguments& argument
   });
 }
 
-Status CommitDraft(const ClientContext& context, const DraftArguments& arguments, Draft& draft) {
+Status CommitDraft(const CommandContext& context, const DraftArguments& arguments, Draft& draft) {
   return RunWithStatusLine([&] { return draft.Commit(arguments.committed_writers); })
       .transform([&](const VersionInfo& version) {
         PrintResult(context.is_json, version,
@@ -76,7 +76,7 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
   for (CLI::Option* option : {attempt, writer, no_commit, commit}) option->group("MANY WRITERS");
 }
 
-Status PublishDraft(const ClientContext& context, const DraftArguments& arguments,
+Status PublishDraft(const CommandContext& context, const DraftArguments& arguments,
                     const std::function<Status(Draft&)>& write_objects) {
   PublishOptions options = arguments.options;
   const bool is_shared = !options.attempt_token.empty();

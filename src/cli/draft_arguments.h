@@ -23,7 +23,7 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments);
 
 // Opens a draft, fills it with `write_objects`, commits it and prints the result. After a failure,
 // a draft that has no other writers is aborted.
-Status PublishDraft(const ClientContext& context, const DraftArguments& arguments,
+Status PublishDraft(const CommandContext& context, const DraftArguments& arguments,
                     const std::function<Status(Draft&)>& write_objects);
 
 }  // namespace tidepool

@@ -52,7 +52,7 @@ void AddImportCommand(CLI::App& app) {
   auto arguments = std::make_shared<ImportArguments>();
   CLI::App& command = AddClientCommand(
       app, "import", "Adopt an S3 prefix or a shared directory as a new version",
-      [arguments](const ClientContext& context) {
+      [arguments](const CommandContext& context) {
         return PublishDraft(context, arguments->draft,
                             [&](Draft& draft) { return ImportLocation(draft, *arguments); });
       });

@@ -9,7 +9,7 @@
 namespace tidepool {
 namespace {
 
-Status RunDelete(const ClientContext& context, const std::string& text) {
+Status RunDelete(const CommandContext& context, const std::string& text) {
   const Result<DatasetPath> path = ParseVersionArgument(text);
   if (!path) return std::unexpected(path.error());
   if (path->version == kLatestVersion) {
@@ -34,7 +34,7 @@ Result<uint64_t> ParseRetainCount(const std::string& text) {
                    "--keep is {:?}, expected a positive number or \"all\"", text);
 }
 
-Status RunRetention(const ClientContext& context, const std::string& dataset,
+Status RunRetention(const CommandContext& context, const std::string& dataset,
                     const std::string& keep) {
   const Result<uint64_t> count = ParseRetainCount(keep);
   if (!count) return std::unexpected(count.error());
@@ -46,7 +46,7 @@ Status RunRetention(const ClientContext& context, const std::string& dataset,
   });
 }
 
-Status RunCollection(const ClientContext& context, bool is_dry_run) {
+Status RunCollection(const CommandContext& context, bool is_dry_run) {
   return context.client.CollectGarbage(is_dry_run).transform([&](const CollectionReport& report) {
     PrintResult(context.is_json,
                 {{"is_dry_run", is_dry_run},
@@ -61,7 +61,7 @@ Status RunCollection(const ClientContext& context, bool is_dry_run) {
   });
 }
 
-Status RunRecover(const ClientContext& context) {
+Status RunRecover(const CommandContext& context) {
   return context.client.Recover().transform([&](const RecoveryReport& report) {
     PrintResult(context.is_json,
                 {{"dataset_count", report.dataset_count},
@@ -77,7 +77,7 @@ void AddDeleteCommand(CLI::App& app) {
   auto path = std::make_shared<std::string>();
   CLI::App& command =
       AddClientCommand(app, "delete", "Delete a version",
-                       [path](const ClientContext& context) { return RunDelete(context, *path); });
+                       [path](const CommandContext& context) { return RunDelete(context, *path); });
   command.add_option("VERSION", *path, "DATASET@NUMBER")->required();
   command.group(kVersionGroup)
       ->footer(
@@ -90,7 +90,7 @@ void AddRetentionCommand(CLI::App& app) {
   auto keep = std::make_shared<std::string>();
   CLI::App& command =
       AddClientCommand(app, "retention", "Keep only the newest versions of a dataset",
-                       [dataset, keep](const ClientContext& context) {
+                       [dataset, keep](const CommandContext& context) {
                          return RunRetention(context, *dataset, *keep);
                        });
   command.add_option("DATASET", *dataset, "The dataset's name")->required();
@@ -107,7 +107,7 @@ void AddCollectionCommand(CLI::App& app) {
   auto is_dry_run = std::make_shared<bool>();
   CLI::App& command = AddClientCommand(
       app, "gc", "Free the bytes of deleted versions and abandoned drafts",
-      [is_dry_run](const ClientContext& context) { return RunCollection(context, *is_dry_run); });
+      [is_dry_run](const CommandContext& context) { return RunCollection(context, *is_dry_run); });
   command.add_flag("--dry-run", *is_dry_run, "Report what would be freed, and change nothing");
   command.group(kVersionGroup)->footer("The metadata service also collects in the background.");
 }

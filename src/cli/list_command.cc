@@ -15,7 +15,7 @@ struct ListArguments {
   bool lists_versions = false;
 };
 
-Status ListDatasets(const ClientContext& context) {
+Status ListDatasets(const CommandContext& context) {
   return context.client.ListDatasets().transform([&](const std::vector<DatasetInfo>& datasets) {
     if (context.is_json) return PrintJson(datasets);
     Table table = {{"DATASET", "LATEST", "VERSIONS", "RETENTION"}};
@@ -29,7 +29,7 @@ Status ListDatasets(const ClientContext& context) {
   });
 }
 
-Status ListVersions(const ClientContext& context, const std::string& path) {
+Status ListVersions(const CommandContext& context, const std::string& path) {
   return ParseDatasetPath(path)
       .and_then(
           [&](const DatasetPath& parts) { return context.client.ListVersions(parts.dataset); })
@@ -72,7 +72,7 @@ Status ListObjects(const VersionContext& context, const std::string& delimiter) 
   return context.is_json ? printer.Finish() : Status();
 }
 
-Status RunList(const ClientContext& context, const ListArguments& arguments) {
+Status RunList(const CommandContext& context, const ListArguments& arguments) {
   if (arguments.path.empty()) return ListDatasets(context);
   if (arguments.lists_versions) return ListVersions(context, arguments.path);
   return RunWithVersion(context, arguments.path, arguments.pin,
@@ -85,7 +85,7 @@ void AddListCommand(CLI::App& app) {
   auto arguments = std::make_shared<ListArguments>();
   CLI::App& command = AddClientCommand(
       app, "ls", "List datasets, versions or objects",
-      [arguments](const ClientContext& context) { return RunList(context, *arguments); });
+      [arguments](const CommandContext& context) { return RunList(context, *arguments); });
   CLI::Option* path = command.add_option("PATH", arguments->path, "DATASET[@VERSION][/KEY_PREFIX]");
   command.add_flag("--versions", arguments->lists_versions, "List the dataset's versions")
       ->needs(path);

@@ -35,7 +35,7 @@ Status MountVersion(const VersionContext& context, MountOptions options) {
   return RunMount(context.version, options);
 }
 
-Status RunMountCommand(const ClientContext& context, const MountArguments& arguments) {
+Status RunMountCommand(const CommandContext& context, const MountArguments& arguments) {
   return ParseVersionArgument(arguments.path).and_then([&](const DatasetPath&) {
     return RunWithVersion(context, arguments.path, arguments.pin,
                           std::bind_back(MountVersion, arguments.options));
@@ -48,7 +48,7 @@ void AddMountCommand(CLI::App& app) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App& command = AddClientCommand(
       app, "mount", "Mount a version as a read-only file system",
-      [arguments](const ClientContext& context) { return RunMountCommand(context, *arguments); });
+      [arguments](const CommandContext& context) { return RunMountCommand(context, *arguments); });
   command.group(kDataGroup);
   command.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
   command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")

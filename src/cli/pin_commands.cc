@@ -14,7 +14,7 @@ struct PinArguments {
   bool only_stale = false;
 };
 
-Status CreatePin(const ClientContext& context, const PinArguments& arguments) {
+Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
   return ParseVersionArgument(arguments.path)
       .and_then([&](const DatasetPath& path) {
         return context.client.CreatePin(path.dataset, path.version, arguments.name);
@@ -25,7 +25,7 @@ Status CreatePin(const ClientContext& context, const PinArguments& arguments) {
       });
 }
 
-Status ListPins(const ClientContext& context, const PinArguments& arguments) {
+Status ListPins(const CommandContext& context, const PinArguments& arguments) {
   return context.client.ListPins(arguments.path).transform([&](std::vector<PinInfo> pins) {
     if (arguments.only_stale) std::erase_if(pins, std::not_fn(&PinInfo::is_stale));
     if (context.is_json) return PrintJson(pins);
@@ -40,7 +40,7 @@ Status ListPins(const ClientContext& context, const PinArguments& arguments) {
   });
 }
 
-Status ReleasePins(const ClientContext& context, const PinArguments& arguments) {
+Status ReleasePins(const CommandContext& context, const PinArguments& arguments) {
   if (!arguments.host.empty()) {
     return context.client.ReleaseHost(arguments.host).transform([&] {
       PrintResult(context.is_json, {{"host", arguments.host}},
@@ -61,7 +61,7 @@ Status ReleasePins(const ClientContext& context, const PinArguments& arguments) 
 void AddPinCommands(CLI::App& app) {
   auto arguments = std::make_shared<PinArguments>();
   const auto bind_arguments = [&](auto run) {
-    return [arguments, run](const ClientContext& context) { return run(context, *arguments); };
+    return [arguments, run](const CommandContext& context) { return run(context, *arguments); };
   };
   CLI::App& pin = *app.add_subcommand("pin", "Create, list and release pins");
   pin.require_subcommand(1)->footer(

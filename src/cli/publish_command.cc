@@ -29,7 +29,7 @@ void AddPublishCommand(CLI::App& app) {
   auto arguments = std::make_shared<PublishArguments>();
   CLI::App& command = AddClientCommand(
       app, "publish", "Publish a directory as a new version of a dataset",
-      [arguments](const ClientContext& context) {
+      [arguments](const CommandContext& context) {
         return PublishDraft(context, arguments->draft,
                             [&](Draft& draft) { return WriteObjects(draft, *arguments); });
       });

@@ -36,7 +36,7 @@ void PrintStatus(const ClusterStatus& status) {
   PrintNodes(status.nodes);
 }
 
-Status RunStatus(const ClientContext& context) {
+Status RunStatus(const CommandContext& context) {
   const Result<ClusterStatus> status = context.client.GetClusterStatus();
   if (!status) return std::unexpected(status.error());
   if (context.is_json) {

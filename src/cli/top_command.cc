@@ -109,7 +109,7 @@ bool SleepUnlessInterrupted(Duration duration) {
   return !IsInterrupted();
 }
 
-Status RunTop(const ClientContext& context, const TopArguments& arguments) {
+Status RunTop(const CommandContext& context, const TopArguments& arguments) {
   const bool is_live = !arguments.prints_once && !context.is_json && isatty(STDOUT_FILENO) != 0;
   do {
     const Result<ClusterStatus> status = context.client.GetClusterStatus();
@@ -132,7 +132,7 @@ void AddTopCommand(CLI::App& app) {
   auto arguments = std::make_shared<TopArguments>();
   CLI::App& command = AddClientCommand(
       app, "top", "Show live throughput and which host or tier delays reads",
-      [arguments](const ClientContext& context) { return RunTop(context, *arguments); });
+      [arguments](const CommandContext& context) { return RunTop(context, *arguments); });
   command.add_flag("--once", arguments->prints_once,
                    "Print one report, as with --json or without a terminal");
   command.add_option("--interval", arguments->interval, "The time between refreshes")

@@ -34,8 +34,8 @@ def test_commands_find_the_default_cluster_without_flags(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     monkeypatch.delenv("TIDEPOOL_CONFIG", raising=False)
     assert "tidepool up" in run_tidepool("status", exit_code=3).stderr
-    run_tidepool("up", "--hosts", "1", "--memory", "64MB", "--flash", "0")
     try:
+        run_tidepool("up", "--hosts", "1", "--memory", "64MB", "--flash", "0")
         assert b"2 of 2 alive" in run_tidepool("status").stdout
     finally:
         run_tidepool("down")
