@@ -17,6 +17,8 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kHeartbeatTimeout = 3 * kHeartbeatInterval;
 constexpr Duration kMinHeartbeatInterval = 100ms;
 constexpr Duration kHeartbeatRetryDelay = 250ms;
+constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
+constexpr Duration kMaxHeartbeatRetryDelay = 2s;
 constexpr Duration kMemberFetchTimeout = 10s;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kPinSynchronizationInterval = 10s;
@@ -27,6 +29,7 @@ class HostAgentImpl final : public HostAgent {
  public:
   HostAgentImpl(Runtime& runtime, RpcClient& rpc, HostAgentOptions options)
       : clock_(runtime.clock()),
+        random_(runtime.random()),
         rpc_(rpc),
         options_(std::move(options)),
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
@@ -185,8 +188,17 @@ class HostAgentImpl final : public HostAgent {
         rpc_.Disconnect(address);
       }
       list_number = result.value_or(0);
-      co_await clock_.SleepUntil(start + (result ? kMinHeartbeatInterval : kHeartbeatRetryDelay));
+      co_await clock_.SleepUntil(result ? start + kMinHeartbeatInterval
+                                        : clock_.Now() + DrawRetryDelay());
     }
+  }
+
+  // Every node reconnects to a failed metadata node, so the delay grows with their number.
+  Duration DrawRetryDelay() {
+    const Duration delay =
+        std::clamp<Duration>(kHeartbeatRetryDelayPerMember * members_.list()->members.size(),
+                             kHeartbeatRetryDelay, kMaxHeartbeatRetryDelay);
+    return Backoff(delay, delay).GetNextDelay(random_);
   }
 
   // `list_number` and the result are the numbers of the member list at `address`.
@@ -222,6 +234,7 @@ class HostAgentImpl final : public HostAgent {
   }
 
   Clock& clock_;
+  Random& random_;
   RpcClient& rpc_;
   HostAgentOptions options_;
   std::string boot_id_;
