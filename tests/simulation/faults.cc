@@ -110,6 +110,12 @@ struct Fault {
   Task<> LoseCatalog() {
     const CatalogData snapshot = DrawBoolean(random) ? cluster.catalog.data : CatalogData();
     co_await WaitForDuration();
+    if (!snapshot.entries.empty()) {
+      // etcd restores a snapshot only while it is stopped.
+      cluster.catalog.request_loss_probability = 1;
+      co_await cluster.simulator.clock().Sleep(2s);
+      cluster.catalog.request_loss_probability = 0;
+    }
     cluster.catalog.data = snapshot;
   }
 };
