@@ -129,8 +129,7 @@ TEST_P(FailoverTest, SurvivesFlappingPeers) {
     });
   });
   const StepOptions steps{.step_count = 40, .compute_time = 50ms};
-  // A node that resumes, makes progress and pauses again restarts the time without progress.
-  EXPECT_LT(ExpectSuccess(RunSteps(*cluster_, chunks_, steps)).back(), 2 * kFailoverBound);
+  EXPECT_LT(ExpectSuccess(RunSteps(*cluster_, chunks_, steps)).back(), kFailoverBound);
 }
 
 TEST_P(FailoverTest, OppositeMemberListsDoNotDeadlock) {

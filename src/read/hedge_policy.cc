@@ -19,6 +19,7 @@ constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
 constexpr Duration kMinFailoverDelay = 300ms;
 constexpr Duration kMaxFailoverDelay = 500ms;
+constexpr uint64_t kBulkBacklog = 12 << 20;
 constexpr Duration kAlternateHopTime = 150ms;
 // Only the children of a stalled relay go to the source, and their subtrees wait for them.
 constexpr Duration kRelayDeferral = 800ms;
@@ -39,6 +40,20 @@ Duration GetProgressTimeout(HopKind first_kind) {
     default:
       return 700ms;
   }
+}
+
+TimePoint GetSourceTime(const FetchProgress& fetch) {
+  const Duration timeout = GetProgressTimeout(fetch.first_kind);
+  TimePoint source_time = fetch.progress_time + timeout;
+  // Small transfers time out sooner, and after an interruption only continuous progress postpones
+  // the source, so that a flapping node cannot restart the timeout. In a bulk transfer,
+  // interruptions are normal.
+  if (fetch.download_backlog < kBulkBacklog) {
+    source_time =
+        std::max(fetch.interruption_time.value_or(fetch.progress_time) + timeout - kMaxProgressGap,
+                 fetch.progress_time + kMaxProgressGap);
+  }
+  return std::max(source_time, fetch.deferral_time + kRelayDeferral);
 }
 
 }  // namespace
@@ -70,8 +85,7 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
       FromSeconds(static_cast<double>(fetch.download_backlog) / kSlowLinkRate);
   const Duration normal_stall = std::max(3 * quantile, backlog_time);
   StallDeadlines deadlines{.hedge = kNoDeadline};
-  deadlines.source = std::max(fetch.progress_time + GetProgressTimeout(fetch.first_kind),
-                              fetch.deferral_time + kRelayDeferral);
+  deadlines.source = GetSourceTime(fetch);
 
   // A late stall fails over sooner, so that the next hop can answer before the source is tried.
   const Duration remaining_time = deadlines.source - kAlternateHopTime - fetch.stall_start_time;

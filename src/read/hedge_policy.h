@@ -11,6 +11,8 @@
 namespace tidepool {
 
 inline constexpr Duration kMinHedgeDelay = 20ms;
+// A longer time without progress is an interruption.
+inline constexpr Duration kMaxProgressGap = 250ms;
 
 // What a fetch knows about its attempts on nodes.
 struct FetchProgress {
@@ -20,6 +22,8 @@ struct FetchProgress {
   TimePoint latest_start_time;
   TimePoint stall_start_time;  // Since when every node has owed a reply.
   TimePoint progress_time;
+  // When the first recent interruption began, if there was one.
+  std::optional<TimePoint> interruption_time;
   // When a node last reported that it waits for a relay, and so has a timeout of its own running.
   TimePoint deferral_time;
   uint64_t download_backlog = 0;  // The bytes with which the fetch shares this host's link.

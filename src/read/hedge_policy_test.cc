@@ -25,6 +25,14 @@ TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
   EXPECT_EQ(GetHedgeDelay(policy, HopKind::kRegional), regional_delay);
 }
 
+TEST(HedgePolicyTest, BriefProgressAfterAStallDoesNotRestartTheTimeout) {
+  const HedgePolicy policy(HedgingMode::kProgress, 0.05);
+  FetchProgress fetch{.first_kind = HopKind::kHostNode, .progress_time = TimePoint(600ms)};
+  EXPECT_GT(policy.GetDeadlines(fetch).source, TimePoint(1s));
+  fetch.interruption_time = TimePoint();
+  EXPECT_LT(policy.GetDeadlines(fetch).source, TimePoint(1s));
+}
+
 TEST(HedgePolicyTest, BudgetIsAFractionOfRequestedBytes) {
   HedgePolicy policy(HedgingMode::kProgress, 0.05);
   ASSERT_TRUE(policy.TrySpendBudget(kChunkSize));

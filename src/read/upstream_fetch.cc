@@ -18,6 +18,7 @@ constexpr Duration kMaxTimerLateness = 2ms;
 constexpr Duration kMaxGracePeriod = 50ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
+constexpr Duration kInterruptionLifetime = 2s;
 constexpr size_t kMaxRedirectHopCount = 2;
 
 // Converts the tier that a server reports to the tier as seen from this host.
@@ -61,12 +62,24 @@ int UpstreamFetch::GetLevel() const {
   return level;
 }
 
-TimePoint UpstreamFetch::GetProgressTime() {
+void UpstreamFetch::SampleProgress() {
+  const TimePoint previous_time = std::max(start_time_, progress_time_);
   for (Attempt& attempt : attempts_) {
     if (!attempt.request) continue;
     attempt.request->SampleConnection();
     progress_time_ = std::max(progress_time_, attempt.request->progress_time());
   }
+  if (interruption_time_ && progress_time_ > *interruption_time_ + kInterruptionLifetime) {
+    interruption_time_.reset();
+  }
+  if (!interruption_time_ && progress_time_ > previous_time + kMaxProgressGap) {
+    interruption_time_ = previous_time;
+    attempts_changed_.NotifyAll();
+  }
+}
+
+TimePoint UpstreamFetch::GetProgressTime() {
+  SampleProgress();
   if (!is_reading_source()) return progress_time_;
   return std::max(progress_time_, context_.source.GetLastResponseTime(transfer_->chunk().blob));
 }
@@ -181,7 +194,7 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
 Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
   if (!attempt.request) co_return;
   const Status status = co_await ReceiveReplies(attempt, *attempt.request);
-  progress_time_ = GetProgressTime();
+  SampleProgress();
   attempt.request.reset();
   if (!status) {
     LogDebug("fetch from a node failed",
@@ -221,7 +234,7 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
       if (max_level_ >= kFirstTreeLevel) FollowRedirect(hop, fields);
       co_return Status{};
     }
-    HandleProgress(request, fields);
+    HandleProgress(fields);
   }
   if (measures_last_reply) record_latency();
   context_.peer_health.RecordSuccess(hop.address);
@@ -248,11 +261,12 @@ void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
                                        context_.clock.Now());
 }
 
-void UpstreamFetch::HandleProgress(const NodeRequest& request, const wire::FetchReplyT& reply) {
+void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
   const TimePoint now = context_.clock.Now();
   if (reply.kind == wire::ReplyKind::Waiting) deferral_time_ = reply.is_relayed ? now : kNever;
+  SampleProgress();
   // When the caches recover from a timeout, their waiters must not all keep reading the source.
-  if (has_timed_out_ && request.progress_time() + 2 * kStatusInterval > now) {
+  if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > now) {
     has_timed_out_ = false;
     source_attempt_.CancelAll();
     attempts_changed_.NotifyAll();
@@ -286,6 +300,7 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
        .latest_start_time = latest.start_time,
        .stall_start_time = stall_start,
        .progress_time = progress_time,
+       .interruption_time = interruption_time_,
        .deferral_time = deferral_time_,
        .download_backlog = context_.download_backlog});
 

@@ -54,8 +54,9 @@ class UpstreamFetch {
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
   void FollowRedirect(Hop server, const wire::FetchReplyT& reply);
-  void HandleProgress(const NodeRequest& request, const wire::FetchReplyT& reply);
+  void HandleProgress(const wire::FetchReplyT& reply);
 
+  void SampleProgress();
   Task<> MonitorProgress();
   // Each starts another attempt if one is due, and returns when to check again.
   TimePoint CheckCacheAttempts(TimePoint now);
@@ -76,6 +77,7 @@ class UpstreamFetch {
 
   TimePoint start_time_;
   TimePoint progress_time_ = kNever;
+  std::optional<TimePoint> interruption_time_;
   TimePoint deferral_time_ = kNever;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
   bool is_finished_ = false;
