@@ -32,6 +32,11 @@ inline CacheExtent MakeCacheExtent(const Chunk& chunk, BlockRange blocks) {
           .kind = chunk.kind};
 }
 
+// Tables start at this size, because rehashing those of a large cache would stall the event loop.
+constexpr uint64_t GetExpectedExtentCount(uint64_t capacity) {
+  return capacity / kChunkSize * 9 / 8;
+}
+
 // Returns how many extents a shard of `capacity` bytes tracks. The limit bounds the memory of the
 // bookkeeping, and binds only in caches above 512 MiB whose extents average below 512 KiB.
 constexpr uint64_t GetMaxExtentCount(uint64_t capacity) {

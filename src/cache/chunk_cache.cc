@@ -11,7 +11,7 @@ namespace tidepool {
 namespace {
 
 // Memory that buffers have used is withheld from retention for one to two of these windows.
-constexpr Duration kBufferWindow = 10s;
+constexpr Duration kBufferWindow = 2s;
 // At least this fraction of memory is withheld, for idle blocks and pending flash writes.
 constexpr uint32_t kIdleMemoryDivisor = 16;
 

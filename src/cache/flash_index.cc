@@ -68,7 +68,9 @@ std::optional<FlashRecord> DecodeSlot(const std::byte* input) {
 
 FlashIndex::FlashIndex(uint32_t page_count)
     : allocator_(page_count),
-      max_slot_count_(boost::alignment::align_up(GetMaxExtentCount(capacity()), kSlotsPerSector)) {}
+      max_slot_count_(boost::alignment::align_up(GetMaxExtentCount(capacity()), kSlotsPerSector)) {
+  slots_by_key_.reserve(GetExpectedExtentCount(capacity()));
+}
 
 void FlashIndex::LoadSlots(ByteView bytes) {
   for (; bytes.size() >= kSlotSize && slots_.size() < max_slot_count_;

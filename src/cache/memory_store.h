@@ -12,7 +12,7 @@
 #include "cache/block_mask.h"
 #include "cache/cache_stats.h"
 #include "cache/page_allocator.h"
-#include "cache/read_window.h"
+#include "cache/recent_reads.h"
 
 namespace tidepool {
 
@@ -26,7 +26,7 @@ struct MemoryEntry : ListNode {
 
   std::weak_ptr<MemoryEntry> pin;
   bool is_pinned = false;
-  ReadWindow recent_reads;
+  RecentReads recent_reads;
 };
 
 // While one exists, the entry exists and keeps its blocks.

@@ -36,7 +36,10 @@ double GetRankFraction(const ChunkKey& key, bool reverse_rank) {
 }  // namespace
 
 RateRankedPolicy::RateRankedPolicy(PolicyOptions options)
-    : options_(options), random_(options.seed) {}
+    : options_(options), random_(options.seed) {
+  resident_indexes_.reserve(GetExpectedExtentCount(options.capacity));
+  history_.Reserve(kHistoryEntriesPerResident * GetExpectedExtentCount(options.capacity));
+}
 
 void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
   const double byte_count = fraction * static_cast<double>(extent.size());

@@ -22,7 +22,9 @@ RetainedSet::RetainedSet(const CacheConfig& config, PolicyOptions options, Cache
       max_extent_count_(GetMaxExtentCount(options.capacity)),
       stats_(stats),
       on_change_(std::move(on_change)),
-      policy_(CreateEvictionPolicy(config.eviction_policy, options)) {}
+      policy_(CreateEvictionPolicy(config.eviction_policy, options)) {
+  chunks_.reserve(GetExpectedExtentCount(options.capacity));
+}
 
 void RetainedSet::SetCapacity(uint64_t capacity) {
   capacity_ = capacity;
