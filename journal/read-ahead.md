@@ -13,7 +13,7 @@ flight therefore gets none.
 The guess was that growing only on misses would keep a slow reader's window small. It did not: occasional late
 prefetches doubled it to 16 to 32 MiB for a reader of 16 MiB/s. In `cyclic_scan` that raised source bytes to
 1.16 times the bound, against 1.07 with `read_ahead` at 4 MiB or 0. The window is now also limited to what the
-stream consumes in 250 ms, which is 4 MiB for that reader.
+stream consumes in 250 ms, which is 4 MiB for that reader. One run with 8 hosts then gave 1.09.
 
 ## Packed objects
 
