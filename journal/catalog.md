@@ -34,17 +34,28 @@ All 51 of those tests passed on their first run, and the code still had these bu
 | A unit test, after that fix | A host that one metadata node had recorded was new to the other, so a failover during a source outage failed its opens | The batches are repeated in the catalog |
 | Cluster simulation, 3 of 401 seeds | Blobs were never collected. Abandoned drafts expired by the wall clock alone, which can jump back | They also expire by the monotonic clock |
 | Cluster simulation | A rebooted node had lost its unsynced state file, so it could not vouch for its pins and blocked collection | A synced file of the machine's boot ids |
-| History checker | One open created a named pin twice: it was released between the creation and the open by name | The open continues from the pin that it created |
+| History checker | One open created a named pin twice: it was released between the creation and the open by name | The open continues from the pin that it created. That was not enough: the loop ran in the node, which continued it after the client had bypassed the node and returned. It now runs in the client |
 | History checker | A commit returned `conflict` although it was published: its duplicate had numbered the version but not yet made it visible. The unit tests always ran the duplicate to its end | The error counts only if no version exists |
 | Chaos run | **Partitioning one etcd member stopped the cluster until `recover`.** etcd treats a transaction with only conditions as serializable, so the lagging member returned an old revision, which looked like a restored snapshot. The in-memory catalog had no such behaviour | Every transaction contains a read |
 | Real processes, 3 of 7 runs | `gc` failed with `conflict` when the watermark was replaced between the two requests of a `Get` | `Get` starts again |
 | A direct test of etcd 3.4 | Its JSON gateway refuses replies above 4 MiB, which I had assumed to be unlimited. About 700 versions with 4 KiB roots would have made a dataset unreadable | Reads are paged at one revision |
 
-## What remains
+## Restored snapshots
 
-After the fixes from the simulation, 1 of 2,401 seeds still violated a catalog promise. It replaces
-the catalog by a 37 ms old snapshot under running metadata nodes, and the node that had not read the
-catalog in between opens a version that was just deleted. That node's inputs equal those of a run
-without the deletion, so only a source read on every open could tell. That would add the source's
-latency to every open and fail opens during its outages. Instead, nodes verify the source after each
-etcd outage, and the restore procedure stops them first.
+A snapshot has the right cluster id and epoch. The first design detected it by a decreasing revision,
+by the source's records, and by a watermark that trails the catalog into the source. In 2 of 3,000
+seeds all three missed it, and a pinned version was collected: the snapshot lacked only process pins,
+the source was unreachable, and the metadata nodes had lost their memory of the revision.
+
+| Option | Cost |
+|---|---|
+| Write the watermark before acknowledging each open | The source's write latency in every open, and no opens during its outages |
+| Await every host after each etcd outage or metadata restart | One dead host or one client without a node would block collection after every failover |
+| **Ask etcd** | One status request. Each revision takes a Raft log entry, and a restore keeps the revision but starts a new log |
+
+The last one is tested on real etcd, for a first and a second restore and for plain restarts. It
+cannot see disks that were rolled back underneath etcd, so the earlier checks stay.
+
+In 1 of 2,401 seeds, a metadata node that ran during the restore opened a version that had just been
+deleted. Until its check ends, its inputs equal those of a run without the deletion. The restore
+procedure therefore stops the metadata nodes first.

@@ -59,6 +59,8 @@ class HostAgentImpl final : public HostAgent {
 
   void RegisterMethods(RpcServer& server) override {
     RegisterControlPing(server);
+    RegisterControlMethod(server, kCreateNamedPin,
+                          std::bind_front(&HostAgentImpl::HandleCreatePin, this));
     RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this));
     RegisterControlMethod(server, kReleaseProcessPins,
                           std::bind_front(&HostAgentImpl::HandleRelease, this));
@@ -86,6 +88,8 @@ class HostAgentImpl final : public HostAgent {
   [[nodiscard]] MemberListPtr GetMembers() const override { return members_.list(); }
 
  private:
+  using CreationBatcher = Batcher<wire::NamedPinRequestT, wire::PinListT>;
+
   [[nodiscard]] bool IsListed() const {
     return has_fetched_members_ && std::ranges::contains(members_.list()->members, options_.member);
   }
@@ -145,6 +149,21 @@ class HostAgentImpl final : public HostAgent {
       if (!status) co_return std::unexpected(status.error());
     }
     co_return wire::EmptyT{};
+  }
+
+  Task<Result<wire::PinListT>> HandleCreatePin(wire::NamedPinRequestT request,
+                                               const PeerIdentity& peer) {
+    request.owner = peer.name;
+    std::string key = std::format("{:?}{}{:?}{}{:?}", request.dataset, request.version,
+                                  request.name, request.release_count, request.owner);
+    return pin_creations_.Submit(std::move(key), std::move(request));
+  }
+
+  Task<Status> ForwardCreations(const CreationBatcher::Batch& batch) {
+    const Result<wire::PinListT> reply =
+        co_await service_.Call(kCreateNamedPin, batch.front()->request);
+    for (const auto& entry : batch) entry->reply = reply;
+    co_return {};
   }
 
   void ReleaseExitedHolders(const wire::PinGroupT& group) {
@@ -244,6 +263,8 @@ class HostAgentImpl final : public HostAgent {
   Signal members_fetched_;
   Signal epoch_changed_;
   PinSession pins_;
+  CreationBatcher pin_creations_{
+      {}, [this](const auto&, const auto& batch) { return ForwardCreations(batch); }};
   StateFile boot_file_;
   StateFile pin_file_;
   StateFile member_file_;

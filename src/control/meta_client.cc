@@ -89,18 +89,57 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
 MetaClient::~MetaClient() = default;
 
 Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
-  const wire::PinGroupT group{.dataset = std::move(request.dataset),
-                              .id = GenerateId(runtime_.random()),
-                              .version = request.version,
-                              .holders = {EncodeHolder(options_.process, {})},
-                              .named_pin = std::move(request.named_pin),
-                              .parent_pin = std::move(request.parent_pin)};
-  if (node_) {
-    Result<ReadPlan> plan =
-        co_await WithTimeout(runtime_.clock(), options_.retry_timeout, OpenThroughNode(group));
-    if (IsFinal(plan)) co_return plan;
+  wire::PinGroupT group{.dataset = request.dataset,
+                        .version = request.version,
+                        .holders = {EncodeHolder(options_.process, {})},
+                        .named_pin = request.named_pin,
+                        .parent_pin = request.parent_pin};
+  bool use_node = node_ != nullptr;
+  Result<ReadPlan> plan = co_await OpenExisting(group, use_node);
+  if (request.named_pin.empty()) co_return plan;
+
+  const wire::NamedPinRequestT creation{.dataset = request.dataset,
+                                        .name = request.named_pin,
+                                        .id = GenerateId(runtime_.random()),
+                                        .version = request.version};
+  // It repeats only if another client's pin was released and its version collected meanwhile.
+  while (!plan && plan.error().code == ErrorCode::kNotFound && group.parent_pin != creation.id) {
+    const Result<wire::PinT> pin = co_await FindOrCreatePin(creation, use_node);
+    if (!pin) co_return std::unexpected(pin.error());
+    // The pin may already be released again, so the open names its version and id.
+    group.named_pin.clear();
+    group.version = pin->version;
+    group.parent_pin = pin->id;
+    plan = co_await OpenExisting(group, use_node);
   }
-  co_return co_await OpenDirectly(group);
+  co_return plan;
+}
+
+// Only this loop renews `release_count`, so no request has an effect after the call has returned.
+Task<Result<wire::PinT>> MetaClient::FindOrCreatePin(wire::NamedPinRequestT request,
+                                                     bool& use_node) {
+  while (true) {
+    Result<wire::PinListT> reply;
+    if (use_node) {
+      reply = co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
+                                   node_->Call(kCreateNamedPin, request));
+    }
+    use_node = use_node && IsFinal(reply);
+    if (!use_node) reply = co_await service_->Call(kCreateNamedPin, request);
+    if (!reply) co_return std::unexpected(reply.error());
+    if (!reply->pins.empty()) co_return std::move(reply->pins.front());
+    request.release_count = reply->release_count;
+  }
+}
+
+Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, bool& use_node) {
+  if (use_node) {
+    Result<ReadPlan> plan =
+        co_await WithTimeout(runtime_.clock(), options_.retry_timeout, OpenThroughNode(request));
+    if (IsFinal(plan)) co_return plan;
+    use_node = false;
+  }
+  co_return co_await OpenDirectly(request);
 }
 
 Task<Result<ReadPlan>> MetaClient::OpenThroughNode(const wire::PinGroupT& request) {
@@ -159,7 +198,8 @@ Task<Result<PinInfo>> MetaClient::CreatePin(std::string dataset, uint64_t versio
                                  .name = std::move(name),
                                  .id = GenerateId(runtime_.random()),
                                  .version = version};
-  co_return (co_await CreateNamedPin(*service_, std::move(request))).transform(DecodePin);
+  bool use_node = false;
+  co_return (co_await FindOrCreatePin(std::move(request), use_node)).transform(DecodePin);
 }
 
 Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {

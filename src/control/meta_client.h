@@ -104,6 +104,9 @@ class MetaClient {
   Task<Result<ClusterStatus>> GetClusterStatus();
 
  private:
+  // Both clear `use_node` if the node fails, and continue without it.
+  Task<Result<ReadPlan>> OpenExisting(const wire::PinGroupT& request, bool& use_node);
+  Task<Result<wire::PinT>> FindOrCreatePin(wire::NamedPinRequestT request, bool& use_node);
   Task<Result<ReadPlan>> OpenThroughNode(const wire::PinGroupT& request);
   Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
   Task<Status> RefreshMembers(MetaChannel& channel);

@@ -19,15 +19,6 @@ ProcessIdentity DecodeHolder(const wire::HolderT& holder) {
   return {holder.boot_id, holder.pid_namespace, holder.pid, holder.start_time};
 }
 
-Task<Result<wire::PinT>> CreateNamedPin(MetaChannel& service, wire::NamedPinRequestT request) {
-  while (true) {
-    Result<wire::PinListT> reply = co_await service.Call(kCreateNamedPin, request);
-    if (!reply) co_return std::unexpected(reply.error());
-    if (!reply->pins.empty()) co_return std::move(reply->pins.front());
-    request.release_count = reply->release_count;
-  }
-}
-
 PinSession::PinSession(Random& random, MetaChannel& service, Options options)
     : service_(service),
       options_(std::move(options)),
@@ -58,7 +49,7 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   }
 
   pending_epochs_[group.id] = epoch_;
-  const Result<wire::VersionT> version = co_await OpenGroup(group, batch.front()->request.id);
+  const Result<wire::VersionT> version = co_await service_.Call(kOpenVersion, group);
   pending_epochs_.erase(group.id);
   if (!version) co_return std::unexpected(version.error());
 
@@ -69,31 +60,6 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   }
   groups_.emplace(group.id, group);
   co_return {};
-}
-
-Task<Result<wire::VersionT>> PinSession::OpenGroup(const wire::PinGroupT& group,
-                                                   std::string named_pin_id) {
-  while (true) {
-    Result<wire::VersionT> version = co_await service_.Call(kOpenVersion, group);
-    if (version || group.named_pin.empty() || version.error().code != ErrorCode::kNotFound) {
-      co_return version;
-    }
-    const Result<wire::PinT> pin =
-        co_await CreateNamedPin(service_, {.dataset = group.dataset,
-                                           .name = group.named_pin,
-                                           .id = named_pin_id,
-                                           .version = group.version,
-                                           .owner = group.holders.front().owner});
-    if (!pin) co_return std::unexpected(pin.error());
-    if (pin->id != named_pin_id) continue;
-    // The open took effect when it created the pin. If the pin has been released since, opening by
-    // name would create it a second time.
-    wire::PinGroupT resolved = group;
-    resolved.version = pin->version;
-    resolved.named_pin.clear();
-    resolved.parent_pin = named_pin_id;
-    co_return co_await service_.Call(kOpenVersion, std::move(resolved));
-  }
 }
 
 Task<Status> PinSession::Release(std::string dataset, std::string pin) {

@@ -14,9 +14,6 @@ namespace tidepool {
 wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner);
 ProcessIdentity DecodeHolder(const wire::HolderT& holder);
 
-// Returns the named pin of `request`, creating it if necessary.
-Task<Result<wire::PinT>> CreateNamedPin(MetaChannel& service, wire::NamedPinRequestT request);
-
 struct PinnedVersion {
   wire::VersionT version;
   std::string pin;
@@ -34,7 +31,7 @@ class PinSession {
 
   PinSession(Random& random, MetaChannel& service, Options options);
 
-  // `request` selects a version and has one holder. Its id is that of a named pin that it creates.
+  // `request` selects a version and has one holder. It never creates a named pin.
   Task<Result<PinnedVersion>> Open(wire::PinGroupT request);
   // If it fails, a later Synchronize() completes the release.
   Task<Status> Release(std::string dataset, std::string pin);
@@ -62,7 +59,6 @@ class PinSession {
   using ReleaseBatcher = Batcher<std::string, void>;
 
   Task<Status> OpenBatch(const OpenBatcher::Batch& batch);
-  Task<Result<wire::VersionT>> OpenGroup(const wire::PinGroupT& group, std::string named_pin_id);
   Task<Status> ReleaseBatch(const std::string& dataset, const ReleaseBatcher::Batch& batch);
   // Repeats the exchange until the request and the reply have the same epoch.
   Task<Result<wire::HostPinsT>> ExchangePins();

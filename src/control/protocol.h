@@ -45,6 +45,8 @@ struct ControlMethod {
 inline constexpr ControlMethod<wire::EmptyT, wire::EmptyT> kControlPing{0};
 inline constexpr ControlMethod<wire::MemberRequestT, wire::MemberUpdateT> kGetMembers{1};
 inline constexpr ControlMethod<wire::ReleaseRequestT, wire::EmptyT> kReleaseProcessPins{2};
+// The reply lists no pin if the request must be repeated with the reply's `release_count`.
+inline constexpr ControlMethod<wire::NamedPinRequestT, wire::PinListT> kCreateNamedPin{7};
 
 // Served by the host agent. The request has one holder.
 inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLocally{3};
@@ -53,8 +55,6 @@ inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLoca
 inline constexpr ControlMethod<wire::HeartbeatT, wire::HeartbeatReplyT> kHeartbeat{4, kNodeRoles};
 inline constexpr ControlMethod<wire::PinGroupT, wire::VersionT> kOpenVersion{5};
 inline constexpr ControlMethod<wire::HostPinsT, wire::HostPinsT> kSynchronizePins{6};
-// The reply lists no pin if the request must be repeated with the reply's `release_count`.
-inline constexpr ControlMethod<wire::NamedPinRequestT, wire::PinListT> kCreateNamedPin{7};
 inline constexpr ControlMethod<wire::NamedReleaseRequestT, wire::EmptyT> kReleaseNamedPin{8};
 inline constexpr ControlMethod<wire::PinQueryT, wire::PinListT> kListPins{9};
 inline constexpr ControlMethod<wire::EmptyT, wire::DatasetListT> kListDatasets{10};

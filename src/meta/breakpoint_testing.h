@@ -55,6 +55,9 @@ class InterceptedCatalog final : public Catalog {
     return breakpoint_.Intercept(catalog_.Execute(std::move(transaction)));
   }
   Task<Status> Compact(Revision revision) override { return catalog_.Compact(revision); }
+  Task<Result<Revision>> CountUnloggedRevisions() override {
+    return catalog_.CountUnloggedRevisions();
+  }
 
  private:
   MemoryCatalog catalog_;

@@ -77,6 +77,10 @@ class Catalog {
   // Discards the history before `revision`.
   virtual Task<Status> Compact(Revision revision) = 0;
 
+  // Returns by how much the revision exceeds the length of the replicated log, or 0. Every revision
+  // takes a log entry, so this increases only when the restore of a snapshot starts a new log.
+  virtual Task<Result<Revision>> CountUnloggedRevisions() = 0;
+
   Task<Result<CatalogEntry>> ReadEntry(std::string key);
 
   // Visits the keys below `prefix` in order and in pages. It is not a snapshot, but it visits

@@ -11,8 +11,8 @@ namespace tidepool {
 namespace {
 
 // Returns the cluster record that follows `stored`, which is `stored` itself once it is ready.
-Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, SourceStore& source,
-                                                 Random& random) {
+Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Catalog& catalog,
+                                                 SourceStore& source, Random& random) {
   const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
   if (!cluster) co_return cluster;
   if (cluster->state == ClusterState::kActivating) {
@@ -27,7 +27,9 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Sou
   if (stored.revision == 0) {
     if (source_epoch.number != 0)
       co_return MakeError(ErrorCode::kConflict, "the catalog is empty and the source is not");
-    co_return ClusterRecord{ClusterState::kActivating, {GenerateId(random), 1, GenerateId(random)}};
+    const Result<EpochRecord> epoch = co_await MakeNextEpoch(catalog, {GenerateId(random)}, random);
+    if (!epoch) co_return std::unexpected(epoch.error());
+    co_return ClusterRecord{ClusterState::kActivating, *epoch};
   }
   if (source_epoch.cluster_id != cluster->epoch.cluster_id) {
     co_return MakeError(ErrorCode::kConflict,
@@ -45,11 +47,21 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Sou
 
 }  // namespace
 
+Task<Result<EpochRecord>> MakeNextEpoch(Catalog& catalog, EpochRecord previous, Random& random) {
+  const Result<Revision> unlogged_count = co_await catalog.CountUnloggedRevisions();
+  if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
+  // Writes in progress lower the count, which must not make an earlier restore look like a new one.
+  const Revision baseline =
+      *unlogged_count == 0 ? 0 : std::max(*unlogged_count, previous.unlogged_revision_count);
+  co_return EpochRecord{previous.cluster_id, previous.number + 1, GenerateId(random), baseline};
+}
+
 Task<Result<EpochRecord>> EstablishEpoch(Catalog& catalog, SourceStore& source, Random& random) {
   while (true) {
     const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
     if (!stored) co_return std::unexpected(stored.error());
-    const Result<ClusterRecord> next = co_await GetNextClusterRecord(*stored, source, random);
+    const Result<ClusterRecord> next =
+        co_await GetNextClusterRecord(*stored, catalog, source, random);
     // A mismatch counts only if no other node changed the catalog while the source was read.
     CatalogTransaction transaction{.conditions = {{kClusterKey, stored->revision}}};
     if (next && EncodeRecord(*next) != stored->value)
@@ -86,6 +98,10 @@ Task<Result<CatalogReply>> EpochCatalog::Execute(CatalogTransaction transaction)
 }
 
 Task<Status> EpochCatalog::VerifySource() {
+  const Result<Revision> unlogged_count = co_await CountUnloggedRevisions();
+  if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
+  if (*unlogged_count > epoch().unlogged_revision_count)
+    co_return co_await MarkOutdated("etcd was restored from a snapshot");
   const Result<std::optional<EpochRecord>> current = co_await ReadCurrentEpoch(source_);
   if (!current) co_return std::unexpected(current.error());
   if (*current != epoch()) co_return EndEpoch();

@@ -10,6 +10,8 @@
 
 namespace tidepool {
 
+Task<Result<EpochRecord>> MakeNextEpoch(Catalog& catalog, EpochRecord previous, Random& random);
+
 // Returns the epoch on which `catalog` and `source` agree, or kConflict if they differ. It
 // initializes a cluster if both are empty, and completes an interrupted activation.
 Task<Result<EpochRecord>> EstablishEpoch(Catalog& catalog, SourceStore& source, Random& random);
@@ -17,17 +19,21 @@ Task<Result<EpochRecord>> EstablishEpoch(Catalog& catalog, SourceStore& source, 
 // The catalog during one epoch. Every transaction is conditional on the cluster record, so nothing
 // reads or writes a catalog that was emptied, replaced or found to be outdated.
 //
-// A catalog that was restored from a snapshot has the same cluster record. A running node detects
-// it by a decreasing revision. A starting node detects it by the watermark: a counter that advances
-// after catalog writes, first in the catalog and then in the source.
+// A catalog that was restored from a snapshot has the same cluster record, but a new log. One whose
+// disks were rolled back has neither difference. A running node detects that by a decreasing
+// revision, and a starting node by the watermark: a counter that advances after catalog writes,
+// first in the catalog and then in the source.
 class EpochCatalog final : public Catalog {
  public:
   EpochCatalog(Catalog& catalog, SourceStore& source, ClusterRecord cluster);
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
   Task<Status> Compact(Revision revision) override { return catalog_.Compact(revision); }
+  Task<Result<Revision>> CountUnloggedRevisions() override {
+    return catalog_.CountUnloggedRevisions();
+  }
 
-  // Fails unless the source is in this epoch and its watermark is not ahead of the catalog's.
+  // Fails if the catalog was restored, or the source has another epoch or a higher watermark.
   Task<Status> VerifySource();
   // Makes a restore to any earlier revision detectable. Without new writes, it only reads.
   Task<Status> AdvanceWatermark();

@@ -90,6 +90,14 @@ Result<CatalogReply> DecodeTransactionReply(const std::string& body, size_t read
   return MakeError(ErrorCode::kUnavailable, "malformed reply from etcd: {}", error.what());
 }
 
+Result<Revision> DecodeUnloggedRevisions(const std::string& body) try {
+  const Json status = Json::parse(body);
+  return std::max<Revision>(0, std::stoll(status.at("header").value("revision", "")) -
+                                   std::stoll(status.value("raftIndex", "")));
+} catch (const std::exception& error) {
+  return MakeError(ErrorCode::kUnavailable, "malformed status from etcd: {}", error.what());
+}
+
 class EtcdCatalog final : public Catalog {
  public:
   EtcdCatalog(Runtime& runtime, const std::vector<Address>& endpoints, const Security& security)
@@ -116,6 +124,13 @@ class EtcdCatalog final : public Catalog {
     const Result<std::string> body = co_await PostWithRetries("/v3/kv/compaction", request.dump());
     if (body || body.error().message.contains("has been compacted")) co_return {};
     co_return std::unexpected(body.error());
+  }
+
+  Task<Result<Revision>> CountUnloggedRevisions() override {
+    // The status is local to a member. The read waits until that member has replayed its log.
+    if (const auto reply = co_await Execute({}); !reply) co_return std::unexpected(reply.error());
+    const Result<std::string> body = co_await PostWithRetries("/v3/maintenance/status", "{}");
+    co_return body.and_then(DecodeUnloggedRevisions);
   }
 
  private:

@@ -11,11 +11,18 @@
 
 namespace tidepool {
 
-// The content of a catalog. A copy is a snapshot, and assigning one restores it.
+// The content of a catalog. A copy is a snapshot. Assigning one loses writes without a trace.
 struct CatalogData {
   Revision revision = 1;
   Revision compacted_revision = 0;
+  Revision restored_revision = 0;
   std::map<std::string, CatalogEntry> entries;
+
+  // Stands for `etcdctl snapshot restore`.
+  void RestoreSnapshot(const CatalogData& snapshot) {
+    *this = snapshot;
+    restored_revision = revision;
+  }
 
   // Refuses transactions that exceed etcd's default limits.
   Result<CatalogReply> Apply(const CatalogTransaction& transaction);
@@ -38,6 +45,9 @@ class MemoryCatalog final : public Catalog {
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
   Task<Status> Compact(Revision revision) override;
+  Task<Result<Revision>> CountUnloggedRevisions() override {
+    co_return server_.data.restored_revision;
+  }
 
  private:
   Task<Status> TransmitMessage(double loss_probability);

@@ -127,6 +127,17 @@ TEST_F(PinTest, OpenBypassesAPausedNodeWhichLaterWatchesThePin) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(PinTest, RequestAbandonedAtAPausedNodeNeverCreatesTheNamedPinAgain) {
+  const auto plan = Start(reader.Open({.dataset = kDataset, .named_pin = "run"}));
+  simulator.RunFor(500us);
+  host.process.SetPaused(true);
+  Require(client.Close(kDataset, Await(plan).value().pin));
+  Require(client.ReleasePin(kDataset, "run"));
+  host.process.SetPaused(false);
+  simulator.RunFor(30s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
 TEST_F(PinTest, OpenFailsOverFromEitherPausedMetadataNode) {
   for (MetaNode& node : metas) {
     node.process.SetPaused(true);

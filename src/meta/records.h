@@ -126,6 +126,8 @@ struct EpochRecord {
   std::string cluster_id;
   uint64_t number = 0;
   std::string id;  // Names the directory of the epoch's records in the source.
+                   // Catalog::CountUnloggedRevisions() at the start of the epoch.
+  int64_t unlogged_revision_count = 0;
 
   bool operator==(const EpochRecord&) const = default;
 };

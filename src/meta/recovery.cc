@@ -144,11 +144,12 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Catalog& catalog, SourceStore& 
   if (!source_epoch) co_return std::unexpected(source_epoch.error());
   const Result<EpochRecord> old_epoch = CheckRecoverable(*stored, *source_epoch);
   if (!old_epoch) co_return std::unexpected(old_epoch.error());
+  const Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
+  if (!new_epoch) co_return std::unexpected(new_epoch.error());
 
   // Nothing is acknowledged in the old epoch after this transaction, so its records are complete.
   // Process pins and members are kept: hosts correct both, and a surplus pin is safe.
-  const ClusterRecord cluster{ClusterState::kRecovering,
-                              {old_epoch->cluster_id, old_epoch->number + 1, GenerateId(random)}};
+  const ClusterRecord cluster{ClusterState::kRecovering, *new_epoch};
   const CatalogTransaction fence{.conditions = {{kClusterKey, stored->revision}},
                                  .puts = {{kClusterKey, EncodeRecord(cluster)}},
                                  .deletes = {{.begin = kWatermarkKey},

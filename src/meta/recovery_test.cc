@@ -155,6 +155,18 @@ TEST_F(RecoveryTest, WatermarkDetectsASnapshotThatLacksOnlyAProcessPin) {
   ExpectCollectionToBeRefused();
 }
 
+TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {
+  Publish("a");
+  simulator.RunFor(3s);
+  CatalogData restored;
+  restored.RestoreSnapshot(etcd.data);
+  RestoreCatalog(restored);
+  ExpectCollectionToBeRefused();
+  Require(client.Recover());
+  Collect();
+  EXPECT_TRUE(IsReadable(1));
+}
+
 TEST_F(RecoveryTest, RecordsDetectASnapshotThatTheWatermarkMisses) {
   const DraftInfo draft = PrepareDraft("a");
   const CatalogData snapshot = etcd.data;

@@ -33,6 +33,20 @@ def replace_member(cluster, member):
     member.start()
 
 
+def restore_snapshot(cluster, path):
+    cluster.stop("--only", "meta")
+    for member in cluster.get_processes("etcd"):
+        member.kill()
+    for member in cluster.get_processes("etcd"):
+        settings = read_settings(member)
+        shutil.rmtree(settings["data-dir"])
+        keys = ("name", "data-dir", "initial-cluster", "initial-advertise-peer-urls")
+        flags = [f"--{key}={settings[key]}" for key in keys]
+        run_etcdctl([member], "snapshot", "restore", path, *flags)
+    cluster.start("--only", "etcd")
+    cluster.start("--only", "meta")
+
+
 def test_publish_and_read_continue_while_any_one_member_is_paused(start_cluster):
     cluster = start_cluster(host_count=1)
     for number, member in enumerate(cluster.get_processes("etcd"), start=1):
@@ -89,16 +103,7 @@ def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
     cluster.publish("tokens", {"key": b"new"})
     cluster.run("delete", "tokens@1")
 
-    for process in cluster.get_processes("meta", "etcd"):
-        process.kill()
-    for member in members:
-        settings = read_settings(member)
-        shutil.rmtree(settings["data-dir"])
-        keys = ("name", "data-dir", "initial-cluster", "initial-advertise-peer-urls")
-        flags = [f"--{key}={settings[key]}" for key in keys]
-        run_etcdctl([member], "snapshot", "restore", tmp_path / "snapshot", *flags)
-    cluster.start("--only", "etcd")
-    cluster.start("--only", "meta")
+    restore_snapshot(cluster, tmp_path / "snapshot")
     assert cluster.run_json("status", exit_code=None)["needs_recovery"]
 
     assert cluster.run_json("recover")["version_count"] == 1
@@ -107,6 +112,24 @@ def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
     wait_until(lambda: not cluster.run_json("status", exit_code=None)["awaited_hosts"])
     assert cluster.run_json("gc")["version_count"] == 1
     assert cluster.publish("tokens", {"key": b"newer"}) == 3
+
+
+def test_every_restore_is_detected_and_no_restart_is_taken_for_one(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+    for _ in range(2):
+        for _ in range(3):
+            cluster.publish("tokens", {"key": b"value"})
+        for member in cluster.get_processes("etcd"):
+            member.kill()
+        cluster.start("--only", "etcd")
+        cluster.run("gc")
+
+        # The source has nothing that this snapshot lacks.
+        cluster.stop("--only", "meta")
+        run_etcdctl([wait_until(lambda: find_leader(cluster))], "snapshot", "save", tmp_path / "db")
+        restore_snapshot(cluster, tmp_path / "db")
+        assert cluster.run_json("status", exit_code=None)["needs_recovery"]
+        cluster.run("recover")
 
 
 def test_dataset_whose_records_exceed_one_gateway_reply_is_loaded(start_cluster):
