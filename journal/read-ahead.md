@@ -15,6 +15,10 @@ prefetches doubled it to 16 to 32 MiB for a reader of 16 MiB/s. In `cyclic_scan`
 1.16 times the bound, against 1.07 with `read_ahead` at 4 MiB or 0. The window is now also limited to what the
 stream consumes in 250 ms, which is 4 MiB for that reader. One run with 8 hosts then gave 1.09.
 
+Two adjacent reads at first sufficed to open a window. Shuffled 8 MiB ranges of a fully cached 1 GiB dataset
+matched old positions so often that they read 1,125 MiB from the source, against 41 MiB without read-ahead. A
+window now needs four adjacent reads, and a stream is forgotten after 32 large reads elsewhere.
+
 ## Packed objects
 
 Reading 4 KiB objects in key order, cold, with `publish_rate`. These are single runs on a loaded machine, except

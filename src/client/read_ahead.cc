@@ -8,6 +8,10 @@ namespace tidepool {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
+// Shuffled reads are adjacent by chance, the more often the larger they are. A window therefore
+// opens only after several reads, and a stream ends once many large reads have passed it.
+constexpr uint64_t kMinReadCount = 4;
+constexpr uint64_t kMaxInterveningLargeReads = 32;
 // Covers the tail latency of a source tier.
 constexpr Duration kLeadTime = 250ms;
 
@@ -24,17 +28,22 @@ ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range
   uint64_t start = range.begin;
   TimePoint start_time = now;
   uint64_t window = 0;
+  uint64_t read_count = 1;
+  if (range.size() > kChunkSize) large_read_count_.fetch_add(1, kRelaxed);
+  const uint64_t large_read_count = large_read_count_.load(kRelaxed);
   ByteRange prefetch{range.end, range.end};
 
   const uint64_t begin_hash = ComputeHash64(AsBytes(key), range.begin);
   Stream& previous = streams_[begin_hash % streams_.size()];
-  if (previous.position_hash.load(kRelaxed) == begin_hash) {
+  if (previous.position_hash.load(kRelaxed) == begin_hash &&
+      large_read_count <= previous.large_read_count.load(kRelaxed) + kMaxInterveningLargeReads) {
     previous.position_hash.store(0, kRelaxed);
     start = previous.start.load(kRelaxed);
     start_time = previous.start_time.load(kRelaxed);
+    read_count += previous.read_count.load(kRelaxed);
     window = previous.window.load(kRelaxed);
     prefetch.begin = prefetch.end = std::max(range.end, previous.prefetch_end.load(kRelaxed));
-    if (!is_local_hit && !previous.is_read_pending.load(kRelaxed)) {
+    if (!is_local_hit && read_count >= kMinReadCount && !previous.is_read_pending.load(kRelaxed)) {
       window = std::max((window < kChunkSize ? 4 : 2) * window, range.size());
     } else if (!is_local_hit && window < (range.end - start) / 4) {
       window *= 2;
@@ -53,6 +62,8 @@ ByteRange ReadAheadPolicy::RecordReadStart(std::string_view key, ByteRange range
   next.position_hash.store(end_hash, kRelaxed);
   next.start.store(start, kRelaxed);
   next.start_time.store(start_time, kRelaxed);
+  next.read_count.store(read_count, kRelaxed);
+  next.large_read_count.store(large_read_count, kRelaxed);
   next.window.store(window, kRelaxed);
   next.prefetch_end.store(prefetch.end, kRelaxed);
   next.is_read_pending.store(!is_local_hit, kRelaxed);

@@ -41,12 +41,15 @@ class ReadAheadPolicy {
     std::atomic<uint64_t> position_hash;
     std::atomic<uint64_t> start;
     std::atomic<TimePoint> start_time;
+    std::atomic<uint64_t> read_count;
+    std::atomic<uint64_t> large_read_count;  // The policy's count at the stream's last read.
     std::atomic<uint64_t> window;
     std::atomic<uint64_t> prefetch_end;
     std::atomic<bool> is_read_pending;
   };
 
   uint64_t max_window_;
+  std::atomic<uint64_t> large_read_count_ = 0;
   std::array<Stream, 256> streams_;
 };
 

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+
+#include "base/random.h"
 #include "base/units.h"
 
 namespace tidepool {
@@ -25,19 +29,34 @@ TEST_F(ReadAheadTest, RandomReadsGetNone) {
   for (const uint64_t index : {0, 9, 4, 3, 7, 2}) EXPECT_TRUE(ReadMebibyte(index).empty());
 }
 
+TEST_F(ReadAheadTest, ShuffledEpochsOverFewRangesGetAlmostNone) {
+  Random random(1);
+  std::array<uint64_t, 128> indexes{};
+  std::ranges::iota(indexes, 0);
+  uint64_t prefetched_bytes = 0;
+  for (int epoch = 0; epoch < 100; ++epoch) {
+    std::ranges::shuffle(indexes, random);
+    for (const uint64_t index : indexes) {
+      const ByteRange range{index * 8 * kMiB, (index + 1) * 8 * kMiB};
+      prefetched_bytes += policy_.RecordReadStart("key", range, false, now_).size();
+      policy_.RecordReadEnd("key", range);
+    }
+  }
+  EXPECT_LT(prefetched_bytes, 3 * kGiB) << "of 100 GiB read";
+}
+
 TEST_F(ReadAheadTest, WindowDoublesOnMissesUpToTheLimit) {
-  EXPECT_TRUE(ReadMebibyte(0).empty());
-  EXPECT_EQ(ReadMebibyte(1), ByteRange(2 * kMiB, 3 * kMiB));
-  EXPECT_EQ(ReadMebibyte(2), ByteRange(3 * kMiB, 5 * kMiB));
-  EXPECT_EQ(ReadMebibyte(3), ByteRange(5 * kMiB, 8 * kMiB));
-  for (uint64_t index = 4; index < 50; ++index)
+  for (const uint64_t index : {0, 1, 2}) EXPECT_TRUE(ReadMebibyte(index).empty());
+  EXPECT_EQ(ReadMebibyte(3), ByteRange(4 * kMiB, 5 * kMiB));
+  EXPECT_EQ(ReadMebibyte(4), ByteRange(5 * kMiB, 7 * kMiB));
+  EXPECT_EQ(ReadMebibyte(5), ByteRange(7 * kMiB, 10 * kMiB));
+  for (uint64_t index = 6; index < 50; ++index)
     EXPECT_LE(ReadMebibyte(index).end, (index + 9) * kMiB);
 }
 
 TEST_F(ReadAheadTest, WindowStaysSmallWhileReadsHit) {
-  ReadMebibyte(0);
-  ReadMebibyte(1);
-  for (uint64_t index = 2; index < 50; ++index) {
+  for (const uint64_t index : {0, 1, 2, 3}) ReadMebibyte(index);
+  for (uint64_t index = 4; index < 50; ++index) {
     EXPECT_EQ(ReadMebibyte(index, true), ByteRange((index + 1) * kMiB, (index + 2) * kMiB));
   }
 }
@@ -49,10 +68,9 @@ TEST_F(ReadAheadTest, WindowOfASlowReaderStaysSmallDespiteMisses) {
 }
 
 TEST_F(ReadAheadTest, InterleavedStreamsOfOneObjectAreTrackedSeparately) {
-  ReadMebibyte(0);
-  ReadMebibyte(100);
-  EXPECT_EQ(ReadMebibyte(1).size(), kMiB);
-  EXPECT_EQ(ReadMebibyte(101).size(), kMiB);
+  for (const uint64_t index : {0, 100, 1, 101, 2, 102}) ReadMebibyte(index);
+  EXPECT_EQ(ReadMebibyte(3).size(), kMiB);
+  EXPECT_EQ(ReadMebibyte(103).size(), kMiB);
 }
 
 TEST_F(ReadAheadTest, ReaderThatPipelinesItsReadsGetsNone) {
