@@ -63,7 +63,11 @@ class CatalogBuilder {
       visible_datasets_.insert(dataset);
       ++report_.version_count;
     }
-    if (version.state >= VersionState::kCollecting) return;
+    // Tombstones are restored too, for the retries of requests that the loss interrupted.
+    if (version.state >= VersionState::kCollecting) {
+      version.state = VersionState::kCollected;
+      version.manifest_root_base64.clear();
+    }
     version.is_recovered = true;
     entries_.push_back({GetKeyOfRecord(dataset, version), EncodeRecord(version)});
   }
@@ -71,9 +75,9 @@ class CatalogBuilder {
   void AddRecord(const std::string& dataset, const NamedPinRecord& pin) {
     if (pin.IsTombstone()) {
       ++heads_[dataset].release_count;
-      return;
+    } else {
+      ++report_.named_pin_count;
     }
-    ++report_.named_pin_count;
     entries_.push_back({GetKeyOfRecord(dataset, pin), EncodeRecord(pin)});
   }
 

@@ -218,6 +218,25 @@ TEST(RecoveryRaceTest, CommitPausedAcrossARecoveryIsPublishedWholeOrNotAtAll) {
   }
 }
 
+TEST(RecoveryRaceTest, ReleaseAndDeletionRetriedAcrossARecoverySucceed) {
+  for (const bool is_release : {true, false}) {
+    for (size_t step = 0;; ++step) {
+      TestCluster cluster;
+      cluster.Require(cluster.second.CreatePin(kDataset, cluster.Publish("a"), "run"));
+      cluster.Publish("b");
+      Task<Status> request = is_release ? cluster.first.ReleasePin(kDataset, "run")
+                                        : cluster.first.DeleteVersion(kDataset, 2);
+      const auto status = cluster.InterleaveAtStep(step, std::move(request), [&] {
+        cluster.etcd.data = {};
+        cluster.Require(cluster.second.Recover());
+        cluster.Collect();
+      });
+      if (!status) break;
+      EXPECT_THAT(*status, IsOk()) << "step " << step;
+    }
+  }
+}
+
 TEST(RecoveryRaceTest, RecoveryPausedAtEveryStepLosesNothingPublishedAfterAnother) {
   for (size_t step = 0;; ++step) {
     SCOPED_TRACE(step);
