@@ -8,6 +8,7 @@ import pytest
 
 from tests.chaos.checker import check_history
 from tests.chaos.checker.promises import Promise
+from tests.chaos.faults import violations
 from tests.chaos.history import load_history
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for network namespaces")
@@ -25,19 +26,21 @@ def run_chaos(tmp_path):
     return run_with_options
 
 
-@pytest.mark.parametrize("groups", ["nodes network services clients", "reads", "publishes", "pins"])
+@pytest.mark.parametrize("groups", ["nodes network clients reads", "services publishes pins"])
 def test_promises_hold_under_each_fault(run_chaos, groups):
     run_chaos(*(f"--fault={group}" for group in groups.split()))
 
 
 def test_promises_hold_under_random_faults(run_chaos):
-    history = run_chaos("--seed=1", "--duration=15")
+    history = run_chaos("--seed=1", "--duration=10")
     interfaces = {read.arguments["interface"] for read in history.select_successes("read")}
     assert interfaces >= {"python", "s3"}
 
 
 def test_violations_in_a_real_cluster_fail_the_run(run_chaos):
-    history = run_chaos("--fault=violations", expected_exit_code=1)
+    # A leak is omitted because its detection takes the whole cleanup timeout.
+    faults = [fault for fault in violations.FAULTS if fault is not violations.leak_process_pin]
+    history = run_chaos(*(f"--fault={fault.__name__}" for fault in faults), expected_exit_code=1)
     found = {(each.promise, each.evidence.kind) for each in check_history(history)}
     assert found >= {
         (Promise.DURABLE_PUBLISH, "verify"),

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import tidepool
 from bench.harness.layout import Port
+from bench.harness.processes import run_command
 from tests.chaos.checker.promises import Promise
 from tests.chaos.cluster import HostClient
-from tests.chaos.faults.basic import jump_clocks
+from tests.chaos.faults.basic import hold_fault, jump_clocks
 from tests.chaos.faults.steps import (
     KEY,
     delete_and_collect,
@@ -74,6 +76,22 @@ async def recover_under_pin(cluster):
         await asyncio.sleep(1.5)
 
 
+async def restore_catalog_snapshot(cluster):
+    """Every etcd member restarts at once on an old disk, which lacks a pin and a deletion."""
+    directories = list(map(cluster.get_directory, cluster.metadata))
+    async with cluster.keep_killed(cluster.metadata, "etcd"):
+        for directory in directories:
+            await run_command(["cp", "--archive", directory / "etcd", directory / "snapshot"])
+    async with _pause_pinned_reader(cluster, cluster.hosts[2]) as dataset:
+        await cluster.clients[0].delete_version(dataset, 1)
+        async with cluster.keep_killed(cluster.metadata, "etcd"):
+            for directory in directories:
+                shutil.rmtree(directory / "etcd")
+                (directory / "snapshot").rename(directory / "etcd")
+        await hold_fault(cluster)
+        await cluster.clients[0].recover_catalog()
+
+
 async def race_pins_with_delete(cluster):
     """Each pin either fails with not_found, or keeps the version through the collection."""
     deleter, *readers = cluster.clients
@@ -119,4 +137,5 @@ SCENARIOS = [
     race_pins_with_delete,
     pause_collector,
     recover_under_pin,
+    restore_catalog_snapshot,
 ]

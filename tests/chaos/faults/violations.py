@@ -43,10 +43,24 @@ async def remove_deletion_record(cluster):
     await rebuild_catalog(cluster)
 
 
+async def leak_process_pin(cluster):
+    """Leaves a paused reader behind, whose pin the final cleanup does not expect."""
+    host, dataset = cluster.hosts[0], await _publish_dataset(cluster)
+    worker = cluster.create_worker(host, "paused_reader", dataset)
+    cluster.programs[host, "paused_reader"] = worker
+    await worker.start_process()
+
+
 async def stall_reads(cluster):
     """Pauses the source without recording an outage, so the delay counts as a slow failover."""
     async with cluster.keep_paused([cluster.source], "source"):
-        await asyncio.sleep(8)
+        await asyncio.sleep(6)
 
 
-FAULTS = [remove_acknowledged_blob, release_pin_of_live_reader, remove_deletion_record, stall_reads]
+FAULTS = [
+    leak_process_pin,
+    remove_acknowledged_blob,
+    release_pin_of_live_reader,
+    remove_deletion_record,
+    stall_reads,
+]
