@@ -89,8 +89,11 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
 
   // A late stall fails over sooner, so that the next hop can answer before the source is tried.
   const Duration remaining_time = deadlines.source - kAlternateHopTime - fetch.stall_start_time;
-  const Duration failover_delay =
-      std::clamp(std::min(2 * normal_stall, remaining_time), kMinFailoverDelay, kMaxFailoverDelay);
+  // No link delays the host's own node, and more hops follow it.
+  const Duration failover_delay = fetch.latest_kind == HopKind::kHostNode
+                                      ? kMinFailoverDelay
+                                      : std::clamp(std::min(2 * normal_stall, remaining_time),
+                                                   kMinFailoverDelay, kMaxFailoverDelay);
   deadlines.failover =
       fetch.stall_start_time + (fetch.is_latest_suspected ? kMinHedgeDelay : failover_delay);
 
