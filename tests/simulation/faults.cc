@@ -116,7 +116,11 @@ struct Fault {
       co_await cluster.simulator.clock().Sleep(2s);
       cluster.catalog.request_loss_probability = 0;
     }
-    cluster.catalog.data = snapshot;
+    if (!snapshot.entries.empty() && DrawBoolean(random)) {
+      cluster.catalog.data.RestoreSnapshot(snapshot);
+    } else {
+      cluster.catalog.data = snapshot;  // Every member's disk is erased or rolled back.
+    }
   }
 };
 
