@@ -1,5 +1,8 @@
 #include "cli/readiness.h"
 
+#include <algorithm>
+
+#include "base/log.h"
 #include "base/units.h"
 #include "cli/credentials.h"
 #include "http/http_client.h"
@@ -9,6 +12,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kPollInterval = 25ms;
+constexpr Duration kProbeTimeout = 1s;
 
 Result<Security> LoadProbeSecurity(const ClusterLayout& layout, ProcessRole role) {
   if (!layout.settings().is_secure) return Security();
@@ -16,14 +20,37 @@ Result<Security> LoadProbeSecurity(const ClusterLayout& layout, ProcessRole role
                                          role == ProcessRole::kEtcd ? "etcd-client" : "admin"));
 }
 
-Status ProbeProcess(EventLoop& loop, const ClusterProcess& process, const Security& security) {
+// Returns the body of a monitoring endpoint's successful response.
+Result<std::string> FetchEndpoint(EventLoop& loop, const ClusterProcess& process,
+                                  const Security& security, std::string path) {
   HttpClient client(loop, {.address = process.metrics_address, .security = security});
   const auto response =
-      loop.Run(client.Send({.target = process.role == ProcessRole::kEtcd ? "/health" : "/readyz"}));
+      loop.Run(WithTimeout(loop.clock(), kProbeTimeout, client.Send({.target = std::move(path)})));
   if (!response) return std::unexpected(response.error());
-  if (response->status == 200) return {};
+  if (response->status == 200) return response->body;
   return MakeError(ErrorCode::kUnavailable, "{}",
                    response->body.substr(0, response->body.find('\n')));
+}
+
+bool CatalogNeedsRecovery(EventLoop& loop, const ClusterLayout& layout, const Security& security) {
+  return std::ranges::any_of(
+      layout.GetProcesses(ProcessRole::kMeta), [&](const ClusterProcess& meta) {
+        const auto metrics = FetchEndpoint(loop, meta, security, "/metrics");
+        return metrics && metrics->contains("\ntidepool_meta_needs_recovery 1");
+      });
+}
+
+Status ProbeProcess(EventLoop& loop, const ClusterLayout& layout, const ClusterProcess& process,
+                    const Security& security) {
+  const auto body = FetchEndpoint(loop, process, security,
+                                  process.role == ProcessRole::kEtcd ? "/health" : "/readyz");
+  if (body) return {};
+  // A node cannot join such a catalog, and the recovery needs a running cluster.
+  if (process.role > ProcessRole::kMeta && CatalogNeedsRecovery(loop, layout, security)) {
+    LogWarning("the node joins after 'tidepool recover'", {{"name", process.name}});
+    return {};
+  }
+  return std::unexpected(body.error());
 }
 
 Status MakeStartError(const ClusterProcess& process, std::string_view problem) {
@@ -41,7 +68,7 @@ Status WaitUntilReady(const ClusterLayout& layout, std::span<const ClusterProces
     const Result<Security> security = LoadProbeSecurity(layout, process.role);
     if (!security) return std::unexpected(security.error());
     while (true) {
-      const Status readiness = ProbeProcess(*loop, process, *security);
+      const Status readiness = ProbeProcess(*loop, layout, process, *security);
       if (readiness) break;
       // Any exit ends the wait, because an etcd member cannot become ready without the others.
       for (const ClusterProcess& other : processes) {

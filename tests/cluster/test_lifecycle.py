@@ -117,3 +117,16 @@ def test_recover_rebuilds_the_catalog_after_every_etcd_disk_is_lost(start_cluste
     assert cluster.list_versions("model") == [1, 2]
     assert cluster.run("cat", "model/weights", "--pin", "run-42").stdout == b"1"
     assert cluster.publish("model", {"weights": b"4"}) > 3
+
+
+def test_new_cluster_recovers_from_a_copy_of_the_source(start_cluster, tmp_path):
+    original = start_cluster("--source", tmp_path / "source", host_count=0)
+    original.publish("model", {"weights": CONTENT})
+    original.stop()
+    shutil.copytree(tmp_path / "source", tmp_path / "backup")
+    shutil.rmtree(tmp_path / "source")
+
+    restored = start_cluster("--source", tmp_path / "backup", host_count=1)
+    restored.run("recover")
+
+    assert restored.run("cat", "model@1/weights").stdout == CONTENT

@@ -85,6 +85,20 @@ def test_init_refuses_to_replace_a_lost_authority(tmp_path):
     assert "ca.crt" in run_tidepool("init", tmp_path, exit_code=5).stderr
 
 
+def test_authority_is_replaced_by_rolling_restarts(start_cluster, foreign_credentials):
+    cluster = start_cluster("--secure", host_count=1)
+    cluster.publish("tokens", {"shard": CONTENT})
+    old, new = read_tree(cluster.credentials), read_tree(foreign_credentials)
+    identities = {name: pem for name, pem in new.items() if not name.startswith(("ca.", "etcd"))}
+
+    for files in ({"ca.crt": old["ca.crt"] + new["ca.crt"]}, identities, {"ca.crt": new["ca.crt"]}):
+        write_tree(cluster.credentials, files)
+        for process in cluster.get_processes("source", "meta", "regional", "host"):
+            process.stop()
+            process.start()
+            assert cluster.run("cat", "tokens/shard").stdout == CONTENT
+
+
 def test_reader_reads_and_publisher_publishes(run_as, dataset, tmp_path):
     tree = write_tree(tmp_path / "tree", {"weights": CONTENT})
     run_as("publisher", "publish", dataset, tree, "--checkpoint")
