@@ -97,6 +97,7 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
   while (true) {
     const Status status = co_await connection->ReadHead(kind);
     if (!status) co_return std::unexpected(status.error());
+    if (request.on_response_head) request.on_response_head();
     if (connection->head().status >= 200)
       co_return HttpResponseStream(*this, std::move(connection));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -45,6 +46,7 @@ struct HttpRequest {
   std::string target = "/";  // The percent-encoded path and query.
   HttpHeaders headers;
   std::vector<Buffer> body;  // Client side only: a server reads it through HttpExchange.
+  std::function<void()> on_response_head;  // Client side only, and optional. Includes 1xx heads.
 };
 
 struct HttpResponse {

@@ -38,7 +38,7 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
 }  // namespace
 
 Task<Status> ReadFromSource(ReadContext& context, ChunkTransfer& transfer, BlockMask blocks,
-                            Urgency urgency, Event& demanded) {
+                            Urgency urgency, Event& demanded, TimePoint& silence_start) {
   const auto tracked_read = context.activity != nullptr
                                 ? context.activity->TrackSourceRead(context.clock.Now())
                                 : nullptr;
@@ -66,9 +66,12 @@ Task<Status> ReadFromSource(ReadContext& context, ChunkTransfer& transfer, Block
       verification = AddContext(status.error(), "the source tier returned corrupt data");
     }
   };
-  const Status status = co_await context.source.Read(
-      chunk.blob, chunk.offset + range.byte_offset(), bytes,
-      {.urgency = urgency, .demanded = &demanded, .on_progress = add_received_blocks});
+  const Status status =
+      co_await context.source.Read(chunk.blob, chunk.offset + range.byte_offset(), bytes,
+                                   {.urgency = urgency,
+                                    .demanded = &demanded,
+                                    .on_progress = add_received_blocks,
+                                    .silence_start = &silence_start});
   if (!status) co_return status;
   add_received_blocks(bytes.size());
   co_return verification;

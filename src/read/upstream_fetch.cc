@@ -81,7 +81,8 @@ void UpstreamFetch::SampleProgress() {
 TimePoint UpstreamFetch::GetProgressTime() {
   SampleProgress();
   if (!is_reading_source()) return progress_time_;
-  return std::max(progress_time_, context_.source.GetLastResponseTime(transfer_->chunk().blob));
+  const TimePoint response_time = context_.source.GetLastResponseTime(transfer_->chunk().blob);
+  return std::max(progress_time_, std::min(response_time, source_silence_start_));
 }
 
 void UpstreamFetch::RaiseToDemand() {
@@ -158,7 +159,8 @@ Task<> UpstreamFetch::ReadFlash() {
 }
 
 Task<> UpstreamFetch::ReadSource() {
-  Finish(co_await ReadFromSource(context_, *transfer_, blocks_, urgency_, demanded_));
+  Finish(co_await ReadFromSource(context_, *transfer_, blocks_, urgency_, demanded_,
+                                 source_silence_start_));
 }
 
 void UpstreamFetch::SendRequest(Attempt& attempt) {

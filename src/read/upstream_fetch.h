@@ -78,6 +78,7 @@ class UpstreamFetch {
   TimePoint start_time_;
   TimePoint progress_time_ = kNever;
   std::optional<TimePoint> interruption_time_;
+  TimePoint source_silence_start_ = kNoDeadline;
   TimePoint deferral_time_ = kNever;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
   bool is_finished_ = false;

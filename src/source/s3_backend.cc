@@ -1,5 +1,6 @@
 #include "source/s3_backend.h"
 
+#include <boost/scope/defer.hpp>
 #include <format>
 #include <utility>
 
@@ -23,6 +24,7 @@ struct Operation {
   HttpHeaders headers;
   std::vector<Buffer> body;
   Urgency urgency;
+  std::function<void()> on_response_head;
 };
 
 Task<Status> DiscardResponse(Task<Result<HttpResponseStream>> request) {
@@ -52,6 +54,12 @@ class S3Backend final : public SourceBackend {
     } else if (!read.version.empty()) {
       operation.headers.Add("if-match", read.version);
     }
+    const auto set_silence_start = [&](TimePoint time) {
+      if (read.silence_start != nullptr && !credentials_) *read.silence_start = time;
+    };
+    set_silence_start(runtime_.clock().Now());
+    const boost::scope::defer_guard on_exit([&] { set_silence_start(kNoDeadline); });
+    operation.on_response_head = [&] { set_silence_start(runtime_.clock().Now()); };
     auto response = co_await Send(std::move(operation));
     if (!response) co_return std::unexpected(response.error());
     const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
@@ -59,7 +67,10 @@ class S3Backend final : public SourceBackend {
       co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
                           range, read.offset);
     }
-    const auto count = co_await response->ReadBody(read.destination.span(), read.on_progress);
+    const auto count = co_await response->ReadBody(read.destination.span(), [&](size_t size) {
+      set_silence_start(runtime_.clock().Now());
+      read.on_progress(size);
+    });
     if (!count) co_return std::unexpected(count.error());
     if (*count == read.destination.size()) co_return {};
     co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
@@ -142,7 +153,8 @@ class S3Backend final : public SourceBackend {
     operation.headers.Add("prefer", "processing");
     AddUrgencyHeaders(operation.headers, operation.urgency, runtime_.clock().Now());
     return SendRequest({std::move(operation.method), FormatHttpTarget(operation.target),
-                        std::move(operation.headers), std::move(operation.body)});
+                        std::move(operation.headers), std::move(operation.body),
+                        std::move(operation.on_response_head)});
   }
 
   Task<Result<HttpResponseStream>> SendSigned(Operation operation) {

@@ -19,6 +19,7 @@ struct BackendRead {
   Buffer destination;  // Not empty.
   Urgency urgency;
   std::function<void(size_t)> on_progress;
+  TimePoint* silence_start = nullptr;  // See SourceReadOptions.
 };
 
 // Makes single attempts of SourceStore's operations on one directory, bucket or server.

@@ -35,7 +35,8 @@ class RetryingSourceStore final : public SourceStore {
   Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
                     SourceReadOptions options) override {
     return ReadRange(std::move(blob), offset, std::move(destination),
-                     {options.urgency, options.demanded}, std::move(options.on_progress));
+                     {options.urgency, options.demanded}, std::move(options.on_progress),
+                     options.silence_start);
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
@@ -144,7 +145,8 @@ class RetryingSourceStore final : public SourceStore {
 
   // A retry requests only the bytes that are still missing.
   Task<Status> ReadRange(BlobLocation blob, uint64_t offset, Buffer destination,
-                         RequestPolicy policy, std::function<void(size_t)> on_progress = {}) {
+                         RequestPolicy policy, std::function<void(size_t)> on_progress = {},
+                         TimePoint* silence_start = nullptr) {
     const auto target = FindTarget(blob);
     if (!target) co_return std::unexpected(target.error());
     if (offset > INT64_MAX - destination.size()) {
@@ -159,6 +161,7 @@ class RetryingSourceStore final : public SourceStore {
       if (policy.demanded != nullptr && policy.demanded->is_set()) {
         read.urgency = {.job_id = policy.urgency.job_id};
       }
+      read.silence_start = silence_start;
       read.on_progress = [&](size_t count) {
         router_->statistics().read_bytes.Add(start + count - filled_size);
         filled_size = start + count;
