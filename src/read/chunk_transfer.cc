@@ -42,10 +42,8 @@ BlockRun ChunkTransfer::GetRun(BlockMask blocks, uint32_t max_block_count) const
   return {range, std::move(bytes), Tier::kMemory};
 }
 
-bool ChunkTransfer::RecordOwnerRead(BlockMask blocks) {
-  bool is_retained = false;
-  while (handle_ && blocks != 0) is_retained |= handle_->RecordRead(PopFirstRun(blocks));
-  return is_retained;
+void ChunkTransfer::RecordOwnerRead(BlockMask blocks) {
+  while (handle_ && blocks != 0) is_retained_ |= handle_->RecordRead(PopFirstRun(blocks));
 }
 
 Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {

@@ -42,9 +42,11 @@ class ChunkTransfer {
   // Returns a run of at most `max_block_count` of the available `blocks`, starting with the first.
   [[nodiscard]] BlockRun GetRun(BlockMask blocks, uint32_t max_block_count = kBlocksPerChunk) const;
 
-  // Counts a read of `blocks` for eviction, and returns whether the cache retains any of them. Only
+  // Counts a read of `blocks` for eviction. Only
   // owners call it, so each tier retains one copy.
-  bool RecordOwnerRead(BlockMask blocks);
+  void RecordOwnerRead(BlockMask blocks);
+  // Whether the cache retains any block of such a read.
+  [[nodiscard]] bool is_retained() const { return is_retained_; }
 
   // Returns memory that receives `blocks`, from the cache if possible.
   [[nodiscard]] Buffer AllocateBlocks(BlockRange blocks) const;
@@ -66,6 +68,7 @@ class ChunkTransfer {
   std::optional<ChunkHandle> handle_;
   std::vector<BlockRun> runs_;
   std::string server_name_;
+  bool is_retained_ = false;
   bool accepts_flash_ = true;
   bool accepts_shared_memory_ = true;
   std::vector<std::weak_ptr<UpstreamFetch>> fetches_;

@@ -19,7 +19,6 @@ constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
 constexpr Duration kMinFailoverDelay = 300ms;
 constexpr Duration kMaxFailoverDelay = 500ms;
-constexpr uint64_t kBulkBacklog = 12 << 20;
 constexpr Duration kAlternateHopTime = 150ms;
 // Only the children of a stalled relay go to the source, and their subtrees wait for them.
 constexpr Duration kRelayDeferral = 800ms;
@@ -48,7 +47,7 @@ TimePoint GetSourceTime(const FetchProgress& fetch) {
   // Small transfers time out sooner, and after an interruption only continuous progress postpones
   // the source, so that a flapping node cannot restart the timeout. In a bulk transfer,
   // interruptions are normal.
-  if (fetch.download_backlog < kBulkBacklog) {
+  if (!fetch.is_bulk) {
     source_time =
         std::max(fetch.interruption_time.value_or(fetch.progress_time) + timeout - kMaxProgressGap,
                  fetch.progress_time + kMaxProgressGap);

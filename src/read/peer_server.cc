@@ -11,6 +11,7 @@ namespace {
 
 // Beyond this, a cold restore bypasses a regional node, which would otherwise limit its rate.
 constexpr uint64_t kMaxRegionalRestoreBacklog = uint64_t{4} * kChunkSize;
+constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
 
@@ -34,7 +35,10 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   }
   const uint64_t requested_bytes = CountMaskBytes(subscription.blocks());
   context_.upload_backlog += requested_bytes;
-  const boost::scope::defer_guard on_exit([&] { context_.upload_backlog -= requested_bytes; });
+  const boost::scope::defer_guard on_exit([&] {
+    context_.upload_backlog -= requested_bytes;
+    FinishRetainedFetch(request, subscription);
+  });
 
   LoadQueue* queue = SelectQueue(request, subscription);
   StatusReporter::Registration registration(queue != nullptr ? queue->status : unqueued_status_,
@@ -59,10 +63,11 @@ std::optional<wire::FetchReplyT> PeerServer::AdmitRequest(const FetchRequest& re
     return MakeReply(wire::ReplyKind::Declined);
   }
   if (request.fields.level == kOwnerLevel || context_.role == NodeRole::kRegional) {
-    const bool is_retained = subscription.transfer()->RecordOwnerRead(subscription.blocks());
+    subscription.transfer()->RecordOwnerRead(subscription.blocks());
     const bool would_delay_restore =
         request.fields.is_hot && context_.upload_backlog >= kMaxRegionalRestoreBacklog;
-    if (request.fields.accepts_bypass && (!is_retained || would_delay_restore) &&
+    if (request.fields.accepts_bypass &&
+        (!subscription.transfer()->is_retained() || would_delay_restore) &&
         !subscription.IsCovered()) {
       return MakeReply(wire::ReplyKind::Declined);
     }
@@ -71,6 +76,23 @@ std::optional<wire::FetchReplyT> PeerServer::AdmitRequest(const FetchRequest& re
       redirector_.RouteRequest(request, context_.router.host_count(), context_.clock.Now());
   if (redirect) context_.stats.redirected_requests.Add();
   return redirect;
+}
+
+void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscription& ended) {
+  if (request.fields.level != kOwnerLevel || !ended.transfer()->is_retained() ||
+      (ended.GetMissingBlocks() & ~ended.transfer()->GetFlashBlocks()) == 0 ||
+      abandoned_fetches_.size() >=
+          std::min(context_.buffer_limit / 2, context_.config.max_inflight_bytes) / kChunkSize) {
+    return;
+  }
+  auto subscription = std::make_shared<Subscription>(
+      context_, request.chunk, ended.blocks(), kOwnerLevel,
+      Urgency{.priority = Priority::kPrefetch, .job_id = request.urgency.job_id});
+  std::ignore = subscription->Poll();  // Joins the fetches before `ended` releases them.
+  abandoned_fetches_.Spawn([this, subscription]() -> Task<> {
+    std::ignore =
+        co_await WithTimeout(context_.clock, kAbandonedFetchTimeout, subscription->WaitForBlocks());
+  });
 }
 
 bool PeerServer::AdmitRelay(const Subscription& subscription) {

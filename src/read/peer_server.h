@@ -26,6 +26,8 @@ class PeerServer {
   // Returns the last reply if this node redirects or declines `request`.
   std::optional<wire::FetchReplyT> AdmitRequest(const FetchRequest& request,
                                                 const Subscription& subscription);
+  // Completes the miss of a requester that has left, if this owner retains the blocks.
+  void FinishRetainedFetch(const FetchRequest& request, const Subscription& ended);
   bool AdmitRelay(const Subscription& subscription);
   // Returns null if the request loads nothing or is relayed. Relays could otherwise deadlock on
   // each other's windows; the windows of their few children bound them.
@@ -42,6 +44,7 @@ class PeerServer {
   // Separate, so that a saturated source does not delay flash hits.
   LoadQueue flash_queue_;
   LoadQueue miss_queue_;
+  TaskGroup abandoned_fetches_;
 };
 
 }  // namespace tidepool

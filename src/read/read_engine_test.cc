@@ -78,6 +78,14 @@ TEST_P(ReadEngineTest, FetchOutlivesTheReadThatStartedIt) {
   EXPECT_EQ(cluster_->GetSourceBytes(), kMiB);
 }
 
+TEST_P(ReadEngineTest, OwnerCachesTheChunkOfACancelledRead) {
+  StartCluster(kMiB, {.source_limits = {.latency_median = 300ms}});
+  EXPECT_FALSE(RunTask(WithTimeout(cluster_->clock(), 100ms, ReadFirstChunk())));
+  cluster_->simulator().RunFor(1s);
+  ExpectSuccess(ReadFirstChunk());
+  EXPECT_EQ(GetDeliveredBytes(GetReader(), Tier::kPeer), kMiB);
+}
+
 TEST_P(ReadEngineTest, RequestsThePayloadAfterASharedMemoryMiss) {
   StartCluster(kMiB);
   GetReader().arena = Arena::CreatePrivate(kMinShardMemorySize);

@@ -19,6 +19,7 @@ constexpr Duration kMaxGracePeriod = 50ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
 constexpr Duration kInterruptionLifetime = 2s;
+constexpr uint64_t kBulkBacklog = 12 << 20;
 constexpr size_t kMaxRedirectHopCount = 2;
 
 // Converts the tier that a server reports to the tier as seen from this host.
@@ -304,7 +305,8 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
        .progress_time = progress_time,
        .interruption_time = interruption_time_,
        .deferral_time = deferral_time_,
-       .download_backlog = context_.download_backlog});
+       .download_backlog = context_.download_backlog,
+       .is_bulk = context_.download_backlog >= std::min(kBulkBacklog, context_.buffer_limit / 4)});
 
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
   const TimePoint failover_time = std::min(deadlines.failover, deadlines.source);
