@@ -154,7 +154,7 @@ TEST_P(FailoverTest, RejectsBytesCorruptedInTransit) {
 TEST_P(FailoverTest, ReplacesCorruptMemory) {
   StartCluster(kMiB);
   ExpectSuccess(WarmChunks(*cluster_, chunks_));
-  GetOwner().node->cache->Open(chunks_[0]).GetBytes({5, 6}).span()[7] ^= std::byte{1};
+  std::ranges::reverse(GetOwner().node->cache->Open(chunks_[0]).GetBytes({5, 6}).span());
   ExpectSuccess(ReadFirstChunk());
   cluster_->simulator().RunFor(1s);
   ExpectSuccess(ReadFirstChunk(1));
@@ -192,7 +192,7 @@ TEST_P(FailoverTest, CorruptSourceBlockFailsOnlyItsReadsUntilRepaired) {
   StartCluster(kMiB);
   const std::string& key = chunks_[0]->blob.key;
   const Buffer corrupt = Buffer::Copy(cluster_->GetBlob(key).span());
-  corrupt.span()[kBlockSize] ^= std::byte{1};
+  corrupt.span()[kBlockSize] = ~corrupt.span()[kBlockSize];
   cluster_->PutBlob(key, corrupt);
 
   std::vector<Task<Status>> reads;

@@ -18,8 +18,9 @@ enum class HedgingMode : uint8_t {
   kNone,
 };
 
-// How a chunk that many hosts read at once is distributed. The modes other than kTree are slower,
-// and exist to reproduce the comparison in journal/restart-herd.md.
+// How a chunk that many hosts read at once is distributed. On equal hosts the modes other than
+// kTree are slower. Turn on kRedirect if some hosts have very slow uplinks; the others exist to
+// reproduce the comparison in journal/restart-herd.md.
 enum class RelayMode : uint8_t {
   kTree,      // Redirects; a double binary tree when most hosts read the same bytes.
   kRadix,     // Redirects; radix-2 trees with striped roots when most hosts read the same bytes.

@@ -6,6 +6,12 @@
 #include "cache/chunk_cache.h"
 
 namespace tidepool {
+namespace {
+
+constexpr size_t kMaxPendingHintCount = 256;
+constexpr Duration kHintTimeout = 10s;
+
+}  // namespace
 
 ReadContext::ReadContext(Runtime& runtime, const ReadEngineConfig& config,
                          ReadEngineDependencies dependencies)
@@ -22,8 +28,6 @@ ReadContext::ReadContext(Runtime& runtime, const ReadEngineConfig& config,
       transfers(cache) {}
 
 void ReadContext::SendHint(const Address& address, Method method, Buffer header) {
-  constexpr size_t kMaxPendingHintCount = 256;
-  constexpr Duration kHintTimeout = 10s;
   if (pending_hints.size() >= kMaxPendingHintCount) return;
   pending_hints.Spawn([this, address, method, header = std::move(header)]() -> Task<> {
     std::ignore = co_await rpc.CallUnary(address, method, {header}, kHintTimeout);
