@@ -43,3 +43,9 @@ A record per chunk with 64 page numbers would need 1.7% to cover single-block ch
 The same verification lets the flash index be a plain array that is rewritten in place, with no log,
 write ordering or sync. A record per page would be 0.2% of the flash to read at each start, so there
 is one per run of pages: 64 bytes per MiB in a scan.
+
+## Large caches
+
+Filling the retained set and flash index of one 2 TiB shard with whole chunks takes 1,022 MiB, or
+0.05% of the capacity. At first, growing hash tables blocked one call for 589 ms. They are now sized
+at start, and the slowest call takes 21 ms.

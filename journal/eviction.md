@@ -67,3 +67,6 @@ largest buffer use of the epoch. Single runs on 6 or 8 hosts:
 I first suspected partly received chunks, which both the owner and the reader pin. The cause was
 read-ahead: a reader that consumed 16 MiB/s had peaks of 20 to 25 MiB. The client now limits the
 window to 250 ms of the reader's rate.
+
+Remembering the peak for 2 to 4 s instead of 10 to 20 s gave 1.084 against 1.089 on one seed, and
+returns memory sooner after a restore, at twice the admissions. I kept the shorter time.
