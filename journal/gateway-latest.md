@@ -18,10 +18,33 @@ Only the last was built. The choice is about correctness, so there are no timing
 | Refuse every range without `If-Match` | Safe and stateless, but pyarrow cannot use `latest` at all |
 | Remember the versions that each client has seen | State in the gateway, and some refusals |
 
-Requests without a range always get the newest version. A bare range gets the object from the
-versions that its client has seen if they agree, and 412 otherwise. The state is per dataset and not
-per key, because a client can take an object's size from a listing and never send HEAD.
+## First design
 
-The first version forgot a client after the pin timeout, so a download that paused for longer mixed
-versions. The client's last version number is now kept, without its pin. A gateway restart still
-loses it; docs/s3-gateway.md lists the remaining cases that need a version number.
+Requests without a range got the newest version. A range without `If-Match` got the object from the
+versions that its client had seen if they agreed, and 412 otherwise. The state was per dataset and
+not per key, because a client can take an object's size from a listing and never send HEAD.
+
+It treated a client without a record as a new one. A download therefore mixed versions after a
+gateway restart, behind a load balancer, or if it paused while the same client read any other
+object of a newer version.
+
+## Current design
+
+A missing record now means that the download may have started from any version. The range is served
+only if all versions agree on the object, which needs no state. Records are per key, and a listing
+page is one key interval, so opening one object says nothing about another.
+
+The cost: a lone range request for an object that has changed gets 412 until the client sends HEAD,
+`If-Match` or a version number.
+
+## What no gateway can decide
+
+These two histories send identical requests: HEAD, range, (publish, restart), HEAD, range.
+
+1. pyarrow reads a file, and reads it again after the publish. The last range needs the new version.
+2. pyarrow opens the file a second time and continues with the first handle. It needs the old one.
+
+Refusing both is the only rule that never mixes, and it stops pyarrow and rclone from reading any
+changed object through `latest`. Durable or shared records would not help, since nothing tells the
+gateway that the first download has ended. The default serves the first history, and
+`--strict-latest` refuses both.

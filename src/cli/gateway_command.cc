@@ -48,6 +48,8 @@ void AddGatewayCommand(CLI::App& app) {
       ->check(MakeValidator(ParseDuration))
       ->type_name("DURATION")
       ->default_str(FormatDuration(config->pin_timeout));
+  command.add_flag("--strict-latest", config->strict_latest,
+                   "Require If-Match on every range of latest/KEY if the object has ever changed");
   AddAccessOptions(command, *config);
   command.group(kServerGroup)
       ->footer(

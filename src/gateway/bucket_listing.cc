@@ -85,6 +85,9 @@ class PageBuilder {
                        query_.delimiter, GetFreeCount()});
     if (!listed) return std::unexpected(listed.error());
 
+    if (is_latest && !listed->objects.empty()) {
+      bucket_.RecordLatestUse(*version, listed->objects.front().key, listed->objects.back().key);
+    }
     const std::string position_prefix =
         is_latest ? std::format("{}{}/", kBoundLatestPrefix, version->GetInfo().number) : directory;
     if (!listed->objects.empty()) last_position_ = position_prefix + listed->objects.back().key;

@@ -1,6 +1,7 @@
 #include "gateway/bucket_view.h"
 
 #include <format>
+#include <ranges>
 #include <utility>
 
 #include "s3/s3_server.h"
@@ -9,9 +10,13 @@
 namespace tidepool {
 namespace {
 
-Result<ResolvedObject> StatObject(const Version& version, std::string_view key) {
-  return version.Stat(key).transform([&](ObjectInfo object) {
-    return ResolvedObject{version, DescribeObject(version, std::move(object))};
+// Bounds the versions that one request opens to prove that an object has never changed.
+constexpr uint64_t kMaxComparedVersionCount = 256;
+
+S3Result<ResolvedObject> StatObject(const S3Result<Version>& version, std::string_view key) {
+  if (!version) return std::unexpected(version.error());
+  return version->Stat(key).transform([&](ObjectInfo object) {
+    return ResolvedObject{*version, DescribeObject(*version, std::move(object))};
   });
 }
 
@@ -24,16 +29,12 @@ S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
           version.GetInfo().published_at};
 }
 
-BucketView::BucketView(VersionCache& versions, LatestHistory& history, std::string dataset,
-                       S3ClientId client_id, TimePoint now)
-    : versions_(versions),
-      history_(history),
-      dataset_(std::move(dataset)),
-      client_id_(client_id),
-      now_(now) {}
+BucketView::BucketView(GatewayState& state, std::string dataset, S3ClientId client_id,
+                       TimePoint now)
+    : state_(state), dataset_(std::move(dataset)), client_id_(client_id), now_(now) {}
 
 S3Result<std::vector<VersionInfo>> BucketView::ListVersions() const {
-  auto versions = versions_.client().ListVersions(dataset_);
+  auto versions = state_.versions.client().ListVersions(dataset_);
   if (versions ? versions->empty() : versions.error().code == ErrorCode::kNotFound) {
     return MakeS3Error(404, "NoSuchBucket", "dataset {:?} does not exist", dataset_);
   }
@@ -42,13 +43,9 @@ S3Result<std::vector<VersionInfo>> BucketView::ListVersions() const {
 
 S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   const auto number = ParseVersionNumber(segment);
-  if (number == kLatestVersion) {
-    auto version = OpenNewestVersion();
-    if (version) history_.RecordUse(client_id_, dataset_, version->GetInfo().number, now_);
-    return version;
-  }
+  if (number == kLatestVersion) return OpenNewestVersion();
   if (number) {
-    auto version = versions_.OpenVersion(dataset_, *number, now_);
+    auto version = state_.versions.OpenVersion(dataset_, *number, now_);
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
   if (const auto visible = ListVersions(); !visible) return std::unexpected(visible.error());
@@ -61,20 +58,28 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
                                                    const HttpHeaders& headers) const {
   const size_t slash_index = versioned_key.find('/');
   const std::string_view segment = versioned_key.substr(0, slash_index);
-  const std::string_view key = versioned_key.substr(slash_index + 1);
+  const std::string key(versioned_key.substr(slash_index + 1));
   if (slash_index == std::string_view::npos || !ValidateKey(key)) {
     return MakeS3Error(404, "NoSuchKey", "key {:?} does not have the form VERSION/KEY",
                        versioned_key);
   }
-  if (ParseVersionNumber(segment) == kLatestVersion && headers.Find("range")) {
-    auto object = FindDownloadInProgress(
-        key, headers.Find("if-match").value_or(headers.Find("if-range").value_or("*")));
-    if (!object) return std::unexpected(object.error());
-    if (object->has_value()) return std::move(**object);
-  }
-  const auto version = OpenVersion(segment);
-  if (!version) return std::unexpected(version.error());
-  return StatObject(*version, key);
+  if (ParseVersionNumber(segment) != kLatestVersion) return StatObject(OpenVersion(segment), key);
+
+  auto object = [&] {
+    if (!headers.Find("range")) return StatObject(OpenNewestVersion(), key);
+    const std::string_view etag_condition =
+        headers.Find("if-match").value_or(headers.Find("if-range").value_or("*"));
+    return etag_condition == "*" ? ResolveUnconditionalRange(key)
+                                 : ResolveConditionalRange(key, etag_condition);
+  }();
+  if (object) RecordLatestUse(object->version, key, key);
+  return object;
+}
+
+void BucketView::RecordLatestUse(const Version& version, const std::string& first_key,
+                                 const std::string& last_key) const {
+  state_.latest_history.RecordUse({client_id_, dataset_}, version.GetInfo().number, first_key,
+                                  last_key, now_);
 }
 
 S3Result<Version> BucketView::OpenNewestVersion() const {
@@ -83,59 +88,65 @@ S3Result<Version> BucketView::OpenNewestVersion() const {
     const auto visible = ListVersions();
     if (!visible) return std::unexpected(visible.error());
     const uint64_t number = visible->back().number;
-    auto version = versions_.OpenVersion(dataset_, number, now_);
+    auto version = state_.versions.OpenVersion(dataset_, number, now_);
     if (version || version.error().code != ErrorCode::kNotFound || number == previous_number)
       return version;
     previous_number = number;
   }
 }
 
-S3Result<std::vector<Version>> BucketView::OpenCandidateVersions(bool has_etag_condition) const {
-  const LatestHistory::Entry seen = history_.GetEntry(client_id_, dataset_);
-  std::vector<Version> candidates;
-  for (const auto& [number, last_use_time] : seen.last_use_times) {
-    const auto version = versions_.OpenVersion(dataset_, number, now_);
-    if (version) {
-      candidates.push_back(*version);
-    } else if (version.error().code != ErrorCode::kNotFound) {
-      return std::unexpected(version.error());
-    } else if (!has_etag_condition) {
-      return MakeS3Error(412, "PreconditionFailed",
-                         "this client last saw version {} as \"latest\", which has been deleted: "
-                         "name a version, send If-Match or start with HEAD",
-                         number);
+S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
+    const std::string& key, std::string_view etag_condition) const {
+  const auto numbers = state_.latest_history.FindVersions({client_id_, dataset_}, key);
+  for (const uint64_t number : numbers | std::views::reverse) {
+    auto object = StatObject(state_.versions.OpenVersion(dataset_, number, now_), key);
+    if (object ? MatchesEtag(etag_condition, object->info.etag) : object.error().status != 404) {
+      return object;
     }
   }
-  // After a long pause, the request may equally be the start of a new download.
-  if (seen.is_expired) {
-    const auto newest = OpenNewestVersion();
-    if (!newest) return std::unexpected(newest.error());
-    candidates.push_back(*newest);
-  }
-  return candidates;
+  return StatObject(OpenNewestVersion(), key);
 }
 
-S3Result<std::optional<ResolvedObject>> BucketView::FindDownloadInProgress(
-    std::string_view key, std::string_view etag_condition) const {
-  const auto candidates = OpenCandidateVersions(etag_condition != "*");
-  if (!candidates) return std::unexpected(candidates.error());
-  std::optional<ResolvedObject> found;
-  for (const Version& version : *candidates) {
-    auto object = StatObject(version, key);
-    if (!object && object.error().code != ErrorCode::kNotFound) {
-      return std::unexpected(object.error());
-    }
-    if (!object || !MatchesEtag(etag_condition, object->info.etag)) continue;
-    if (found && found->info.etag != object->info.etag) {
-      return MakeS3Error(412, "PreconditionFailed",
-                         "{2:?} differs between versions {0} and {1}, and this range may continue "
-                         "a download of either: read \"{1}/{2}\" or send If-Match",
-                         found->version.GetInfo().number, version.GetInfo().number, key);
-    }
-    found = std::move(*object);
+S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string& key) const {
+  const auto opened_numbers = state_.latest_history.FindVersions({client_id_, dataset_}, key);
+  if (!state_.strict_latest) {
+    auto object = FindCommonObject(opened_numbers, key);
+    if (!object) return std::unexpected(object.error());
+    if (object->has_value()) return std::move(**object);
   }
-  if (found) history_.RecordUse(client_id_, dataset_, found->version.GetInfo().number, now_);
-  return found;
+
+  // The download may have started at any time, also at another gateway or before a restart.
+  auto newest = StatObject(OpenNewestVersion(), key);
+  if (!newest) return newest;
+  const uint64_t newest_number = newest->version.GetInfo().number;
+  if (newest_number <= kMaxComparedVersionCount) {
+    const auto object = FindCommonObject(
+        std::views::iota(uint64_t{1}, newest_number + 1) | std::ranges::to<std::vector>(), key);
+    if (!object) return std::unexpected(object.error());
+    if (object->has_value()) return newest;
+  }
+  return MakeS3Error(412, "PreconditionFailed",
+                     "this range of \"latest/{1}\" may continue a download of an older version: "
+                     "read \"{0}/{1}\" or send If-Match{2}",
+                     newest_number, key,
+                     opened_numbers.empty() && !state_.strict_latest ? ", or start with HEAD" : "");
+}
+
+Result<std::optional<ResolvedObject>> BucketView::FindCommonObject(
+    const std::vector<uint64_t>& numbers, const std::string& key) const {
+  std::optional<ResolvedObject> common;
+  for (const uint64_t number : numbers) {
+    const auto version = state_.versions.OpenVersion(dataset_, number, now_);
+    if (!version && version.error().code == ErrorCode::kNotFound) return std::nullopt;
+    if (!version) return std::unexpected(version.error());
+    const auto object = version->Stat(key);
+    if (!object && object.error().code == ErrorCode::kNotFound) continue;
+    if (!object) return std::unexpected(object.error());
+    S3ObjectInfo info = DescribeObject(*version, *object);
+    if (common && common->info.etag != info.etag) return std::nullopt;
+    common = ResolvedObject{*version, std::move(info)};
+  }
+  return common;
 }
 
 }  // namespace tidepool

@@ -6,8 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/latest_history.h"
-#include "gateway/version_cache.h"
+#include "gateway/gateway_state.h"
 #include "s3/listing.h"
 #include "s3/s3_error.h"
 
@@ -26,8 +25,7 @@ S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object);
 // methods block.
 class BucketView {
  public:
-  BucketView(VersionCache& versions, LatestHistory& history, std::string dataset,
-             S3ClientId client_id, TimePoint now);
+  BucketView(GatewayState& state, std::string dataset, S3ClientId client_id, TimePoint now);
 
   // Returns the visible versions, oldest first. A dataset without one is NoSuchBucket.
   [[nodiscard]] S3Result<std::vector<VersionInfo>> ListVersions() const;
@@ -40,17 +38,24 @@ class BucketView {
   [[nodiscard]] S3Result<ResolvedObject> ResolveObject(std::string_view versioned_key,
                                                        const HttpHeaders& headers) const;
 
- private:
-  // Unlike OpenVersion, it does not add the version to the client's history.
-  [[nodiscard]] S3Result<Version> OpenNewestVersion() const;
-  // Returns the versions that a download by this client may have started from, oldest first.
-  [[nodiscard]] S3Result<std::vector<Version>> OpenCandidateVersions(bool has_etag_condition) const;
-  // Returns nullopt if the client has seen no object at `key` that matches `etag_condition`.
-  [[nodiscard]] S3Result<std::optional<ResolvedObject>> FindDownloadInProgress(
-      std::string_view key, std::string_view etag_condition) const;
+  // Records that the client has learned the sizes of these keys through "latest", and so may start
+  // to download them.
+  void RecordLatestUse(const Version& version, const std::string& first_key,
+                       const std::string& last_key) const;
 
-  VersionCache& versions_;
-  LatestHistory& history_;
+ private:
+  [[nodiscard]] S3Result<Version> OpenNewestVersion() const;
+  // Resolves a range of "latest" that names its content. The caller still checks the condition.
+  [[nodiscard]] S3Result<ResolvedObject> ResolveConditionalRange(
+      const std::string& key, std::string_view etag_condition) const;
+  // Resolves a range of "latest" if every version that its download can have started from agrees.
+  [[nodiscard]] S3Result<ResolvedObject> ResolveUnconditionalRange(const std::string& key) const;
+  // Returns the object from the last of the versions `numbers` that has `key`. Returns nullopt if
+  // its content differs between them, or is unknown because one of them has been deleted.
+  [[nodiscard]] Result<std::optional<ResolvedObject>> FindCommonObject(
+      const std::vector<uint64_t>& numbers, const std::string& key) const;
+
+  GatewayState& state_;
   std::string dataset_;
   S3ClientId client_id_;
   TimePoint now_;

@@ -70,7 +70,9 @@ Status RunGateway(const GatewayConfig& config) {
   const auto client = Client::Connect({.config_path = config.client_config_path,
                                        .is_interrupted = [&] { return is_stopping.load(); }});
   if (!client) return std::unexpected(client.error());
-  GatewayState state{.credentials = config.credentials, .versions = VersionCache(*client)};
+  GatewayState state{.credentials = config.credentials,
+                     .strict_latest = config.strict_latest,
+                     .versions = VersionCache(*client)};
 
   const auto loop = EventLoop::Create();
   Task<> shutdown = loop->WaitForShutdownSignal();

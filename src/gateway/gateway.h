@@ -24,6 +24,10 @@ struct GatewayConfig {
   std::string key_file;
   // How long a version stays pinned, and a download through "latest" stays bound to it, when idle.
   Duration pin_timeout = 10min;
+  // Refuses a range of "latest" without If-Match if the object has ever changed, even after a HEAD.
+  // Off because pyarrow and rclone then cannot read such objects through "latest" at all. Turn it
+  // on if one client's requests are spread over several gateways. See journal/gateway-latest.md.
+  bool strict_latest = false;
 };
 
 // Serves datasets as read-only S3 buckets until SIGINT or SIGTERM.

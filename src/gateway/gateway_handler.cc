@@ -78,7 +78,7 @@ class GatewayHandler {
       co_return MakeS3Error(400, "InvalidBucketName", "{}", status.error().message);
     }
     const BucketView bucket(
-        state_.versions, state_.latest_history, request.bucket,
+        state_, request.bucket,
         ComputeS3ClientId(exchange.peer().address, exchange.request().headers.Get("user-agent")),
         loop_.clock().Now());
     if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request.key);

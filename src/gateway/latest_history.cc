@@ -8,32 +8,36 @@ S3ClientId ComputeS3ClientId(std::string_view peer_address, std::string_view use
   // After its first word, the User-Agent of an AWS SDK varies between the requests of a download.
   const std::string_view product = user_agent.substr(0, user_agent.find(' '));
   const std::string_view host = peer_address.substr(0, peer_address.rfind(':'));
-  return static_cast<S3ClientId>(ComputeHash64(AsBytes(product), ComputeHash64(AsBytes(host))));
+  return ComputeHash64(AsBytes(product), ComputeHash64(AsBytes(host)));
 }
 
-void LatestHistory::RecordUse(S3ClientId client_id, const std::string& dataset, uint64_t number,
+void LatestHistory::RecordUse(const ClientDataset& scope, uint64_t number,
+                              const std::string& first_key, const std::string& last_key,
                               TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  Entry& entry = entries_[{client_id, dataset}];
-  if (std::exchange(entry.is_expired, false)) entry.last_use_times.clear();
-  entry.last_use_times[number] = now;
+  VersionUse& use = uses_[scope][number];
+  use.keys.add(boost::icl::interval<std::string>::closed(first_key, last_key));
+  use.last_use_time = now;
 }
 
-LatestHistory::Entry LatestHistory::GetEntry(S3ClientId client_id,
-                                             const std::string& dataset) const {
+std::vector<uint64_t> LatestHistory::FindVersions(const ClientDataset& scope,
+                                                  const std::string& key) const {
+  std::vector<uint64_t> numbers;
   const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find({client_id, dataset});
-  return entry == entries_.end() ? Entry() : entry->second;
+  if (const auto versions = uses_.find(scope); versions != uses_.end()) {
+    for (const auto& [number, use] : versions->second) {
+      if (boost::icl::contains(use.keys, key)) numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
 void LatestHistory::ExpireBefore(TimePoint cutoff) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [key, entry] : entries_) {
-    const auto newest = *entry.last_use_times.rbegin();
-    std::erase_if(entry.last_use_times, [&](const auto& use) { return use.second < cutoff; });
-    entry.is_expired = entry.last_use_times.empty();
-    if (entry.is_expired) entry.last_use_times.insert(newest);
+  for (auto& [scope, versions] : uses_) {
+    std::erase_if(versions, [&](const auto& use) { return use.second.last_use_time < cutoff; });
   }
+  std::erase_if(uses_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace tidepool

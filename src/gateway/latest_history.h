@@ -1,39 +1,46 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <cstdint>
 #include <map>
 #include <mutex>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/time.h"
 
 namespace tidepool {
 
-// A hash of an S3 client's host and product name. It is short so that it bounds the history.
-// Clients that share an id share a history, which can refuse a request but cannot mix versions.
-using S3ClientId = uint16_t;
+// A hash of an S3 client's host and product name.
+using S3ClientId = uint64_t;
 
 S3ClientId ComputeS3ClientId(std::string_view peer_address, std::string_view user_agent);
 
-// The versions that "latest" has recently meant to each client. Thread-safe.
+// The objects that each client has recently opened through "latest", and their versions.
+// Thread-safe.
 class LatestHistory {
  public:
-  struct Entry {
-    std::map<uint64_t, TimePoint> last_use_times;  // By version number.
-    bool is_expired = false;
-  };
+  using ClientDataset = std::pair<S3ClientId, std::string>;
 
-  void RecordUse(S3ClientId client_id, const std::string& dataset, uint64_t number, TimePoint now);
-  [[nodiscard]] Entry GetEntry(S3ClientId client_id, const std::string& dataset) const;
-  // Drops the versions last used before `cutoff`. A client's last version is only marked expired,
-  // so that a download that resumes much later is still recognized.
+  // Records that the client has opened the keys from `first_key` to `last_key` of version `number`.
+  void RecordUse(const ClientDataset& scope, uint64_t number, const std::string& first_key,
+                 const std::string& last_key, TimePoint now);
+  // Returns the versions in which the client has opened `key`, oldest first.
+  [[nodiscard]] std::vector<uint64_t> FindVersions(const ClientDataset& scope,
+                                                   const std::string& key) const;
+  // Drops the versions last used before `cutoff`.
   void ExpireBefore(TimePoint cutoff);
 
  private:
+  struct VersionUse {
+    boost::icl::interval_set<std::string> keys;  // A listing adds one interval per page.
+    TimePoint last_use_time;
+  };
+
   mutable std::mutex mutex_;
-  std::map<std::pair<S3ClientId, std::string>, Entry> entries_;
+  std::map<ClientDataset, std::map<uint64_t, VersionUse>> uses_;
 };
 
 }  // namespace tidepool

@@ -83,7 +83,7 @@ def test_ranges_through_latest_never_mix_versions(gateway, cluster, dataset):
     cluster.publish(dataset, {"changed": b"new-new", "unchanged": b"same"})
     rest = {"Range": "bytes=3-"}
     assert get_object("changed", rest).body == b"-old"
-    assert get_object("changed", rest | {"User-Agent": "other-client"}).body == b"-new"
+    assert get_object("changed", rest | {"User-Agent": "other-client"}).status == 412
 
     # A request without a range starts a new download, after which a bare range is ambiguous.
     restarted = get_object("changed")
@@ -124,12 +124,40 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
         assert server.send_request("GET", path, rest).body == b"-old"
         wait_for_release()
         cluster.publish(dataset, {"key": b"new-new"})
-        assert b"differs between versions 1 and 2" in server.send_request("GET", path, rest).body
+        assert b"2/key" in server.send_request("GET", path, rest).body
         wait_for_release()
         cluster.run("delete", f"{dataset}@1")
         assert server.send_request("GET", path, rest).status == 412
         assert server.send_request("HEAD", path).status == 200
         assert server.send_request("GET", path, rest).body == b"-new"
+
+
+@pytest.mark.parametrize("is_old_version_deleted", [False, True])
+def test_a_download_cannot_mix_versions_across_gateways(
+    gateway, cluster, dataset, is_old_version_deleted
+):
+    """The second gateway is in the state of a restarted one, or of one behind a load balancer."""
+    cluster.publish(dataset, {"key": b"old-old"})
+    path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
+    with run_server("gateway", environment=cluster.environment) as first_gateway:
+        assert first_gateway.send_request("GET", path, {"Range": "bytes=0-2"}).body == b"old"
+    cluster.publish(dataset, {"key": b"new-new", "other": b"other"})
+    if is_old_version_deleted:
+        cluster.run("delete", f"{dataset}@1")
+    assert gateway.send_request("GET", path, rest).status == 412
+    assert gateway.send_request("GET", f"/{dataset}/latest/other").body == b"other"
+    assert gateway.send_request("GET", path, rest).status == 412
+
+
+def test_strict_latest_does_not_trust_a_preceding_head(cluster, dataset):
+    for content in (b"old-old", b"new-new"):
+        cluster.publish(dataset, {"key": content, "unchanged": b"same"})
+    path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
+    with run_server("gateway", "--strict-latest", environment=cluster.environment) as server:
+        etag = server.send_request("HEAD", path).headers["ETag"]
+        assert server.send_request("GET", path, rest).status == 412
+        assert server.send_request("GET", path, rest | {"If-Match": etag}).body == b"-new"
+        assert server.send_request("GET", f"/{dataset}/latest/unchanged", rest).body == b"e"
 
 
 def test_corruption_ends_the_response_before_a_wrong_byte(gateway, cluster, dataset):

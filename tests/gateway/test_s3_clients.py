@@ -55,16 +55,18 @@ def test_aws_cli(signed_gateway, bucket, tmp_path):
 
 
 @pytest.mark.parametrize("list_version", [1, 2])
-def test_rclone(signed_gateway, bucket, tmp_path, list_version):
+def test_rclone(signed_gateway, cluster, bucket, tmp_path, list_version):
     command = [
         *("rclone", "--config", os.devnull, "--s3-provider=Other", "--s3-env-auth"),
         *(f"--s3-endpoint={signed_gateway.endpoint}", f"--s3-list-version={list_version}"),
         *("--s3-list-chunk=1", "--multi-thread-cutoff=1M", "--multi-thread-chunk-size=4M"),
     ]
+    cluster.publish(bucket, {"large": b"other content"})
+    cluster.publish(bucket, OBJECTS)
     subprocess.check_call([*command, "copy", f":s3:{bucket}/latest", tmp_path])
     assert read_tree(tmp_path) == OBJECTS
     entries = json.loads(subprocess.check_output([*command, "lsjson", f":s3:{bucket}"]))
-    assert [entry["Name"] for entry in entries] == ["1", "latest"]
+    assert [entry["Name"] for entry in entries] == ["1", "2", "3", "latest"]
 
 
 def test_s3fs(signed_gateway, bucket):
@@ -79,6 +81,7 @@ def test_s3fs(signed_gateway, bucket):
 
 
 def test_pyarrow_reads_a_parquet_dataset(signed_gateway, cluster, dataset, tmp_path):
+    cluster.publish(dataset, {"0.parquet": b"older content"})
     table = pa.table({"token": range(200_000)})
     pq.write_table(table[:100_000], tmp_path / "0.parquet", row_group_size=10_000)
     pq.write_table(table[100_000:], tmp_path / "1.parquet", row_group_size=10_000)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "gateway/latest_history.h"
+#include "gateway/version_cache.h"
+#include "s3/signature.h"
+
+namespace tidepool {
+
+// What the threads of a gateway share. Thread-safe.
+struct GatewayState {
+  const S3Credentials credentials;   // Empty if requests need no signature.
+  const bool strict_latest = false;  // See GatewayConfig.
+  VersionCache versions;
+  LatestHistory latest_history;
+  Counter request_count;
+  Counter failure_count;
+  Counter sent_bytes;
+};
+
+}  // namespace tidepool
