@@ -8,7 +8,7 @@ import shutil
 import pytest
 
 from tests.support.cluster import Cluster
-from tests.support.minio import Minio
+from tests.support.minio import run_minio
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
@@ -61,11 +61,5 @@ def dataset():
 
 @pytest.fixture(scope="session")
 def minio(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("minio")
-    server = Minio(directory)
-    try:
-        server.wait_until_ready()
+    with run_minio(tmp_path_factory.mktemp("minio")) as server:
         yield server
-    finally:
-        server.stop()
-        shutil.rmtree(directory)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import tidepool
 from tests.support.cluster import Cluster
-from tests.support.minio import Minio
+from tests.support.minio import Minio, run_minio
 from tests.support.servers import run_server
 from tests.support.trees import KIB, MIB, write_tree
 
@@ -69,9 +69,7 @@ class Testbed:
 def start_testbed() -> Iterator[Testbed]:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        minio = Minio(directory)
-        stack.callback(minio.stop)
-        minio.wait_until_ready()
+        minio = stack.enter_context(run_minio(directory / "minio"))
         cluster = Cluster(directory / "cluster")
         cluster.start("--hosts", 1, "--memory", "2GiB")
         stack.callback(cluster.stop)

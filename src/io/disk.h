@@ -52,6 +52,9 @@ struct FileOptions {
   bool direct = false;     // Bypasses the page cache; I/O must be kDirectIoAlignment-aligned.
   bool lock = false;       // Holds an exclusive lock while open, or fails with kConflict.
   uint32_t mode = 0660;
+  // If not empty, the path must resolve to an existing regular file below one of these directories.
+  // A symbolic link that leads elsewhere is kPermissionDenied.
+  std::vector<std::string> allowed_roots;
 };
 
 enum class RenameMode : uint8_t { kReplace, kFailIfExists };

@@ -105,11 +105,40 @@ struct OpenFile {
   }
 };
 
+std::string GetDescriptorPath(const FileDescriptor& descriptor) {
+  return std::format("/proc/self/fd/{}", descriptor.get());
+}
+
+// Returns an O_PATH descriptor. The check applies to the descriptor and not to `path`, so replacing
+// a symbolic link afterwards has no effect.
+Result<FileDescriptor> ResolveBelowRoots(const std::string& path,
+                                         const std::vector<std::string>& roots) {
+  FileDescriptor descriptor(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (Status status = CheckSystemCall(descriptor.get(), "open", path); !status) {
+    return std::unexpected(status.error());
+  }
+  std::error_code error;
+  const std::string target = std::filesystem::read_symlink(GetDescriptorPath(descriptor), error);
+  const bool has_root = std::ranges::any_of(roots, [&](const std::string& root) {
+    const std::string prefix = std::filesystem::canonical(root, error) / "";
+    return !error && target.starts_with(prefix);
+  });
+  if (has_root && std::filesystem::is_regular_file(GetDescriptorPath(descriptor), error)) {
+    return descriptor;
+  }
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "'{}' does not resolve to a regular file below one of {}", path, roots);
+}
+
 Result<OpenFile> OpenPath(const std::string& path, const FileOptions& options) {
   const int flags = O_CLOEXEC | (options.write || options.create ? O_RDWR : O_RDONLY) |
                     (options.create ? O_CREAT : 0) | (options.exclusive ? O_EXCL : 0) |
                     (options.direct ? O_DIRECT : 0);
-  FileDescriptor descriptor(open(path.c_str(), flags, options.mode));
+  Result<FileDescriptor> resolved;
+  if (!options.allowed_roots.empty()) resolved = ResolveBelowRoots(path, options.allowed_roots);
+  if (!resolved) return std::unexpected(resolved.error());
+  const std::string target = options.allowed_roots.empty() ? path : GetDescriptorPath(*resolved);
+  FileDescriptor descriptor(open(target.c_str(), flags, options.mode));
   Status status = CheckSystemCall(descriptor.get(), "open", path);
   if (status && options.lock && flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     status = errno == EWOULDBLOCK

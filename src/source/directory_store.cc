@@ -130,8 +130,11 @@ Task<Status> DirectoryStore::Upload::RenameTo(std::string path, RenameMode mode)
   co_return status;
 }
 
-DirectoryStore::DirectoryStore(Runtime& runtime, std::string root)
-    : runtime_(runtime), root_(std::move(root)) {
+DirectoryStore::DirectoryStore(Runtime& runtime, std::string root,
+                               std::vector<std::string> allowed_roots)
+    : runtime_(runtime),
+      root_(std::move(root)),
+      read_options_{.allowed_roots = std::move(allowed_roots)} {
   while (root_.ends_with('/')) root_.pop_back();
 }
 
@@ -198,7 +201,7 @@ Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenObject(std::string key,
                                                                std::string version) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
-  auto file = co_await runtime_.disk().Open(*path, {});
+  auto file = co_await runtime_.disk().Open(*path, read_options_);
   if (!file) co_return file;
   const Status status = co_await CheckVersion(**file, key, version);
   if (!status) co_return std::unexpected(status.error());

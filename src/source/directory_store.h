@@ -40,7 +40,8 @@ class DirectoryStore final : public SourceBackend {
     uint64_t size_ = 0;
   };
 
-  DirectoryStore(Runtime& runtime, std::string root);
+  // Reads are confined to `allowed_roots` as in FileOptions.
+  DirectoryStore(Runtime& runtime, std::string root, std::vector<std::string> allowed_roots = {});
 
   Task<Status> Read(BackendRead read) override;
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override;
@@ -63,6 +64,7 @@ class DirectoryStore final : public SourceBackend {
 
   Runtime& runtime_;
   std::string root_;  // Without a trailing slash.
+  FileOptions read_options_;
   Semaphore prepare_lock_{1};
   bool is_prepared_ = false;
   TimePoint last_response_time_;

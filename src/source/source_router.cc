@@ -32,9 +32,10 @@ Result<StoreRoute> SourceRouter::FindRoute(const std::string& store,
   if (!url) return std::unexpected(url.error());
   if (url->starts_with(kS3Scheme)) return FindBucketRoute(*url);
   // All imported directories share one endpoint, so that requests cannot grow `endpoints_`.
-  return OpenRoute(
-      std::string(kFileScheme), [&] { return std::make_unique<DirectoryStore>(runtime_, "/"); },
-      url->substr(kFileScheme.size() + 1));
+  const auto create_backend = [&] {
+    return std::make_unique<DirectoryStore>(runtime_, "/", GetDirectoryRoots(config_.import_roots));
+  };
+  return OpenRoute(std::string(kFileScheme), create_backend, url->substr(kFileScheme.size() + 1));
 }
 
 Result<StoreRoute> SourceRouter::FindOwnRoute() {

@@ -37,7 +37,18 @@ Status CheckImportRoots(const std::vector<std::string>& import_roots, const std:
   // File systems, and some S3 servers and proxies, resolve ".." segments.
   if (has_root && !(url + "/").contains("/../")) return {};
   return MakeError(ErrorCode::kPermissionDenied,
-                   "{:?} is not below any entry of source.import_roots", url);
+                   "{:?} is not below any entry of source.import_roots; for a local cluster, "
+                   "restart it with `tidepool up --import-root LOCATION`",
+                   url);
+}
+
+std::vector<std::string> GetDirectoryRoots(const std::vector<std::string>& import_roots) {
+  std::vector<std::string> paths;
+  for (const std::string& root : import_roots) {
+    const auto url = NormalizeStoreUrl(root);
+    if (url && url->starts_with(kFileScheme)) paths.push_back(url->substr(kFileScheme.size()));
+  }
+  return paths;
 }
 
 Result<SourceListing> ParseStoreUrl(std::string_view url) {

@@ -18,4 +18,7 @@ Result<std::string> NormalizeStoreUrl(std::string_view url);
 // Succeeds if the object or key prefix at `url` lies below one of `import_roots`.
 Status CheckImportRoots(const std::vector<std::string>& import_roots, const std::string& url);
 
+// Returns the paths of those `import_roots` that are directories.
+std::vector<std::string> GetDirectoryRoots(const std::vector<std::string>& import_roots);
+
 }  // namespace tidepool

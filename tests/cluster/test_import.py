@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.support.minio import run_minio
 from tests.support.trees import MIB, make_bytes, read_tree, write_tree
 
 OBJECTS = {
@@ -68,6 +69,25 @@ def test_version_survives_overwritten_originals(
     assert download_version(s3_cluster, dataset, tmp_path) == OBJECTS
 
 
+def test_https_bucket_as_source_and_import_root(start_cluster, tmp_path):
+    with run_minio(tmp_path / "minio", use_tls=True) as minio:
+        bucket = minio.create_bucket(is_versioned=True)
+        location = upload_objects(minio, bucket, "originals", OBJECTS)
+        cluster = start_cluster(
+            f"--source=s3://{bucket}/source",
+            f"--import-root={location}",
+            host_count=2,
+            environment=minio.environment | {"AWS_CA_BUNDLE": minio.ca_file},
+        )
+        cluster.run("import", "imported", location)
+        cluster.publish("published", OBJECTS)
+        for dataset in ("imported", "published"):
+            assert download_version(cluster, dataset, tmp_path / dataset) == OBJECTS
+
+        cluster.environment["AWS_CA_BUNDLE"] = str(tmp_path / "minio/tls/etcd-ca.crt")
+        assert "certificate" in cluster.run("import", "untrusted", location, exit_code=4).stderr
+
+
 def test_overwritten_unversioned_object_is_an_error(s3_cluster, minio, buckets, dataset):
     location = upload_objects(minio, buckets["unversioned"], dataset, OBJECTS)
     s3_cluster.run("import", dataset, f"{location}/", "--allow-unversioned")
@@ -99,6 +119,22 @@ def test_file_that_changes_during_the_import_is_never_mixed(cluster, dataset, tm
     else:
         assert b"changed" in error
         assert_read_fails(cluster, f"{dataset}/file")
+
+
+def test_symbolic_links_cannot_leave_the_import_roots(start_cluster, dataset, tmp_path):
+    root = write_tree(tmp_path / "root", {"data/directory/file": b"content", "shared": b"shared"})
+    (root / "data/link").symlink_to(root / "shared")
+    (tmp_path / "alias").symlink_to(root)
+    cluster = start_cluster(f"--import-root={tmp_path / 'alias'}", host_count=1)
+    arguments = ["import", dataset, tmp_path / "alias/data", "--allow-unversioned"]
+    cluster.run(*arguments)
+
+    # The file keeps its inode and content, so only its location can make the nodes refuse it.
+    (root / "data/directory").rename(tmp_path / "root-sibling")
+    (root / "data/directory").symlink_to(tmp_path / "root-sibling")
+    assert cluster.run("cat", f"{dataset}/link").stdout == b"shared"
+    assert_read_fails(cluster, f"{dataset}/directory/file")
+    assert "does not resolve" in cluster.run(*arguments, exit_code=4).stderr
 
 
 def test_collection_leaves_originals(cluster, dataset, tmp_path):

@@ -3,24 +3,36 @@
 import contextlib
 import os
 import secrets
+import shutil
+import ssl
 import subprocess
 
 import boto3
 
-from tests.support.cluster import send_http_request, wait_until
+from tests.support.cluster import run_tidepool, send_http_request, wait_until
 
 ACCESS_KEY = "tidepool-test"
 SECRET_KEY = "tidepool-test-secret"
 REGION = "us-east-1"
 
 
+def create_certificates(directory, host):
+    """Gives MinIO a certificate for `host`, and returns the path of its authority's."""
+    run_tidepool("init", directory / "tls", "--host", host)
+    (directory / "certificates").mkdir()
+    (directory / "tls/node.crt").rename(directory / "certificates/public.crt")
+    (directory / "tls/node.key").rename(directory / "certificates/private.key")
+    return str(directory / "tls/ca.crt")
+
+
 class Minio:
     """Runs MinIO on a loopback address of its own until stop()."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, *, use_tls=False):
         host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
         self.address = f"{host}:16900"
-        self.endpoint = f"http://{self.address}"
+        self.endpoint = f"{'https' if use_tls else 'http'}://{self.address}"
+        self.ca_file = create_certificates(directory, host) if use_tls else None
         # What an AWS client, Tidepool included, needs in order to use this server.
         self.environment = {
             "AWS_ENDPOINT_URL": self.endpoint,
@@ -55,6 +67,7 @@ class Minio:
             aws_access_key_id=ACCESS_KEY,
             aws_secret_access_key=SECRET_KEY,
             region_name=REGION,
+            verify=self.ca_file,
         )
 
     def create_bucket(self, *, is_versioned=False):
@@ -75,5 +88,19 @@ class Minio:
     def _is_ready(self):
         assert self.process.poll() is None, "MinIO exited while starting"
         with contextlib.suppress(OSError):
-            return send_http_request(self.address, "/minio/health/cluster")[0] == 200
+            context = self.ca_file and ssl.create_default_context(cafile=self.ca_file)
+            return send_http_request(self.address, "/minio/health/cluster", tls=context)[0] == 200
         return False
+
+
+@contextlib.contextmanager
+def run_minio(directory, **options):
+    """Yields a ready server, then stops it and deletes `directory`."""
+    directory.mkdir(exist_ok=True)
+    server = Minio(directory, **options)
+    try:
+        server.wait_until_ready()
+        yield server
+    finally:
+        server.stop()
+        shutil.rmtree(directory)
