@@ -16,6 +16,8 @@ def get_buffer(data: BufferLike) -> Buffer:
     """Return an object with the buffer protocol that shares the memory of `data`."""
     torch = sys.modules.get("torch")
     if torch is None or not isinstance(data, torch.Tensor):
+        if getattr(getattr(data, "dtype", None), "hasobject", False):
+            raise InvalidArgumentError("array must not have dtype object: its bytes are pointers")
         return cast("Buffer", data)
     if not (data.is_cpu and data.is_contiguous()):
         raise InvalidArgumentError(

@@ -1,7 +1,7 @@
 """A read-only fsspec file system for `tidepool://DATASET[@VERSION]/KEY`."""
 
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from typing import Any, NoReturn
 
@@ -20,6 +20,16 @@ type Entry = dict[str, Any]
 
 def _describe_directory(name: str) -> Entry:
     return {"name": name, "size": 0, "type": "directory"}
+
+
+def _describe_parents(top_directory: str, names: Iterable[str]) -> dict[str, Entry]:
+    """Return `top_directory` and the directories between it and each of `names`."""
+    parents = {top_directory: _describe_directory(top_directory)}
+    for name in names:
+        parent = name
+        while (parent := parent.rpartition("/")[0]) not in parents:
+            parents[parent] = _describe_directory(parent)
+    return parents
 
 
 def _describe_object(root: str, entry: ObjectInfo) -> Entry:
@@ -122,17 +132,14 @@ class TidepoolFileSystem(AbstractFileSystem):
         detail: bool = False,
         **options: Any,
     ) -> Any:
-        if (
-            maxdepth is not None
-            or withdirs
-            or not (self._strip_protocol(path) and self.isdir(path))
-        ):
+        name = self._strip_protocol(path)
+        if maxdepth is not None or not (name and self.isdir(name)):
             return super().find(path, maxdepth, withdirs, detail, **options)
         # One scan of the manifest replaces a listing of each directory.
-        entries = self._list_entries(path, delimiter="")
-        if detail:
-            return {entry["name"]: entry for entry in entries}
-        return [entry["name"] for entry in entries]
+        entries = {entry["name"]: entry for entry in self._list_entries(name, delimiter="")}
+        if withdirs:
+            entries = dict(sorted((_describe_parents(name, entries) | entries).items()))
+        return entries if detail else list(entries)
 
     # The inherited `exists` and `isfile` return False after any error, including an outage.
     def exists(self, path: str, **_: Any) -> bool:

@@ -140,3 +140,12 @@ def test_webdataset_reads_tar_shards(file_system, client, dataset, url_prefix, m
     monkeypatch.setitem(webdataset.gopen_schemes, "tidepool", file_system.open)
     samples = webdataset.WebDataset(f"{url_prefix}{dataset}@1/{{0..2}}.tar", shardshuffle=False)
     assert [sample["cls"] for sample in samples.decode()] == list(range(60))
+
+
+@pytest.mark.parametrize("suffix", ["", "/a", "/a/b/"])
+def test_find_with_directories_equals_a_walk(file_system, publish_objects, suffix):
+    version = publish_objects(dict.fromkeys(["a.txt", "a/b/c/d", "a/e", "f/g"], b"content"))
+    path = version.dataset + suffix
+    expected = fsspec.AbstractFileSystem.find(file_system, path, withdirs=True, detail=True)
+    assert file_system.find(path, withdirs=True, detail=True) == expected
+    assert file_system.find(path, withdirs=True) == list(expected)

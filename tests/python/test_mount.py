@@ -24,8 +24,10 @@ def mount_version(cluster, mountpoint):
     """A function that mounts DATASET[@VERSION] on `mountpoint`, and returns the process."""
     with contextlib.ExitStack() as stack:
 
-        def start_mount(path, cluster=cluster):
-            process = stack.enter_context(cluster.spawn("mount", path, mountpoint, "--json"))
+        def start_mount(path, *options, cluster=cluster):
+            process = stack.enter_context(
+                cluster.spawn("mount", path, mountpoint, "--json", *options)
+            )
             stack.callback(process.terminate)
             assert process.stdout.readline(), process.stderr.read()
             return process
@@ -43,6 +45,25 @@ def test_tree_is_identical_and_works_with_tar(
     subprocess.run(["tar", "-cf", tmp_path / "copy.tar", "-C", mountpoint, "."], check=True)
     subprocess.run(["tar", "-xf", "copy.tar", "--one-top-level"], check=True, cwd=tmp_path)
     assert read_tree(tmp_path / "copy") == objects
+
+
+def test_named_pin_selects_the_version(cluster, dataset, mount_version, mountpoint):
+    cluster.publish(dataset, {"key": b"old"})
+    cluster.run("pin", "create", dataset, "run")
+    cluster.publish(dataset, {"key": b"new"})
+    mount_version(dataset, "--pin", "run")
+    assert read_tree(mountpoint) == {"key": b"old"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+@pytest.mark.parametrize(("options", "expected"), [([], b""), (["--allow-other"], b"content")])
+def test_other_users_need_allow_other(
+    cluster, dataset, mount_version, mountpoint, options, expected
+):
+    cluster.publish(dataset, {"key": b"content"})
+    mount_version(dataset, *options)
+    result = subprocess.run(["/bin/cat", "key"], cwd=mountpoint, user=54321, capture_output=True)
+    assert result.stdout == expected
 
 
 def test_memory_maps_work(cluster, dataset, mount_version, mountpoint):
@@ -108,7 +129,7 @@ def test_corrupt_source_gives_an_io_error(start_cluster, mount_version, mountpoi
     blob = max((tmp_path / "source").rglob("*"), key=lambda path: path.stat().st_size)
     with blob.open("r+b") as file:
         file.write(b"corrupt")
-    process = mount_version("tokens", cluster)
+    process = mount_version("tokens", cluster=cluster)
     with pytest.raises(OSError, match=os.strerror(errno.EIO)):
         (mountpoint / "data").read_bytes()
     assert b"checksum" in process.stderr.readline()
@@ -117,7 +138,7 @@ def test_corrupt_source_gives_an_io_error(start_cluster, mount_version, mountpoi
 def test_termination_ends_a_blocked_read(start_cluster, mount_version, mountpoint):
     cluster = start_cluster(host_count=1)
     cluster.publish("tokens", {"data": make_bytes(MIB)})
-    process = mount_version("tokens", cluster)
+    process = mount_version("tokens", cluster=cluster)
     assert (mountpoint / "data").stat().st_size == MIB
     with ThreadPoolExecutor() as executor:
         cluster.processes["source"].pause()

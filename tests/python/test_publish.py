@@ -1,6 +1,7 @@
 import os
 from datetime import UTC, datetime
 
+import numpy as np
 import pytest
 
 import tidepool
@@ -108,3 +109,11 @@ def test_catalog_and_cluster_records(client, dataset, publish_objects):
 def test_missing_configuration_is_named(tmp_path):
     with pytest.raises(tidepool.TidepoolError, match=r"absent\.toml"):
         tidepool.open("tokens", config=tmp_path / "absent.toml")
+
+
+def test_arrays_of_python_objects_are_refused(publish_objects):
+    array = np.array(["text", None], dtype=object)
+    with pytest.raises(tidepool.InvalidArgumentError, match="dtype object"):
+        publish_objects({"key": array})
+    with pytest.raises(tidepool.InvalidArgumentError, match="dtype object"):
+        publish_objects({"key": bytes(16)}).read_into("key", array)

@@ -11,6 +11,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import tidepool
+from tests.support.trees import MIB, make_bytes
 
 CONTENT = np.random.default_rng(1).bytes((5 << 20) + 123)
 
@@ -166,3 +167,20 @@ def test_files_work_with_torch_numpy_and_tarfile(client, dataset):
         assert torch.load(version.open("tensor.pt")).equal(torch.arange(1000))
         assert np.array_equal(np.load(version.open("array.npy")), np.arange(1000))
         assert archive.getnames() == ["member"]
+
+
+def test_read_ahead_on_many_files_does_not_grow_the_reader(publish_objects, start_process):
+    content = make_bytes(2 * MIB)
+    version = publish_objects({str(index): content for index in range(200)})
+    script = """
+import psutil, sys, tidepool
+version = tidepool.open(sys.argv[1])
+files = [version.open(key) for key in version.list_keys()]
+for _ in range(16):
+    assert all(len(file.read(64 << 10)) == 64 << 10 for file in files)
+    memory = psutil.Process().memory_info()
+    print(memory.rss - memory.shared)
+"""
+    process = start_process(sys.executable, "-c", script, version.dataset)
+    assert max(map(int, process.stdout)) < 128 * MIB
+    assert process.wait() == 0
