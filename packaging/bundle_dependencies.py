@@ -6,14 +6,26 @@ build of the same name that the process has already loaded, such as Python's Ope
 
 import argparse
 import hashlib
+import json
 import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 # glibc belongs to the target system, and a process must have only one unwinder (libgcc_s).
 SYSTEM_LIBRARY_PATTERN = re.compile(r"(ld-linux.*|lib(c|dl|gcc_s|m|pthread|resolv|rt|util))\.so.*")
+# Packages that contribute headers or static code, and so own no bundled file.
+COMPILED_IN_PACKAGES = {
+    "cli11",
+    "flatbuffers",
+    "libboost-headers",
+    "nanobind",
+    "nlohmann_json",
+    "tomlplusplus",
+    "xxhash",
+}
 
 
 def run_command(*arguments: str | Path) -> str:
@@ -27,14 +39,23 @@ def is_elf_file(path: Path) -> bool:
         return file.read(4) == b"\x7fELF"
 
 
+def resolve_libraries(binary: Path) -> dict[str, Path]:
+    """Return the direct and indirect dependencies of `binary` that must be bundled, by soname."""
+    return {
+        soname: Path(path)
+        for soname, path in re.findall(r"(\S+) => (.+) \(0x", run_command("ldd", binary))
+        if not SYSTEM_LIBRARY_PATTERN.fullmatch(soname)
+    }
+
+
 def find_needed_libraries(binary: Path) -> dict[str, Path]:
     """Return the direct dependencies of `binary` that must be bundled, by soname."""
-    resolved = dict(re.findall(r"(\S+) => (.+) \(0x", run_command("ldd", binary)))
+    resolved = resolve_libraries(binary)
     sonames = run_command("patchelf", "--print-needed", binary).split()
     sonames = [soname for soname in sonames if not SYSTEM_LIBRARY_PATTERN.fullmatch(soname)]
     if missing := [soname for soname in sonames if soname not in resolved]:
         raise SystemExit(f"{binary} needs libraries that were not found: {missing}")
-    return {soname: Path(resolved[soname]) for soname in sonames}
+    return {soname: resolved[soname] for soname in sonames}
 
 
 def bundle_library(library: Path, library_directory: Path) -> str:
@@ -59,6 +80,23 @@ def relink_binary(binary: Path, needed: dict[str, Path], library_directory: Path
     run_command("patchelf", "--set-rpath", f"$ORIGIN/{relative_directory}", binary)
 
 
+def copy_licenses(bundled_files: set[Path], environment: Path, output_directory: Path) -> None:
+    """Copy the license texts of the conda packages whose code the installation contains."""
+    for record_path in environment.glob("conda-meta/*.json"):
+        record = json.loads(record_path.read_text())
+        if record["name"] in COMPILED_IN_PACKAGES or any(
+            environment / file in bundled_files for file in record["files"]
+        ):
+            licenses = Path(record["extracted_package_dir"], "info/licenses")
+            package_directory = output_directory / record["name"]
+            package_directory.mkdir(parents=True, exist_ok=True)
+            (package_directory / "SPDX").write_text(f"{record['license']}\n")
+            if licenses.is_dir():
+                shutil.copytree(licenses, package_directory, dirs_exist_ok=True)
+            else:
+                print(f"warning: {licenses} does not exist", file=sys.stderr)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prefix", type=Path)
@@ -69,10 +107,13 @@ def main() -> None:
 
     library_directory = prefix / "lib"
     library_directory.mkdir(exist_ok=True)
+    bundled_files = {Path(etcd).resolve()}
     for binary in list(filter(is_elf_file, prefix.rglob("*"))):
         if binary.name != "etcd":  # It depends only on glibc.
+            bundled_files.update(path.resolve() for path in resolve_libraries(binary).values())
             relink_binary(binary, find_needed_libraries(binary), library_directory)
     shutil.copy(etcd, prefix / "bin")
+    copy_licenses(bundled_files, Path(etcd).resolve().parents[1], prefix / "share/licenses")
 
 
 if __name__ == "__main__":

@@ -31,6 +31,6 @@ def test_api_suite_passes(cluster, suite):
 
 
 def test_documented_example_runs(cluster):
-    example = (REPOSITORY / "examples/publish_and_read.cc").read_text()
+    example = (REPOSITORY / "examples/cpp/publish_and_read.cc").read_text()
     assert example in (REPOSITORY / "docs/cpp-api.md").read_text()
     assert run_program(cluster, "publish_and_read") == "tidepool\n"

@@ -74,7 +74,7 @@ def check_cpp_example(prefix):
         f"-DCMAKE_PREFIX_PATH={prefix}",
     )
     run_command("cmake", "--build", build_directory)
-    assert run_user_script(prefix, "example/publish_and_read") == "Hello from libtidepool\n"
+    assert run_user_script(prefix, "example/publish_and_read") == "tidepool\n"
 
 
 def check_independence_from_build_environment(*binaries):
@@ -115,6 +115,7 @@ def test_tarball(prefix):
     check_independence_from_build_environment(
         prefix / "bin/tidepool", prefix / "lib/libtidepool.so"
     )
+    assert (prefix / "share/licenses/openssl/SPDX").read_text() == "Apache-2.0\n"
     check_command_line_example(prefix)
     check_cpp_example(prefix)
 
