@@ -1,6 +1,7 @@
 import io
 import itertools
 import pickle
+import sys
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
