@@ -5,7 +5,7 @@
 namespace tidepool {
 namespace {
 
-constexpr size_t kMaxPageBlobSize = size_t{4} << 20;
+constexpr size_t kTargetPageBlobSize = size_t{4} << 20;
 
 }  // namespace
 
@@ -20,11 +20,20 @@ void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {
 }
 
 PageReference BlobUploader::AddPage(ByteView page) {
-  if (page_blob_.size() + page.size() > kMaxPageBlobSize) UploadPages();
-  if (page_blob_.empty()) page_blob_name_ = GenerateName();
+  auto [blob, offset] = AddPages(std::string(AsString(page)));
+  return PageReference::FromBytes(std::move(blob), offset, page);
+}
+
+BlobPosition BlobUploader::AddPages(std::string pages) {
+  if (page_blob_.size() + pages.size() > kTargetPageBlobSize) UploadPages();
   const size_t offset = page_blob_.size();
-  page_blob_ += AsString(page);
-  return PageReference::FromBytes(page_blob_name_, offset, page);
+  if (offset == 0) {
+    page_blob_name_ = GenerateName();
+    page_blob_ = std::move(pages);
+  } else {
+    page_blob_ += pages;
+  }
+  return {.blob = page_blob_name_, .offset = offset};
 }
 
 Task<Status> BlobUploader::WaitForCapacity() { return WaitForPendingBytesBelow(capacity_); }

@@ -15,6 +15,11 @@ namespace tidepool {
 // Stores a blob durably in the source tier.
 using BlobSink = std::function<Task<Status>(std::string name, Buffer bytes, ChunkKind kind)>;
 
+struct BlobPosition {
+  std::string blob;
+  uint64_t offset = 0;
+};
+
 // Names blobs, packs pages into them and uploads them in the background. Producers bound its
 // memory by awaiting WaitForCapacity() between writes. A blob whose upload fails is kept: the wait
 // returns the error, and the next wait uploads it again.
@@ -27,8 +32,9 @@ class BlobUploader {
   void StartUpload(std::string name, Buffer bytes, ChunkKind kind);
   // The page is readable after the next Flush().
   PageReference AddPage(ByteView page);
+  // Like AddPage, for concatenated pages that the caller has hashed. They stay in one blob.
+  BlobPosition AddPages(std::string pages);
 
-  [[nodiscard]] bool HasCapacity() const { return pending_bytes_ < capacity_; }
   Task<Status> WaitForCapacity();
   // Waits until everything that was added is durable.
   Task<Status> Flush();

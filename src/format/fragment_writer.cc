@@ -9,17 +9,17 @@
 namespace tidepool {
 namespace {
 
-void AddExtents(const StoredObject& object, ManifestBuilder& builder) {
+void AddExtents(const StoredObject& object, LeafEncoder& encoder) {
   Extent extent{.object_size = object.size,
                 .object_checksum = object.checksum,
                 .segment_offset = object.segment_offset,
                 .is_removal = object.is_removal};
-  if (object.segments.empty()) builder.AddExtent(object.key, extent);
+  if (object.segments.empty()) encoder.AddExtent(object.key, extent);
   for (const SegmentPtr& segment : object.segments) {
     extent.segment = segment.get();
     extent.length = std::min<uint64_t>(segment->length - extent.segment_offset,
                                        object.size - extent.object_offset);
-    builder.AddExtent(object.key, extent);
+    encoder.AddExtent(object.key, extent);
     extent.object_offset += extent.length;
     extent.segment_offset = 0;
   }
@@ -76,11 +76,13 @@ void FragmentWriter::SealPack() {
 void FragmentWriter::SpillRun() {
   SealPack();
   std::ranges::stable_sort(run_, {}, &StoredObject::key);
-  ManifestBuilder builder(uploader_);
+  LeafEncoder encoder;
   for (size_t index = 0; index < run_.size(); ++index) {
     const bool is_replaced = index + 1 < run_.size() && run_[index + 1].key == run_[index].key;
-    if (!is_replaced) AddExtents(run_[index], builder);
+    if (!is_replaced) AddExtents(run_[index], encoder);
   }
+  ManifestBuilder builder(uploader_);
+  builder.AddEncodedLeaves(encoder.Finish());
   spilled_runs_.push_back(builder.Finish());
   run_.clear();
   run_size_ = 0;

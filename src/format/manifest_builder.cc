@@ -1,6 +1,5 @@
 #include "format/manifest_builder.h"
 
-#include <unordered_map>
 #include <utility>
 
 #include "base/serialization.h"
@@ -8,9 +7,6 @@
 
 namespace tidepool {
 namespace {
-
-// A page is closed when it reaches this size, which normally keeps it within two blocks.
-constexpr size_t kTargetPageSize = (2 * kBlockSize) - 1024;
 
 size_t EstimateIndexSize(std::span<const ChildPage> children) {
   constexpr size_t kFixedChildSize = 180;
@@ -34,73 +30,22 @@ Buffer EncodeIndex(std::span<const ChildPage> children) {
 
 }  // namespace
 
-class ManifestBuilder::LeafEncoder {
- public:
-  void AddExtent(std::string_view key, const Extent& extent) {
-    if (empty()) {
-      summary_.first_key = key;
-      summary_.first_offset = extent.object_offset;
-    }
-    summary_.last_key = key;
-    summary_.last_offset = extent.object_offset;
-    summary_.totals.AddExtent(key, extent);
-    keys_.push_back(builder_.CreateString(key));
-    extents_.emplace_back(extent.object_size, extent.object_checksum, extent.object_offset,
-                          extent.length, extent.length == 0 ? 0 : AddSegment(*extent.segment),
-                          extent.segment_offset, extent.is_removal);
-  }
-
-  Buffer Finish() {
-    builder_.Finish(wire::CreateManifestPageDirect(builder_, kManifestFormatVersion, 0, &keys_,
-                                                   &extents_, &segments_));
-    return ReleaseBuffer(builder_);
-  }
-
-  [[nodiscard]] size_t EstimateSize() const {
-    return builder_.GetSize() + (extents_.size() * sizeof(wire::Extent)) +
-           ((keys_.size() + segments_.size()) * sizeof(flatbuffers::uoffset_t));
-  }
-  [[nodiscard]] bool empty() const { return keys_.empty(); }
-  [[nodiscard]] const PageSummary& summary() const { return summary_; }
-
- private:
-  uint32_t AddSegment(const Segment& segment) {
-    const auto [entry, is_new] = segment_indexes_.try_emplace(segment.GetId(), segments_.size());
-    if (is_new) segments_.push_back(EncodeSegment(builder_, segment));
-    return entry->second;
-  }
-
-  flatbuffers::FlatBufferBuilder builder_{kMaxPageSize};
-  std::vector<flatbuffers::Offset<flatbuffers::String>> keys_;
-  std::vector<wire::Extent> extents_;
-  std::vector<flatbuffers::Offset<wire::Segment>> segments_;
-  std::unordered_map<Hash128, uint32_t> segment_indexes_;
-  PageSummary summary_;
-};
-
-ManifestBuilder::ManifestBuilder(BlobUploader& uploader)
-    : uploader_(uploader), leaf_(std::make_unique<LeafEncoder>()) {}
-
-ManifestBuilder::~ManifestBuilder() = default;
-
-void ManifestBuilder::AddExtent(std::string_view key, const Extent& extent) {
-  leaf_->AddExtent(key, extent);
-  if (leaf_->EstimateSize() >= kTargetPageSize) FlushLeaf();
+void ManifestBuilder::AddEncodedLeaves(EncodedLeaves leaves) {
+  if (leaves.bytes.empty()) return;
+  StoreLeaves();
+  unstored_ = std::move(leaves);
 }
 
-void ManifestBuilder::AddLeaf(ChildPage leaf) {
-  FlushLeaf();
+void ManifestBuilder::AddStoredLeaf(ChildPage leaf) {
+  StoreLeaves();
   AddChild(std::move(leaf));
 }
 
 ManifestRoot ManifestBuilder::Finish() {
-  if (levels_.empty()) {
-    const Buffer page = leaf_->Finish();
-    if (page.size() <= kMaxManifestRootSize) return ManifestRoot(AsString(page.span()));
-    AddChild({.summary = leaf_->summary(), .reference = uploader_.AddPage(page.span())});
-  } else {
-    FlushLeaf();
+  if (levels_.empty() && unstored_.bytes.size() <= kMaxManifestRootSize) {
+    return unstored_.bytes.empty() ? LeafEncoder::EncodeEmptyRoot() : unstored_.bytes;
   }
+  StoreLeaves();
   // This ends because an index with one child always fits in a root.
   for (size_t height = 0;; ++height) {
     if (height + 1 == levels_.size()) {
@@ -111,10 +56,15 @@ ManifestRoot ManifestBuilder::Finish() {
   }
 }
 
-void ManifestBuilder::FlushLeaf() {
-  if (leaf_->empty()) return;
-  const auto leaf = std::exchange(leaf_, std::make_unique<LeafEncoder>());
-  AddChild({.summary = leaf->summary(), .reference = uploader_.AddPage(leaf->Finish().span())});
+void ManifestBuilder::StoreLeaves() {
+  if (unstored_.bytes.empty()) return;
+  auto [bytes, leaves] = std::exchange(unstored_, {});
+  const BlobPosition position = uploader_.AddPages(std::move(bytes));
+  for (ChildPage& leaf : leaves) {
+    leaf.reference.blob = position.blob;
+    leaf.reference.offset += position.offset;
+    AddChild(std::move(leaf));
+  }
 }
 
 void ManifestBuilder::FlushLevel(size_t height) {

@@ -9,6 +9,9 @@
 
 namespace tidepool {
 
+// A page is closed when it reaches this size, which normally keeps it within two blocks.
+inline constexpr size_t kTargetPageSize = (2 * kBlockSize) - 1024;
+
 flatbuffers::Offset<wire::Segment> EncodeSegment(flatbuffers::FlatBufferBuilder& builder,
                                                  const Segment& segment);
 flatbuffers::Offset<wire::ChildPage> EncodeChildPage(flatbuffers::FlatBufferBuilder& builder,

@@ -1,13 +1,16 @@
 #include "format/manifest_merge.h"
 
 #include <algorithm>
+#include <deque>
 #include <functional>
+#include <map>
 #include <queue>
 #include <ranges>
 #include <utility>
 
 #include "format/manifest_builder.h"
 #include "format/manifest_cursor.h"
+#include "format/range_merge.h"
 
 namespace tidepool {
 namespace {
@@ -15,47 +18,155 @@ namespace {
 // Pages of read-ahead for all inputs together, and for one.
 constexpr size_t kTotalReadAhead = 512;
 constexpr size_t kMaxInputReadAhead = 32;
-constexpr size_t kStepsPerYield = 1024;
+// Each rewrite searches every loaded leaf, so it waits for this many newly read pages.
+constexpr size_t kPagesPerRewrite = 512;
+constexpr size_t kMaxPendingRangeCount = 12;
 
-// A k-way merge in which the input with the lowest index provides each key.
-class ManifestMerger {
+// The extents that were read and not yet merged.
+class LoadedExtents {
  public:
-  struct Options {
-    // The first `exclusive_count` inputs must not share a key.
-    size_t exclusive_count = 0;
-    bool keep_removals = false;
-    Clock* clock = nullptr;  // If set, the merge yields periodically.
-  };
+  void AddLeaf(size_t input, const ManifestPagePtr& leaf) {
+    incomplete_.emplace(leaf->GetKey(0),
+                        LeafSlice{.leaf = leaf, .input = input, .end = leaf->extent_count()});
+  }
 
-  ManifestMerger(PageLoader loader, BlobUploader& uploader, std::vector<WriterFragment> inputs,
-                 Options options)
-      : loader_(std::move(loader)),
+  // Declares that no unread page can conflict with the extents whose keys are less than `key`.
+  void MarkCompleteBelow(std::string_view key) {
+    while (!incomplete_.empty() && incomplete_.begin()->first < key) {
+      auto node = incomplete_.extract(incomplete_.begin());
+      LeafSlice& rest = node.mapped();
+      complete_.push_back(rest);
+      complete_.back().end = rest.begin = rest.leaf->FindLowerBound(key);
+      if (rest.begin == rest.end) continue;
+      node.key() = rest.leaf->GetKey(rest.begin);
+      incomplete_.insert(std::move(node));
+    }
+  }
+
+  void MarkAllComplete() {
+    complete_.append_range(std::exchange(incomplete_, {}) | std::views::values);
+  }
+
+  // Returns whether an input other than `input` has an incomplete extent up to `last_key`.
+  [[nodiscard]] bool HasOtherInput(size_t input, std::string_view last_key) const {
+    return std::any_of(incomplete_.begin(), incomplete_.upper_bound(last_key),
+                       [&](const auto& entry) { return entry.second.input != input; });
+  }
+
+  std::vector<LeafSlice> TakeComplete() { return std::exchange(complete_, {}); }
+
+ private:
+  std::multimap<std::string_view, LeafSlice> incomplete_;  // By first key.
+  std::vector<LeafSlice> complete_;
+};
+
+// Merges key ranges concurrently, and builds the manifest from them and shared leaves in order.
+class MergeOutput {
+ public:
+  // Without a `runtime`, ranges are merged on the calling thread.
+  MergeOutput(Runtime* runtime, BlobUploader& uploader, MergeRules rules)
+      : runtime_(runtime),
         uploader_(uploader),
-        inputs_(std::move(inputs)),
-        options_(options),
+        rules_(std::make_shared<const MergeRules>(std::move(rules))),
         builder_(uploader) {}
 
-  Task<Result<MergedManifest>> Merge() {
-    Status status = OpenCursors();
-    if (status) status = co_await MergeCursors();
-    if (!status) co_return std::unexpected(status.error());
+  [[nodiscard]] const MergeRules& rules() const { return *rules_; }
+
+  Task<Status> RewriteSlices(std::vector<LeafSlice> slices) {
+    if (slices.empty()) co_return {};
+    const auto shared = std::make_shared<const std::vector<LeafSlice>>(std::move(slices));
+    for (const KeyBounds keys : SplitIntoRanges(*shared)) {
+      if (Status status = co_await StoreRanges(kMaxPendingRangeCount - 1); !status)
+        co_return status;
+      auto merge_range = [shared, keys, rules = rules_] {
+        return MergeRange(*shared, keys, *rules);
+      };
+      PendingRange& range = pending_.emplace_back();
+      range.task.Spawn([this, &range, merge_range]() -> Task<> {
+        if (runtime_ == nullptr) {
+          range.result = merge_range();
+        } else {
+          range.result = co_await runtime_->RunBlocking(merge_range);
+        }
+      });
+    }
+    co_return {};
+  }
+
+  Task<Status> ShareLeaf(ChildPage leaf) {
+    if (pending_.empty()) pending_.emplace_back();
+    pending_.back().following_leaves.push_back(std::move(leaf));
+    return StoreRanges(kMaxPendingRangeCount);
+  }
+
+  Task<Result<MergedManifest>> Finish() {
+    if (Status status = co_await StoreRanges(0); !status) co_return std::unexpected(status.error());
     const ManifestRoot root = builder_.Finish();
-    status = co_await uploader_.Flush();
-    if (!status) co_return std::unexpected(status.error());
-    co_return ManifestPage::ParseRoot(root).transform([&](const ManifestPagePtr& page) {
-      return MergedManifest{.root = root, .totals = page->summary().totals};
-    });
+    co_return (co_await uploader_.Flush())
+        .and_then([&] { return ManifestPage::ParseRoot(root); })
+        .transform([&](const ManifestPagePtr& page) {
+          return MergedManifest{.root = root, .totals = page->summary().totals};
+        });
   }
 
  private:
-  // The next key of an input, and the input's index.
+  struct PendingRange {
+    Result<EncodedLeaves> result;
+    std::vector<ChildPage> following_leaves;
+    TaskGroup task;
+  };
+
+  // Stores the finished ranges at the front, and waits until at most `max_count` are pending.
+  Task<Status> StoreRanges(size_t max_count) {
+    while (pending_.size() > max_count || (!pending_.empty() && pending_.front().task.empty())) {
+      PendingRange& range = pending_.front();
+      co_await range.task.Join();
+      if (!range.result) co_return std::unexpected(range.result.error());
+      if (Status status = co_await uploader_.WaitForCapacity(); !status) co_return status;
+      builder_.AddEncodedLeaves(*std::move(range.result));
+      for (ChildPage& leaf : range.following_leaves) builder_.AddStoredLeaf(std::move(leaf));
+      pending_.pop_front();
+    }
+    co_return co_await uploader_.WaitForCapacity();
+  }
+
+  Runtime* runtime_;
+  BlobUploader& uploader_;
+  std::shared_ptr<const MergeRules> rules_;  // Workers may outlive a cancelled merge.
+  ManifestBuilder builder_;
+  std::deque<PendingRange> pending_;
+};
+
+// Visits the pages of all inputs in the order of their first keys, and shares or reads each. It
+// does no work per extent.
+class ManifestMerger {
+ public:
+  ManifestMerger(PageLoader loader, MergeOutput& output)
+      : loader_(std::move(loader)), output_(output) {}
+
+  Task<Result<MergedManifest>> Merge(std::vector<ManifestRoot> inputs) {
+    Status status = OpenCursors(std::exchange(inputs, {}));
+    while (status && !heads_.empty()) {
+      const size_t input = PopHead();
+      Task<Status> visit_page = CanShare(input) ? ShareLeaf(input) : ReadPage(input);
+      status = co_await visit_page;
+      PushHead(input);
+    }
+    loaded_.MarkAllComplete();
+    if (status) status = co_await output_.RewriteSlices(loaded_.TakeComplete());
+    if (!status) co_return std::unexpected(status.error());
+    co_return co_await output_.Finish();
+  }
+
+ private:
+  // The first key of an input's next unread page, and the input's index.
   using Head = std::pair<std::string_view, size_t>;
 
-  Status OpenCursors() {
+  Status OpenCursors(const std::vector<ManifestRoot>& inputs) {
     const size_t read_ahead =
-        std::clamp<size_t>(kTotalReadAhead / (inputs_.size() + 1), 1, kMaxInputReadAhead);
-    for (WriterFragment& input : inputs_) {
-      Result<ManifestPagePtr> root = ManifestPage::ParseRoot(std::exchange(input.root, {}));
+        std::clamp<size_t>(kTotalReadAhead / (inputs.size() + 1), 1, kMaxInputReadAhead);
+    for (const ManifestRoot& input : inputs) {
+      Result<ManifestPagePtr> root = ManifestPage::ParseRoot(input);
       if (!root) return std::unexpected(root.error());
       cursors_.emplace_back(loader_, *std::move(root), read_ahead);
       PushHead(cursors_.size() - 1);
@@ -68,61 +179,53 @@ class ManifestMerger {
   void PrefetchFirstPages() {
     const auto all_heads = heads_;
     while (!heads_.empty()) {
-      const size_t input = PopHead();
-      const ChildPage* page = cursors_[input].PeekPage();
-      if (page != nullptr && !CanShare(input, page->summary)) cursors_[input].PrefetchPage();
+      ManifestCursor& cursor = cursors_[PopHead()];
+      if (!IsSharingCandidate(cursor.PeekPage()->summary)) cursor.PrefetchPage();
     }
     heads_ = all_heads;
   }
 
-  Task<Status> MergeCursors() {
-    Status status;
-    for (size_t step = 1; status && !heads_.empty(); ++step) {
-      if (options_.clock != nullptr && step % kStepsPerYield == 0)
-        co_await options_.clock->Sleep(0s);
-      const size_t input = PopHead();
-      ManifestCursor& cursor = cursors_[input];
-      if (const ChildPage* page = cursor.PeekPage(); page == nullptr) {
-        status = MergeExtent(input, cursor.GetKey(), cursor.GetExtent());
-        cursor.SkipExtent();
-      } else if (CanShare(input, page->summary)) {
-        builder_.AddLeaf(*page);
-        cursor.SkipPage();
-      } else {
-        status = co_await cursor.EnterPage();
-      }
-      PushHead(input);
-      if (status && !uploader_.HasCapacity()) status = co_await uploader_.WaitForCapacity();
-    }
-    co_return status;
-  }
-
-  Status MergeExtent(size_t input, std::string_view key, const Extent& extent) {
-    if (!IsShadowed(input, key)) {
-      last_key_ = key;
-      last_input_ = input;
-      is_last_removal_ = extent.is_removal;
-      if (!extent.is_removal || options_.keep_removals) builder_.AddExtent(key, extent);
-    } else if (input < options_.exclusive_count && !(extent.is_removal && is_last_removal_)) {
-      return MakeError(ErrorCode::kAlreadyExists, "writers {:?} and {:?} both wrote key {:?}",
-                       inputs_[last_input_].writer, inputs_[input].writer, key);
-    }
-    return {};
-  }
-
-  [[nodiscard]] bool IsShadowed(size_t input, std::string_view key) const {
-    return input != last_input_ && key == last_key_;
-  }
-
-  // `heads_` must hold only the other inputs.
-  [[nodiscard]] bool CanShare(size_t input, const PageSummary& page) const {
-    return page.height == 0 && (options_.keep_removals || page.totals.removal_count == 0) &&
-           !IsShadowed(input, page.first_key) &&
+  // Ignores the loaded extents. `heads_` must hold only the other inputs.
+  [[nodiscard]] bool IsSharingCandidate(const PageSummary& page) const {
+    return page.height == 0 && (output_.rules().keep_removals || page.totals.removal_count == 0) &&
            (heads_.empty() || page.last_key < heads_.top().first);
   }
 
+  bool CanShare(size_t input) {
+    const PageSummary& page = cursors_[input].PeekPage()->summary;
+    if (!IsSharingCandidate(page)) return false;
+    loaded_.MarkCompleteBelow(page.first_key);
+    return !loaded_.HasOtherInput(input, page.last_key);
+  }
+
+  Task<Status> ShareLeaf(size_t input) {
+    const ChildPage& leaf = *cursors_[input].PeekPage();
+    // This includes the first key, whose earlier extents may be in this input's loaded leaves.
+    Status status = co_await RewriteBelow(leaf.summary.first_key + '\0');
+    if (status) status = co_await output_.ShareLeaf(leaf);
+    cursors_[input].SkipPage();
+    co_return status;
+  }
+
+  Task<Status> ReadPage(size_t input) {
+    if (++read_count_ % kPagesPerRewrite == 0) {
+      if (Status status = co_await RewriteBelow(cursors_[input].GetKey()); !status)
+        co_return status;
+    }
+    co_return co_await cursors_[input].EnterPage();
+  }
+
+  Task<Status> RewriteBelow(std::string_view key) {
+    loaded_.MarkCompleteBelow(key);
+    return output_.RewriteSlices(loaded_.TakeComplete());
+  }
+
+  // Also moves a leaf that the input's cursor has entered to `loaded_`.
   void PushHead(size_t input) {
-    if (!cursors_[input].IsAtEnd()) heads_.emplace(cursors_[input].GetKey(), input);
+    ManifestCursor& cursor = cursors_[input];
+    if (cursor.leaf()) loaded_.AddLeaf(input, cursor.leaf());
+    cursor.SkipLeaf();
+    if (!cursor.IsAtEnd()) heads_.emplace(cursor.GetKey(), input);
   }
 
   size_t PopHead() {
@@ -132,35 +235,37 @@ class ManifestMerger {
   }
 
   PageLoader loader_;
-  BlobUploader& uploader_;
-  std::vector<WriterFragment> inputs_;
-  Options options_;
-  ManifestBuilder builder_;
+  MergeOutput& output_;
   std::vector<ManifestCursor> cursors_;
   std::priority_queue<Head, std::vector<Head>, std::greater<>> heads_;
-  std::string last_key_;
-  size_t last_input_ = 0;
-  bool is_last_removal_ = false;
+  LoadedExtents loaded_;
+  size_t read_count_ = 0;
 };
 
 }  // namespace
 
-Task<Result<MergedManifest>> MergeFragments(Clock& clock, PageLoader loader, BlobUploader& uploader,
+Task<Result<MergedManifest>> MergeFragments(Runtime& runtime, PageLoader loader,
+                                            BlobUploader& uploader,
                                             std::vector<WriterFragment> fragments,
                                             std::optional<ManifestRoot> base) {
-  const size_t fragment_count = fragments.size();
-  if (base) fragments.push_back({.root = *std::move(base)});
-  ManifestMerger merger(std::move(loader), uploader, std::move(fragments),
-                        {.exclusive_count = fragment_count, .clock = &clock});
-  co_return co_await merger.Merge();
+  MergeRules rules;
+  std::vector<ManifestRoot> inputs;
+  for (WriterFragment& fragment : fragments) {
+    rules.exclusive_writers.push_back(std::move(fragment.writer));
+    inputs.push_back(std::move(fragment.root));
+  }
+  if (base) inputs.push_back(*std::move(base));
+  MergeOutput output(&runtime, uploader, std::move(rules));
+  ManifestMerger merger(std::move(loader), output);
+  co_return co_await merger.Merge(std::move(inputs));
 }
 
 Task<Result<MergedManifest>> MergeRuns(PageLoader loader, BlobUploader& uploader,
                                        std::vector<ManifestRoot> runs) {
-  std::vector<WriterFragment> inputs;
-  for (ManifestRoot& run : runs | std::views::reverse) inputs.push_back({.root = std::move(run)});
-  ManifestMerger merger(std::move(loader), uploader, std::move(inputs), {.keep_removals = true});
-  co_return co_await merger.Merge();
+  std::ranges::reverse(runs);
+  MergeOutput output(nullptr, uploader, {.keep_removals = true});
+  ManifestMerger merger(std::move(loader), output);
+  co_return co_await merger.Merge(std::move(runs));
 }
 
 }  // namespace tidepool

@@ -6,7 +6,7 @@
 
 #include "format/blob_uploader.h"
 #include "format/manifest_page.h"
-#include "io/clock.h"
+#include "io/runtime.h"
 
 namespace tidepool {
 
@@ -24,9 +24,10 @@ struct MergedManifest {
 // whose key range overlaps no other input is shared without being read.
 
 // Returns the manifest of a version: `base` with the objects and removals of `fragments` applied.
-// A key in two fragments is kAlreadyExists, unless both remove it. It yields through `clock`, so
-// that a server stays responsive.
-Task<Result<MergedManifest>> MergeFragments(Clock& clock, PageLoader loader, BlobUploader& uploader,
+// A key in two fragments is kAlreadyExists, unless both remove it. Overlapping leaves are
+// rewritten in parallel on the worker threads of `runtime`.
+Task<Result<MergedManifest>> MergeFragments(Runtime& runtime, PageLoader loader,
+                                            BlobUploader& uploader,
                                             std::vector<WriterFragment> fragments,
                                             std::optional<ManifestRoot> base);
 

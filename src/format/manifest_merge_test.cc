@@ -54,8 +54,9 @@ class ManifestMergeTest : public testing::Test, public MemoryBlobStore {
     return changes;
   }
 
-  // Returns a fragment whose only object spans several leaves.
-  ManifestRoot WriteHugeObject(const std::string& key) {
+  // Returns a fragment of `others` and an object that spans several leaves.
+  ManifestRoot WriteHugeObject(const std::string& key,
+                               const std::vector<StoredObject>& others = {}) {
     StoredObject object{.key = key};
     for (; object.size < 2000; ++object.size) {
       object.segments.push_back(std::make_shared<Segment>(
@@ -63,6 +64,7 @@ class ManifestMergeTest : public testing::Test, public MemoryBlobStore {
     }
     FragmentWriter writer(uploader);
     writer.AddStoredObject(object);
+    for (const StoredObject& other : others) writer.AddStoredObject(other);
     return simulator.Run(writer.Finish(loader)).value();
   }
 
@@ -123,6 +125,30 @@ TEST_F(ManifestMergeTest, InterleavedWritersAreReadConcurrently) {
   const ManifestTotals totals = Merge(fragments).value().totals;
   EXPECT_LE(simulator.clock().Now() - start, 5 * kRoundTrip);
   EXPECT_EQ(totals, Merge({{.root = WriteNumberedKeys(0, 120'000)}}).value().totals);
+}
+
+// The inputs have enough leaves for several rewrites, each of several key ranges.
+TEST_F(ManifestMergeTest, LargeInterleavedMergeHasEveryKeyOnceAndDetectsAConflict) {
+  constexpr size_t kKeyCount = 280'000;
+  std::vector<WriterFragment> fragments(7);
+  for (size_t writer = 0; writer < fragments.size(); ++writer) {
+    fragments[writer].root =
+        WriteNumberedKeys(writer, kKeyCount / fragments.size(), fragments.size());
+  }
+  const ManifestRoot expected = WriteNumberedKeys(0, kKeyCount + 5000);
+  const MergedManifest merged = Merge(fragments, WriteNumberedKeys(205'000, 80'000)).value();
+  EXPECT_EQ(merged.totals, ManifestPage::ParseRoot(expected).value()->summary().totals);
+  EXPECT_TRUE(ReadChecksums(merged.root) == ReadChecksums(expected));
+
+  fragments.push_back({.root = WriteNumberedKeys(123'456, 1)});
+  EXPECT_EQ(GetErrorCode(Merge(fragments)), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(ManifestMergeTest, ObjectThatSpansLeavesIsRewrittenOnlyInItsFirstLeaf) {
+  const ManifestRoot base = WriteHugeObject("huge", {{.key = "a"}});
+  const MergedManifest merged = Merge({{.root = WriteFragment({{"b", "abc"}})}}, base).value();
+  EXPECT_EQ(merged.totals.byte_count, 2003);
+  EXPECT_LE(read_count, 2);
 }
 
 TEST_F(ManifestMergeTest, ReplacementDropsEveryExtentOfAnObjectThatSpansLeaves) {

@@ -91,7 +91,6 @@ class ManifestPage {
   static Result<ManifestPagePtr> Parse(const PageReference& reference, ByteView bytes);
 
   [[nodiscard]] const PageSummary& summary() const { return summary_; }
-  [[nodiscard]] bool is_leaf() const { return summary_.height == 0; }
   [[nodiscard]] size_t GetMemorySize() const;
   // Returns kMalformedData unless this page is what its parent recorded in `child`.
   [[nodiscard]] Status VerifySummary(const ChildPage& child) const;

@@ -56,10 +56,11 @@ struct MemoryBlobStore {
   Result<MergedManifest> Merge(std::vector<WriterFragment> fragments,
                                std::optional<ManifestRoot> base = std::nullopt) {
     return simulator.Run(
-        MergeFragments(simulator.clock(), loader, uploader, std::move(fragments), std::move(base)));
+        MergeFragments(process, loader, uploader, std::move(fragments), std::move(base)));
   }
 
   Simulator simulator;
+  SimProcess& process = simulator.AddMachine("host").AddProcess();
   std::map<std::string, std::string> blobs;
   size_t read_count = 0;
   bool is_refusing_writes = false;

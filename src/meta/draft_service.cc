@@ -225,7 +225,7 @@ Task<Status> DraftService::CreateVersion(const DatasetState& state,
       MakeBlobSink(context_.source),
       GenerateBlobPrefix(request.dataset, request.attempt, context_.runtime.random()));
   const Result<MergedManifest> manifest =
-      co_await MergeFragments(context_.runtime.clock(), context_.MakeBoundedPageLoader(), uploader,
+      co_await MergeFragments(context_.runtime, context_.MakeBoundedPageLoader(), uploader,
                               std::move(*fragments), GetBaseRoot(state, **draft));
 
   const auto assign_number = [&](DatasetTransaction& transaction) -> Status {

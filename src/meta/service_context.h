@@ -23,7 +23,7 @@ struct ServiceContext {
   // Source reads retry until they are cancelled. These fail instead, so that a commit or a
   // collection reports a stopped source.
   [[nodiscard]] PageLoader MakeBoundedPageLoader() const {
-    return [this, load_page = MakePageLoader(source)](PageReference reference) {
+    return [this, load_page = MakePageLoader(source, &runtime)](PageReference reference) {
       return WithTimeout(runtime.clock(), config.source.retry_timeout,
                          load_page(std::move(reference)));
     };

@@ -6,17 +6,23 @@
 namespace tidepool {
 namespace {
 
-Task<Result<ManifestPagePtr>> LoadPage(SourceStore& source, PageReference reference) {
+Task<Result<ManifestPagePtr>> LoadPage(SourceStore& source, Runtime* runtime,
+                                       PageReference reference) {
   const Buffer bytes = Buffer::Allocate(reference.length);
   const BlobLocation blob{.key = reference.blob};
   const Status status = co_await source.Read(blob, reference.offset, bytes, {});
-  co_return status.and_then([&] { return ManifestPage::Parse(reference, bytes.span()); });
+  if (!status) co_return std::unexpected(status.error());
+  auto parse_page = [bytes, reference = std::move(reference)] {
+    return ManifestPage::Parse(reference, bytes.span());
+  };
+  if (runtime == nullptr) co_return parse_page();
+  co_return co_await runtime->RunBlocking(std::move(parse_page));
 }
 
 }  // namespace
 
-PageLoader MakePageLoader(SourceStore& source) {
-  return std::bind_front(LoadPage, std::ref(source));
+PageLoader MakePageLoader(SourceStore& source, Runtime* runtime) {
+  return std::bind_front(LoadPage, std::ref(source), runtime);
 }
 
 BlobSink MakeBlobSink(SourceStore& source) {

@@ -7,7 +7,8 @@
 
 namespace tidepool {
 
-PageLoader MakePageLoader(SourceStore& source);
+// With a `runtime`, pages are hashed and validated on its worker threads.
+PageLoader MakePageLoader(SourceStore& source, Runtime* runtime = nullptr);
 BlobSink MakeBlobSink(SourceStore& source);
 
 }  // namespace tidepool
