@@ -1,5 +1,6 @@
 #include "client/client_core.h"
 
+#include <boost/scope/defer.hpp>
 #include <utility>
 
 namespace tidepool {
@@ -49,7 +50,7 @@ Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest reques
   if (const Status status = ValidateDatasetName(request.dataset); !status) {
     co_return std::unexpected(status.error());
   }
-  const Result<ReadPlan> plan = co_await meta_.Open(request);
+  const Result<ReadPlan> plan = co_await PinVersion(request);
   if (!plan) co_return std::unexpected(plan.error());
   const Result<ClientContext> context = GetContext(plan->source);
   const Result<ManifestPagePtr> root = ManifestPage::ParseRoot(plan->manifest_root);
@@ -61,6 +62,29 @@ Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest reques
   if (job.empty()) job = request.named_pin;
   if (job.empty()) job = std::format("{}@{}", request.dataset, plan->version.number);
   co_return std::make_shared<VersionReader>(*context, *plan, *root, ComputeHash64(AsBytes(job)));
+}
+
+// The request outlives a cancelled caller, because only its reply names the pin to release.
+Task<Result<ReadPlan>> ClientCore::PinVersion(OpenRequest request) {
+  struct PendingOpen {
+    Result<ReadPlan> plan;
+    bool is_delivered = false;
+    Event replied;
+    Event caller_ended;
+  };
+  const auto open = std::make_shared<PendingOpen>();
+  tasks_.Spawn([this, open, request = std::move(request)]() -> Task<> {
+    open->plan = co_await meta_.Open(request);
+    open->replied.Set();
+    co_await open->caller_ended.Wait();
+    if (!open->is_delivered && open->plan) {
+      std::ignore = co_await meta_.Close(request.dataset, open->plan->pin);
+    }
+  });
+  const boost::scope::defer_guard on_exit([&] { open->caller_ended.Set(); });
+  co_await open->replied.Wait();
+  open->is_delivered = true;
+  co_return std::move(open->plan);
 }
 
 Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::Publish(std::string dataset,

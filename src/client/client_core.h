@@ -29,7 +29,7 @@ class ClientCore {
   Task<Status> WaitUntilReachable(Duration timeout);
 
   // Readers with the same `job` share one part of each queue. It defaults to the named pin, or else
-  // to the version.
+  // to the version. If the task is cancelled, a pin that is still granted is released again.
   Task<Result<std::shared_ptr<VersionReader>>> Open(OpenRequest request, std::string job = {});
 
   Task<Result<std::shared_ptr<DraftWriter>>> Publish(std::string dataset,
@@ -43,6 +43,7 @@ class ClientCore {
   [[nodiscard]] ReadCounters GetReadCounters() const;
 
  private:
+  Task<Result<ReadPlan>> PinVersion(OpenRequest request);
   // Starts the read engine when the first plan or draft reveals where the source is.
   Result<ClientContext> GetContext(const std::string& source_location);
   Task<Result<std::shared_ptr<DraftWriter>>> StartWriter(Task<Result<DraftInfo>> open_draft,
