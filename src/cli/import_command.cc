@@ -32,9 +32,9 @@ void AddImportOptions(CLI::App& command, ImportOptions& options) {
       ->excludes(copy);
   command
       .add_option("--resume-file", options.resume_file,
-                  "Log checksums here, so that a repeated import in place skips finished objects")
-      ->type_name("FILE")
-      ->excludes(copy);
+                  "Log finished objects here, so that a repeated import skips them (copies: only "
+                  "with the same --attempt)")
+      ->type_name("FILE");
   CLI::Option* shard_count =
       command
           .add_option("--shard-count", options.shard_count, "Split the keys into this many shards")

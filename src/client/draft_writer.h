@@ -41,6 +41,8 @@ class DraftWriter {
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
 
+  // Waits until the bytes of the objects added so far are durable.
+  Task<Status> Flush() { return fragment_.Flush(); }
   Task<Status> Finish();
   Task<Result<VersionInfo>> Commit(std::vector<std::string> writers = {});
   Task<Status> Abort();

@@ -17,33 +17,28 @@ constexpr size_t kRequestSize = size_t{4} << 20;
 constexpr size_t kRequestsPerWindow = 8;
 constexpr size_t kWindowSize = kRequestSize * kRequestsPerWindow;
 constexpr size_t kMaxBufferedBytes = size_t{256} << 20;
+// Logging copies drains the uploads, so it is rare.
+constexpr Duration kCopyLogInterval = 30s;
 
 class Importer {
  public:
   Importer(DraftWriter& draft, ImportOptions options, ProgressCounters& progress)
       : draft_(draft),
+        clock_(draft.context().runtime.clock()),
         source_(draft.context().source),
         options_(std::move(options)),
         progress_(progress) {}
 
   Task<Status> Import(SourceListing listing) {
     if (!options_.resume_file.empty()) {
-      auto log = co_await ImportLog::Open(draft_.context().runtime.disk(), options_.resume_file);
+      auto log = co_await ImportLog::Open(draft_.context().runtime.disk(), options_.resume_file,
+                                          draft_.info().attempt);
       if (!log) co_return std::unexpected(log.error());
       log_ = *std::move(log);
     }
-    bool is_empty = true;
-    while (!listing.is_finished) {
-      const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
-      if (!page) co_return std::unexpected(page.error());
-      is_empty = is_empty && page->empty();
-      if (Status status = co_await SubmitPage(listing, *page); !status) co_return status;
-    }
-    if (is_empty) {
-      co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}",
-                          listing.store + "/" + listing.prefix);
-    }
-    co_return co_await pool_.Join();
+    const Status imported = co_await ImportListing(std::move(listing));
+    const Status logged = co_await LogCopies();
+    co_return imported ? logged : imported;
   }
 
  private:
@@ -53,7 +48,24 @@ class Importer {
     uint64_t size = 0;
   };
 
-  Task<Status> SubmitPage(const SourceListing& listing, std::vector<SourceObject> page) {
+  Task<Status> ImportListing(SourceListing listing) {
+    TaskPool pool(kObjectConcurrency);
+    bool is_empty = true;
+    while (!listing.is_finished) {
+      const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
+      if (!page) co_return std::unexpected(page.error());
+      is_empty = is_empty && page->empty();
+      if (Status status = co_await SubmitPage(pool, listing, *page); !status) co_return status;
+    }
+    if (is_empty) {
+      co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}",
+                          listing.store + "/" + listing.prefix);
+    }
+    co_return co_await pool.Join();
+  }
+
+  Task<Status> SubmitPage(TaskPool& pool, const SourceListing& listing,
+                          std::vector<SourceObject> page) {
     std::erase_if(page, [&](const SourceObject& object) {
       const bool is_directory_marker = object.key.ends_with('/') && object.size == 0;
       return is_directory_marker ||
@@ -63,7 +75,9 @@ class Importer {
     for (const SourceObject& object : page) {
       const Original original{.key = object.key.substr(listing.prefix.size()),
                               .blob = {.store = listing.store, .key = object.key}};
-      if (Status status = co_await pool_.Submit(ImportObject(original)); !status) co_return status;
+      Status status = co_await pool.Submit(ImportObject(original));
+      if (status && clock_.Now() >= next_log_time_) status = co_await LogCopies();
+      if (!status) co_return status;
     }
     co_return {};
   }
@@ -85,14 +99,32 @@ class Importer {
   }
 
   Task<Status> CopyObject(const Original& original) {
+    if (log_) {
+      if (auto copy = co_await log_->FindCopy(original.blob, original.size)) {
+        copy->key = original.key;
+        co_return co_await draft_.AddStoredObject(*std::move(copy));
+      }
+    }
     Permit permit;
     if (original.size > kMaxPackedObjectSize) permit = co_await large_copies_.Acquire();
     const auto object = draft_.CreateObject(original.key);
     if (!object) co_return std::unexpected(object.error());
     Status status = co_await ReadWindows(
         original, [&](ByteView bytes) { return draft_.Append(**object, bytes); });
-    if (!status) co_return status;
-    co_return co_await draft_.CloseObject(**object);
+    if (status) status = co_await draft_.CloseObject(**object);
+    if (status && log_) unlogged_copies_.emplace_back(original.blob, (*object)->object());
+    co_return status;
+  }
+
+  // Waits until the finished copies are durable, and then logs them.
+  Task<Status> LogCopies() {
+    const auto copies = std::exchange(unlogged_copies_, {});
+    if (copies.empty()) co_return {};
+    if (Status status = co_await draft_.Flush(); !status) co_return status;
+    next_log_time_ = clock_.Now() + kCopyLogInterval;
+    co_return co_await ForEachConcurrently(copies.size(), kObjectConcurrency, [&](size_t index) {
+      return log_->AppendCopy(copies[index].first, copies[index].second);
+    });
   }
 
   Task<Status> ReferenceObject(const Original& original) {
@@ -115,7 +147,8 @@ class Importer {
 
   Task<Result<ObjectChecksums>> GetChecksums(const Original& original) {
     if (log_) {
-      if (auto logged = co_await log_->Find(original.blob, original.size)) co_return *logged;
+      if (auto logged = co_await log_->FindChecksums(original.blob, original.size))
+        co_return *logged;
     }
     ObjectChecksums checksums;
     ObjectHasher hasher;
@@ -125,7 +158,8 @@ class Importer {
       co_return {};
     });
     checksums.object_checksum = hasher.GetChecksum();
-    if (status && log_) status = co_await log_->Append(original.blob, original.size, checksums);
+    if (status && log_)
+      status = co_await log_->AppendChecksums(original.blob, original.size, checksums);
     co_return status.transform([&] { return std::move(checksums); });
   }
 
@@ -150,13 +184,15 @@ class Importer {
   }
 
   DraftWriter& draft_;
+  Clock& clock_;
   SourceStore& source_;
   ImportOptions options_;
   ProgressCounters& progress_;
   std::unique_ptr<ImportLog> log_;
+  std::vector<std::pair<BlobLocation, StoredObject>> unlogged_copies_;
+  TimePoint next_log_time_ = clock_.Now() + kCopyLogInterval;
   Semaphore large_copies_{kLargeCopyConcurrency};
   Semaphore buffered_bytes_{kMaxBufferedBytes};
-  TaskPool pool_{kObjectConcurrency};
 };
 
 }  // namespace

@@ -40,6 +40,10 @@ FragmentWriter::FragmentWriter(BlobUploader& uploader, size_t max_run_size)
     : uploader_(uploader), max_run_size_(max_run_size) {}
 
 void FragmentWriter::AddPackedObject(std::string key, ByteView bytes) {
+  AddStoredObject(PackObject(std::move(key), bytes));
+}
+
+StoredObject FragmentWriter::PackObject(std::string key, ByteView bytes) {
   StoredObject object{
       .key = std::move(key), .size = bytes.size(), .checksum = ComputeHash64(bytes)};
   if (!bytes.empty()) {
@@ -49,13 +53,18 @@ void FragmentWriter::AddPackedObject(std::string key, ByteView bytes) {
     object.segment_offset = pack_->size();
     pack_->Append(bytes);
   }
-  AddStoredObject(std::move(object));
+  return object;
 }
 
 void FragmentWriter::AddStoredObject(StoredObject object) {
   run_size_ += EstimateMemorySize(object);
   run_.push_back(std::move(object));
   if (run_size_ >= max_run_size_) SpillRun();
+}
+
+Task<Status> FragmentWriter::Flush() {
+  SealPack();
+  co_return co_await uploader_.Flush();
 }
 
 Task<Result<ManifestRoot>> FragmentWriter::Finish(PageLoader loader) {
@@ -102,13 +111,13 @@ void ObjectBuilder::Append(ByteView bytes) {
 }
 
 void ObjectBuilder::Finish() {
-  if (!segment_) {
-    fragment_.AddPackedObject(std::move(object_.key), AsBytes(packable_bytes_));
-    return;
+  if (segment_) {
+    segment_->Seal();
+    object_.checksum = hasher_.GetChecksum();
+  } else {
+    object_ = fragment_.PackObject(std::move(object_.key), AsBytes(packable_bytes_));
   }
-  segment_->Seal();
-  object_.checksum = hasher_.GetChecksum();
-  fragment_.AddStoredObject(std::move(object_));
+  fragment_.AddStoredObject(object_);
 }
 
 void ObjectBuilder::AppendToSegments(ByteView bytes) {

@@ -36,12 +36,18 @@ class FragmentWriter {
   void AddPackedObject(std::string key, ByteView bytes);
   void AddStoredObject(StoredObject object);
 
+  // Waits until the segments of the objects added so far are complete and durable.
+  Task<Status> Flush();
+
   // Returns the fragment once all of it is durable. It may be repeated after a failure.
   Task<Result<ManifestRoot>> Finish(PageLoader loader);
 
   [[nodiscard]] BlobUploader& uploader() const { return uploader_; }
 
  private:
+  friend class ObjectBuilder;
+
+  StoredObject PackObject(std::string key, ByteView bytes);
   void SealPack();
   void SpillRun();
 
@@ -60,6 +66,9 @@ class ObjectBuilder {
 
   void Append(ByteView bytes);
   void Finish();
+
+  // Valid after Finish().
+  [[nodiscard]] const StoredObject& object() const { return object_; }
 
  private:
   void AppendToSegments(ByteView bytes);

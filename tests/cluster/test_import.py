@@ -185,6 +185,30 @@ def test_resume_rereads_only_changed_objects_and_damaged_records(cluster, datase
         import_and_verify()
 
 
+def test_resume_reuses_unchanged_copies_of_the_same_attempt_only(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path / "originals", OBJECTS)
+    resume_file = tmp_path / "resume"
+
+    def copy_objects(attempt, writer, commit_flag):
+        draft = ["--draft=import", f"--attempt={attempt}", f"--writer={writer}", commit_flag]
+        cluster.run("import", dataset, originals, "--copy", "--resume-file", resume_file, *draft)
+        return resume_file.stat().st_size
+
+    first_size = copy_objects("first", "a", "--no-commit")
+    assert copy_objects("first", "b", "--no-commit") == first_size, "each copy appends a record"
+    write_tree(originals, {"small": b"changed"})
+    second_size = copy_objects("first", "c", "--commit-writers=c")
+    assert first_size < second_size < 1.5 * first_size
+    cluster.run("gc")
+    assert download_version(cluster, dataset, tmp_path / "1") == read_tree(originals)
+
+    cluster.run("delete", f"{dataset}@1")
+    cluster.run("gc")
+    copy_objects("second", "c", "--commit-writers=c")
+    assert resume_file.stat().st_size > second_size + first_size / 2
+    assert download_version(cluster, dataset, tmp_path / "2") == read_tree(originals)
+
+
 def test_invalid_input_publishes_nothing(cluster, s3_cluster, dataset, tmp_path):
     originals = write_tree(tmp_path / "originals", OBJECTS)
     for target, arguments, message in [
