@@ -21,11 +21,12 @@ constexpr double kMaxFirstPassPriorCount = 0.01;
 // The best stable rank scores this much above the worst. Datasets whose rates differ by less share
 // the cache, and do not displace each other as their rates fluctuate.
 constexpr double kRankSpread = 1;
+// Above this Dataset::skew, extents rank by their own counts. A scan has a skew of 0 or less.
 constexpr double kMinSkew = 0.005;
 constexpr size_t kSkewSampleAttemptCount = 8;
-constexpr size_t kSampleCount = 64;
+constexpr size_t kSampleCount = 64;  // Residents that one eviction compares.
 constexpr size_t kHistoryEntriesPerResident = 8;
-constexpr double kMaxCountWeight = 2;
+constexpr double kMaxCountWeight = 2;  // All counts are rescaled at this weight.
 // The part of their capacity that downstream caches are assumed to retain; buffers take the rest.
 constexpr double kDownstreamRetainedFraction = 0.75;
 
