@@ -33,6 +33,7 @@ def create_parser():
     add = parser.add_argument
     add("--seed", type=int, default=1, help="selects the faults and the requests (default: 1)")
     add("--duration", help="draw overlapping faults for this long (default: each once)", **seconds)
+    add("--hosts", type=int, default=4, choices=range(4, 33), metavar="4..32", help="(default: 4)")
     add("--fault-duration", default=4, help="the maximum for one fault (default: 4)", **seconds)
     add("--isolation-duration", default=6, help="of isolate_pinned_reader (default: 6)", **seconds)
     add(

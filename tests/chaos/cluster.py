@@ -19,7 +19,6 @@ from tests.chaos.clients.recorded_client import RecordedClient
 from tests.chaos.deployment import Deployment, list_roles
 from tests.chaos.history import Recorder
 
-HOST_COUNT = 4
 # docs/source.md: after a failure, a client backs off from the source for up to 1 s.
 SOURCE_BACKOFF_S = 1
 
@@ -63,7 +62,7 @@ class LocalCluster(Deployment):
         self.recorder = Recorder(directories.history, "harness.faults")
         super().__init__(
             network,
-            network.assign_endpoints(list_roles(HOST_COUNT), [0]),
+            network.assign_endpoints(list_roles(options.hosts), [0]),
             directories,
             options.seed,
             lambda message: self.recorder.record_event("crash", message=message),

@@ -16,6 +16,12 @@ DRAFT_TIMEOUT_S = 6
 _WRITER_SETTINGS = {"metadata_timeout": "2s", "source.retry_timeout": "1s"}
 
 
+@dataclass(frozen=True)
+class Directories:
+    data: Path
+    history: Path
+
+
 def list_roles(host_count):
     return SERVICE_ROLES + [("host", index) for index in range(host_count)]
 
@@ -147,9 +153,3 @@ class Deployment:
 
     def _select_role(self, role):
         return [endpoint for endpoint in self.endpoints if endpoint.role == role]
-
-
-@dataclass(frozen=True)
-class Directories:
-    data: Path
-    history: Path

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tests.chaos.checker import check_history
+from tests.chaos.checker.latency import check_failover_bound
 from tests.chaos.checker.promises import Promise
 from tests.chaos.faults import violations
 from tests.chaos.history import load_history
@@ -41,6 +42,7 @@ def test_violations_in_a_real_cluster_fail_the_run(run_chaos):
     # A leak is omitted because its detection takes the whole cleanup timeout.
     faults = [fault for fault in violations.FAULTS if fault is not violations.leak_process_pin]
     history = run_chaos(*(f"--fault={fault.__name__}" for fault in faults), expected_exit_code=1)
+    assert list(check_failover_bound(history))
     found = {(each.promise, each.evidence.kind) for each in check_history(history)}
     assert found >= {
         (Promise.DURABLE_PUBLISH, "verify"),

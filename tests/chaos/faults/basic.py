@@ -196,15 +196,27 @@ async def pause_clients(cluster):
 
 
 NODE_FAULTS = [
-    *(kill_nodes, pause_nodes, flap_nodes),
-    *(corrupt_flash, truncate_flash, swap_flash, fill_flash),
+    kill_nodes,
+    pause_nodes,
+    flap_nodes,
+    corrupt_flash,
+    truncate_flash,
+    swap_flash,
+    fill_flash,
 ]
 NETWORK_FAULTS = [
-    *(trickle_nodes, partition_nodes, partition_nodes_one_way),
-    *(partition_node_from_source, partition_metadata),
+    trickle_nodes,
+    partition_nodes,
+    partition_nodes_one_way,
+    partition_node_from_source,
+    partition_metadata,
 ]
 SERVICE_FAULTS = [
-    *(kill_metadata, pause_metadata, jump_clocks),
-    *(stop_source, saturate_source, fill_source),
+    kill_metadata,
+    pause_metadata,
+    jump_clocks,
+    stop_source,
+    saturate_source,
+    fill_source,
 ]
 CLIENT_FAULTS = [kill_clients, pause_clients]

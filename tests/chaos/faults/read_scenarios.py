@@ -6,7 +6,7 @@ import signal
 import tidepool
 from tests.chaos.checker.promises import Promise
 from tests.chaos.cluster import wait_until
-from tests.chaos.faults.basic import hold_fault
+from tests.chaos.faults.basic import draw_subset, hold_fault
 from tests.chaos.faults.steps import (
     KEY,
     collect_until_removed,
@@ -55,6 +55,16 @@ async def fail_owner_mid_stream(cluster):
                 await asyncio.sleep(0.5)
                 async with keep_stopped(owners, "node"):
                     await reads
+
+
+async def fail_relays_during_herd(cluster):
+    """Every host reads the same object at once, while nodes are paused or killed."""
+    keep_stopped = cluster.random.choice([cluster.keep_killed, cluster.keep_paused])
+    async with publish_temporary_dataset(cluster, size=48 * MIB) as dataset:
+        reads = asyncio.gather(*(read_version(client, dataset) for client in cluster.clients))
+        await asyncio.sleep(cluster.random.uniform(0.05, 0.3))
+        async with keep_stopped(draw_subset(cluster, cluster.hosts), "node"):
+            await reads
 
 
 async def _resize_node(cluster, host, **sizes):
@@ -134,6 +144,7 @@ async def corrupt_source_blob(cluster):
 SCENARIOS = [
     lose_every_node,
     fail_owner_mid_stream,
+    fail_relays_during_herd,
     create_opposite_member_lists,
     recreate_cached_dataset,
     corrupt_source_blob,
