@@ -16,6 +16,7 @@ from tests.chaos.faults.steps import (
     find_data_blob,
     publish_temporary_dataset,
     read_and_close,
+    read_version,
     rebuild_catalog,
     run_until_paused,
 )
@@ -63,6 +64,21 @@ async def restart_node_under_pin(cluster):
                 if path.is_file():
                     path.unlink()
         await asyncio.sleep(1.5)
+
+
+async def fail_node_during_open(cluster):
+    """Opens bypass their failed nodes. The final cleanup detects a pin that a node keeps."""
+    for keep_stopped in (cluster.keep_paused, cluster.keep_killed):
+        async with publish_temporary_dataset(cluster, size=KIB) as dataset:
+            await asyncio.gather(*(read_version(client, dataset) for client in cluster.clients))
+            async with contextlib.AsyncExitStack() as stack:
+                async with cluster.keep_paused(cluster.metadata, "meta"):
+                    reads = asyncio.gather(
+                        *(read_version(each, dataset) for each in cluster.clients)
+                    )
+                    await asyncio.sleep(0.2)
+                    await stack.enter_async_context(keep_stopped(cluster.hosts, "node"))
+                await reads
 
 
 async def recover_under_pin(cluster):
@@ -134,6 +150,7 @@ async def pause_collector(cluster):
 SCENARIOS = [
     isolate_pinned_reader,
     restart_node_under_pin,
+    fail_node_during_open,
     race_pins_with_delete,
     pause_collector,
     recover_under_pin,

@@ -1,0 +1,49 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulation replays exactly, but its catalog, disks and network are models written by the authors of
+the code. A wrong belief about etcd or TCP passes there. We needed a check that knows only the public
+interfaces and the documentation, and that runs on real processes.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where to judge | Offline, from a history. Every interface, scenario and machine layout shares one checker | Assertions in the workers: a worker cannot know whether `not_found` was correct |
+| Expected bytes | Regenerated from the attempt id and key; the history has only digests | Tidepool's checksums, which are under test |
+| Linearizability | A sweep over time with a set of configurations, about 90 lines | Rules such as "no open after a delete", which miss the pin bugs below |
+| Unknown outcomes | Optional calls. Retries are interchangeable, configurations that used more of them are dropped, and a pin creation expires after the last response that could depend on it | Unpruned, each one doubles the search for the rest of the run. `test_search.py` compares the pruning with enumeration |
+| Faults | Signals, nftables and tc in the benchmark's namespaces; a tmpfs for each machine, which can be filled | Failpoints in the product. The C++ tests force exact steps instead |
+| A busy machine | Subtract the run-queue delay of the reader and the source. The load average was 60 to 250 on 32 cores | A wider bound: most of the real violations were between 1.1 and 1.4 s |
+
+Caches hide a lost blob, and so does a deletion. Readers therefore hold a version before their first
+read, and every version is verified in the source before it is deleted.
+
+## Bugs found
+
+No run returned a wrong byte, failed a pinned read or lost an acknowledged version.
+
+| Symptom | Cause | Frequency |
+|---|---|---|
+| A 3.5 s partition of one etcd member made the cluster demand `recover`: "revision decreased from 4040 to 3863" | etcd answers a transaction that has only comparisons from a member's local, stale state | 1 of 10 runs |
+| `gc` failed with `conflict` without any fault | A record read was a size query plus a conditional GET, and raced with the watermark's overwrite | 5 of 10 runs |
+| A commit raised `conflict` although its version was published | Seen across an etcd partition; it ended with the fix for stale transactions | 1 of 10 runs |
+| An open with a pin name created the pin again after its release | Three causes in turn: the open's retry loop, a fallback to `latest`, and a duplicate that ran in the node after the open had returned. The client now creates the pin and then opens by number | 3 of 10 runs, then 1 of 20 |
+| A release returned `not_found` although it took effect | `recover` dropped the tombstone that recognizes a retry | 1 of 5 recovery runs |
+| Fetches of up to 1.78 s with a regional node cut off from the source, or with flapping nodes | Brief signs of life postponed the failover | 11 reads in 8 runs with cache faults only |
+| Three reads on three hosts ended together after up to 1.17 s | One live source connection counted as evidence for requests on dead ones | 1 of 8 such runs |
+MORE
+
+The mixed campaign of 20 seeds showed no failover violation, although the bug was present. Drawing from
+only a few faults makes their overlaps frequent, so the campaign now includes such runs.
+
+## Mistakes in the harness
+
+- **libfaketime.** A metadata node hung after a clock jump. The suspected cause was that the library also
+  shifts absolute `timerfd` deadlines. The hang did not recur with a 25-line replacement that shifts only
+  `CLOCK_REALTIME`.
+- **An empty S3 listing** was reported as wrong content. It is how S3 reports a missing prefix, and the
+  version had been deleted. It now counts as `not_found`, which is valid only after a deletion.
+- **Workers ignored SIGTERM** after a pause. Python runs handlers on the main thread, which was blocked
+  without a timeout.
