@@ -28,12 +28,13 @@ No run returned a wrong byte, failed a pinned read or lost an acknowledged versi
 |---|---|---|
 | A 3.5 s partition of one etcd member made the cluster demand `recover`: "revision decreased from 4040 to 3863" | etcd answers a transaction that has only comparisons from a member's local, stale state | 1 of 10 runs |
 | `gc` failed with `conflict` without any fault | A record read was a size query plus a conditional GET, and raced with the watermark's overwrite | 5 of 10 runs |
-| A commit raised `conflict` although its version was published | Seen across an etcd partition; it ended with the fix for stale transactions | 1 of 10 runs |
+| A commit raised `conflict` although its version was published | A duplicate of the request was still rolling the commit forward | 1 of 10 runs |
 | An open with a pin name created the pin again after its release | Three causes in turn: the open's retry loop, a fallback to `latest`, and a duplicate that ran in the node after the open had returned. The client now creates the pin and then opens by number | 3 of 10 runs, then 1 of 20 |
 | A release returned `not_found` although it took effect | `recover` dropped the tombstone that recognizes a retry | 1 of 5 recovery runs |
 | Fetches of up to 1.78 s with a regional node cut off from the source, or with flapping nodes | Brief signs of life postponed the failover | 11 reads in 8 runs with cache faults only |
 | Three reads on three hosts ended together after up to 1.17 s | One live source connection counted as evidence for requests on dead ones | 1 of 8 such runs |
-MORE
+| 5-byte reads took up to 1.3 s with 12 hosts | A flapping node restarted the client's failover timeout between its pauses | 2 of 4 runs; none of 16 with 4 hosts |
+| A process pin outlived `close()` until the process exited | The node completed an open that the client had abandoned for a direct one | 3 of 4 herd runs |
 
 The mixed campaign of 20 seeds showed no failover violation, although the bug was present. Drawing from
 only a few faults makes their overlaps frequent, so the campaign now includes such runs.
