@@ -55,7 +55,10 @@ the source was unreachable, and the metadata nodes had lost their memory of the 
 | **Ask etcd** | One status request. Each revision takes a Raft log entry, and a restore keeps the revision but starts a new log |
 
 The last one is tested on real etcd, for a first and a second restore and for plain restarts. It
-cannot see disks that were rolled back underneath etcd, so the earlier checks stay.
+cannot see disks that were rolled back underneath etcd, so the earlier checks stay. For that case,
+hosts also report the revision and age of each pin, and collection waits for the listed hosts after
+an outage. The revision alone would not do, because new writes pass it within milliseconds.
+Registering every missing pin again would not either, because it undoes releases by other processes.
 
 In 1 of 2,401 seeds, a metadata node that ran during the restore opened a version that had just been
 deleted. Until its check ends, its inputs equal those of a run without the deletion. The restore

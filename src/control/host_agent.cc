@@ -34,7 +34,7 @@ class HostAgentImpl final : public HostAgent {
         options_(std::move(options)),
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
-        pins_(runtime.random(), service_, {.host = options_.member.name, .boot_ids = {boot_id_}}),
+        pins_(runtime, service_, {.host = options_.member.name, .boot_ids = {boot_id_}}),
         boot_file_(
             runtime.disk(), options_.state_directory, "boots.state",
             [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),
@@ -225,7 +225,8 @@ class HostAgentImpl final : public HostAgent {
     wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(options_.member)),
                                .boot_id = boot_id_,
                                .metrics_address = options_.metrics_address,
-                               .member_list_number = list_number};
+                               .member_list_number = list_number,
+                               .receipts = pins_.GetReceipts()};
     if (options_.get_activity) heartbeat.activity = options_.get_activity();
     const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
         address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));

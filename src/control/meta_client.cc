@@ -10,8 +10,6 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kDirectPinSynchronizationInterval = 5s;
-
 Timestamp DecodeTimestamp(int64_t milliseconds) {
   return Timestamp(std::chrono::milliseconds(milliseconds));
 }
@@ -78,7 +76,7 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
           std::make_unique<MetaChannel>(runtime, rpc, options_.metadata, options_.retry_timeout)),
       members_(std::make_unique<MemberCache>()),
       direct_pins_(std::make_unique<PinSession>(
-          runtime.random(), *service_,
+          runtime, *service_,
           PinSession::Options{
               .host = options_.host, .boot_ids = {options_.process.boot_id}, .is_direct = true})) {
   if (!options_.node.empty()) {

@@ -19,10 +19,11 @@ ProcessIdentity DecodeHolder(const wire::HolderT& holder) {
   return {holder.boot_id, holder.pid_namespace, holder.pid, holder.start_time};
 }
 
-PinSession::PinSession(Random& random, MetaChannel& service, Options options)
-    : service_(service),
+PinSession::PinSession(Runtime& runtime, MetaChannel& service, Options options)
+    : clock_(runtime.clock()),
+      service_(service),
       options_(std::move(options)),
-      id_prefix_(std::format("{:016x}-", random())),
+      id_prefix_(std::format("{:016x}-", runtime.random()())),
       opens_(
           {.max_weight = kMaxPinsPerRequest},
           [this](const std::string&, const OpenBatcher::Batch& batch) { return OpenBatch(batch); }),
@@ -54,6 +55,7 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   if (!version) co_return std::unexpected(version.error());
 
   group.version = version->number;
+  receipts_[group.id] = {version->epoch, version->revision, clock_.Now()};
   for (const auto& [entry, holder] : std::views::zip(batch, group.holders)) {
     entry->reply = PinnedVersion{*version, FormatProcessPinName(group.id, holder.index)};
     if (entry->is_cancelled) StartRelease(group, holder);
@@ -68,7 +70,10 @@ Task<Status> PinSession::Release(std::string dataset, std::string pin) {
   if (const auto group = groups_.find(name->group_id); group != groups_.end()) {
     std::erase_if(group->second.holders,
                   [&](const wire::HolderT& holder) { return holder.index == name->index; });
-    if (group->second.holders.empty()) groups_.erase(group);
+    if (group->second.holders.empty()) {
+      groups_.erase(group);
+      receipts_.erase(name->group_id);
+    }
   }
   co_return co_await releases_.Submit(std::move(dataset), std::move(pin));
 }
@@ -89,7 +94,10 @@ void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT&
 
 Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
   while (true) {
-    wire::HostPinsT request{.host = options_.host, .boot_ids = options_.boot_ids, .epoch = epoch_};
+    wire::HostPinsT request{.host = options_.host,
+                            .boot_ids = options_.boot_ids,
+                            .epoch = epoch_,
+                            .receipts = GetReceipts()};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
       if (group.epoch < epoch_) request.groups.push_back(group);
     }
@@ -154,6 +162,14 @@ void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_
   is_complete_ = true;
   options_.boot_ids.push_back(boot_id);
   if (options_.boot_ids.size() > kMaxBootCount) options_.boot_ids.erase(options_.boot_ids.begin());
+}
+
+std::vector<wire::PinReceipt> PinSession::GetReceipts() const {
+  std::vector<wire::PinReceipt> receipts;
+  for (const Receipt& receipt : receipts_ | std::views::values) {
+    receipts.emplace_back(receipt.epoch, receipt.revision, (clock_.Now() - receipt.time) / 1ms);
+  }
+  return receipts;
 }
 
 const wire::HolderT* PinSession::FindHolder(const std::string& pin) const {

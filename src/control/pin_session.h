@@ -29,7 +29,7 @@ class PinSession {
     bool is_direct = false;
   };
 
-  PinSession(Random& random, MetaChannel& service, Options options);
+  PinSession(Runtime& runtime, MetaChannel& service, Options options);
 
   // `request` selects a version and has one holder. It never creates a named pin.
   Task<Result<PinnedVersion>> Open(wire::PinGroupT request);
@@ -50,11 +50,18 @@ class PinSession {
     return {.host = options_.host, .boot_ids = options_.boot_ids};
   }
 
+  // Returns the receipts of the groups that this object created and holds.
+  [[nodiscard]] std::vector<wire::PinReceipt> GetReceipts() const;
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
   [[nodiscard]] uint64_t epoch() const { return epoch_; }
 
  private:
+  struct Receipt {
+    uint64_t epoch = 0;
+    int64_t revision = 0;
+    TimePoint time;
+  };
   using OpenBatcher = Batcher<wire::PinGroupT, PinnedVersion>;
   using ReleaseBatcher = Batcher<std::string, void>;
 
@@ -63,6 +70,7 @@ class PinSession {
   // Repeats the exchange until the request and the reply have the same epoch.
   Task<Result<wire::HostPinsT>> ExchangePins();
 
+  Clock& clock_;
   MetaChannel& service_;
   Options options_;
   std::string id_prefix_;  // Of the groups that this object creates.
@@ -71,6 +79,7 @@ class PinSession {
   bool is_complete_ = false;
   std::map<std::string, wire::PinGroupT> groups_;
   std::map<std::string, uint64_t> pending_epochs_;  // Of the opens in progress, by group id.
+  std::map<std::string, Receipt> receipts_;         // By group id.
   OpenBatcher opens_;
   ReleaseBatcher releases_;
   TaskGroup tasks_;

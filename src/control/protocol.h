@@ -16,6 +16,7 @@
 namespace tidepool {
 
 inline constexpr Duration kHeartbeatInterval = 1s;
+inline constexpr Duration kDirectPinSynchronizationInterval = 5s;
 inline constexpr size_t kMaxActivitySize = 4096;
 inline constexpr size_t kMaxPinsPerRequest = 32;
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/base64.h"
+#include "base/log.h"
 #include "format/blob_name.h"
 #include "format/manifest_cursor.h"
 #include "meta/draft_service.h"
@@ -104,6 +105,13 @@ Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state) {
   for (const VersionRecord& version : state->GetRecords<VersionRecord>()) {
     if (version.state == VersionState::kDeleted && !IsHeldByRecord(*state, version.number))
       candidates.insert(version.number);
+  }
+  const auto may_have_lost_pin = [&](uint64_t number) {
+    return rollbacks_.PredatesObservation(state->name, number);
+  };
+  if (std::ranges::any_of(candidates, may_have_lost_pin) && !co_await rollbacks_.WaitForReports()) {
+    LogInfo("collection waits for the heartbeats of listed hosts", {{"dataset", state->name}});
+    std::erase_if(candidates, may_have_lost_pin);
   }
   if (candidates.empty()) co_return plan;
 

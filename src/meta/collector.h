@@ -7,6 +7,7 @@
 
 #include "control/control_generated.h"
 #include "meta/mark_set.h"
+#include "meta/rollback_detector.h"
 #include "meta/service_context.h"
 
 namespace tidepool {
@@ -28,7 +29,8 @@ enum class CollectionMode : uint8_t {
 // may run at once.
 class Collector {
  public:
-  explicit Collector(ServiceContext& context) : context_(context) {}
+  Collector(ServiceContext& context, RollbackDetector& rollbacks)
+      : context_(context), rollbacks_(rollbacks) {}
 
   // An error in one dataset is returned after the others have been collected.
   Task<Result<wire::CollectReplyT>> Collect(CollectionMode mode);
@@ -64,6 +66,7 @@ class Collector {
   Task<Status> FinishPlan(const Plan& plan);
 
   ServiceContext& context_;
+  RollbackDetector& rollbacks_;
   Semaphore lock_{1};                                    // Bounds memory to one mark set.
   std::map<std::string, DraftProgress> draft_progress_;  // Of the open attempts.
   uint64_t freed_bytes_ = 0;

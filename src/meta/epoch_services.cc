@@ -11,6 +11,7 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kOutagePollInterval = 20ms;
 constexpr Duration kWatermarkInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kCompactionInterval = 1min;
@@ -49,10 +50,12 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
               .catalog = {catalog, source, {ClusterState::kReady, std::move(epoch)}}} {}
 
 Task<Status> EpochServices::Start() {
-  Status status = co_await VerifyRecords(context, {});
+  Status status = co_await rollbacks.ObserveRevision();
+  if (status) status = co_await VerifyRecords(context, {});
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   tasks_.Spawn(membership.MaintainList());
+  tasks_.Spawn(ObserveOutages());
   tasks_.Spawn(
       RunPeriodically("verification", kWatermarkInterval, [this] { return VerifyAfterOutage(); }));
   tasks_.Spawn(RunPeriodically("watermark", kWatermarkInterval,
@@ -70,7 +73,10 @@ Task<Status> EpochServices::Start() {
   co_return {};
 }
 
-Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat) {
+Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat,
+                                                                   const PeerIdentity& peer) {
+  if (const Status checked = co_await rollbacks.CheckReceipts(heartbeat.receipts, peer); !checked)
+    co_return std::unexpected(checked.error());
   const Result<Member> member =
       Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
@@ -95,12 +101,19 @@ Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
   }
 }
 
+Task<> EpochServices::ObserveOutages() {
+  while (true) {
+    co_await membership.catalog_interrupted().Wait();
+    if (co_await rollbacks.ObserveRevision()) needs_verification_.Set();
+    co_await context.runtime.clock().Sleep(kOutagePollInterval);
+  }
+}
+
 Task<Status> EpochServices::VerifyAfterOutage() {
-  Event& interrupted = membership.catalog_interrupted();
-  co_await interrupted.Wait();
-  interrupted.Reset();
+  co_await needs_verification_.Wait();
+  needs_verification_.Reset();
   const Status status = co_await VerifyRecords(context, {});
-  if (!status) interrupted.Set();
+  if (!status) needs_verification_.Set();
   co_return status;
 }
 

@@ -24,21 +24,24 @@ class EpochServices {
   // Verifies the catalog against the source, loads the caches and starts the background work.
   Task<Status> Start();
 
-  Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
+  Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat,
+                                                      const PeerIdentity& peer);
 
   ServiceContext context;
   Membership membership{context};
   HostRegistry hosts{context};
+  RollbackDetector rollbacks{context, membership};
   DraftService drafts{context};
   VersionService versions{context};
-  ProcessPinService process_pins{context, hosts};
+  ProcessPinService process_pins{context, hosts, rollbacks};
   NamedPinService named_pins{context, membership};
-  Collector collector{context};
+  Collector collector{context, rollbacks};
 
  private:
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
   // An outage of the catalog may have been the restore of a snapshot.
+  Task<> ObserveOutages();
   Task<Status> VerifyAfterOutage();
   Task<Status> RollForwardAll();
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
@@ -49,6 +52,7 @@ class EpochServices {
   std::vector<DatasetStatePtr> previous_states_;
   Revision compacted_revision_ = 0;
   Revision next_compaction_revision_ = 0;
+  Event needs_verification_;
   TaskGroup tasks_;
 };
 

@@ -176,6 +176,7 @@ Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT&
   Node& node = nodes_[member.name];
   node.unlisted_report = member == node.listed.member ? std::nullopt : std::optional(member);
   node.heartbeat = heartbeat;
+  node.received_at = context_.runtime.clock().Now();
   node.heartbeat_time = node.evidence_time = last_heartbeat_time_ = observed_time_;
   node.contradiction_count = 0;
   heartbeat_times_by_boot_id_[heartbeat.boot_id] = observed_time_;
@@ -234,6 +235,13 @@ bool Membership::IsStale(const wire::PinGroupT& group) const {
   const auto node = nodes_.find(group.host);
   return node == nodes_.end() || node->second.heartbeat.boot_id != boot_id ||
          !IsRecent(node->second.heartbeat_time.value_or(Duration::zero()));
+}
+
+bool Membership::HaveAllHostsReportedSince(TimePoint time) const {
+  return std::ranges::none_of(nodes_ | std::views::values, [&](const Node& node) {
+    const Member& member = node.listed.member;
+    return IsListed(member) && member.role == NodeRole::kHost && node.received_at < time;
+  });
 }
 
 size_t Membership::CountMembers(bool is_available) const {

@@ -34,6 +34,7 @@ class Membership {
   [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
+  [[nodiscard]] bool HaveAllHostsReportedSince(TimePoint time) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
   // When the catalog last answered. It is asked at least once a second.
   [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }
@@ -46,6 +47,7 @@ class Membership {
     MemberRecord listed;
     std::optional<Member> unlisted_report;
     wire::HeartbeatT heartbeat;
+    TimePoint received_at;
     // These two are values of `observed_time_`.
     std::optional<Duration> heartbeat_time;
     Duration evidence_time{};  // Of the last heartbeat, here or as reported in the catalog.

@@ -119,9 +119,11 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
                             });
 }
 
-ProcessPinService::ProcessPinService(ServiceContext& context, HostRegistry& hosts)
+ProcessPinService::ProcessPinService(ServiceContext& context, HostRegistry& hosts,
+                                     RollbackDetector& rollbacks)
     : context_(context),
       hosts_(hosts),
+      rollbacks_(rollbacks),
       index_refreshes_({}, [this](const auto&, const auto&) { return RefreshIndex(); }) {}
 
 Task<Status> ProcessPinService::AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer) {
@@ -151,9 +153,14 @@ Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT grou
     if (!existing) PutGroup(transaction, group, **version);
     return plan;
   };
-  if (keys.size() == 1)
-    co_return co_await context_.datasets.InsertKeys(group.dataset, keys, create_pins);
-  co_return co_await context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
+  DatasetStore& datasets = context_.datasets;
+  Result<wire::VersionT> plan =
+      co_await (keys.size() == 1 ? datasets.InsertKeys(group.dataset, keys, create_pins)
+                                 : datasets.UpdateKeys(group.dataset, keys, create_pins));
+  if (!plan) co_return plan;
+  plan->epoch = context_.catalog.epoch().number;
+  plan->revision = context_.catalog.latest_revision();
+  co_return plan;
 }
 
 Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
@@ -198,6 +205,8 @@ Task<Status> ProcessPinService::RestoreGroup(wire::PinGroupT group, const PeerId
 Task<Result<wire::HostPinsT>> ProcessPinService::SynchronizePins(wire::HostPinsT request,
                                                                  const PeerIdentity& peer) {
   wire::HostPinsT reply{.epoch = context_.catalog.epoch().number};
+  if (const Status checked = co_await rollbacks_.CheckReceipts(request.receipts, peer); !checked)
+    co_return std::unexpected(checked.error());
   if (request.epoch != reply.epoch) co_return reply;
   Status status = co_await ForEachConcurrently(
       request.groups.size(), kMaxPinsPerRequest,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "meta/host_registry.h"
+#include "meta/rollback_detector.h"
 
 namespace tidepool {
 
@@ -21,7 +22,7 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
 // commit and deletion. See control/protocol.h for the operations.
 class ProcessPinService {
  public:
-  ProcessPinService(ServiceContext& context, HostRegistry& hosts);
+  ProcessPinService(ServiceContext& context, HostRegistry& hosts, RollbackDetector& rollbacks);
 
   Task<Result<wire::VersionT>> OpenVersion(wire::PinGroupT group, const PeerIdentity& peer);
   Task<Status> ReleasePins(wire::ReleaseRequestT request, const PeerIdentity& peer);
@@ -44,6 +45,7 @@ class ProcessPinService {
 
   ServiceContext& context_;
   HostRegistry& hosts_;
+  RollbackDetector& rollbacks_;
   PinIndex index_;
   TimePoint next_scan_time_;
   Batcher<std::monostate, void> index_refreshes_;

@@ -155,6 +155,28 @@ TEST_F(RecoveryTest, WatermarkDetectsASnapshotThatLacksOnlyAProcessPin) {
   ExpectCollectionToBeRefused();
 }
 
+TEST_F(RecoveryTest, HostRevealsARollbackThatLostOnlyItsPin) {
+  Host& host = AddHost("host");
+  Publish("a");
+  simulator.RunFor(3s);
+  const CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(AddReader(host, 100).Open({kDataset}));
+  host.process.SetPaused(true);
+  for (MetaNode& node : metas) node.service.reset();
+  simulator.RunFor(2s);
+  RestoreCatalog(snapshot);
+  Delete(1);
+  EXPECT_EQ(Collect().version_count, 0);
+
+  host.process.SetPaused(false);
+  simulator.RunFor(2s);
+  ExpectCollectionToBeRefused();
+  Require(client.Recover());
+  simulator.RunFor(10s);
+  Collect();
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
 TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {
   Publish("a");
   simulator.RunFor(3s);
