@@ -53,7 +53,9 @@ std::optional<PageReference> DecodeReference(const wire::PageReference& table) {
 flatbuffers::Offset<wire::Segment> EncodeSegment(FlatBufferBuilder& builder,
                                                  const Segment& segment) {
   const auto store = EncodeOptionalString(builder, segment.blob.store);
-  const auto blob = builder.CreateSharedString(segment.blob.key);
+  // Only the segments of an imported object share a blob.
+  const auto blob = segment.part_size == 0 ? builder.CreateSharedString(segment.blob.key)
+                                           : builder.CreateString(segment.blob.key);
   const auto version = EncodeOptionalString(builder, segment.blob.version);
   const auto checksums = segment.checksum_table ? 0 : builder.CreateVector(segment.checksums);
   const auto table = segment.checksum_table ? EncodeReference(builder, *segment.checksum_table) : 0;

@@ -21,6 +21,15 @@ constexpr size_t kMaxInputReadAhead = 32;
 // Each rewrite searches every loaded leaf, so it waits for this many newly read pages.
 constexpr size_t kPagesPerRewrite = 512;
 constexpr size_t kMaxPendingRangeCount = 12;
+// Fewer slices are split faster than they are handed to a worker.
+constexpr size_t kMinWorkerSplitSliceCount = 64;
+
+// Calls `function` on a worker thread of `runtime`, or on this thread if `runtime` is null.
+template <typename Function>
+Task<std::invoke_result_t<Function>> RunComputation(Runtime* runtime, Function function) {
+  if (runtime == nullptr) co_return function();
+  co_return co_await runtime->RunBlocking(std::move(function));
+}
 
 // The extents that were read and not yet merged.
 class LoadedExtents {
@@ -35,10 +44,9 @@ class LoadedExtents {
     while (!incomplete_.empty() && incomplete_.begin()->first < key) {
       auto node = incomplete_.extract(incomplete_.begin());
       LeafSlice& rest = node.mapped();
-      complete_.push_back(rest);
-      complete_.back().end = rest.begin = rest.leaf->FindLowerBound(key);
-      if (rest.begin == rest.end) continue;
-      node.key() = rest.leaf->GetKey(rest.begin);
+      complete_.push_back(rest.TakeBelow(key));
+      if (rest.empty()) continue;
+      node.key() = rest.GetFirstKey();
       incomplete_.insert(std::move(node));
     }
   }
@@ -53,11 +61,11 @@ class LoadedExtents {
                        [&](const auto& entry) { return entry.second.input != input; });
   }
 
-  std::vector<LeafSlice> TakeComplete() { return std::exchange(complete_, {}); }
+  LeafSlices TakeComplete() { return std::exchange(complete_, {}); }
 
  private:
   std::multimap<std::string_view, LeafSlice> incomplete_;  // By first key.
-  std::vector<LeafSlice> complete_;
+  LeafSlices complete_;
 };
 
 // Merges key ranges concurrently, and builds the manifest from them and shared leaves in order.
@@ -72,23 +80,17 @@ class MergeOutput {
 
   [[nodiscard]] const MergeRules& rules() const { return *rules_; }
 
-  Task<Status> RewriteSlices(std::vector<LeafSlice> slices) {
+  Task<Status> RewriteSlices(LeafSlices slices) {
     if (slices.empty()) co_return {};
-    const auto shared = std::make_shared<const std::vector<LeafSlice>>(std::move(slices));
-    for (const KeyBounds keys : SplitIntoRanges(*shared)) {
+    const bool is_small = slices.size() < kMinWorkerSplitSliceCount;
+    auto split_slices = [slices = std::move(slices)] { return SplitIntoRanges(slices); };
+    std::vector<LeafSlices> ranges =
+        co_await RunComputation(is_small ? nullptr : runtime_, std::move(split_slices));
+    for (LeafSlices& range : ranges) {
       if (Status status = co_await StoreRanges(kMaxPendingRangeCount - 1); !status)
         co_return status;
-      auto merge_range = [shared, keys, rules = rules_] {
-        return MergeRange(*shared, keys, *rules);
-      };
-      PendingRange& range = pending_.emplace_back();
-      range.task.Spawn([this, &range, merge_range]() -> Task<> {
-        if (runtime_ == nullptr) {
-          range.result = merge_range();
-        } else {
-          range.result = co_await runtime_->RunBlocking(merge_range);
-        }
-      });
+      PendingRange& pending = pending_.emplace_back();
+      pending.task.Spawn(RewriteRange(std::move(range), pending));
     }
     co_return {};
   }
@@ -115,6 +117,13 @@ class MergeOutput {
     std::vector<ChildPage> following_leaves;
     TaskGroup task;
   };
+
+  Task<> RewriteRange(LeafSlices slices, PendingRange& range) {
+    auto merge_range = [slices = std::move(slices), rules = rules_] {
+      return MergeRange(slices, *rules);
+    };
+    range.result = co_await RunComputation(runtime_, std::move(merge_range));
+  }
 
   // Stores the finished ranges at the front, and waits until at most `max_count` are pending.
   Task<Status> StoreRanges(size_t max_count) {

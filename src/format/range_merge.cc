@@ -1,47 +1,40 @@
 #include "format/range_merge.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
+#include <deque>
+#include <ranges>
+#include <tuple>
 #include <utility>
 
 namespace tidepool {
 namespace {
 
-// A range has about 32,768 extents, which amortizes its search in each of thousands of slices.
 constexpr size_t kExtentsPerSample = 512;
-constexpr size_t kSamplesPerRange = 64;
+constexpr size_t kSamplesPerRange = 32;
 
-struct SortEntry {
+struct Entry {
   std::string_view key;
-  const ManifestPage* leaf;
-  uint32_t input;
-  uint32_t index;
+  size_t input;
+  Extent extent;
 
-  [[nodiscard]] Extent GetExtent() const { return leaf->GetExtent(index); }
+  [[nodiscard]] auto GetSortKey() const { return std::tie(key, input, extent.object_offset); }
+};
 
-  bool operator<(const SortEntry& other) const {
-    if (const int order = key.compare(other.key); order != 0) return order < 0;
-    return std::pair(input, GetExtent().object_offset) <
-           std::pair(other.input, other.GetExtent().object_offset);
+// An entry with the first 8 bytes in which the range's keys differ, which decide most comparisons.
+struct SortItem {
+  uint64_t key_bytes = 0;
+  const Entry* entry = nullptr;
+
+  bool operator<(const SortItem& other) const {
+    return key_bytes != other.key_bytes ? key_bytes < other.key_bytes
+                                        : entry->GetSortKey() < other.entry->GetSortKey();
   }
 };
 
-std::vector<SortEntry> SortExtents(std::span<const LeafSlice> slices, KeyBounds range) {
-  std::vector<SortEntry> entries;
-  for (const LeafSlice& slice : slices) {
-    const size_t begin = std::max(slice.begin, slice.leaf->FindLowerBound(range.begin));
-    for (size_t index = begin; index < slice.end; ++index) {
-      const std::string_view key = slice.leaf->GetKey(index);
-      if (!range.end.empty() && key >= range.end) break;
-      entries.emplace_back(key, slice.leaf.get(), slice.input, index);
-    }
-  }
-  std::ranges::stable_sort(entries, std::less());
-  return entries;
-}
-
-}  // namespace
-
-std::vector<KeyBounds> SplitIntoRanges(std::span<const LeafSlice> slices) {
+// Returns the ascending first keys of all ranges but the first.
+std::vector<std::string_view> ChooseBoundaries(const LeafSlices& slices) {
   std::vector<std::string_view> samples;
   size_t skip_count = 0;
   for (const LeafSlice& slice : slices) {
@@ -53,28 +46,95 @@ std::vector<KeyBounds> SplitIntoRanges(std::span<const LeafSlice> slices) {
     skip_count = index - slice.end;
   }
   std::ranges::sort(samples);
-  std::vector<KeyBounds> ranges(1);
-  for (size_t index = kSamplesPerRange; index < samples.size(); index += kSamplesPerRange) {
-    ranges.back().end = samples[index];
-    ranges.push_back({.begin = samples[index]});
+  return samples | std::views::drop(kSamplesPerRange) | std::views::stride(kSamplesPerRange) |
+         std::ranges::to<std::vector>();
+}
+
+std::deque<Entry> CollectEntries(const LeafSlices& slices) {
+  std::deque<Entry> entries;
+  for (const auto& [leaf, input, begin, end] : slices) {
+    for (size_t index = begin; index < end; ++index) {
+      entries.emplace_back(leaf->GetKey(index), input, leaf->GetExtent(index));
+    }
+  }
+  return entries;
+}
+
+std::vector<SortItem> SortEntries(const std::deque<Entry>& entries) {
+  std::string_view common_prefix = entries.empty() ? "" : entries.front().key;
+  for (const Entry& entry : entries) {
+    while (!entry.key.starts_with(common_prefix)) common_prefix.remove_suffix(1);
+  }
+  std::vector<SortItem> items;
+  items.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    uint64_t key_bytes = 0;
+    const std::string_view suffix = entry.key.substr(common_prefix.size(), sizeof(key_bytes));
+    std::memcpy(&key_bytes, suffix.data(), suffix.size());
+    items.emplace_back(std::byteswap(key_bytes), &entry);
+  }
+  std::ranges::sort(items, std::less());
+  return items;
+}
+
+// Consecutive entries may come from thousands of leaves, so each pointer leads to a cache miss.
+void PrefetchEntries(std::span<const SortItem> upcoming) {
+  constexpr size_t kDistance = 4;
+  if (upcoming.size() <= 3 * kDistance) return;
+  __builtin_prefetch(upcoming[3 * kDistance].entry);
+  __builtin_prefetch(&upcoming[3 * kDistance].entry->extent.is_removal);
+  const Entry& entry = *upcoming[2 * kDistance].entry;
+  __builtin_prefetch(entry.key.data());
+  if (const Segment* segment = entry.extent.segment) {
+    __builtin_prefetch(segment);
+    __builtin_prefetch(&segment->blob.version);
+    __builtin_prefetch(&segment->checksum_table);
+    __builtin_prefetch(reinterpret_cast<const char*>(segment + 1) - 1);
+  }
+  if (const Segment* segment = upcoming[kDistance].entry->extent.segment) {
+    __builtin_prefetch(segment->blob.key.data());
+    __builtin_prefetch(segment->blob.key.data() + segment->blob.key.size());
+    __builtin_prefetch(segment->checksums.data());
+  }
+}
+
+}  // namespace
+
+LeafSlice LeafSlice::TakeBelow(std::string_view key) {
+  LeafSlice taken = *this;
+  taken.end = begin = std::min(end, leaf->FindLowerBound(key));
+  return taken;
+}
+
+std::vector<LeafSlices> SplitIntoRanges(const LeafSlices& slices) {
+  const std::vector<std::string_view> boundaries = ChooseBoundaries(slices);
+  std::vector<LeafSlices> ranges(boundaries.size() + 1);
+  for (LeafSlice rest : slices) {
+    while (!rest.empty()) {
+      const auto boundary = std::ranges::upper_bound(boundaries, rest.GetFirstKey());
+      ranges[boundary - boundaries.begin()].push_back(
+          boundary == boundaries.end() ? std::exchange(rest, {}) : rest.TakeBelow(*boundary));
+    }
   }
   return ranges;
 }
 
-Result<EncodedLeaves> MergeRange(std::span<const LeafSlice> slices, KeyBounds range,
-                                 const MergeRules& rules) {
+Result<EncodedLeaves> MergeRange(const LeafSlices& slices, const MergeRules& rules) {
   const std::vector<std::string>& writers = rules.exclusive_writers;
+  const std::deque<Entry> entries = CollectEntries(slices);
+  const std::vector<SortItem> items = SortEntries(entries);
   LeafEncoder encoder;
-  const SortEntry* winner = nullptr;  // The first entry of the current key.
-  for (const SortEntry& entry : SortExtents(slices, range)) {
-    if (winner == nullptr || winner->key != entry.key) winner = &entry;
-    const Extent extent = entry.GetExtent();
-    if (entry.input == winner->input) {
-      if (!extent.is_removal || rules.keep_removals) encoder.AddExtent(entry.key, extent);
-    } else if (entry.input < writers.size() &&
-               !(extent.is_removal && winner->GetExtent().is_removal)) {
+  const Entry* winner = nullptr;  // The first entry of the current key.
+  for (size_t index = 0; index < items.size(); ++index) {
+    PrefetchEntries(std::span(items).subspan(index));
+    const Entry* entry = items[index].entry;
+    const auto& [key, input, extent] = *entry;
+    if (winner == nullptr || winner->key != key) winner = entry;
+    if (input == winner->input) {
+      if (!extent.is_removal || rules.keep_removals) encoder.AddExtent(key, extent);
+    } else if (input < writers.size() && !(extent.is_removal && winner->extent.is_removal)) {
       return MakeError(ErrorCode::kAlreadyExists, "writers {:?} and {:?} both wrote key {:?}",
-                       writers[winner->input], writers[entry.input], entry.key);
+                       writers[winner->input], writers[input], key);
     }
   }
   return encoder.Finish();

@@ -1,7 +1,6 @@
 // The per-extent work of a manifest merge. It does no I/O, so that it can run on worker threads.
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,13 +16,14 @@ struct LeafSlice {
   size_t input = 0;
   size_t begin = 0;
   size_t end = 0;
+
+  [[nodiscard]] bool empty() const { return begin == end; }
+  [[nodiscard]] std::string_view GetFirstKey() const { return leaf->GetKey(begin); }
+  // Removes and returns the extents whose keys are less than `key`, which must exceed the first.
+  LeafSlice TakeBelow(std::string_view key);
 };
 
-// The keys in [begin, end). An empty `end` means no upper bound.
-struct KeyBounds {
-  std::string_view begin;
-  std::string_view end;
-};
+using LeafSlices = std::vector<LeafSlice>;
 
 // The input with the lowest index provides each key.
 struct MergeRules {
@@ -32,12 +32,10 @@ struct MergeRules {
   bool keep_removals = false;
 };
 
-// Divides all keys into ascending ranges that each hold a few MiB of the extents of `slices`. The
-// bounds point into the leaves.
-std::vector<KeyBounds> SplitIntoRanges(std::span<const LeafSlice> slices);
+// Divides `slices` into ascending, disjoint key ranges, whose output is a few MiB each.
+std::vector<LeafSlices> SplitIntoRanges(const LeafSlices& slices);
 
-// Merges the extents of `slices` that lie in `range`.
-Result<EncodedLeaves> MergeRange(std::span<const LeafSlice> slices, KeyBounds range,
-                                 const MergeRules& rules);
+// `slices` must include every input that has one of their keys.
+Result<EncodedLeaves> MergeRange(const LeafSlices& slices, const MergeRules& rules);
 
 }  // namespace tidepool
