@@ -14,9 +14,12 @@ slowest read and the eight longest peer stalls. `top` ranks peers by how many no
 one overloaded observer cannot outweigh the rest. In a six-host run on a loaded machine, five nodes
 reported the paused host and two reported a regional node that was only short of CPU.
 
-Two gaps in the first design:
+Three gaps in the first design:
 
 - It counted only finished reads, so a source that was stalling at that moment was invisible. Nodes now
   also report the number of their unfinished source reads and the age of the oldest.
 - A shared-memory hit never reaches the node. Five reads of 4 MiB were counted as 4 MiB, so a
   well-prefetched job looked idle. Clients now report those bytes in batches.
+- In 1 of 18 runs on an overloaded machine, a client hedged past its own node during a source pause.
+  The node's read was cancelled, so afterwards `top` showed nothing. Nodes now remember the longest
+  source wait that a heartbeat saw. Such a read is still missing from the host table.

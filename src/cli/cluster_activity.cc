@@ -42,13 +42,20 @@ void AddHost(ClusterActivity& cluster, const NodeInfo& node, const wire::Activit
   cluster.hosts.push_back(std::move(host));
 }
 
-void AddStalls(std::map<std::string, StalledPeer>& peers, const NodeInfo& node,
-               const wire::ActivityT& activity) {
+void AddStalls(ClusterActivity& cluster, std::map<std::string, StalledPeer>& peers,
+               const NodeInfo& node, const wire::ActivityT& activity) {
   for (const auto& stall : activity.stalls) {
-    StalledPeer& peer = peers.try_emplace(stall->server, stall->server).first->second;
-    ++peer.reporter_count;
-    peer.longest_duration = std::max(peer.longest_duration, Duration(stall->duration_ns));
-    peer.age = std::min(peer.age, Duration(stall->age_ns) + *node.heartbeat_age);
+    const Duration duration(stall->duration_ns);
+    const Duration age = Duration(stall->age_ns) + *node.heartbeat_age;
+    if (Tier{stall->tier} != Tier::kSource) {
+      StalledPeer& peer = peers.try_emplace(stall->server, stall->server).first->second;
+      ++peer.reporter_count;
+      peer.longest_duration = std::max(peer.longest_duration, duration);
+      peer.age = std::min(peer.age, age);
+    } else if (duration > cluster.longest_source_wait) {
+      cluster.longest_source_wait = duration;
+      cluster.longest_source_wait_age = age;
+    }
   }
 }
 
@@ -71,7 +78,7 @@ ClusterActivity SummarizeActivity(const std::vector<NodeInfo>& nodes) {
     const auto activity = Deserialize<wire::ActivityT>(AsBytes(node.activity));
     if (!activity) continue;
     AddHost(cluster, node, *activity);
-    AddStalls(peers, node, *activity);
+    AddStalls(cluster, peers, node, *activity);
     cluster.source_queue_length += activity->source_queue_length;
     cluster.source_queue_age =
         std::max(cluster.source_queue_age, Duration(activity->source_queue_age_ns));
@@ -91,6 +98,10 @@ std::vector<std::string> DiagnoseDelays(const ClusterActivity& activity) {
         std::format("The source tier is saturated or unreachable: {} queued, the oldest for {}.",
                     FormatCount(activity.source_queue_length, "read"),
                     FormatDuration(activity.source_queue_age)));
+  } else if (activity.longest_source_wait >= kNotableQueueAge) {
+    findings.push_back(std::format("The source tier delayed a read for at least {}, {} ago.",
+                                   FormatDuration(activity.longest_source_wait),
+                                   FormatDuration(activity.longest_source_wait_age)));
   }
   for (const StalledPeer& peer : activity.stalled_peers | std::views::take(kMaxNamedNodeCount)) {
     findings.push_back(std::format("Peer {} stalled the reads of {} for up to {}, {} ago.",

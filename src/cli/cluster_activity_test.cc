@@ -44,5 +44,15 @@ TEST(ClusterActivityTest, NamesEachCauseOfDelay) {
           "ago."));
 }
 
+TEST(ClusterActivityTest, RemembersTheWaitOfACancelledSourceRead) {
+  ActivityRecorder recorder;
+  auto source_read = recorder.TrackSourceRead(kStart);
+  std::ignore = recorder.Serialize(kStart + 3s);
+  source_read.reset();
+  EXPECT_THAT(
+      DiagnoseDelays(SummarizeActivity({MakeNode("host-0", recorder.Serialize(kStart + 9s))})),
+      testing::ElementsAre("The source tier delayed a read for at least 3.00 s, 7.00 s ago."));
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -89,6 +89,10 @@ int RunCommandLine(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
+    const bool is_json = std::ranges::contains(argv, argv + argc, std::string_view("--json"));
+    if (is_json && error.get_exit_code() != 0) {
+      return ReportError({ErrorCode::kInvalidArgument, error.what()}, is_json);
+    }
     return app.exit(error) == 0 ? 0 : GetExitCode({ErrorCode::kInvalidArgument});
   }
   if (!app.get_subcommands().empty()) return 0;
@@ -112,6 +116,12 @@ void SetAction(CLI::App& command, std::function<Status()> action) {
 
 void AddJsonFlag(CLI::App& command, bool& is_json) {
   command.add_flag("--json", is_json, "Print the result, or the error, as JSON");
+}
+
+CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::string description) {
+  return command.add_option("DATASET", dataset, std::move(description))
+      ->transform([](std::string name) { return name.erase(name.find_last_not_of('/') + 1); })
+      ->check(MakeValidator(ValidateDatasetName));
 }
 
 bool IsInterrupted() { return is_interrupted; }
@@ -156,8 +166,7 @@ Status RunWithVersion(const CommandContext& context, const std::string& path,
     if (Status exists = CheckPinExists(context.client, parts->dataset, pin); !exists) return exists;
   }
   return context.client.Open(parts->dataset, {.version = parts->version, .pin = pin})
-      .and_then(
-          [&](const Version& version) { return action({version, parts->key, context.is_json}); });
+      .and_then([&](const Version& version) { return action({context, version, parts->key}); });
 }
 
 CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,

@@ -29,6 +29,9 @@ CLI::Validator MakeValidator(Parser parse) {
   return {get_error, ""};
 }
 
+// Adds the positional argument DATASET. A trailing slash, as shell completion adds, is dropped.
+CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::string description);
+
 // Returns whether a client command has received SIGINT or SIGTERM.
 bool IsInterrupted();
 
@@ -45,10 +48,9 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
 // Parses "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
 Result<DatasetPath> ParseVersionArgument(std::string_view text);
 
-struct VersionContext {
+struct VersionContext : CommandContext {
   Version version;
   std::string key;  // Empty if the argument has none.
-  bool is_json = false;
 };
 
 using VersionAction = std::function<Status(const VersionContext&)>;

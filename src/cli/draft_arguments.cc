@@ -38,9 +38,7 @@ Status CommitDraft(const CommandContext& context, const DraftArguments& argument
 
 void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
   PublishOptions& options = arguments.options;
-  command.add_option("DATASET", arguments.dataset, "Created if it does not exist")
-      ->required()
-      ->check(MakeValidator(ValidateDatasetName));
+  AddDatasetArgument(command, arguments.dataset, "Created if it does not exist")->required();
   command
       .add_option("--base", arguments.base_version,
                   "Start with the objects of this version, and upload only what differs")

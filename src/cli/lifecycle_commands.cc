@@ -93,7 +93,7 @@ void AddRetentionCommand(CLI::App& app) {
                        [dataset, keep](const CommandContext& context) {
                          return RunRetention(context, *dataset, *keep);
                        });
-  command.add_option("DATASET", *dataset, "The dataset's name")->required();
+  AddDatasetArgument(command, *dataset, "The dataset's name")->required();
   command.add_option("--keep", *keep, "The number of versions to keep, or 'all'")
       ->type_name("COUNT")
       ->required();

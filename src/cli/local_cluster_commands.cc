@@ -88,6 +88,9 @@ Status RunUp(const UpArguments& arguments) {
 
 Status RunDown(const ClusterArguments& arguments) {
   const fs::path directory = arguments.GetDirectory();
+  if (!fs::exists(directory)) {
+    return MakeError(ErrorCode::kNotFound, "no cluster was created at {}", directory.string());
+  }
   const Result<FileDescriptor> lock = LockCluster(directory);
   if (!lock) return std::unexpected(lock.error());
   return ClusterLayout::LoadSettings(directory)

@@ -25,8 +25,20 @@ Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
       });
 }
 
+// Returns the pins of a "DATASET[@VERSION]", or every pin if `text` is empty.
+Result<std::vector<PinInfo>> FindPins(const Client& client, const std::string& text) {
+  if (text.empty()) return client.ListPins();
+  const Result<DatasetPath> path = ParseVersionArgument(text);
+  if (!path) return std::unexpected(path.error());
+  Result<std::vector<PinInfo>> pins = client.ListPins(path->dataset);
+  if (pins && path->version != kLatestVersion) {
+    std::erase_if(*pins, [&](const PinInfo& pin) { return pin.version != path->version; });
+  }
+  return pins;
+}
+
 Status ListPins(const CommandContext& context, const PinArguments& arguments) {
-  return context.client.ListPins(arguments.path).transform([&](std::vector<PinInfo> pins) {
+  return FindPins(context.client, arguments.path).transform([&](std::vector<PinInfo> pins) {
     if (arguments.only_stale) std::erase_if(pins, std::not_fn(&PinInfo::is_stale));
     if (context.is_json) return PrintJson(pins);
     Table table = {{"VERSION", "NAME", "KIND", "HOLDER", "HOLDS", "CREATED"}};
@@ -50,9 +62,15 @@ Status ReleasePins(const CommandContext& context, const PinArguments& arguments)
   if (arguments.name.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "pin release requires DATASET NAME, or --host");
   }
-  return context.client.ReleasePin(arguments.path, arguments.name).transform([&] {
-    PrintResult(context.is_json, {{"dataset", arguments.path}, {"name", arguments.name}},
-                std::format("Released pin {} of {}", arguments.name, arguments.path));
+  const auto pins = FindPins(context.client, arguments.path);
+  if (!pins) return std::unexpected(pins.error());
+  const auto pin = std::ranges::find(*pins, arguments.name, &PinInfo::name);
+  if (pin == pins->end()) {
+    return MakeError(ErrorCode::kNotFound, "{} has no pin {:?}", arguments.path, arguments.name);
+  }
+  return context.client.ReleasePin(pin->dataset, pin->name).transform([&] {
+    PrintResult(context.is_json, *pin,
+                std::format("Released pin {} of {}@{}", pin->name, pin->dataset, pin->version));
   });
 }
 
@@ -78,13 +96,14 @@ void AddPinCommands(CLI::App& app) {
 
   CLI::App& list =
       AddClientCommand(pin, "list", "List named and process pins", bind_arguments(ListPins));
-  list.add_option("DATASET", arguments->path, "List only this dataset's pins");
+  list.add_option("DATASET", arguments->path, "List only the pins of DATASET[@VERSION]");
   list.add_flag("--stale", arguments->only_stale,
                 "List only the pins of hosts that no longer report");
 
   CLI::App& release = AddClientCommand(pin, "release", "Release a pin, or a lost host's pins",
                                        bind_arguments(ReleasePins));
-  CLI::Option* dataset = release.add_option("DATASET", arguments->path, "The pinned dataset");
+  CLI::Option* dataset =
+      release.add_option("DATASET", arguments->path, "The pinned DATASET[@VERSION]");
   release.add_option("NAME,--name", arguments->name, "The name that 'pin list' shows")
       ->needs(dataset);
   release

@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <iostream>
 #include <optional>
 
 #include "base/units.h"
@@ -89,7 +90,7 @@ DownloadTarget GetDownloadTarget(const ObjectSelection& selection, const fs::pat
 
 Status RunGet(const VersionContext& context, const ObjectSelection& selection,
               const fs::path& output) {
-  if (fs::is_other(output)) {
+  if (output == "-" || fs::is_other(output)) {
     return MakeError(
         ErrorCode::kInvalidArgument,
         "{} is neither a regular file nor a directory; 'tidepool cat' writes to a stream",
@@ -153,8 +154,19 @@ Result<Progress> WarmSelection(const Version& version, const ObjectSelection& se
   return warmed.transform([&] { return totals; });
 }
 
+void WarnIfCachesAreTooSmall(const Client& client, uint64_t byte_count) {
+  const Result<ClusterStatus> status = client.GetClusterStatus();
+  if (!status) return;
+  uint64_t capacity = 0;
+  for (const NodeInfo& node : status->nodes) capacity += node.is_alive ? node.capacity_bytes : 0;
+  if (byte_count <= capacity) return;
+  std::cerr << std::format("tidepool: warning: the caches hold at most {} of these {}\n",
+                           FormatSize(capacity), FormatSize(byte_count));
+}
+
 Status RunWarm(const VersionContext& context, const ObjectSelection& selection) {
   return WarmSelection(context.version, selection).transform([&](const Progress& totals) {
+    WarnIfCachesAreTooSmall(context.client, totals.total_byte_count);
     PrintSummary(context, "Warmed", totals);
   });
 }

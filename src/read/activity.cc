@@ -48,10 +48,18 @@ std::shared_ptr<void> ActivityRecorder::TrackSourceRead(TimePoint now) {
 
 std::string ActivityRecorder::Serialize(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const TimePoint rate_start = AdvanceIntervals(now).start_time - kIntervalLength;
+  Interval& current = AdvanceIntervals(now);
+  const TimePoint rate_start = current.start_time - kIntervalLength;
   const double rate_seconds = ToSeconds(now - rate_start);
 
   wire::ActivityT activity;
+  activity.source_queue_length = source_read_starts_.size();
+  if (!source_read_starts_.empty()) {
+    const Duration age = now - source_read_starts_.front();
+    activity.source_queue_age_ns = age.count();
+    // A read that is cancelled or only prefetched leaves no other trace of its wait.
+    MergeStall(current.stalls, {Tier::kSource, "", age, now});
+  }
   activity.tier_bytes_per_second.resize(kTiers.size());
   activity.tier_waiting_reads.resize(kTiers.size());
   Interval total;
@@ -78,10 +86,6 @@ std::string ActivityRecorder::Serialize(TimePoint now) {
   }
   if (total.slowest_read.duration > 0s) activity.slowest_read = encode_delay(total.slowest_read);
   for (const Delay& stall : total.stalls) activity.stalls.push_back(encode_delay(stall));
-  activity.source_queue_length = source_read_starts_.size();
-  if (!source_read_starts_.empty()) {
-    activity.source_queue_age_ns = (now - source_read_starts_.front()).count();
-  }
   return std::string(AsString(tidepool::Serialize(activity).span()));
 }
 

@@ -36,6 +36,16 @@ def test_named_pin_keeps_its_version_until_released(start_cluster):
     assert cluster.run("cat", "model/weights").stdout == b"new"
 
 
+def test_dataset_argument_may_have_a_trailing_slash_or_the_pinned_version(cluster, dataset):
+    cluster.publish(f"{dataset}/", {"key": b"1"})
+    cluster.run("retention", f"{dataset}/", "--keep", "all")
+    cluster.run("pin", "create", f"{dataset}/", "run-42")
+    assert cluster.run_json("pin", "list", f"{dataset}@2") == []
+    cluster.run("pin", "release", f"{dataset}@2", "run-42", exit_code=3)
+    cluster.run("pin", "release", f"{dataset}@1", "run-42")
+    assert cluster.run_json("pin", "list", f"{dataset}/") == []
+
+
 def test_mistyped_pin_name_is_an_error_and_creates_no_pin(cluster, dataset):
     cluster.publish(dataset, {"key": b"1"})
     assert "typo" in cluster.run("cat", f"{dataset}/key", "--pin", "typo", exit_code=3).stderr

@@ -101,7 +101,9 @@ def test_top_names_the_peer_that_stalled_reads_after_it_has_resumed(start_cluste
     cluster = start_cluster("--set", "meta.absence_timeout=1h")
     cluster.publish("tokens", {"shard": SHARD})
     cluster.processes["host-2"].pause()
-    assert cluster.run("cat", "tokens/shard").stdout == SHARD
+    # A client may bypass its node if that is short of CPU, and the node then observes nothing.
+    while cluster.processes["host-0"].get_metric("tidepool_read_bytes_total") < len(SHARD):
+        assert cluster.run("cat", "tokens/shard").stdout == SHARD
     cluster.processes["host-2"].resume()
 
     wait_until(lambda: b"Peer host-2 stalled" in cluster.run("top").stdout)
@@ -122,7 +124,7 @@ def test_top_names_the_source_while_reads_wait_for_it(start_cluster):
             cluster.processes["source"].resume()
         assert reader.stdout.read() == b"value"
 
-    wait_until(lambda: b"on host-0, from the source tier" in cluster.run("top").stdout)
+    wait_until(lambda: b"source tier delayed a read" in cluster.run("top").stdout)
 
 
 def test_metrics_count_memory_hits_that_bypass_the_node(start_cluster, dataset):

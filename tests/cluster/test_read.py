@@ -140,6 +140,7 @@ def test_get_does_not_follow_links_out_of_the_output_directory(cluster, tokens, 
 def test_get_does_not_replace_a_special_file(cluster, tokens, tmp_path):
     os.mkfifo(tmp_path / "fifo")
     cluster.run("get", f"{tokens}/empty", tmp_path / "fifo", exit_code=2)
+    cluster.run("get", f"{tokens}/empty", "-", exit_code=2, cwd=tmp_path)
     assert (tmp_path / "fifo").is_fifo()
 
 
@@ -163,6 +164,13 @@ def test_warm_data_is_read_without_the_source(start_cluster):
     assert cluster.run_json("warm", "tokens")["total_bytes"] == len(SHARD)
     cluster.processes["source"].kill()
     assert cluster.run("cat", "tokens/shard", host=2).stdout == SHARD
+
+
+def test_warm_warns_if_the_data_exceeds_the_caches(start_cluster):
+    cluster = start_cluster(host_count=1, memory="8MiB", flash="0")
+    cluster.publish("tokens", {"large": SHARD * 4, "small": b"1"})
+    assert "at most 16.0 MiB" in cluster.run("warm", "tokens").stderr
+    assert "at most" not in cluster.run("warm", "tokens/small").stderr
 
 
 def test_verify_finds_source_damage_behind_a_warm_cache(cluster, dataset, tmp_path):

@@ -1,6 +1,7 @@
 """Help, usage errors, configuration errors and terminal output."""
 
 import contextlib
+import json
 import os
 import re
 import signal
@@ -73,6 +74,11 @@ def test_bad_configuration_names_the_file_and_the_cause(tmp_path, command, text,
     result = run_tidepool(command, "--config", path, exit_code=2)
     assert str(path) in result.stderr
     assert message in result.stderr
+
+
+def test_usage_error_is_json_on_request():
+    result = run_tidepool("publish", "My Data", "directory", "--json", exit_code=2)
+    assert json.loads(result.stderr)["error"]["code"] == "invalid_argument"
 
 
 def test_configuration_saved_on_windows_is_accepted(cluster, tmp_path):
