@@ -1,6 +1,7 @@
 #include "control/host_agent.h"
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 #include <utility>
 
@@ -59,6 +60,8 @@ class HostAgentImpl final : public HostAgent {
 
   void RegisterMethods(RpcServer& server) override {
     RegisterControlPing(server);
+    RegisterControlMethod(server, kAbandonOpens,
+                          std::bind_front(&HostAgentImpl::HandleAbandon, this));
     RegisterControlMethod(server, kCreateNamedPin,
                           std::bind_front(&HostAgentImpl::HandleCreatePin, this));
     RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this));
@@ -120,7 +123,10 @@ class HostAgentImpl final : public HostAgent {
     }
     // A sandbox can report a boot id of its own, which must not count as proof of a reboot.
     if (std::exchange(process.boot_id, boot_id_) != boot_id_) process.pid_namespace = 0;
-    request.holders = {EncodeHolder(process, peer.name)};
+    wire::HolderT& holder = request.holders.front();
+    const uint64_t open_id = holder.open_id;
+    holder = EncodeHolder(process, peer.name);
+    holder.open_id = open_id;
 
     Result<PinnedVersion> opened = co_await pins_.Open(request);
     if (!opened) co_return std::unexpected(opened.error());
@@ -159,6 +165,15 @@ class HostAgentImpl final : public HostAgent {
     return pin_creations_.Submit(std::move(key), std::move(request));
   }
 
+  Task<Result<wire::EmptyT>> HandleAbandon(wire::AbandonRequestT request,
+                                           const PeerIdentity& peer) {
+    for (const uint64_t open_id : request.open_ids) {
+      abandoned_opens_.emplace_back(peer.name, open_id);
+      if (abandoned_opens_.size() > kMaxAbandonedOpenCount) abandoned_opens_.pop_front();
+    }
+    co_return wire::EmptyT{};
+  }
+
   Task<Status> ForwardCreations(const CreationBatcher::Batch& batch) {
     const Result<wire::PinListT> reply =
         co_await service_.Call(kCreateNamedPin, batch.front()->request);
@@ -166,9 +181,11 @@ class HostAgentImpl final : public HostAgent {
     co_return {};
   }
 
-  void ReleaseExitedHolders(const wire::PinGroupT& group) {
+  void ReleaseUnheldPins(const wire::PinGroupT& group) {
     for (const wire::HolderT& holder : group.holders) {
-      if (!options_.processes->HasExited(DecodeHolder(holder))) continue;
+      const bool is_abandoned =
+          std::ranges::contains(abandoned_opens_, std::pair(holder.owner, holder.open_id));
+      if (!is_abandoned && !options_.processes->HasExited(DecodeHolder(holder))) continue;
       pins_.StartRelease(group, holder);
       StartSave(pin_file_);
     }
@@ -176,7 +193,7 @@ class HostAgentImpl final : public HostAgent {
 
   Task<> MonitorHolders() {
     while (true) {
-      for (const auto& group : pins_.groups() | std::views::values) ReleaseExitedHolders(group);
+      for (const auto& group : pins_.groups() | std::views::values) ReleaseUnheldPins(group);
       co_await clock_.Sleep(kLivenessInterval);
     }
   }
@@ -186,7 +203,7 @@ class HostAgentImpl final : public HostAgent {
     while (true) {
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
-        for (const wire::PinGroupT& group : *direct_groups) ReleaseExitedHolders(group);
+        for (const wire::PinGroupT& group : *direct_groups) ReleaseUnheldPins(group);
         StartSave(pin_file_);
       }
       const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
@@ -264,6 +281,7 @@ class HostAgentImpl final : public HostAgent {
   Signal members_fetched_;
   Signal epoch_changed_;
   PinSession pins_;
+  std::deque<std::pair<std::string, uint64_t>> abandoned_opens_;  // Owner and open id.
   CreationBatcher pin_creations_{
       {}, [this](const auto&, const auto& batch) { return ForwardCreations(batch); }};
   StateFile boot_file_;

@@ -10,6 +10,8 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kAbandonReportInterval = 1s;
+
 Timestamp DecodeTimestamp(int64_t milliseconds) {
   return Timestamp(std::chrono::milliseconds(milliseconds));
 }
@@ -140,8 +142,13 @@ Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, 
   co_return co_await OpenDirectly(request);
 }
 
-Task<Result<ReadPlan>> MetaClient::OpenThroughNode(const wire::PinGroupT& request) {
+Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
+  const auto open_id = std::make_shared<uint64_t>(runtime_.random()());
+  request.holders.front().open_id = *open_id;
+  if (unanswered_opens_.size() < kMaxAbandonedOpenCount) unanswered_opens_[*open_id] = open_id;
+  if (abandon_reporter_.empty()) abandon_reporter_.Spawn(ReportAbandonedOpens());
   Result<wire::LocalOpenReplyT> reply = co_await node_->Call(kOpenLocally, request);
+  if (IsFinal(reply)) unanswered_opens_.erase(*open_id);
   if (!reply) co_return std::unexpected(reply.error());
   const auto version = Deserialize<wire::VersionT>(AsBytes(reply->version));
   if (!version) co_return std::unexpected(version.error());
@@ -160,6 +167,18 @@ Task<Result<ReadPlan>> MetaClient::OpenDirectly(const wire::PinGroupT& request) 
   Result<PinnedVersion> opened = co_await direct_pins_->Open(request);
   if (!opened) co_return std::unexpected(opened.error());
   co_return MakePlan(opened->version, std::move(opened->pin), members_->list());
+}
+
+Task<> MetaClient::ReportAbandonedOpens() {
+  while (!unanswered_opens_.empty()) {
+    co_await runtime_.clock().Sleep(kAbandonReportInterval);
+    wire::AbandonRequestT request;
+    for (const auto& [id, open] : unanswered_opens_) {
+      if (open.expired()) request.open_ids.push_back(id);
+    }
+    if (request.open_ids.empty() || !co_await node_->Call(kAbandonOpens, request)) continue;
+    for (const uint64_t id : request.open_ids) unanswered_opens_.erase(id);
+  }
 }
 
 Task<> MetaClient::SynchronizeDirectPins() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -107,7 +108,9 @@ class MetaClient {
   // Both clear `use_node` if the node fails, and continue without it.
   Task<Result<ReadPlan>> OpenExisting(const wire::PinGroupT& request, bool& use_node);
   Task<Result<wire::PinT>> FindOrCreatePin(wire::NamedPinRequestT request, bool& use_node);
-  Task<Result<ReadPlan>> OpenThroughNode(const wire::PinGroupT& request);
+  Task<Result<ReadPlan>> OpenThroughNode(wire::PinGroupT request);
+  // Tells the node about the opens that may have left a pin there without returning it.
+  Task<> ReportAbandonedOpens();
   Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
   Task<Status> RefreshMembers(MetaChannel& channel);
   Task<> SynchronizeDirectPins();
@@ -118,6 +121,9 @@ class MetaClient {
   std::unique_ptr<MetaChannel> node_;
   std::unique_ptr<MemberCache> members_;
   std::unique_ptr<PinSession> direct_pins_;
+  // Ids of opens through the node. One expires if its open ends without a final reply.
+  std::map<uint64_t, std::weak_ptr<void>> unanswered_opens_;
+  TaskGroup abandon_reporter_;
   TaskGroup tasks_;
 };
 

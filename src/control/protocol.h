@@ -19,6 +19,7 @@ inline constexpr Duration kHeartbeatInterval = 1s;
 inline constexpr Duration kDirectPinSynchronizationInterval = 5s;
 inline constexpr size_t kMaxActivitySize = 4096;
 inline constexpr size_t kMaxPinsPerRequest = 32;
+inline constexpr size_t kMaxAbandonedOpenCount = 1024;
 
 // Ends the message of a kUnavailable error that lasts until an operator acts. The code stays
 // retryable, because an earlier attempt of the same call may have taken effect.
@@ -51,6 +52,8 @@ inline constexpr ControlMethod<wire::NamedPinRequestT, wire::PinListT> kCreateNa
 
 // Served by the host agent. The request has one holder.
 inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLocally{3};
+// Releases the pins of those opens, also if they are created or loaded later.
+inline constexpr ControlMethod<wire::AbandonRequestT, wire::EmptyT> kAbandonOpens{23};
 
 // Served by the metadata service.
 inline constexpr ControlMethod<wire::HeartbeatT, wire::HeartbeatReplyT> kHeartbeat{4, kNodeRoles};

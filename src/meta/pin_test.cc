@@ -251,6 +251,24 @@ TEST(PinRaceTest, OpenDoesNotUndoTheReleaseOfTheNamedPinThatItCreated) {
   }
 }
 
+TEST(PinRaceTest, NodeKilledAtEveryStepOfAnOpenLeavesNoPin) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    TestCluster::Host& host = cluster.AddHost("host");
+    MetaClient& reader = cluster.AddReader(host, 100);
+    cluster.simulator.RunFor(1s);
+    const auto plan = cluster.Start(reader.Open({kDataset}));
+    cluster.simulator.RunFor(step * 200us);
+    if (plan->has_value()) break;
+    host.StopNode();
+    cluster.Require(reader.Close(kDataset, cluster.Await(plan).value().pin));
+    cluster.StartNode(host);
+    cluster.simulator.RunFor(15s);
+    EXPECT_THAT(cluster.ListPins(), IsEmpty()) << "step " << step;
+  }
+}
+
 TEST(PinRaceTest, ExactlyOneOfTwoDeletionsSucceeds) {
   for (size_t step = 0;; ++step) {
     TestCluster cluster;
