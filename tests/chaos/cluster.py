@@ -120,11 +120,6 @@ class LocalCluster(Deployment):
         path.with_suffix(".new").write_text(f"{offset_s:+d}\n")
         return path.with_suffix(".new").replace(path)
 
-    def record_assertion(self, promise, description, is_true):
-        self.recorder.record_event(
-            "assertion", promise=promise, description=description, is_true=bool(is_true)
-        )
-
     def record_outage(self, endpoints, recovery_s=SOURCE_BACKOFF_S):
         """Returns a context in which readers on `endpoints` are paused or lack a healthy source."""
         hosts = [endpoint.name for endpoint in endpoints]

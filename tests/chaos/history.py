@@ -49,6 +49,11 @@ class Recorder:
         now = time.time()
         self._write_line(id=next(self._ids), kind=kind, arguments=arguments, start=now, end=now)
 
+    def record_assertion(self, promise, description, is_true):
+        self.record_event(
+            "assertion", promise=promise, description=description, is_true=bool(is_true)
+        )
+
     def _write_line(self, **fields):
         os.write(self._descriptor, json.dumps(fields, separators=(",", ":")).encode() + b"\n")
 

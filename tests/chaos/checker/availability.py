@@ -82,4 +82,4 @@ def check_run(history):
     for assertion in history.select_operations("assertion"):
         if not assertion.arguments["is_true"]:
             promise = Promise(assertion.arguments["promise"])
-            yield Violation(promise, "an assertion of a scenario is false", assertion)
+            yield Violation(promise, "an assertion is false", assertion)

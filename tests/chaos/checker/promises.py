@@ -3,6 +3,9 @@
 import enum
 from typing import NamedTuple
 
+# docs/versions.md: the pin of a process that opened without its node ends about 10 s after it.
+RECLAMATION_TIMEOUT_S = 60
+
 
 class Promise(enum.StrEnum):
     EXACT_BYTES = enum.auto()

@@ -1,16 +1,19 @@
 """A worker process, which runs the threads of one workload until SIGTERM."""
 
 import argparse
+import os
 import random
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from tests.chaos.checker.promises import RECLAMATION_TIMEOUT_S, Promise
 from tests.chaos.clients import interrupted, publishing, reading
-from tests.chaos.clients.recorded_client import RecordedClient
+from tests.chaos.clients.recorded_client import RecordedClient, retry_call
 from tests.chaos.history import Recorder
 
 WORKLOADS = {
@@ -43,6 +46,18 @@ class ThreadContext:
         return not self.stop_event.wait(self.random.uniform(0, 2 * mean_s))
 
 
+def check_pins_released(client):
+    """Runs before the process exits, because its exit would release a leaked pin."""
+    deadline = time.monotonic() + RECLAMATION_TIMEOUT_S
+    while True:
+        pins = retry_call(client.library.list_pins)
+        leaked = [pin for pin in pins if pin.holder.endswith(f" pid {os.getpid()}")]
+        if not leaked or time.monotonic() > deadline:
+            break
+        time.sleep(0.5)
+    client.recorder.record_assertion(Promise.RECLAMATION, f"{leaked} is empty", not leaked)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--host", required=True)
@@ -70,6 +85,8 @@ def main():
             pass
     for future in futures:
         future.result()
+    if options.workload in ("reader", "writer"):
+        check_pins_released(client)
 
 
 if __name__ == "__main__":

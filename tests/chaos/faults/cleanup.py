@@ -3,11 +3,8 @@
 import asyncio
 import contextlib
 
-from tests.chaos.checker.promises import Promise
+from tests.chaos.checker.promises import RECLAMATION_TIMEOUT_S, Promise
 from tests.chaos.cluster import wait_until
-
-# docs/versions.md: the pin of a process that opened without its node ends about 10 s after it.
-_CLEANUP_TIMEOUT_S = 60
 
 
 async def remove_all_data(cluster):
@@ -29,5 +26,7 @@ async def remove_all_data(cluster):
         return not leaked
 
     with contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(wait_until(is_empty, interval_s=0.5), _CLEANUP_TIMEOUT_S)
-    cluster.record_assertion(Promise.RECLAMATION, f"{leaked[:5]} is empty", await is_empty())
+        await asyncio.wait_for(wait_until(is_empty, interval_s=0.5), RECLAMATION_TIMEOUT_S)
+    cluster.recorder.record_assertion(
+        Promise.RECLAMATION, f"{leaked[:5]} is empty", await is_empty()
+    )

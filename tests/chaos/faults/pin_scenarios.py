@@ -36,7 +36,9 @@ async def _pause_pinned_reader(cluster, host):
         blob = find_data_blob(cluster, dataset)
         yield dataset
         await cluster.clients[0].collect_garbage()
-        cluster.record_assertion(Promise.PIN_ISOLATION, "the pinned blob exists", blob.exists())
+        cluster.recorder.record_assertion(
+            Promise.PIN_ISOLATION, "the pinned blob exists", blob.exists()
+        )
 
 
 async def isolate_pinned_reader(cluster):

@@ -97,7 +97,9 @@ async def pause_writer_past_cleanup(cluster):
         async with run_until_paused(cluster, host, "interrupted_writer", *arguments):
             await collect_until_removed(cluster, set(cluster.list_blobs(dataset)) - published_blobs)
         numbers = await cluster.clients[0].list_versions(dataset)
-        cluster.record_assertion(Promise.DURABLE_PUBLISH, "the writer is fenced", numbers == [1])
+        cluster.recorder.record_assertion(
+            Promise.DURABLE_PUBLISH, "the writer is fenced", numbers == [1]
+        )
 
 
 async def delete_base_during_commit(cluster):

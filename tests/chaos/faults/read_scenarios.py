@@ -136,7 +136,9 @@ async def corrupt_source_blob(cluster):
                 read = client.start_call(version.read_all_objects)
                 await asyncio.wait([read])
                 is_detected = isinstance(read.exception(), tidepool.ChecksumMismatchError)
-                cluster.record_assertion(Promise.EXACT_BYTES, "checksum error", is_detected)
+                cluster.recorder.record_assertion(
+                    Promise.EXACT_BYTES, "checksum error", is_detected
+                )
             blob.write_bytes(original)
         await asyncio.gather(*map(read_and_close, clients, versions))
 
