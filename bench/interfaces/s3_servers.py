@@ -126,7 +126,7 @@ def main() -> None:
                     results.append(measure_listing(address, "large", arguments.key_count))
                 for workload, value in results:
                     samples[workload, server].append(value)
-    print_samples(samples)
+        print_samples(samples)
 
 
 if __name__ == "__main__":
