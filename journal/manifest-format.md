@@ -32,13 +32,13 @@ Adding one file to a base of 10 million objects took 0.17 and 0.22 s for the who
 ## What failed
 
 The first interleaved commit of 10 million objects failed with "no reply to a ping". With a leaf of every input
-loaded, the merge suspended only for upload backpressure, and the client took the metadata node for dead. The
-merge now yields every 1,024 steps.
+loaded, the merge suspended only for upload backpressure, and the client took the metadata node for dead. Yielding
+every 1,024 steps fixed that.
 
 The guess for an interleaved merge was under 1 µs an entry; it costs 5. The profile is flat, led by `memcmp` and
 `GetExtent`, which points to cache misses: consecutive entries come from 4,096 different pages. Each entry also
-repeats its segment, so the manifest grows about threefold. Merging key ranges on several threads would help,
-but 10 million entries would still write about 2 GB, so it would not clearly reach 5 s and was not built.
+repeats its segment, so the manifest grows about threefold. [manifest-merge.md](manifest-merge.md) describes
+the parallel merge that replaced this one.
 
 A reader of a million objects first appeared to use 159 MiB. That figure was `ru_maxrss`, which counts the
 touched pages of the node's shared arena. Private memory peaks at about 40 MiB.
