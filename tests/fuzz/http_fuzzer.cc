@@ -43,8 +43,8 @@ std::vector<std::string> MakeSeedInputs() {
       put + "HEAD /tidepool/a/b%20c HTTP/1.1\r\n\r\nDELETE /tidepool/a/../a HTTP/1.1\r\n\r\n",
       "PUT /tidepool/d HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
       "HTTP/1.1 206 OK\r\nContent-Range: bytes 1-3/5\r\nContent-Length: 3\r\n\r\nell",
-      "HTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 503 "
-      "Busy\r\n\r\n<Error><Code>SlowDown</Code></Error>",
+      std::string("HTTP/1.1 102 Processing\r\n\r\n") +
+          "HTTP/1.1 503 Busy\r\n\r\n<Error><Code>SlowDown</Code></Error>",
       std::string("HTTP/1.1 200 OK\r\n\r\n<ListBucketResult><IsTruncated>true</IsTruncated>") +
           "<Contents><Key>a%20</Key><Size>5</Size></Contents></ListBucketResult>",
   };
