@@ -166,7 +166,7 @@ TEST_P(FailoverTest, ReadsPastCorruptFlash) {
   StartCluster(8 * kMiB, {.host_count = 1, .flash_size = 16 * kMiB});
   ClusterMachine& host = GetOwner();
   ExpectSuccess(WarmChunks(*cluster_, chunks_));
-  RunTask(host.node->cache->FlushFlash());
+  ASSERT_TRUE(RunTask(host.node->cache->FlushFlash()));
   RunTask(cluster_->StartNode(host));
   for (const auto& [path, file] : host.machine.file_system().ListFiles()) {
     file->contents.Corrupt(0.003, cluster_->simulator().random());

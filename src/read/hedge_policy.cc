@@ -43,16 +43,13 @@ Duration GetProgressTimeout(HopKind first_kind) {
 
 TimePoint GetSourceTime(const FetchProgress& fetch) {
   const Duration timeout = GetProgressTimeout(fetch.first_kind);
-  TimePoint source_time = fetch.progress_time + timeout;
-  // Small transfers time out sooner, and after an interruption only continuous progress postpones
-  // the source, so that a flapping node cannot restart the timeout. In a bulk transfer,
-  // interruptions are normal.
-  if (!fetch.is_bulk) {
-    source_time =
-        std::max(fetch.interruption_time.value_or(fetch.progress_time) + timeout - kMaxProgressGap,
-                 fetch.progress_time + kMaxProgressGap);
+  if (fetch.is_bulk) {
+    return std::max(fetch.progress_time + timeout, fetch.deferral_time + kRelayDeferral);
   }
-  return std::max(source_time, fetch.deferral_time + kRelayDeferral);
+  // A small transfer times out sooner, and after an interruption only continuous progress postpones
+  // the source, so that a flapping node cannot restart the timeout.
+  const TimePoint start_time = fetch.interruption_time.value_or(fetch.progress_time);
+  return std::max(start_time + timeout - kMaxProgressGap, fetch.progress_time + kMaxProgressGap);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ struct FetchProgress {
   // When a node last reported that it waits for a relay, and so has a timeout of its own running.
   TimePoint deferral_time;
   uint64_t download_backlog = 0;  // The bytes with which the fetch shares this host's link.
-  bool is_bulk = false;           // They fill much of a read window.
+  bool is_bulk = false;           // At some time they filled much of a read window.
 };
 
 struct StallDeadlines {

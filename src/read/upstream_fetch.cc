@@ -296,6 +296,7 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   Attempt& latest = attempts_.back();
   const TimePoint progress_time = std::max(start_time_, GetProgressTime());
   const TimePoint stall_start = GetStallStartTime();
+  is_bulk_ |= context_.download_backlog >= std::min(kBulkBacklog, context_.buffer_limit / 4);
   const StallDeadlines deadlines = context_.hedge_policy.GetDeadlines(
       {.first_kind = attempts_.front().hop.kind,
        .latest_kind = latest.hop.kind,
@@ -306,7 +307,7 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
        .interruption_time = interruption_time_,
        .deferral_time = deferral_time_,
        .download_backlog = context_.download_backlog,
-       .is_bulk = context_.download_backlog >= std::min(kBulkBacklog, context_.buffer_limit / 4)});
+       .is_bulk = is_bulk_});
 
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
   const TimePoint failover_time = std::min(deadlines.failover, deadlines.source);

@@ -81,6 +81,7 @@ class UpstreamFetch {
   TimePoint source_silence_start_ = kNoDeadline;
   TimePoint deferral_time_ = kNever;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
+  bool is_bulk_ = false;
   bool is_finished_ = false;
   Status status_;
   Signal attempts_changed_;
