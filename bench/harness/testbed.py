@@ -110,8 +110,10 @@ class Testbed:
 
     def write_config(self, file_name: str, text: str) -> Path:
         path = self.log_directory / file_name
-        path.write_text(text, encoding="utf-8")
-        return path
+        # Another process may be loading the file, so it is replaced atomically.
+        temporary_path = path.with_name(f"{path.name}.tmp")
+        temporary_path.write_text(text, encoding="utf-8")
+        return temporary_path.replace(path)
 
     async def run_command(
         self, endpoint: Endpoint, command: Command, standard_input: str = ""
