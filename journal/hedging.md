@@ -34,3 +34,8 @@ restart the timeout. A node that ran for 60 ms between pauses restarted it each 
 live source connection vouched for its dead ones. Now only continuous progress counts after a gap, and
 only the request's own connection counts. With the first change the slowest read of the same seed fell from 1.19 s
 to 0.86 s.
+
+With 12 hosts the checker found a third way: a flapping host node renewed the deferral to a tree
+ancestor. Small transfers now ignore that deferral. Their shorter timeout had also begun to apply at the
+end of a restore, as the window drained, and a simulated redirect herd read 1.16 to 1.35 times its size
+from the source. A fetch now stays a bulk transfer once it is one, which restored 1.00.
