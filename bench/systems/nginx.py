@@ -21,6 +21,7 @@ from bench.systems.references import DirectSystem
 _MAX_SLICE_KIB = 4096
 _RESTORE_SLICE_KIB = 256
 _MIN_PEER_TIMEOUT_MS = 25
+_SILENT_FAULT_KINDS = ("pause_cache", "limit_peer_link", "partition", "restart_job")
 _UNLIMITED_TIMEOUT_MS = 3_600_000
 
 
@@ -46,10 +47,12 @@ def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
     # Slices are fetched whole and one at a time, so they should be as large as the smallest read.
     slice_kib = min(_MAX_SLICE_KIB, *(stream.range_kib or _MAX_SLICE_KIB for _, stream in uses))
     prefetch_ms = min(job.prefetch_steps * job.compute_ms for job, _ in uses)
-    return Tuning(
-        math.ceil(slice_kib),
-        round(max(_MIN_PEER_TIMEOUT_MS, scenario.source.latency_p99_ms, prefetch_ms / 4)),
-    )
+    timeout_ms = max(_MIN_PEER_TIMEOUT_MS, scenario.source.latency_p99_ms, prefetch_ms / 4)
+    # Timeouts also fire while the source is saturated, so they are off if prefetch is sufficient.
+    silent_faults = [fault for fault in scenario.faults if fault.kind in _SILENT_FAULT_KINDS]
+    if all(0 < fault.duration_s * 1000 < prefetch_ms for fault in silent_faults):
+        timeout_ms = _UNLIMITED_TIMEOUT_MS
+    return Tuning(math.ceil(slice_kib), round(timeout_ms))
 
 
 class NginxSystem(DirectSystem):
