@@ -9,7 +9,7 @@ from bench.output.comparison import format_number
 Point = tuple[float, float]
 
 _WIDTH, _HEIGHT = 960, 270
-_LEFT, _RIGHT, _TOP, _BOTTOM = 72, 940, 22, 226
+_LEFT, _RIGHT, _TOP, _BOTTOM = 72, 930, 22, 226
 _CHARACTER_WIDTH = 6.5
 
 
@@ -82,13 +82,15 @@ class Chart:
     def _render_bands(self, x_axis: _Axis) -> list[str]:
         elements = []
         label_end = 0.0
+        shown_labels = set()
         for begin, end, label in sorted(self.bands):
             x = x_axis.locate_value(begin)
             size = f'width="{max(2, x_axis.locate_value(end) - x)}" height="{_BOTTOM - _TOP}"'
             elements.append(
                 f'<rect x="{x}" y="{_TOP}" {size}><title>{escape(label)}</title></rect>'
             )
-            if x >= label_end:  # Other labels remain available as tooltips.
+            if x >= label_end and label not in shown_labels:  # Every band also has a tooltip.
                 elements.append(f'<text class="band" x="{x}" y="{_TOP - 6}">{escape(label)}</text>')
-                label_end = x + len(label) * _CHARACTER_WIDTH
+                label_end = x + (len(label) + 1) * _CHARACTER_WIDTH
+                shown_labels.add(label)
         return elements
