@@ -37,7 +37,8 @@ All 51 of those tests passed on their first run, and the code still had these bu
 | History checker | One open created a named pin twice: it was released between the creation and the open by name | The open continues from the pin that it created. That was not enough: the loop ran in the node, which continued it after the client had bypassed the node and returned. It now runs in the client |
 | History checker | A commit returned `conflict` although it was published: its duplicate had numbered the version but not yet made it visible. The unit tests always ran the duplicate to its end | The error counts only if no version exists |
 | History checker | A release took effect, and its retry after a recovery returned `not_found` | A recovery restores tombstones too |
-| History checker | A node that failed during an open kept that pin for as long as the process lived, although the client had opened without it | The client reports abandoned opens to the node |
+| History checker | A node that failed during an open kept that pin for as long as the process lived, although the client had opened without it | The client reports abandoned opens to the node, and keeps repeating the report, since the node can restart again |
+| Cluster simulation, 1 of 6,500 seeds | **An acknowledged version was lost.** A metadata node missed a recovery, the catalog was then rolled back to that node's epoch, and it committed into the ended epoch's records | Between the source record and the final state, one request checks that no next epoch exists |
 | Chaos run | **Partitioning one etcd member stopped the cluster until `recover`.** etcd treats a transaction with only conditions as serializable, so the lagging member returned an old revision, which looked like a restored snapshot. The in-memory catalog had no such behaviour | Every transaction contains a read |
 | Real processes, 3 of 7 runs | `gc` failed with `conflict` when the watermark was replaced between the two requests of a `Get` | `Get` starts again |
 | A direct test of etcd 3.4 | Its JSON gateway refuses replies above 4 MiB, which I had assumed to be unlimited. About 700 versions with 4 KiB roots would have made a dataset unreadable | Reads are paged at one revision |

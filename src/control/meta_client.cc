@@ -10,7 +10,7 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kAbandonReportInterval = 1s;
+constexpr Duration kAbandonReportInterval = 2s;
 
 Timestamp DecodeTimestamp(int64_t milliseconds) {
   return Timestamp(std::chrono::milliseconds(milliseconds));
@@ -145,10 +145,13 @@ Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, 
 Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
   const auto open_id = std::make_shared<uint64_t>(runtime_.random()());
   request.holders.front().open_id = *open_id;
-  if (unanswered_opens_.size() < kMaxAbandonedOpenCount) unanswered_opens_[*open_id] = open_id;
+  if (unanswered_opens_.size() == kMaxAbandonedOpenCount) unanswered_opens_.pop_front();
+  unanswered_opens_.emplace_back(*open_id, open_id);
   if (abandon_reporter_.empty()) abandon_reporter_.Spawn(ReportAbandonedOpens());
   Result<wire::LocalOpenReplyT> reply = co_await node_->Call(kOpenLocally, request);
-  if (IsFinal(reply)) unanswered_opens_.erase(*open_id);
+  if (IsFinal(reply)) {
+    std::erase_if(unanswered_opens_, [&](const auto& entry) { return entry.first == *open_id; });
+  }
   if (!reply) co_return std::unexpected(reply.error());
   const auto version = Deserialize<wire::VersionT>(AsBytes(reply->version));
   if (!version) co_return std::unexpected(version.error());
@@ -176,8 +179,8 @@ Task<> MetaClient::ReportAbandonedOpens() {
     for (const auto& [id, open] : unanswered_opens_) {
       if (open.expired()) request.open_ids.push_back(id);
     }
-    if (request.open_ids.empty() || !co_await node_->Call(kAbandonOpens, request)) continue;
-    for (const uint64_t id : request.open_ids) unanswered_opens_.erase(id);
+    // Repeated after an acknowledgement too, since the node may restart before it releases a pin.
+    if (!request.open_ids.empty()) std::ignore = co_await node_->Call(kAbandonOpens, request);
   }
 }
 

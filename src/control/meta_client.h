@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -122,7 +122,7 @@ class MetaClient {
   std::unique_ptr<MemberCache> members_;
   std::unique_ptr<PinSession> direct_pins_;
   // Ids of opens through the node. One expires if its open ends without a final reply.
-  std::map<uint64_t, std::weak_ptr<void>> unanswered_opens_;
+  std::deque<std::pair<uint64_t, std::weak_ptr<void>>> unanswered_opens_;
   TaskGroup abandon_reporter_;
   TaskGroup tasks_;
 };

@@ -97,6 +97,13 @@ Task<Result<CatalogReply>> EpochCatalog::Execute(CatalogTransaction transaction)
   co_return reply;
 }
 
+Task<Status> EpochCatalog::VerifyEpochIsCurrent() {
+  const Result<Buffer> successor = co_await source_.Get(GetEpochPath(epoch().number + 1));
+  if (successor) co_return EndEpoch();
+  if (successor.error().code == ErrorCode::kNotFound) co_return {};
+  co_return std::unexpected(successor.error());
+}
+
 Task<Status> EpochCatalog::VerifySource() {
   const Result<Revision> unlogged_count = co_await CountUnloggedRevisions();
   if (!unlogged_count) co_return std::unexpected(unlogged_count.error());

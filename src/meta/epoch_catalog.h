@@ -35,6 +35,9 @@ class EpochCatalog final : public Catalog {
 
   // Fails if the catalog was restored, or the source has another epoch or a higher watermark.
   Task<Status> VerifySource();
+  // Fails if a recovery has started the next epoch, whose records omit all later writes of this
+  // one.
+  Task<Status> VerifyEpochIsCurrent();
   // Makes a restore to any earlier revision detectable. Without new writes, it only reads.
   Task<Status> AdvanceWatermark();
   // Stops every metadata node from using the catalog until a recovery. Returns the error to report.

@@ -89,6 +89,8 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
     }
     if (changes.versions.empty() && changes.pins.empty() && !changes.retention) co_return {};
     if (Status status = co_await WriteChanges(dataset, changes); !status) co_return status;
+    // The catalog cannot tell: it may have been rolled back to before a recovery.
+    if (Status status = co_await catalog_.VerifyEpochIsCurrent(); !status) co_return status;
 
     const auto finalize_changes = [&](DatasetTransaction& transaction) -> Result<bool> {
       for (const VersionRecord& version : changes.versions) FinalizeRecord(transaction, version);

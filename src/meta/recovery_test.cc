@@ -240,6 +240,24 @@ TEST(RecoveryRaceTest, CommitPausedAcrossARecoveryIsPublishedWholeOrNotAtAll) {
   }
 }
 
+TEST(RecoveryRaceTest, RollbackToAnEndedEpochAcknowledgesNoCommitThatIsLost) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    const DraftInfo draft = cluster.PrepareDraft("paused");
+    const auto version = cluster.InterleaveAtStep(
+        step, cluster.first.Commit(kDataset, draft.attempt, {"main"}), [&] {
+          const CatalogData snapshot = cluster.etcd.data;
+          cluster.Require(cluster.second.Recover());
+          cluster.metas[1].service.reset();
+          cluster.etcd.data = snapshot;
+        });
+    if (!version) break;
+    cluster.StartMeta(1);
+    cluster.Require(cluster.second.Recover());
+    EXPECT_TRUE(!*version || cluster.IsReadable(1)) << "step " << step;
+  }
+}
+
 TEST(RecoveryRaceTest, ReleaseAndDeletionRetriedAcrossARecoverySucceed) {
   for (const bool is_release : {true, false}) {
     for (size_t step = 0;; ++step) {
