@@ -89,8 +89,6 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
     }
     if (changes.versions.empty() && changes.pins.empty() && !changes.retention) co_return {};
     if (Status status = co_await WriteChanges(dataset, changes); !status) co_return status;
-    // The catalog cannot tell: it may have been rolled back to before a recovery.
-    if (Status status = co_await catalog_.VerifyEpochIsCurrent(); !status) co_return status;
 
     const auto finalize_changes = [&](DatasetTransaction& transaction) -> Result<bool> {
       for (const VersionRecord& version : changes.versions) FinalizeRecord(transaction, version);
@@ -122,8 +120,12 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
     writes.push_back(CreateDatasetRecord(source_, catalog_.epoch(), dataset, pin));
   if (changes.retention)
     writes.push_back(CreateDatasetRecord(source_, catalog_.epoch(), dataset, *changes.retention));
-  co_return co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
-                                         [&](size_t index) { return std::move(writes[index]); });
+  const Status status =
+      co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
+                                   [&](size_t index) { return std::move(writes[index]); });
+  if (!status) co_return status;
+  // The catalog cannot show this, because it may have been rolled back to before a recovery.
+  co_return co_await catalog_.VerifyEpochIsCurrent();
 }
 
 Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord version) {
