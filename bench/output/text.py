@@ -47,7 +47,10 @@ def format_summary(result: Result) -> str:
     ]
     if result["timed_out"]:
         rows.append(("FAILED", "the jobs exceeded timeout_s"))
-    title = f"{result['scenario']} on {format_system_name(result)}: {result['host_count']} hosts, {result['network']}"
+    title = (
+        f"{result['scenario']} on {format_system_name(result)}: "
+        f"{result['host_count']} hosts, {result['network']}"
+    )
     return "\n".join(["", title, *(f"  {name:<22}{text}".rstrip() for name, text in rows), ""])
 
 
