@@ -8,7 +8,7 @@ two versions from one open file.
 
 ## Options
 
-Only the last was built. The choice is about correctness, so there are no timings.
+The last was built first; the default now refuses more (see Decision). The choice is about correctness, so there are no timings.
 
 | Option | Drawback |
 |---|---|
@@ -28,7 +28,7 @@ It treated a client without a record as a new one. A download therefore mixed ve
 gateway restart, behind a load balancer, or if it paused while the same client read any other
 object of a newer version.
 
-## Current design
+## Second design, now `--allow-ambiguous-latest`
 
 A missing record now means that the download may have started from any version. The range is served
 only if all versions agree on the object, which needs no state. Records are per key, and a listing
@@ -46,5 +46,14 @@ These two histories send identical requests: HEAD, range, (publish, restart), HE
 
 Refusing both is the only rule that never mixes, and it stops pyarrow and rclone from reading any
 changed object through `latest`. Durable or shared records would not help, since nothing tells the
-gateway that the first download has ended. The default serves the first history, and
-`--strict-latest` refuses both.
+gateway that the first download has ended.
+
+## Decision
+
+The default refuses both histories, because no wrong result may be possible under default settings.
+It used to serve both, which mixed versions in the second. Now every range without `If-Match` is
+served only if all versions agree on the object, and the 412 names the numbered key to read.
+
+The cost: pyarrow and rclone need a version number for ranges of a changed object, and of any object
+once the dataset has a deleted version or more than 256. `--allow-ambiguous-latest` restores the
+second design for clients that cannot use version numbers and never produce the second history.

@@ -48,8 +48,8 @@ void AddGatewayCommand(CLI::App& app) {
       ->check(MakeValidator(ParseDuration))
       ->type_name("DURATION")
       ->default_str(FormatDuration(config->pin_timeout));
-  command.add_flag("--strict-latest", config->strict_latest,
-                   "Require If-Match on every range of latest/KEY if the object has ever changed");
+  command.add_flag("--allow-ambiguous-latest", config->allow_ambiguous_latest,
+                   "Serve ranges of a changed latest/KEY without If-Match; can mix versions");
   AddAccessOptions(command, *config);
   command.group(kServerGroup)
       ->footer(

@@ -109,7 +109,7 @@ S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
 
 S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string& key) const {
   const auto opened_numbers = state_.latest_history.FindVersions({client_id_, dataset_}, key);
-  if (!state_.strict_latest) {
+  if (state_.allow_ambiguous_latest) {
     auto object = FindCommonObject(opened_numbers, key);
     if (!object) return std::unexpected(object.error());
     if (object->has_value()) return std::move(**object);
@@ -125,11 +125,11 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
     if (!object) return std::unexpected(object.error());
     if (object->has_value()) return newest;
   }
+  const bool is_head_sufficient = state_.allow_ambiguous_latest && opened_numbers.empty();
   return MakeS3Error(412, "PreconditionFailed",
                      "this range of \"latest/{1}\" may continue a download of an older version: "
                      "read \"{0}/{1}\" or send If-Match{2}",
-                     newest_number, key,
-                     opened_numbers.empty() && !state_.strict_latest ? ", or start with HEAD" : "");
+                     newest_number, key, is_head_sufficient ? ", or start with HEAD" : "");
 }
 
 Result<std::optional<ResolvedObject>> BucketView::FindCommonObject(

@@ -71,7 +71,7 @@ Status RunGateway(const GatewayConfig& config) {
                                        .is_interrupted = [&] { return is_stopping.load(); }});
   if (!client) return std::unexpected(client.error());
   GatewayState state{.credentials = config.credentials,
-                     .strict_latest = config.strict_latest,
+                     .allow_ambiguous_latest = config.allow_ambiguous_latest,
                      .versions = VersionCache(*client)};
 
   const auto loop = EventLoop::Create();

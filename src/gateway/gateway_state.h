@@ -9,8 +9,8 @@ namespace tidepool {
 
 // What the threads of a gateway share. Thread-safe.
 struct GatewayState {
-  const S3Credentials credentials;   // Empty if requests need no signature.
-  const bool strict_latest = false;  // See GatewayConfig.
+  const S3Credentials credentials;            // Empty if requests need no signature.
+  const bool allow_ambiguous_latest = false;  // See GatewayConfig.
   VersionCache versions;
   LatestHistory latest_history;
   Counter request_count;

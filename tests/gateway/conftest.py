@@ -6,6 +6,11 @@ from botocore.config import Config
 
 from tests.support.servers import run_server
 
+GATEWAY_CREDENTIALS = {
+    "TIDEPOOL_GATEWAY_ACCESS_KEY_ID": "gateway-key",
+    "TIDEPOOL_GATEWAY_SECRET_ACCESS_KEY": "gateway-secret",
+}
+
 
 @pytest.fixture(autouse=True)
 def aws_environment(monkeypatch):
@@ -27,12 +32,24 @@ def gateway(cluster):
 
 
 @pytest.fixture(scope="module")
+def ambiguous_gateway(cluster):
+    options = ["--threads", 2, "--allow-ambiguous-latest"]
+    with run_server("gateway", *options, environment=cluster.environment) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
 def signed_gateway(cluster):
-    environment = cluster.environment | {
-        "TIDEPOOL_GATEWAY_ACCESS_KEY_ID": "gateway-key",
-        "TIDEPOOL_GATEWAY_SECRET_ACCESS_KEY": "gateway-secret",
-    }
+    environment = cluster.environment | GATEWAY_CREDENTIALS
     with run_server("gateway", "--threads", 2, environment=environment) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def signed_ambiguous_gateway(cluster):
+    environment = cluster.environment | GATEWAY_CREDENTIALS
+    options = ["--threads", 2, "--allow-ambiguous-latest"]
+    with run_server("gateway", *options, environment=environment) as server:
         yield server
 
 

@@ -74,9 +74,9 @@ def test_a_listing_of_latest_keeps_its_version(s3, cluster, dataset):
     assert [get_entries(page) for page in pages] == [["latest/old"]]
 
 
-def test_ranges_through_latest_never_mix_versions(gateway, cluster, dataset):
+def test_ambiguous_latest_serves_the_opened_version(ambiguous_gateway, cluster, dataset):
     def get_object(key, headers=None):
-        return gateway.send_request("GET", f"/{dataset}/latest/{key}", headers)
+        return ambiguous_gateway.send_request("GET", f"/{dataset}/latest/{key}", headers)
 
     cluster.publish(dataset, {"changed": b"old-old", "unchanged": b"same"})
     old_etag = get_object("changed", {"Range": "bytes=0-2"}).headers["ETag"]
@@ -118,7 +118,8 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
     def wait_for_release():
         wait_until(lambda: dataset.encode() not in cluster.run("pin", "list").stdout)
 
-    with run_server("gateway", "--pin-timeout", "100ms", environment=cluster.environment) as server:
+    options = ["--pin-timeout", "1s", "--allow-ambiguous-latest"]
+    with run_server("gateway", *options, environment=cluster.environment) as server:
         assert server.send_request("HEAD", path).status == 200
         wait_for_release()
         assert server.send_request("GET", path, rest).body == b"-old"
@@ -133,10 +134,12 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
 
 
 @pytest.mark.parametrize("is_old_version_deleted", [False, True])
+@pytest.mark.parametrize("gateway_fixture", ["gateway", "ambiguous_gateway"])
 def test_a_download_cannot_mix_versions_across_gateways(
-    gateway, cluster, dataset, is_old_version_deleted
+    request, gateway_fixture, cluster, dataset, is_old_version_deleted
 ):
     """The second gateway is in the state of a restarted one, or of one behind a load balancer."""
+    gateway = request.getfixturevalue(gateway_fixture)
     cluster.publish(dataset, {"key": b"old-old"})
     path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
     with run_server("gateway", environment=cluster.environment) as first_gateway:
@@ -149,11 +152,34 @@ def test_a_download_cannot_mix_versions_across_gateways(
     assert gateway.send_request("GET", path, rest).status == 412
 
 
-def test_strict_latest_does_not_trust_a_preceding_head(cluster, dataset):
+def test_reopening_at_another_gateway_cannot_mix_versions(gateway, cluster, dataset):
+    cluster.publish(dataset, {"key": b"old-old"})
+    path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
+    with run_server("gateway", environment=cluster.environment) as first_gateway:
+        assert first_gateway.send_request("GET", path, {"Range": "bytes=0-2"}).body == b"old"
+    cluster.publish(dataset, {"key": b"new-new"})
+    assert gateway.send_request("HEAD", path).status == 200
+    response = gateway.send_request("GET", path, rest)
+    assert response.status == 412
+    assert b"2/key" in response.body
+    assert b"HEAD" not in response.body
+    assert gateway.send_request("GET", f"/{dataset}/2/key", rest).body == b"-new"
+
+
+def test_if_match_keeps_a_download_in_its_version(gateway, cluster, dataset):
+    cluster.publish(dataset, {"key": b"old-old"})
+    path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
+    etag = gateway.send_request("HEAD", path).headers["ETag"]
+    cluster.publish(dataset, {"key": b"new-new"})
+    assert gateway.send_request("GET", path, rest).status == 412
+    assert gateway.send_request("GET", path, rest | {"If-Match": etag}).body == b"-old"
+
+
+def test_a_range_of_a_changed_object_requires_if_match_after_head(cluster, dataset):
     for content in (b"old-old", b"new-new"):
         cluster.publish(dataset, {"key": content, "unchanged": b"same"})
     path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
-    with run_server("gateway", "--strict-latest", environment=cluster.environment) as server:
+    with run_server("gateway", environment=cluster.environment) as server:
         etag = server.send_request("HEAD", path).headers["ETag"]
         assert server.send_request("GET", path, rest).status == 412
         assert server.send_request("GET", path, rest | {"If-Match": etag}).body == b"-new"
