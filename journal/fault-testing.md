@@ -15,7 +15,7 @@ interfaces and the documentation, and that runs on real processes.
 | Linearizability | A sweep over time with a set of configurations, about 90 lines | Rules such as "no open after a delete", which miss the pin bugs below |
 | Unknown outcomes | Optional calls. Retries are interchangeable, configurations that used more of them are dropped, and a pin creation expires after the last response that could depend on it | Unpruned, each one doubles the search for the rest of the run. `test_search.py` compares the pruning with enumeration |
 | Faults | Signals, nftables and tc in the benchmark's namespaces; a tmpfs for each machine, which can be filled | Failpoints in the product. The C++ tests force exact steps instead |
-| A busy machine | Subtract the run-queue delay of the reader and the source. The load average was 60 to 250 on 32 cores | A wider bound: most of the real violations were between 1.1 and 1.4 s |
+| A busy machine | Subtract the run-queue delay of the reader and the source. The load average was 60 to 250 on 32 cores | A wider bound: 10 of the first 11 real violations were between 1.1 and 1.4 s |
 
 Caches hide a lost blob, and so does a deletion. Readers therefore hold a version before their first
 read, and every version is verified in the source before it is deleted.
@@ -34,7 +34,8 @@ No run returned a wrong byte, failed a pinned read or lost an acknowledged versi
 | Fetches of up to 1.78 s with a regional node cut off from the source, or with flapping nodes | Brief signs of life postponed the failover | 11 reads in 8 runs with cache faults only |
 | Three reads on three hosts ended together after up to 1.17 s | One live source connection counted as evidence for requests on dead ones | 1 of 8 such runs |
 | 5-byte reads took up to 1.3 s with 12 hosts | A flapping node restarted the client's failover timeout between its pauses | 2 of 4 runs; none of 16 with 4 hosts |
-| A process pin outlived `close()` until the process exited | The node completed an open that the client had abandoned for a direct one | 3 of 4 herd runs |
+| A process pin outlived `close()` until the process exited | The node completed an open that the client had abandoned for a direct one. The first fix kept the abandoned ids in the node's memory, so a second restart still leaked | 3 of 4 herd runs, then 6 of 8 focused runs |
+| A released process pin returns after `recover` | Probably two: a node registers again a pin that its client released directly, and an old etcd disk still holds it | 4 of 20 runs |
 
 The mixed campaign of 20 seeds showed no failover violation, although the bug was present. Drawing from
 only a few faults makes their overlaps frequent, so the campaign now includes such runs.
