@@ -145,9 +145,7 @@ Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, 
 Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
   const auto open_id = std::make_shared<uint64_t>(runtime_.random()());
   request.holders.front().open_id = *open_id;
-  if (unanswered_opens_.size() == kMaxAbandonedOpenCount) unanswered_opens_.pop_front();
-  unanswered_opens_.emplace_back(*open_id, open_id);
-  if (abandon_reporter_.empty()) abandon_reporter_.Spawn(ReportAbandonedOpens());
+  TrackOpen(open_id);
   Result<wire::LocalOpenReplyT> reply = co_await node_->Call(kOpenLocally, request);
   if (IsFinal(reply)) {
     std::erase_if(unanswered_opens_, [&](const auto& entry) { return entry.first == *open_id; });
@@ -159,6 +157,7 @@ Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
   if (reply->member_list_number > members_->list()->number) {
     std::ignore = co_await RefreshMembers(*node_);
   }
+  node_open_ids_[reply->pin] = *open_id;
   co_return MakePlan(*version, std::move(reply->pin), members_->list());
 }
 
@@ -170,6 +169,12 @@ Task<Result<ReadPlan>> MetaClient::OpenDirectly(const wire::PinGroupT& request) 
   Result<PinnedVersion> opened = co_await direct_pins_->Open(request);
   if (!opened) co_return std::unexpected(opened.error());
   co_return MakePlan(opened->version, std::move(opened->pin), members_->list());
+}
+
+void MetaClient::TrackOpen(const std::shared_ptr<uint64_t>& open_id) {
+  if (unanswered_opens_.size() == kMaxAbandonedOpenCount) unanswered_opens_.pop_front();
+  unanswered_opens_.emplace_back(*open_id, open_id);
+  if (abandon_reporter_.empty()) abandon_reporter_.Spawn(ReportAbandonedOpens());
 }
 
 Task<> MetaClient::ReportAbandonedOpens() {
@@ -193,10 +198,13 @@ Task<> MetaClient::SynchronizeDirectPins() {
 
 Task<Status> MetaClient::Close(std::string dataset, std::string pin) {
   if (node_ && direct_pins_->FindHolder(pin) == nullptr) {
+    const auto open = node_open_ids_.extract(pin);
     const Result<wire::EmptyT> reply =
         co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
                              node_->Call(kReleaseProcessPins, {.dataset = dataset, .pins = {pin}}));
     if (IsFinal(reply)) co_return DiscardValue(reply);
+    // The node still lists the pin, and would register it again after a recovery.
+    if (open) TrackOpen(std::make_shared<uint64_t>(open.mapped()));
   }
   co_return co_await direct_pins_->Release(std::move(dataset), std::move(pin));
 }

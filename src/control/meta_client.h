@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -110,6 +111,8 @@ class MetaClient {
   Task<Result<wire::PinT>> FindOrCreatePin(wire::NamedPinRequestT request, bool& use_node);
   Task<Result<ReadPlan>> OpenThroughNode(wire::PinGroupT request);
   // Tells the node about the opens that may have left a pin there without returning it.
+  // Once the caller drops `open_id`, the node is told to release that open's pin.
+  void TrackOpen(const std::shared_ptr<uint64_t>& open_id);
   Task<> ReportAbandonedOpens();
   Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
   Task<Status> RefreshMembers(MetaChannel& channel);
@@ -123,6 +126,7 @@ class MetaClient {
   std::unique_ptr<PinSession> direct_pins_;
   // Ids of opens through the node. One expires if its open ends without a final reply.
   std::deque<std::pair<uint64_t, std::weak_ptr<void>>> unanswered_opens_;
+  std::map<std::string, uint64_t> node_open_ids_;  // Of the pins that the node holds.
   TaskGroup abandon_reporter_;
   TaskGroup tasks_;
 };

@@ -152,7 +152,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Catalog& catalog, SourceStore& 
   if (!new_epoch) co_return std::unexpected(new_epoch.error());
 
   // Nothing is acknowledged in the old epoch after this transaction, so its records are complete.
-  // Process pins and members are kept: hosts correct both, and a surplus pin is safe.
+  // Old data may hold process pins that were released since, so the hosts register theirs again.
   const ClusterRecord cluster{ClusterState::kRecovering, *new_epoch};
   const CatalogTransaction fence{.conditions = {{kClusterKey, stored->revision}},
                                  .puts = {{kClusterKey, EncodeRecord(cluster)}},
@@ -161,6 +161,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Catalog& catalog, SourceStore& 
                                              MakePrefixRange(GetAwaitedHostKey()),
                                              MakePrefixRange(kRecordedHostsPrefix),
                                              MakePrefixRange(kAllRecordsPrefix),
+                                             MakePrefixRange(kAllPinGroupsPrefix),
                                              MakePrefixRange(kAllWritersPrefix)}};
   Result<CatalogReply> reply = co_await catalog.Execute(fence);
   // Its transactions fail if a concurrent recovery has taken over.
