@@ -11,11 +11,13 @@ violations below were visible only that way.
 |---|---|---|---|
 | 7a254a7 | 400 | 83, 150 | A second recovery forgot the hosts that the first awaited, and collected a pinned version |
 | | | 191, 264, 294 | Drafts were never collected after a wall-clock jump |
-| 21ded33 | 2,400 | 2211 | A read took 5.85 s under cache faults. Not diagnosed; no later sweep had a slow read |
+| 21ded33 | 2,400 | 2211 | A read took 5.85 s under cache faults. Not diagnosed |
 | | | 1435 | A deleted version opened after a snapshot replaced the catalog |
 | c016725 | 3,000 | 2197, 2717 | A snapshot that lacked only process pins went undetected while the source was unreachable |
 | f912a05 | 10,000 | 5979 | A paused metadata node missed a recovery, the catalog was rolled back to its epoch, and it acknowledged a commit that the next recovery lost. Fixed in 425e49c |
 | | | 8749 | An open 5 ms after a snapshot restore returned the previous version. **Not fixed** |
+| 425e49c | 6,000 | 5266 | The same symptom, again after a snapshot restore |
+| | | 1281 | A read took 4.38 s with a slow cache disk and a trickling regional node. **Not diagnosed** |
 
 Every safety violation involved the loss or rollback of the whole catalog. None returned a wrong byte.
 
