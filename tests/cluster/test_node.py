@@ -25,8 +25,9 @@ def sum_host_metric(cluster, name):
 
 
 def is_content_on_flash(cluster):
-    """Reads again, because a read that fails over on a loaded machine fills no cache."""
+    """Also warms, because a read that fails over on a loaded machine bypasses the owner."""
     check_read(cluster)
+    cluster.run("warm", "tokens")
     flash_bytes = sum_host_metric(cluster, "tidepool_cache_flash_bytes")
     return len(CONTENT) <= flash_bytes == sum_host_metric(cluster, "tidepool_cache_retained_bytes")
 
