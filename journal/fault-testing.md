@@ -37,6 +37,9 @@ No run returned a wrong byte, failed a pinned read or lost an acknowledged versi
 | A process pin outlived `close()` until the process exited | The node completed an open that the client had abandoned for a direct one. The first fix kept the abandoned ids in the node's memory, so a second restart still leaked | 3 of 4 herd runs, then 6 of 8 focused runs |
 | A released process pin returns after `recover` | Probably two: a node registers again a pin that its client released directly, and an old etcd disk still holds it | 4 of 20 runs |
 
+Commit ca5996d makes a recovery drop the old process pins, and reports a pin that was closed past a
+paused node to that node. Pins then leaked in 1 of 20 seeds instead of 4; seed 9 is not diagnosed.
+
 The mixed campaign of 20 seeds showed no failover violation, although the bug was present. Drawing from
 only a few faults makes their overlaps frequent, so the campaign now includes such runs.
 
