@@ -27,6 +27,16 @@ prefetch counts as due 1 s late and a publish 5 s late, so one deadline order se
 simulation, 2,000 reads against a source stopped for 5 minutes send fewer than 1,000 requests, and
 all finish within 3 s of its restart.
 
+**Dead connections to S3.** At first a response to any request counted as progress for all of them, so
+one silently dropped connection held its waiters for the 10 s idle timeout. Counting only a request's
+own bytes would send every waiter to a saturated store. A fixed timer would double that store's load.
+The threshold is therefore three times the latency of the other requests: the larger of the latest
+sample, which follows a growing queue, and the upper quartile of those since the silence began. The
+original request stays open, because an object that is always slow would otherwise restart for ever.
+In `DeadConnectionTest`, a dead connection delays a read by less than 500 ms. A store that suddenly
+queues requests for 5 s gets no extra request, and one with a lognormal latency (median 0.5 s, p99 4 s)
+gets 66 among 1,969.
+
 ## Check with real processes
 
 40 readers of 4 MiB each on 4 hosts, `read_rate = "2 MiB/s"`, `max_pending_requests = 16`, one run:

@@ -63,7 +63,7 @@ Task<Result<HttpResponse>> HttpClient::Send(HttpRequest request) {
 }
 
 Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request) {
-  if (!idle_connections_.empty()) {
+  if (!idle_connections_.empty() && !request.needs_new_connection) {
     auto connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
     auto response = co_await SendOnConnection(std::move(connection), request);

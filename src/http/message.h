@@ -47,6 +47,7 @@ struct HttpRequest {
   HttpHeaders headers;
   std::vector<Buffer> body;  // Client side only: a server reads it through HttpExchange.
   std::function<void()> on_response_head;  // Client side only, and optional. Includes 1xx heads.
+  bool needs_new_connection = false;       // Client side only: bypasses the connection pool.
 };
 
 struct HttpResponse {

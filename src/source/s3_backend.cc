@@ -1,5 +1,6 @@
 #include "source/s3_backend.h"
 
+#include <algorithm>
 #include <boost/scope/defer.hpp>
 #include <format>
 #include <utility>
@@ -14,9 +15,12 @@
 #include "source/credentials.h"
 #include "source/s3_endpoint.h"
 #include "source/source_protocol.h"
+#include "source/stall_policy.h"
 
 namespace tidepool {
 namespace {
+
+constexpr Duration kStallCheckInterval = 50ms;
 
 struct Operation {
   std::string method;
@@ -25,6 +29,27 @@ struct Operation {
   std::vector<Buffer> body;
   Urgency urgency;
   std::function<void()> on_response_head;
+  bool needs_new_connection = false;
+};
+
+// The state of one read, shared by its original request and a reissued one.
+struct RangeTransfer {
+  void ReportSilence(TimePoint start_time) const {
+    if (read.silence_start != nullptr) *read.silence_start = start_time;
+  }
+  void CancelOtherRequest(bool is_reissue) {
+    (is_reissue ? original_request : reissued_request).CancelAll();
+  }
+
+  BackendRead read;
+  size_t filled_size = 0;
+  TimePoint activity_time;  // When the read started or last received anything.
+  Status status;
+  Signal finished;
+  // At most one request writes to the destination: whichever receives anything cancels the other.
+  TaskGroup original_request;
+  TaskGroup reissued_request;
+  TaskGroup stall_monitor;
 };
 
 Task<Status> DiscardResponse(Task<Result<HttpResponseStream>> request) {
@@ -44,36 +69,13 @@ class S3Backend final : public SourceBackend {
         client_(runtime, {endpoint_.address, std::move(security), endpoint_.host}) {}
 
   Task<Status> Read(BackendRead read) override {
-    const uint64_t end = read.offset + read.destination.size();
-    Operation operation{.method = "GET",
-                        .target = GetObjectTarget(read.key),
-                        .headers = {{"range", std::format("bytes={}-{}", read.offset, end - 1)}},
-                        .urgency = read.urgency};
-    if (read.version.starts_with(kVersionIdPrefix)) {
-      operation.target.query["versionId"] = read.version.substr(kVersionIdPrefix.size());
-    } else if (!read.version.empty()) {
-      operation.headers.Add("if-match", read.version);
-    }
-    const auto set_silence_start = [&](TimePoint time) {
-      if (read.silence_start != nullptr && !credentials_) *read.silence_start = time;
-    };
-    set_silence_start(runtime_.clock().Now());
-    const boost::scope::defer_guard on_exit([&] { set_silence_start(kNoDeadline); });
-    operation.on_response_head = [&] { set_silence_start(runtime_.clock().Now()); };
-    auto response = co_await Send(std::move(operation));
-    if (!response) co_return std::unexpected(response.error());
-    const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
-    if (!range.starts_with(std::format("bytes {}-", read.offset))) {
-      co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
-                          range, read.offset);
-    }
-    const auto count = co_await response->ReadBody(read.destination.span(), [&](size_t size) {
-      set_silence_start(runtime_.clock().Now());
-      read.on_progress(size);
-    });
-    if (!count) co_return std::unexpected(count.error());
-    if (*count == read.destination.size()) co_return {};
-    co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
+    RangeTransfer transfer{.read = std::move(read)};
+    const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
+    RecordActivity(transfer);
+    transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
+    if (!HasHeartbeats()) transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
+    co_await transfer.finished.Wait();
+    co_return std::move(transfer.status);
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
@@ -147,6 +149,85 @@ class S3Backend final : public SourceBackend {
     return {.path = endpoint_.bucket_path + "/" + key};
   }
 
+  [[nodiscard]] bool HasHeartbeats() const { return !credentials_; }
+
+  void RecordActivity(RangeTransfer& transfer) {
+    transfer.activity_time = runtime_.clock().Now();
+    transfer.ReportSilence(HasHeartbeats() ? transfer.activity_time
+                                           : stall_policy_.GetStallTime(transfer.activity_time));
+  }
+
+  // Requests the missing bytes on a new connection if `transfer` stalls while the store responds
+  // to other requests.
+  Task<> ReissueAfterStall(RangeTransfer& transfer) {
+    for (bool is_reissued = false;;) {
+      co_await runtime_.clock().Sleep(kStallCheckInterval);
+      const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
+      transfer.ReportSilence(stall_time);
+      const TimePoint reissue_time =
+          std::max(stall_time, transfer.activity_time + StallPolicy::kMinReissueDelay);
+      if (!is_reissued && runtime_.clock().Now() >= reissue_time &&
+          GetLastResponseTime() > stall_time && stall_policy_.TrySpendBudget()) {
+        is_reissued = true;
+        transfer.read.on_reissue();
+        transfer.reissued_request.Spawn(RunRequest(transfer, /*is_reissue=*/true));
+      }
+    }
+  }
+
+  Task<> RunRequest(RangeTransfer& transfer, bool is_reissue) {
+    transfer.status = co_await ReceiveMissingBytes(transfer, is_reissue);
+    transfer.CancelOtherRequest(is_reissue);
+    transfer.stall_monitor.CancelAll();
+    transfer.finished.NotifyAll();
+  }
+
+  [[nodiscard]] Operation MakeRangeOperation(const BackendRead& read, uint64_t begin,
+                                             uint64_t end) const {
+    Operation operation{.method = "GET",
+                        .target = GetObjectTarget(read.key),
+                        .headers = {{"range", std::format("bytes={}-{}", begin, end - 1)}},
+                        .urgency = read.urgency};
+    if (read.version.starts_with(kVersionIdPrefix)) {
+      operation.target.query["versionId"] = read.version.substr(kVersionIdPrefix.size());
+    } else if (!read.version.empty()) {
+      operation.headers.Add("if-match", read.version);
+    }
+    return operation;
+  }
+
+  Task<Status> ReceiveMissingBytes(RangeTransfer& transfer, bool is_reissue) {
+    const BackendRead& read = transfer.read;
+    const size_t skipped_size = transfer.filled_size;
+    const uint64_t begin = read.offset + skipped_size;
+    const uint64_t end = read.offset + read.destination.size();
+    const auto record_activity = [&] {
+      transfer.CancelOtherRequest(is_reissue);
+      RecordActivity(transfer);
+    };
+    Operation operation = MakeRangeOperation(read, begin, end);
+    operation.on_response_head = record_activity;
+    operation.needs_new_connection = is_reissue;
+    const TimePoint start_time = runtime_.clock().Now();
+    auto response = co_await Send(std::move(operation));
+    if (!response) co_return std::unexpected(response.error());
+    stall_policy_.RecordResponse(runtime_.clock().Now() - start_time, runtime_.clock().Now());
+    const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
+    if (!range.starts_with(std::format("bytes {}-", begin))) {
+      co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
+                          range, begin);
+    }
+    const auto count = co_await response->ReadBody(read.destination.span().subspan(skipped_size),
+                                                   [&](size_t size) {
+                                                     record_activity();
+                                                     transfer.filled_size = skipped_size + size;
+                                                     read.on_progress(transfer.filled_size);
+                                                   });
+    if (!count) co_return std::unexpected(count.error());
+    if (*count == end - begin) co_return {};
+    co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
+  }
+
   // Returns the response only if its status is 2xx.
   Task<Result<HttpResponseStream>> Send(Operation operation) {
     if (credentials_) return SendSigned(std::move(operation));
@@ -166,7 +247,7 @@ class S3Backend final : public SourceBackend {
       auto response = co_await SendRequest(
           {operation.method, FormatHttpTarget(operation.target),
            SignRequest(operation.method, operation.target, operation.headers, context),
-           operation.body});
+           operation.body, operation.on_response_head, operation.needs_new_connection});
       // The credentials may have been rotated since they were cached.
       const bool is_denied = !response && response.error().code == ErrorCode::kPermissionDenied;
       if (!is_denied || !is_first_attempt) co_return response;
@@ -186,6 +267,7 @@ class S3Backend final : public SourceBackend {
   S3Endpoint endpoint_;
   std::unique_ptr<CredentialsCache> credentials_;
   HttpClient client_;
+  StallPolicy stall_policy_;
 };
 
 CredentialsCache::Loader SelectCredentialsLoader(const S3Config& config) {

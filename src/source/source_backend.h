@@ -19,6 +19,7 @@ struct BackendRead {
   Buffer destination;  // Not empty.
   Urgency urgency;
   std::function<void(size_t)> on_progress;
+  std::function<void()> on_reissue;    // Called if the attempt sends a second request.
   TimePoint* silence_start = nullptr;  // See SourceReadOptions.
 };
 

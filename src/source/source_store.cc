@@ -162,6 +162,10 @@ class RetryingSourceStore final : public SourceStore {
         read.urgency = {.job_id = policy.urgency.job_id};
       }
       read.silence_start = silence_start;
+      read.on_reissue = [this] {
+        router_->statistics().request_count.Add();
+        router_->statistics().retry_count.Add();
+      };
       read.on_progress = [&](size_t count) {
         router_->statistics().read_bytes.Add(start + count - filled_size);
         filled_size = start + count;
