@@ -57,11 +57,50 @@ the source was unreachable, and the metadata nodes had lost their memory of the 
 | **Ask etcd** | One status request. Each revision takes a Raft log entry, and a restore keeps the revision but starts a new log |
 
 The last one is tested on real etcd, for a first and a second restore and for plain restarts. It
-cannot see disks that were rolled back underneath etcd, so the earlier checks stay. For that case,
-hosts also report the revision and age of each pin, and collection waits for the listed hosts after
-an outage. The revision alone would not do, because new writes pass it within milliseconds.
-Registering every missing pin again would not either, because it undoes releases by other processes.
+cannot see disks that were rolled back underneath etcd. For that case, hosts reported the revision and
+age of each pin, and metadata nodes checked the source in the background after an outage of 1 s or
+more. Two wrong results remained, in about 1 of 10,000 seeds.
 
-In 1 of 2,401 seeds, a metadata node that ran during the restore opened a version that had just been
-deleted. Until its check ends, its inputs equal those of a run without the deletion. The restore
-procedure therefore stops the metadata nodes first.
+### An open between the rollback and the check
+
+| Option | Why not |
+|---|---|
+| Read the source in every open | Its latency in every open, and no opens while it is stopped |
+| Wait for the check after an observed outage | A paused metadata node observes nothing, and etcd restarts in less than the 1 s threshold |
+| Compare Raft terms | Old disks have an old term, and the next election can reach the same number again |
+| **Identify the etcd process behind each new connection** | Chosen. It costs one `/metrics` request (146 KB, 10 to 29 ms) when the connection pool grows |
+
+No connection survives a restart, so the rule needs no clock. A change of term and a failed request
+count too. The check withholds catalog replies rather than client replies, because a commit would
+otherwise write its record to the source on the strength of an outdated catalog.
+
+Rolling back to every step of a commit showed that waiting alone is not enough. The check accepted a
+catalog that had lost only the last step, in which the acknowledged version is still pending and
+invisible. It now completes those changes first. Reading it again showed that only the watermark kept
+a collected draft from coming back and committing without its blobs, and a delayed write can lower
+the watermark. Such drafts now have a record.
+
+### A lost pin whose holder cannot report
+
+A power loss with old disks and one with current disks look the same, unless the holder left evidence
+outside etcd before its open returned. Either opens write to the source, or collection waits.
+
+| Option | Cost |
+|---|---|
+| A source write before each open returns | No open while the source is full or stopped |
+| A report from every known host after each deletion | One dead host, or one client that ever ran without a node, stops all collection for good |
+| Await every host after each etcd outage or metadata restart | An operator after every failover |
+| **Await every host after a majority of etcd restarts** | An operator after a power loss, if a host is dead or has no node. Only versions that existed then wait |
+
+The catalog lists the etcd processes that have its whole history, so a metadata node that has just
+started reaches the same verdict as one that watched. A rollback can only remove entries from that
+list. Hosts then register their pins again, as after a recovery, which replaced the reports of
+revisions and ages. It can undo an operator's release of a live reader's pin, which errs on the safe
+side. Round ids are random, because a second rollback to the same disks would repeat a number.
+
+### A released pin that a rollback brings back
+
+A node adopted every unknown group of its earlier processes, and ignored extra holders in a group that
+it knew. Releasing all unknown groups would drop live pins when the node's own state file is old. The
+file now records up to which number it knows the groups of each process. The node releases those, and
+adopts later ones.

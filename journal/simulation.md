@@ -15,15 +15,15 @@ violations below were visible only that way.
 | | | 1435 | A deleted version opened after a snapshot replaced the catalog |
 | c016725 | 3,000 | 2197, 2717 | A snapshot that lacked only process pins went undetected while the source was unreachable |
 | f912a05 | 10,000 | 5979 | A paused metadata node missed a recovery, the catalog was rolled back to its epoch, and it acknowledged a commit that the next recovery lost. Fixed in 425e49c |
-| | | 8749 | An open 5 ms after a snapshot restore returned the previous version. **Not fixed** |
+| | | 8749 | An open 5 ms after a snapshot restore returned the previous version. Fixed as [catalog.md](catalog.md#an-open-between-the-rollback-and-the-check) describes |
 | 425e49c | 6,000 | 5266 | The same symptom, again after a snapshot restore |
 | | | 1281 | A read took 4.38 s with a slow cache disk and a trickling regional node. **Not diagnosed** |
 
 Every safety violation involved the loss or rollback of the whole catalog. None returned a wrong byte.
 
 After seed 1435 the fault itself was changed: it had replaced the catalog with no outage, which etcd
-cannot do, and now includes 2 s of outage. Seed 8749 shows that the stale window remains. Closing it
-means that opens wait for a check of the source after every etcd outage.
+cannot do, and now includes 2 s of outage. Seed 8749 showed that the stale window remained. Since its
+fix, the fault restarts the simulated members, and half of the time has no outage again.
 
 The leak check first failed on all 200 seeds for reasons of its own: it counted permanent records as
 blobs, and did not release the hosts that a recovery awaits, as an operator must.

@@ -207,7 +207,7 @@ class HostAgentImpl final : public HostAgent {
         StartSave(pin_file_);
       }
       const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
-      co_await WaitUntil(clock_, clock_.Now() + delay, epoch_changed_);
+      co_await WaitUntil(clock_, clock_.Now() + delay, round_changed_);
     }
   }
 
@@ -242,13 +242,12 @@ class HostAgentImpl final : public HostAgent {
     wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(options_.member)),
                                .boot_id = boot_id_,
                                .metrics_address = options_.metrics_address,
-                               .member_list_number = list_number,
-                               .receipts = pins_.GetReceipts()};
+                               .member_list_number = list_number};
     if (options_.get_activity) heartbeat.activity = options_.get_activity();
     const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
         address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
     if (!reply) co_return std::unexpected(reply.error());
-    if (reply->epoch != pins_.epoch()) epoch_changed_.NotifyAll();
+    if (reply->round_id != pins_.round_id()) round_changed_.NotifyAll();
     // The first request also replaces a saved list of another cluster.
     if (member_fetch_.empty() && (list_number == 0 || !has_fetched_members_ ||
                                   reply->member_list_number > members_.list()->number)) {
@@ -279,7 +278,7 @@ class HostAgentImpl final : public HostAgent {
   MemberCache members_;
   bool has_fetched_members_ = false;
   Signal members_fetched_;
-  Signal epoch_changed_;
+  Signal round_changed_;
   PinSession pins_;
   std::deque<std::pair<std::string, uint64_t>> abandoned_opens_;  // Owner and open id.
   CreationBatcher pin_creations_{

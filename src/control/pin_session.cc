@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
+#include <set>
 #include <utility>
 
 namespace tidepool {
@@ -42,20 +43,19 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   group.id = id_prefix_ + std::to_string(++group_count_);
   group.host = options_.host;
   group.is_direct = options_.is_direct;
-  group.epoch = epoch_;
+  group.round_id = round_id_;
   group.holders.resize(batch.size());
   for (uint32_t index = 0; index < batch.size(); ++index) {
     group.holders[index] = batch[index]->request.holders.front();
     group.holders[index].index = index;
   }
 
-  pending_epochs_[group.id] = epoch_;
+  pending_opens_[group.id] = {group_count_, round_id_};
   const Result<wire::VersionT> version = co_await service_.Call(kOpenVersion, group);
-  pending_epochs_.erase(group.id);
+  SettleOpen(group.id);
   if (!version) co_return std::unexpected(version.error());
 
   group.version = version->number;
-  receipts_[group.id] = {version->epoch, version->revision, clock_.Now()};
   for (const auto& [entry, holder] : std::views::zip(batch, group.holders)) {
     entry->reply = PinnedVersion{*version, FormatProcessPinName(group.id, holder.index)};
     if (entry->is_cancelled) StartRelease(group, holder);
@@ -64,16 +64,21 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   co_return {};
 }
 
+void PinSession::SettleOpen(const std::string& group_id) {
+  pending_opens_.erase(group_id);
+  uint64_t settled_count = group_count_;
+  for (const PendingOpen& open : pending_opens_ | std::views::values)
+    settled_count = std::min(settled_count, open.group_number - 1);
+  settled_groups_.AddThrough(id_prefix_ + std::to_string(settled_count));
+}
+
 Task<Status> PinSession::Release(std::string dataset, std::string pin) {
   const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
   if (!name) co_return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a process pin", pin);
   if (const auto group = groups_.find(name->group_id); group != groups_.end()) {
     std::erase_if(group->second.holders,
                   [&](const wire::HolderT& holder) { return holder.index == name->index; });
-    if (group->second.holders.empty()) {
-      groups_.erase(group);
-      receipts_.erase(name->group_id);
-    }
+    if (group->second.holders.empty()) groups_.erase(group);
   }
   co_return co_await releases_.Submit(std::move(dataset), std::move(pin));
 }
@@ -94,23 +99,22 @@ void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT&
 
 Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
   while (true) {
-    wire::HostPinsT request{.host = options_.host,
-                            .boot_ids = options_.boot_ids,
-                            .epoch = epoch_,
-                            .receipts = GetReceipts()};
+    wire::HostPinsT request{
+        .host = options_.host, .boot_ids = options_.boot_ids, .round_id = round_id_};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
-      if (group.epoch < epoch_) request.groups.push_back(group);
+      if (group.round_id != round_id_) request.groups.push_back(group);
     }
     // The reply to an older open may still deliver a pin that only the lost catalog held.
-    request.is_complete =
-        is_complete_ && std::ranges::none_of(pending_epochs_ | std::views::values,
-                                             [&](uint64_t epoch) { return epoch < epoch_; });
+    request.is_complete = is_complete_ && std::ranges::none_of(pending_opens_ | std::views::values,
+                                                               [&](const PendingOpen& open) {
+                                                                 return open.round_id != round_id_;
+                                                               });
     Result<wire::HostPinsT> reply = co_await service_.Call(kSynchronizePins, request);
     if (!reply) co_return reply;
-    if (std::exchange(epoch_, reply->epoch) != reply->epoch) continue;
+    if (std::exchange(round_id_, reply->round_id) != reply->round_id) continue;
     for (const wire::PinGroupT& restored : request.groups) {
       if (const auto group = groups_.find(restored.id); group != groups_.end()) {
-        group->second.epoch = epoch_;
+        group->second.round_id = round_id_;
       }
     }
     co_return reply;
@@ -118,41 +122,51 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
 }
 
 Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
-  const std::map<std::string, wire::PinGroupT> earlier_groups = groups_;
+  const std::set earlier_ids(std::from_range, groups_ | std::views::keys);
   Result<wire::HostPinsT> catalog = co_await ExchangePins();
   if (!catalog) co_return std::unexpected(catalog.error());
 
   std::vector<wire::PinGroupT> direct_groups;
+  std::vector<std::string> adopted_ids;
   for (wire::PinGroupT& group : catalog->groups) {
-    if (groups_.contains(group.id) || pending_epochs_.contains(group.id) ||
-        earlier_groups.contains(group.id)) {
-      continue;
-    }
-    if (group.id.starts_with(id_prefix_)) {
-      for (const wire::HolderT& holder : group.holders) StartRelease(group, holder);
+    if (pending_opens_.contains(group.id)) continue;
+    if (group.id.starts_with(id_prefix_) || earlier_ids.contains(group.id) ||
+        settled_groups_.Contains(group.id)) {
+      ReleaseFormerHolders(group);
     } else if (group.is_direct) {
       direct_groups.push_back(std::move(group));
     } else if (!options_.is_direct) {
-      group.epoch = epoch_;
+      group.round_id = round_id_;
       groups_.emplace(group.id, group);
+      adopted_ids.push_back(group.id);
     }
   }
+  for (const std::string& id : adopted_ids) settled_groups_.AddThrough(id);
   is_complete_ = is_complete_ || (catalog->is_complete && !options_.is_direct);
   co_return direct_groups;
 }
 
+void PinSession::ReleaseFormerHolders(const wire::PinGroupT& group) {
+  for (const wire::HolderT& holder : group.holders) {
+    if (FindHolder(FormatProcessPinName(group.id, holder.index)) == nullptr)
+      StartRelease(group, holder);
+  }
+}
+
 wire::HostPinsT PinSession::ExportState() const {
   return {.host = options_.host,
-          .epoch = epoch_,
+          .round_id = round_id_,
           .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
-          .is_complete = is_complete_};
+          .is_complete = is_complete_,
+          .settled_groups = settled_groups_.sequences()};
 }
 
 void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {
   constexpr size_t kMaxBootCount = 8;
   if (state.host == options_.host) {
-    epoch_ = state.epoch;
+    round_id_ = state.round_id;
     is_complete_ = state.is_complete;
+    settled_groups_ = SettledGroups(std::move(state.settled_groups));
     for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
   }
   if (boot_history.host != options_.host || boot_history.boot_ids.empty()) return;
@@ -162,14 +176,6 @@ void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_
   is_complete_ = true;
   options_.boot_ids.push_back(boot_id);
   if (options_.boot_ids.size() > kMaxBootCount) options_.boot_ids.erase(options_.boot_ids.begin());
-}
-
-std::vector<wire::PinReceipt> PinSession::GetReceipts() const {
-  std::vector<wire::PinReceipt> receipts;
-  for (const Receipt& receipt : receipts_ | std::views::values) {
-    receipts.emplace_back(receipt.epoch, receipt.revision, (clock_.Now() - receipt.time) / 1ms);
-  }
-  return receipts;
 }
 
 const wire::HolderT* PinSession::FindHolder(const std::string& pin) const {

@@ -8,6 +8,7 @@
 #include "control/batcher.h"
 #include "control/meta_channel.h"
 #include "control/process_identity.h"
+#include "control/settled_groups.h"
 
 namespace tidepool {
 
@@ -38,8 +39,8 @@ class PinSession {
   // Runs Release() in the background.
   void StartRelease(const wire::PinGroupT& group, const wire::HolderT& holder);
 
-  // Reconciles the session with the catalog: registers pins again after a recovery, adopts the
-  // pins of the node's previous process, and releases those left by failed or duplicated requests.
+  // Reconciles the session with the catalog: registers pins again in a new pin round, adopts the
+  // pins that the node's state lacks, and releases those that a failed request or a rollback left.
   // Returns the groups that other clients on this machine created without a node.
   Task<Result<std::vector<wire::PinGroupT>>> Synchronize();
 
@@ -50,36 +51,36 @@ class PinSession {
     return {.host = options_.host, .boot_ids = options_.boot_ids};
   }
 
-  // Returns the receipts of the groups that this object created and holds.
-  [[nodiscard]] std::vector<wire::PinReceipt> GetReceipts() const;
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
-  [[nodiscard]] uint64_t epoch() const { return epoch_; }
+  [[nodiscard]] uint64_t round_id() const { return round_id_; }
 
  private:
-  struct Receipt {
-    uint64_t epoch = 0;
-    int64_t revision = 0;
-    TimePoint time;
+  struct PendingOpen {
+    uint64_t group_number = 0;
+    uint64_t round_id = 0;
   };
   using OpenBatcher = Batcher<wire::PinGroupT, PinnedVersion>;
   using ReleaseBatcher = Batcher<std::string, void>;
 
   Task<Status> OpenBatch(const OpenBatcher::Batch& batch);
+  void SettleOpen(const std::string& group_id);
   Task<Status> ReleaseBatch(const std::string& dataset, const ReleaseBatcher::Batch& batch);
-  // Repeats the exchange until the request and the reply have the same epoch.
+  // Repeats the exchange until the request and the reply have the same pin round.
   Task<Result<wire::HostPinsT>> ExchangePins();
+  // Releases the holders of the catalog's `group` that this session does not hold.
+  void ReleaseFormerHolders(const wire::PinGroupT& group);
 
   Clock& clock_;
   MetaChannel& service_;
   Options options_;
   std::string id_prefix_;  // Of the groups that this object creates.
   uint64_t group_count_ = 0;
-  uint64_t epoch_ = 0;
+  uint64_t round_id_ = 0;
   bool is_complete_ = false;
   std::map<std::string, wire::PinGroupT> groups_;
-  std::map<std::string, uint64_t> pending_epochs_;  // Of the opens in progress, by group id.
-  std::map<std::string, Receipt> receipts_;         // By group id.
+  std::map<std::string, PendingOpen> pending_opens_;  // By group id.
+  SettledGroups settled_groups_;
   OpenBatcher opens_;
   ReleaseBatcher releases_;
   TaskGroup tasks_;

@@ -83,6 +83,7 @@ Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
       co_await WithTimeout(clock, options_.connect_timeout,
                            runtime_.network().Connect(options_.address, options_.security));
   if (!stream) co_return std::unexpected(stream.error());
+  ++opened_connection_count_;
   co_return std::make_unique<HttpConnection>(
       clock, std::move(*stream), options_.idle_timeout,
       [this] { last_receive_time_ = runtime_.clock().Now(); });

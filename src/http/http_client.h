@@ -66,6 +66,7 @@ class HttpClient {
   [[nodiscard]] const HttpClientOptions& options() const { return options_; }
   // When a byte last arrived on any connection.
   [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] uint64_t opened_connection_count() const { return opened_connection_count_; }
 
  private:
   friend class HttpResponseStream;
@@ -79,6 +80,7 @@ class HttpClient {
   Runtime& runtime_;
   HttpClientOptions options_;
   TimePoint last_receive_time_;
+  uint64_t opened_connection_count_ = 0;
   std::vector<std::unique_ptr<HttpConnection>> idle_connections_;  // Oldest first.
   TaskGroup expiry_task_;
 };

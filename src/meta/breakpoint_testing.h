@@ -46,7 +46,7 @@ class Breakpoint {
   Signal resumed_;
 };
 
-class InterceptedCatalog final : public Catalog {
+class InterceptedCatalog final : public CatalogClient {
  public:
   InterceptedCatalog(Runtime& runtime, MemoryCatalogServer& server, Breakpoint& breakpoint)
       : catalog_(runtime, server), breakpoint_(breakpoint) {}
@@ -57,6 +57,9 @@ class InterceptedCatalog final : public Catalog {
   Task<Status> Compact(Revision revision) override { return catalog_.Compact(revision); }
   Task<Result<Revision>> CountUnloggedRevisions() override {
     return catalog_.CountUnloggedRevisions();
+  }
+  Task<ServerProcesses> ListServerProcesses() override {
+    return breakpoint_.Intercept(catalog_.ListServerProcesses());
   }
 
  private:

@@ -23,6 +23,10 @@ inline constexpr size_t kCatalogPageSize = 384;
 // Increases with each transaction that writes.
 using Revision = int64_t;
 
+// Numbers, from 1, the periods in which one client knows that etcd has lost no write. A new one
+// starts with each new etcd process, each election and each failed request.
+using Generation = uint64_t;
+
 struct CatalogEntry {
   std::string key;
   std::string value;
@@ -59,6 +63,7 @@ struct CatalogTransaction {
 struct CatalogReply {
   bool succeeded = false;
   Revision revision = 0;
+  Generation generation = 0;
   std::vector<std::vector<CatalogEntry>> reads;  // One per read if `succeeded`, sorted by key.
 
   // Returns the result of a single-key read, which has revision 0 if the key is absent.
@@ -74,6 +79,24 @@ class Catalog {
   // result is an error or has `succeeded` false, and callers read again to find out.
   virtual Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) = 0;
 
+  Task<Result<CatalogEntry>> ReadEntry(std::string key);
+
+  // Visits the keys below `prefix` in order and in pages. It is not a snapshot, but it visits
+  // every key that exists for the whole scan.
+  Task<Status> ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit);
+};
+
+struct ServerProcesses {
+  size_t member_count = 0;
+  // One for each member that has just served a linearizable read. A restart changes it.
+  std::vector<std::string> ids;
+
+  [[nodiscard]] bool IsMajority(size_t count) const { return 2 * count > member_count; }
+};
+
+// The connection to the cluster that stores a catalog.
+class CatalogClient : public Catalog {
+ public:
   // Discards the history before `revision`.
   virtual Task<Status> Compact(Revision revision) = 0;
 
@@ -81,11 +104,7 @@ class Catalog {
   // takes a log entry, so this increases only when the restore of a snapshot starts a new log.
   virtual Task<Result<Revision>> CountUnloggedRevisions() = 0;
 
-  Task<Result<CatalogEntry>> ReadEntry(std::string key);
-
-  // Visits the keys below `prefix` in order and in pages. It is not a snapshot, but it visits
-  // every key that exists for the whole scan.
-  Task<Status> ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit);
+  virtual Task<ServerProcesses> ListServerProcesses() = 0;
 };
 
 }  // namespace tidepool

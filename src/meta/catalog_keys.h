@@ -9,6 +9,7 @@ namespace tidepool {
 
 inline constexpr const char* kClusterKey = "tidepool/cluster";
 inline constexpr const char* kWatermarkKey = "tidepool/watermark";
+inline constexpr const char* kPinRoundKey = "tidepool/pin-round";
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
 
 // Each function returns the prefix of its keys if the last argument is omitted.

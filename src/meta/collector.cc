@@ -4,18 +4,19 @@
 #include <utility>
 
 #include "base/base64.h"
-#include "base/log.h"
+#include "control/protocol.h"
 #include "format/blob_name.h"
 #include "format/manifest_cursor.h"
 #include "meta/draft_service.h"
 #include "meta/process_pin_service.h"
-#include "meta/record_verification.h"
 #include "meta/source_records.h"
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kDeleteConcurrency = 16;
+constexpr Duration kHostReportTimeout = 3 * kHeartbeatInterval;
+constexpr Duration kHostReportPollInterval = 100ms;
 
 bool IsHeldByRecord(const DatasetState& state, uint64_t version) {
   const auto is_pin = [&](const NamedPinRecord& pin) {
@@ -28,19 +29,10 @@ bool IsHeldByRecord(const DatasetState& state, uint64_t version) {
          std::ranges::any_of(state.GetRecords<DraftRecord>(), is_child);
 }
 
-// Calls `update(transaction, record)` on each record in `ids` that is still in `expected_state`.
-template <typename Record, typename Update>
-Task<Status> UpdateEach(DatasetStore& datasets, const std::string& dataset,
-                        std::vector<std::string> ids, decltype(Record::state) expected_state,
-                        Update update) {
-  co_return co_await ForEachConcurrently(ids.size(), kMaxKeysPerTransaction, [&](size_t index) {
-    return datasets.UpdateRecords(
-        dataset, 1, [&, index](DatasetTransaction& transaction) -> Status {
-          const auto* record = transaction.state().FindRecord<Record>(ids[index]);
-          if (record != nullptr && record->state == expected_state) update(transaction, *record);
-          return {};
-        });
-  });
+// A scan of the process pins misses only pins that are created while it runs.
+bool WasPinnedSince(const DatasetState& snapshot, const VersionRecord& deleted_version) {
+  return deleted_version.late_pin_count !=
+         snapshot.FindVersion(deleted_version.number)->late_pin_count;
 }
 
 std::vector<std::string> GetIds(const std::set<uint64_t>& versions) {
@@ -83,7 +75,8 @@ Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mod
   if (!plan) co_return std::unexpected(plan.error());
   if (mode == CollectionMode::kBackground && plan->versions.empty() && plan->attempts.empty())
     co_return {};
-  if (Status status = co_await VerifyRecords(context_, state->name); !status) co_return status;
+  if (Status status = co_await context_.catalog.CompareWithSource(state->name); !status)
+    co_return status;
   if (mode != CollectionMode::kDryRun) plan = co_await CommitPlan(*plan);
   if (!plan) co_return std::unexpected(plan.error());
 
@@ -106,28 +99,48 @@ Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state) {
     if (version.state == VersionState::kDeleted && !IsHeldByRecord(*state, version.number))
       candidates.insert(version.number);
   }
-  const auto may_have_lost_pin = [&](uint64_t number) {
-    return rollbacks_.PredatesObservation(state->name, number);
-  };
-  if (std::ranges::any_of(candidates, may_have_lost_pin) && !co_await rollbacks_.WaitForReports()) {
-    LogInfo("collection waits for the heartbeats of listed hosts", {{"dataset", state->name}});
-    std::erase_if(candidates, may_have_lost_pin);
-  }
   if (candidates.empty()) co_return plan;
-
-  // A host restores its pins before it stops being awaited, so the reads are in the reverse order.
-  const Result<std::set<std::string>> awaited_hosts = co_await ReadAwaitedHosts(context_.catalog);
-  if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
-  if (!awaited_hosts->empty()) {
-    std::erase_if(candidates,
-                  [&](uint64_t number) { return state->FindVersion(number)->is_recovered; });
-  }
-  const Status status = co_await ScanPinGroups(
-      context_.catalog, state->name,
-      [&](const wire::PinGroupT& group) { candidates.erase(group.version); });
-  if (!status) co_return std::unexpected(status.error());
+  if (const Status status = co_await RemovePinnedVersions(*state, candidates); !status)
+    co_return std::unexpected(status.error());
   plan.versions.merge(candidates);
   co_return plan;
+}
+
+Task<Status> Collector::RemovePinnedVersions(const DatasetState& state,
+                                             std::set<uint64_t>& versions) {
+  while (true) {
+    const uint64_t round_id = restarts_.round_id();
+    // A host restores its pins before it stops being awaited, so the reads are in reverse order.
+    const Result<bool> have_hosts_reported = co_await WaitForHostReports();
+    if (!have_hosts_reported) co_return std::unexpected(have_hosts_reported.error());
+    const Status status = co_await ScanPinGroups(
+        context_.catalog, state.name,
+        [&](const wire::PinGroupT& group) { versions.erase(group.version); });
+    if (!status) co_return status;
+    const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(state.name);
+    if (!current) co_return std::unexpected(current.error());
+    std::erase_if(versions, [&](uint64_t number) {
+      const VersionRecord* version = (*current)->FindVersion(number);
+      return version == nullptr || WasPinnedSince(state, *version) ||
+             (version->is_recovered && !*have_hosts_reported);
+    });
+    if (versions.empty()) co_return {};
+    // Checked last, because a rollback at any time before it invalidates the reads above.
+    const Result<uint64_t> current_round_id = co_await restarts_.CheckProcesses();
+    if (!current_round_id || *current_round_id == round_id)
+      co_return DiscardValue(current_round_id);
+  }
+}
+
+Task<Result<bool>> Collector::WaitForHostReports() {
+  Clock& clock = context_.runtime.clock();
+  while (true) {
+    const Result<AwaitedHosts> hosts = co_await ReadAwaitedHosts(context_.catalog);
+    if (!hosts) co_return std::unexpected(hosts.error());
+    if (hosts->empty()) co_return true;
+    if (clock.Now() >= restarts_.round_start_time() + kHostReportTimeout) co_return false;
+    co_await clock.Sleep(kHostReportPollInterval);
+  }
 }
 
 Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const DraftRecord& draft) {
@@ -163,34 +176,37 @@ Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const Draf
 Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   const std::string& dataset = proposal.state->name;
   const auto abort_draft = [](DatasetTransaction& transaction, const DraftRecord& draft) {
-    AbortAttempt(transaction, draft, "aborted after draft_timeout without an upload");
+    if (draft.state == DraftState::kOpen)
+      AbortAttempt(transaction, draft, "aborted after draft_timeout without an upload");
   };
-  // The scan of the process pins missed only pins that were created after the proposal's snapshot.
   const auto start_collecting = [&](DatasetTransaction& transaction, const VersionRecord& version) {
-    if (version.late_pin_count == proposal.state->FindVersion(version.number)->late_pin_count) {
+    if (version.state == VersionState::kDeleted && !WasPinnedSince(*proposal.state, version)) {
       transaction.SetRecordState(version, VersionState::kCollecting);
     }
   };
-  Status status = co_await UpdateEach<DraftRecord>(
-      context_.datasets, dataset, GetIds(proposal.attempts), DraftState::kOpen, abort_draft);
+  DatasetStore& datasets = context_.datasets;
+  Status status = co_await datasets.UpdateEachRecord<DraftRecord>(
+      dataset, GetIds(proposal.attempts), abort_draft);
   if (status) {
-    status =
-        co_await UpdateEach<VersionRecord>(context_.datasets, dataset, GetIds(proposal.versions),
-                                           VersionState::kDeleted, start_collecting);
+    status = co_await datasets.UpdateEachRecord<VersionRecord>(dataset, GetIds(proposal.versions),
+                                                               start_collecting);
   }
   if (!status) co_return std::unexpected(status.error());
 
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
   if (!state) co_return std::unexpected(state.error());
   Plan plan(*state);
-  // Neither a recovery nor a restored snapshot may bring back a version whose blobs are gone.
-  const std::vector<std::string> ids = GetIds(plan.versions);
-  status = co_await ForEachConcurrently(ids.size(), kSourceRecordConcurrency, [&](size_t index) {
-    return context_.records.WriteVersion(dataset,
-                                         *plan.state->FindRecord<VersionRecord>(ids[index]));
-  });
+  // Neither a recovery nor a rollback may bring back a version or a draft whose blobs are gone.
+  std::vector<Task<Status>> writes;
+  for (const uint64_t number : plan.versions)
+    writes.push_back(context_.records.WriteVersion(dataset, *plan.state->FindVersion(number)));
+  for (const std::string& attempt : plan.attempts) {
+    writes.push_back(
+        context_.records.WriteDraft(dataset, *plan.state->FindRecord<DraftRecord>(attempt)));
+  }
+  status = co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
+                                        [&](size_t index) { return std::move(writes[index]); });
   if (status) status = co_await context_.records.RollForward(dataset);
-  if (status) status = co_await context_.catalog.AdvanceWatermark();
   co_return status.transform([&] { return std::move(plan); });
 }
 
@@ -239,7 +255,7 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, co
                                    CollectionMode mode, wire::CollectReplyT& report) {
   const std::string prefix = GetDatasetPrefix(plan.state->name);
   const std::string first_new_attempt =
-      FormatAttemptPrefix(context_.catalog.epoch().number, plan.state->head.attempt_count + 1);
+      FormatAttemptPrefix(context_.epoch().number, plan.state->head.attempt_count + 1);
   const auto is_retained = [&](const SourceObject& blob) {
     const std::string attempt =
         blob.key.substr(prefix.size(), blob.key.find('/', prefix.size()) - prefix.size());
@@ -263,18 +279,20 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, co
 
 Task<Status> Collector::FinishPlan(const Plan& plan) {
   const auto finish_version = [](DatasetTransaction& transaction, VersionRecord version) {
+    if (version.state != VersionState::kCollecting) return;
     version.manifest_root_base64.clear();
     transaction.SetRecordState(std::move(version), VersionState::kCollected);
   };
   const auto finish_draft = [](DatasetTransaction& transaction, const DraftRecord& draft) {
-    transaction.SetRecordState(draft, DraftState::kCollected);
+    if (draft.state == DraftState::kAborted)
+      transaction.SetRecordState(draft, DraftState::kCollected);
   };
   const std::string& dataset = plan.state->name;
-  const Status status = co_await UpdateEach<VersionRecord>(
-      context_.datasets, dataset, GetIds(plan.versions), VersionState::kCollecting, finish_version);
+  const Status status = co_await context_.datasets.UpdateEachRecord<VersionRecord>(
+      dataset, GetIds(plan.versions), finish_version);
   if (!status) co_return status;
-  co_return co_await UpdateEach<DraftRecord>(context_.datasets, dataset, GetIds(plan.attempts),
-                                             DraftState::kAborted, finish_draft);
+  co_return co_await context_.datasets.UpdateEachRecord<DraftRecord>(dataset, GetIds(plan.attempts),
+                                                                     finish_draft);
 }
 
 }  // namespace tidepool

@@ -20,7 +20,8 @@ namespace tidepool {
 class DatasetState {
  public:
   std::string name;
-  Revision revision = 0;  // 0 if the dataset does not exist.
+  Revision revision = 0;      // 0 if the dataset does not exist.
+  Generation generation = 0;  // In which `revision` was read. A rollback reuses revisions.
   DatasetHead head;
 
   // Returns the records of one type in the order of their ids.

@@ -7,9 +7,10 @@ namespace {
 
 constexpr size_t kKeyBatchConcurrency = 8;
 
-DatasetStatePtr MakeEmptyState(const std::string& dataset) {
+DatasetStatePtr MakeEmptyState(const std::string& dataset, Generation generation = 0) {
   auto state = std::make_shared<DatasetState>();
   state->name = dataset;
+  state->generation = generation;
   return state;
 }
 
@@ -39,9 +40,11 @@ Task<Result<std::vector<DatasetStatePtr>>> DatasetStore::ReadAllStates() {
     return {};
   });
   if (!status) co_return std::unexpected(status.error());
+  const Result<CatalogReply> current = co_await catalog_.Execute({});
+  if (!current) co_return std::unexpected(current.error());
   std::vector<DatasetStatePtr> states;
   for (const auto& [dataset, revision] : revisions) {
-    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision);
+    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision, current->generation);
     if (!state) co_return std::unexpected(state.error());
     states.push_back(std::move(*state));
   }
@@ -105,7 +108,7 @@ Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(const std::strin
     const Result<CatalogReply> reply = co_await catalog_.Execute(query);
     if (!reply) co_return std::unexpected(reply.error());
     const Revision revision = reply->GetEntry(0).revision;
-    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision);
+    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision, reply->generation);
     if (!state) co_return std::unexpected(state.error());
     // The keys and the records must be from one point in time.
     if ((*state)->revision != revision && query.reads.size() > 1) continue;
@@ -118,30 +121,33 @@ Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(const std::strin
 }
 
 Task<Result<DatasetStatePtr>> DatasetStore::RefreshState(const std::string& dataset,
-                                                         Revision revision) {
+                                                         Revision revision, Generation generation) {
   DatasetStatePtr base = GetCachedState(dataset);
-  while (base->revision < revision) {
+  if (base->generation < generation) base = MakeEmptyState(dataset, generation);
+  if (base->revision >= revision) co_return base;
+  while (true) {
     const Result<CatalogReply> reply = co_await catalog_.Execute(
         {.reads = {{.begin = GetDatasetHeadKey(dataset)},
                    MakePrefixRange(GetRecordKey(dataset), base->revision + 1)}});
     if (!reply) co_return std::unexpected(reply.error());
     const Result<DatasetHead> head = DecodeRecord<DatasetHead>(reply->GetEntry(0).value);
     if (!head) co_return std::unexpected(head.error());
-    if (base->revision != 0 && head->erase_count != base->head.erase_count) {
+    if (base->revision != 0 &&
+        (head->erase_count != base->head.erase_count || reply->generation != base->generation)) {
       base = MakeEmptyState(dataset);
       continue;
     }
     auto state = std::make_shared<DatasetState>(*base);
     state->revision = reply->GetEntry(0).revision;
+    state->generation = reply->generation;
     state->head = *head;
     for (const CatalogEntry& entry : reply->reads[1]) {
       if (const Status status = state->LoadRecord(entry); !status)
         co_return AddContext(status.error(), entry.key);
     }
-    base = std::move(state);
-    CacheState(base);
+    CacheState(state);
+    co_return state;
   }
-  co_return base;
 }
 
 DatasetStatePtr DatasetStore::GetCachedState(const std::string& dataset) const {
@@ -151,7 +157,10 @@ DatasetStatePtr DatasetStore::GetCachedState(const std::string& dataset) const {
 
 void DatasetStore::CacheState(DatasetStatePtr state) {
   DatasetStatePtr& cached = cache_[state->name];
-  if (!cached || cached->revision < state->revision) cached = std::move(state);
+  if (!cached || std::tie(cached->generation, cached->revision) <
+                     std::tie(state->generation, state->revision)) {
+    cached = std::move(state);
+  }
 }
 
 }  // namespace tidepool

@@ -34,6 +34,19 @@ class DatasetStore {
     return Submit(record_updates_, std::move(dataset), {}, write_count, std::move(operation));
   }
 
+  // Calls `update(transaction, record)` for each of the records `ids` that still exists. A call
+  // may write two keys.
+  template <typename Record, typename Update>
+  Task<Status> UpdateEachRecord(std::string dataset, std::vector<std::string> ids, Update update) {
+    co_return co_await ForEachConcurrently(ids.size(), kMaxKeysPerTransaction, [&](size_t index) {
+      return UpdateRecords(dataset, 2, [&, index](DatasetTransaction& transaction) -> Status {
+        const auto* record = transaction.state().FindRecord<Record>(ids[index]);
+        if (record != nullptr) update(transaction, *record);
+        return {};
+      });
+    });
+  }
+
   // For operations that read and write the separate `keys`. They leave the dataset's revision
   // unchanged, so their batches run concurrently without conflicts.
   template <typename Operation>
@@ -82,8 +95,9 @@ class DatasetStore {
   static size_t ApplyOperations(Entries batch, DatasetTransaction& transaction);
   // Returns false after a conflict.
   Task<Result<bool>> CommitTransaction(DatasetTransaction& transaction);
-  // Returns the state at `revision` or later.
-  Task<Result<DatasetStatePtr>> RefreshState(const std::string& dataset, Revision revision);
+  // Returns the state at `revision`, which was read in `generation`, or a later one.
+  Task<Result<DatasetStatePtr>> RefreshState(const std::string& dataset, Revision revision,
+                                             Generation generation);
   [[nodiscard]] DatasetStatePtr GetCachedState(const std::string& dataset) const;
   void CacheState(DatasetStatePtr state);
 

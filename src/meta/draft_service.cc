@@ -123,8 +123,8 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request)
         return encode(*shared);
       });
     }
-    std::string attempt = FormatAttemptPrefix(context_.catalog.epoch().number,
-                                              transaction.state().head.attempt_count + 1);
+    std::string attempt =
+        FormatAttemptPrefix(context_.epoch().number, transaction.state().head.attempt_count + 1);
     attempt += GenerateId(context_.runtime.random()).substr(attempt.size());
     return StartAttempt(transaction, request, std::move(attempt)).transform(encode);
   };

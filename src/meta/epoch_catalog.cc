@@ -11,7 +11,7 @@ namespace tidepool {
 namespace {
 
 // Returns the cluster record that follows `stored`, which is `stored` itself once it is ready.
-Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Catalog& catalog,
+Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, CatalogClient& catalog,
                                                  SourceStore& source, Random& random) {
   const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
   if (!cluster) co_return cluster;
@@ -47,7 +47,8 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
 
 }  // namespace
 
-Task<Result<EpochRecord>> MakeNextEpoch(Catalog& catalog, EpochRecord previous, Random& random) {
+Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
+                                        Random& random) {
   const Result<Revision> unlogged_count = co_await catalog.CountUnloggedRevisions();
   if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
   // Writes in progress lower the count, which must not make an earlier restore look like a new one.
@@ -56,7 +57,8 @@ Task<Result<EpochRecord>> MakeNextEpoch(Catalog& catalog, EpochRecord previous, 
   co_return EpochRecord{previous.cluster_id, previous.number + 1, GenerateId(random), baseline};
 }
 
-Task<Result<EpochRecord>> EstablishEpoch(Catalog& catalog, SourceStore& source, Random& random) {
+Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& source,
+                                         Random& random) {
   while (true) {
     const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
     if (!stored) co_return std::unexpected(stored.error());
@@ -74,7 +76,7 @@ Task<Result<EpochRecord>> EstablishEpoch(Catalog& catalog, SourceStore& source, 
   }
 }
 
-EpochCatalog::EpochCatalog(Catalog& catalog, SourceStore& source, ClusterRecord cluster)
+EpochCatalog::EpochCatalog(CatalogClient& catalog, SourceStore& source, ClusterRecord cluster)
     : catalog_(catalog),
       source_(source),
       cluster_(std::move(cluster)),
@@ -104,54 +106,15 @@ Task<Status> EpochCatalog::VerifyEpochIsCurrent() {
   co_return std::unexpected(successor.error());
 }
 
-Task<Status> EpochCatalog::VerifySource() {
-  const Result<Revision> unlogged_count = co_await CountUnloggedRevisions();
+Task<Status> EpochCatalog::VerifyEpoch() {
+  const Result<Revision> unlogged_count = co_await catalog_.CountUnloggedRevisions();
   if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
   if (*unlogged_count > epoch().unlogged_revision_count)
     co_return co_await MarkOutdated("etcd was restored from a snapshot");
   const Result<std::optional<EpochRecord>> current = co_await ReadCurrentEpoch(source_);
   if (!current) co_return std::unexpected(current.error());
   if (*current != epoch()) co_return EndEpoch();
-  const auto stored =
-      co_await ReadSourceRecord<WatermarkRecord>(source_, GetWatermarkPath(epoch()));
-  if (!stored && stored.error().code != ErrorCode::kNotFound)
-    co_return std::unexpected(stored.error());
-  const Result<Watermark> watermark = co_await ReadWatermark(stored ? stored->number : 0);
-  if (!watermark) co_return std::unexpected(watermark.error());
   co_return {};
-}
-
-Task<Result<EpochCatalog::Watermark>> EpochCatalog::ReadWatermark(uint64_t min_number) {
-  const Result<CatalogReply> reply = co_await Execute({.reads = {{.begin = kWatermarkKey}}});
-  if (!reply) co_return std::unexpected(reply.error());
-  const CatalogEntry entry = reply->GetEntry(0);
-  const Result<WatermarkRecord> record = DecodeRecord<WatermarkRecord>(entry.value);
-  if (!record) co_return std::unexpected(record.error());
-  if (record->number < min_number) {
-    co_return co_await MarkOutdated(
-        std::format("its watermark is {} and the source's is {}", record->number, min_number));
-  }
-  co_return Watermark{record->number, entry.revision, entry.revision == reply->revision};
-}
-
-Task<Status> EpochCatalog::AdvanceWatermark() {
-  const Permit lock = co_await watermark_lock_.Acquire();
-  Result<Watermark> watermark = co_await ReadWatermark(source_watermark_);
-  if (!watermark) co_return std::unexpected(watermark.error());
-  if (!watermark->is_latest_write) {
-    // If the condition fails, another node has advanced it.
-    const Result<CatalogReply> reply = co_await Execute(
-        {.conditions = {{kWatermarkKey, watermark->revision}},
-         .puts = {{kWatermarkKey, EncodeRecord(WatermarkRecord{watermark->number + 1})}}});
-    if (!reply) co_return std::unexpected(reply.error());
-    watermark = co_await ReadWatermark(watermark->number + 1);
-    if (!watermark) co_return std::unexpected(watermark.error());
-  }
-  if (watermark->number == source_watermark_) co_return {};
-  const Status status = co_await WriteSourceRecord(source_, GetWatermarkPath(epoch()),
-                                                   WatermarkRecord{watermark->number});
-  if (status) source_watermark_ = watermark->number;
-  co_return status;
 }
 
 Task<std::unexpected<Error>> EpochCatalog::MarkOutdated(std::string evidence) {

@@ -6,12 +6,10 @@
 
 #include "base/log.h"
 #include "control/protocol.h"
-#include "meta/record_verification.h"
 
 namespace tidepool {
 namespace {
 
-constexpr Duration kOutagePollInterval = 20ms;
 constexpr Duration kWatermarkInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kCompactionInterval = 1min;
@@ -24,42 +22,34 @@ bool HasPendingChanges(const DatasetState& state) {
 
 template <typename Record>
 Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) {
-  std::vector<const Record*> expired;
-  for (const Record& record : state.GetRecords<Record>()) {
-    if (record.IsTombstone()) expired.push_back(&record);
-  }
-  co_return co_await ForEachConcurrently(expired.size(), kMaxKeysPerTransaction, [&](size_t index) {
-    return datasets.UpdateRecords(
-        state.name, 2, [record = expired[index]](DatasetTransaction& transaction) -> Status {
-          if (transaction.state().FindRecord<Record>(record->GetId()) == nullptr) return {};
-          transaction.EraseRecord(*record);
-          if constexpr (std::is_same_v<Record, DraftRecord>)
-            transaction.DeletePrefix(GetWriterKey(record->attempt));
-          return {};
-        });
-  });
+  auto ids = state.GetRecords<Record>() | std::views::filter(&Record::IsTombstone) |
+             std::views::transform(&Record::GetId) | std::ranges::to<std::vector>();
+  return datasets.UpdateEachRecord<Record>(
+      state.name, std::move(ids), [](DatasetTransaction& transaction, const Record& record) {
+        if constexpr (std::is_same_v<Record, DraftRecord>)
+          transaction.DeletePrefix(GetWriterKey(record.attempt));
+        transaction.EraseRecord(record);
+      });
 }
 
 }  // namespace
 
-EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog& catalog,
+EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, CatalogClient& etcd,
                              SourceStore& source, EpochRecord epoch)
     : context{.runtime = runtime,
               .config = config,
               .source = source,
-              .catalog = {catalog, source, {ClusterState::kReady, std::move(epoch)}}} {}
+              .etcd = etcd,
+              .epoch_catalog = {etcd, source, {ClusterState::kReady, std::move(epoch)}}} {}
 
 Task<Status> EpochServices::Start() {
-  Status status = co_await rollbacks.ObserveRevision();
-  if (status) status = co_await VerifyRecords(context, {});
+  Status status = co_await restarts.CheckNewGeneration();
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   tasks_.Spawn(membership.MaintainList());
-  tasks_.Spawn(ObserveOutages());
+  tasks_.Spawn(restarts.FollowProcesses());
   tasks_.Spawn(
-      RunPeriodically("verification", kWatermarkInterval, [this] { return VerifyAfterOutage(); }));
-  tasks_.Spawn(RunPeriodically("watermark", kWatermarkInterval,
-                               [this] { return context.catalog.AdvanceWatermark(); }));
+      RunPeriodically("watermark", kWatermarkInterval, [this] { return watermark_.Advance(); }));
   tasks_.Spawn(
       RunPeriodically("roll-forward", kRollForwardInterval, [this] { return RollForwardAll(); }));
   tasks_.Spawn(RunPeriodically("tombstone expiry", kTombstoneLifetime,
@@ -73,10 +63,7 @@ Task<Status> EpochServices::Start() {
   co_return {};
 }
 
-Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat,
-                                                                   const PeerIdentity& peer) {
-  if (const Status checked = co_await rollbacks.CheckReceipts(heartbeat.receipts, peer); !checked)
-    co_return std::unexpected(checked.error());
+Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat) {
   const Result<Member> member =
       Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
@@ -84,7 +71,7 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
     co_return std::unexpected(status.error());
   if (member->role == NodeRole::kHost) hosts.RecordHostInBackground(member->name);
   const uint64_t list_number = co_await membership.WaitForChange(heartbeat.member_list_number);
-  co_return wire::HeartbeatReplyT{.epoch = context.catalog.epoch().number,
+  co_return wire::HeartbeatReplyT{.round_id = restarts.round_id(),
                                   .member_list_number = list_number};
 }
 
@@ -99,22 +86,6 @@ Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
       LogWarning("background task failed", {{"task", name}, {"error", status.error().message}});
     was_failing = !status;
   }
-}
-
-Task<> EpochServices::ObserveOutages() {
-  while (true) {
-    co_await membership.catalog_interrupted().Wait();
-    if (co_await rollbacks.ObserveRevision()) needs_verification_.Set();
-    co_await context.runtime.clock().Sleep(kOutagePollInterval);
-  }
-}
-
-Task<Status> EpochServices::VerifyAfterOutage() {
-  co_await needs_verification_.Wait();
-  needs_verification_.Reset();
-  const Status status = co_await VerifyRecords(context, {});
-  if (!status) needs_verification_.Set();
-  co_return status;
 }
 
 Task<Status> EpochServices::RollForwardAll() {
@@ -155,9 +126,9 @@ Task<Status> EpochServices::CollectInBackground() {
 // Only a paged read needs history, so one interval of it is kept.
 Task<Status> EpochServices::CompactCatalog() {
   const Revision revision =
-      std::exchange(next_compaction_revision_, context.catalog.latest_revision());
+      std::exchange(next_compaction_revision_, context.epoch_catalog.latest_revision());
   if (revision == compacted_revision_) co_return {};
-  const Status status = co_await context.catalog.Compact(revision);
+  const Status status = co_await context.etcd.Compact(revision);
   if (status) compacted_revision_ = revision;
   co_return status;
 }

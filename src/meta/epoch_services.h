@@ -8,6 +8,7 @@
 #include "meta/named_pin_service.h"
 #include "meta/process_pin_service.h"
 #include "meta/version_service.h"
+#include "meta/watermark.h"
 
 namespace tidepool {
 
@@ -18,41 +19,37 @@ inline constexpr Duration kTombstoneLifetime = 10min;
 // whole object, so no cache outlives the catalog that it was read from.
 class EpochServices {
  public:
-  EpochServices(Runtime& runtime, const MetaConfig& config, Catalog& catalog, SourceStore& source,
-                EpochRecord epoch);
+  EpochServices(Runtime& runtime, const MetaConfig& config, CatalogClient& etcd,
+                SourceStore& source, EpochRecord epoch);
 
   // Verifies the catalog against the source, loads the caches and starts the background work.
   Task<Status> Start();
 
-  Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat,
-                                                      const PeerIdentity& peer);
+  Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
 
   ServiceContext context;
   Membership membership{context};
   HostRegistry hosts{context};
-  RollbackDetector rollbacks{context, membership};
+  RestartMonitor restarts{context};
   DraftService drafts{context};
   VersionService versions{context};
-  ProcessPinService process_pins{context, hosts, rollbacks};
+  ProcessPinService process_pins{context, hosts, restarts};
   NamedPinService named_pins{context, membership};
-  Collector collector{context, rollbacks};
+  Collector collector{context, restarts};
 
  private:
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
-  // An outage of the catalog may have been the restore of a snapshot.
-  Task<> ObserveOutages();
-  Task<Status> VerifyAfterOutage();
   Task<Status> RollForwardAll();
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
   Task<Status> EraseOldTombstones();
   Task<Status> CollectInBackground();
   Task<Status> CompactCatalog();
 
+  Watermark watermark_{context.catalog, context.epoch_catalog, context.source};
   std::vector<DatasetStatePtr> previous_states_;
   Revision compacted_revision_ = 0;
   Revision next_compaction_revision_ = 0;
-  Event needs_verification_;
   TaskGroup tasks_;
 };
 

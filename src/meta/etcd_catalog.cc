@@ -2,17 +2,14 @@
 
 #include <algorithm>
 #include <deque>
-#include <nlohmann/json.hpp>
 #include <ranges>
 #include <utility>
 
-#include "base/base64.h"
-#include "http/http_client.h"
+#include "meta/etcd_member.h"
+#include "meta/etcd_messages.h"
 
 namespace tidepool {
 namespace {
-
-using Json = nlohmann::json;
 
 // etcd holds a request that it forwarded to a dead leader for 7 s, so attempts time out sooner.
 // The timeout follows the observed latency, which lets a slow cluster make progress.
@@ -20,93 +17,20 @@ constexpr Duration kMinAttemptTimeout = 400ms;
 constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr Duration kRetryTimeout = 5s;
 constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kProbeTimeout = 1s;
+constexpr const char* kTransactionPath = "/v3/kv/txn";
 
-// Requests hold only numbers and base64, which need no escaping, so they are formatted directly.
-std::string EncodeRange(const KeyRange& range) {
-  std::string fields = std::format(R"("key":"{}")", EncodeBase64(range.begin));
-  if (!range.end.empty()) fields += std::format(R"(,"range_end":"{}")", EncodeBase64(range.end));
-  return fields;
+HttpRequest MakePost(std::string path, std::string body) {
+  return {
+      .method = "POST", .target = std::move(path), .body = {Buffer::FromString(std::move(body))}};
 }
 
-// A `revision` of 0 is the current one.
-std::string EncodeRead(const KeyRange& range, Revision revision) {
-  std::string fields = EncodeRange(range);
-  if (!range.end.empty()) {
-    fields += std::format(R"(,"limit":{},"min_mod_revision":{},"revision":{})",
-                          range.limit == 0 ? kCatalogPageSize : range.limit, range.min_revision,
-                          revision);
-  }
-  return std::format(R"({{"request_range":{{{}}}}})", fields);
-}
-
-std::string EncodeCondition(const CatalogCondition& condition) {
-  const std::string key = EncodeBase64(condition.key);
-  if (condition.value) {
-    return std::format(R"({{"key":"{}","target":"VALUE","value":"{}"}})", key,
-                       EncodeBase64(*condition.value));
-  }
-  return std::format(R"({{"key":"{}","target":"MOD","mod_revision":{}}})", key, condition.revision);
-}
-
-std::string EncodeTransaction(const CatalogTransaction& transaction, Revision read_revision) {
-  std::vector<std::string> operations;
-  for (const KeyRange& range : transaction.reads) {
-    operations.push_back(EncodeRead(range, read_revision));
-  }
-  for (const CatalogEntry& put : transaction.puts) {
-    operations.push_back(std::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})",
-                                     EncodeBase64(put.key), EncodeBase64(put.value)));
-  }
-  for (const KeyRange& range : transaction.deletes) {
-    operations.push_back(std::format(R"({{"request_delete_range":{{{}}}}})", EncodeRange(range)));
-  }
-  // etcd answers a transaction without operations from the member's local, possibly stale, state.
-  if (operations.empty()) operations.push_back(EncodeRead({.begin = "/"}, 0));
-  return std::format(R"({{"compare":{::s},"success":{::s}}})",
-                     transaction.conditions | std::views::transform(EncodeCondition), operations);
-}
-
-// The gateway omits fields that have default values, and encodes 64-bit integers as strings.
-std::vector<CatalogEntry> DecodeEntries(const Json& range) {
-  std::vector<CatalogEntry> entries;
-  if (!range.contains("kvs")) return entries;
-  for (const Json& entry : range["kvs"]) {
-    entries.emplace_back(DecodeBase64(entry.value("key", "")),
-                         DecodeBase64(entry.value("value", "")),
-                         std::stoll(entry.value("mod_revision", "")));
-  }
-  return entries;
-}
-
-Result<CatalogReply> DecodeTransactionReply(const std::string& body, size_t read_count) try {
-  const Json json = Json::parse(body);
-  CatalogReply reply{.succeeded = json.value("succeeded", false),
-                     .revision = std::stoll(json.at("header").value("revision", ""))};
-  for (size_t index = 0; reply.succeeded && index < read_count; ++index) {
-    reply.reads.push_back(DecodeEntries(json.at("responses").at(index).at("response_range")));
-  }
-  return reply;
-} catch (const std::exception& error) {
-  return MakeError(ErrorCode::kUnavailable, "malformed reply from etcd: {}", error.what());
-}
-
-Result<Revision> DecodeUnloggedRevisions(const std::string& body) try {
-  const Json status = Json::parse(body);
-  return std::max<Revision>(0, std::stoll(status.at("header").value("revision", "")) -
-                                   std::stoll(status.value("raftIndex", "")));
-} catch (const std::exception& error) {
-  return MakeError(ErrorCode::kUnavailable, "malformed status from etcd: {}", error.what());
-}
-
-class EtcdCatalog final : public Catalog {
+class EtcdCatalog final : public CatalogClient {
  public:
   EtcdCatalog(Runtime& runtime, const std::vector<Address>& endpoints, const Security& security)
       : clock_(runtime.clock()) {
-    for (const Address& address : endpoints) {
-      clients_.emplace_back(
-          runtime, HttpClientOptions{
-                       .address = address, .security = security, .max_body_size = size_t{1} << 30});
-    }
+    for (const Address& address : endpoints)
+      members_.emplace_back(runtime, address, security, [this] { ++generation_; });
   }
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override {
@@ -116,12 +40,13 @@ class EtcdCatalog final : public Catalog {
       const Status status = co_await ReadRemainingPages(range, reply->revision, entries);
       if (!status) co_return std::unexpected(status.error());
     }
+    reply->generation = generation_;
     co_return reply;
   }
 
   Task<Status> Compact(Revision revision) override {
-    const Json request = {{"revision", revision}};
-    const Result<std::string> body = co_await PostWithRetries("/v3/kv/compaction", request.dump());
+    const Result<std::string> body = co_await PostWithRetries(
+        "/v3/kv/compaction", std::format(R"({{"revision":{}}})", revision));
     if (body || body.error().message.contains("has been compacted")) co_return {};
     co_return std::unexpected(body.error());
   }
@@ -133,13 +58,31 @@ class EtcdCatalog final : public Catalog {
     co_return body.and_then(DecodeUnloggedRevisions);
   }
 
+  Task<ServerProcesses> ListServerProcesses() override {
+    const HttpRequest read = MakePost(kTransactionPath, EncodeTransaction({}, 0));
+    ServerProcesses processes{.member_count = members_.size()};
+    TaskGroup probes;
+    for (EtcdMember& member : members_) {
+      probes.Spawn([&]() -> Task<> {
+        if (co_await WithTimeout(clock_, kProbeTimeout + attempt_timeout_, member.Send(read)))
+          processes.ids.push_back(member.process_id());
+      });
+    }
+    co_await probes.Join();
+    co_return processes;
+  }
+
  private:
   Task<Result<CatalogReply>> PostTransaction(const CatalogTransaction& transaction,
                                              Revision read_revision) {
     const Result<std::string> body =
-        co_await PostWithRetries("/v3/kv/txn", EncodeTransaction(transaction, read_revision));
+        co_await PostWithRetries(kTransactionPath, EncodeTransaction(transaction, read_revision));
     if (!body) co_return std::unexpected(body.error());
-    co_return DecodeTransactionReply(*body, transaction.reads.size());
+    Result<EtcdReply> reply = DecodeTransactionReply(*body, transaction.reads.size());
+    if (!reply) co_return std::unexpected(reply.error());
+    // The member that answers may have kept running while the others restarted.
+    if (std::exchange(raft_term_, reply->raft_term) != reply->raft_term) ++generation_;
+    co_return std::move(reply->content);
   }
 
   // Reading at the first page's `revision` keeps the result atomic.
@@ -157,51 +100,44 @@ class EtcdCatalog final : public Catalog {
   }
 
   Task<Result<std::string>> PostWithRetries(std::string path, std::string body) {
-    const HttpRequest request{
-        .method = "POST", .target = std::move(path), .body = {Buffer::FromString(std::move(body))}};
+    const HttpRequest request = MakePost(std::move(path), std::move(body));
     const TimePoint deadline = clock_.Now() + kRetryTimeout;
     Duration timeout = attempt_timeout_;
     while (true) {
-      const size_t index = client_index_;
+      const size_t index = member_index_;
       const TimePoint start = clock_.Now();
-      Result<std::string> reply = co_await PostOnce(clients_[index], request, timeout);
+      Result<std::string> reply =
+          co_await WithTimeout(clock_, timeout, members_[index].Send(request));
       if (reply) {
         attempt_timeout_ =
             std::clamp(3 * (clock_.Now() - start), kMinAttemptTimeout, kMaxAttemptTimeout);
         co_return reply;
       }
+      ++generation_;
       if (reply.error().code == ErrorCode::kDeadlineExceeded) {
         attempt_timeout_ = timeout = std::min(timeout * 3 / 2, kMaxAttemptTimeout);
       }
-      if (client_index_ == index) client_index_ = (index + 1) % clients_.size();
+      if (member_index_ == index) member_index_ = (index + 1) % members_.size();
       if (!reply.error().IsRetryable() || clock_.Now() >= deadline) {
         // Always retryable for the caller, because an earlier attempt may have been applied.
-        co_return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}",
-                            clients_[index].options().address, reply.error().message);
+        co_return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}", members_[index].address(),
+                            reply.error().message);
       }
       co_await clock_.Sleep(kRetryDelay);
     }
   }
 
-  Task<Result<std::string>> PostOnce(HttpClient& client, const HttpRequest& request,
-                                     Duration timeout) {
-    Result<HttpResponse> response = co_await WithTimeout(clock_, timeout, client.Send(request));
-    if (!response) co_return std::unexpected(response.error());
-    if (response->status == 200) co_return std::move(response->body);
-    co_return MakeError(
-        response->status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
-        "HTTP status {}: {:.300}", response->status, response->body);
-  }
-
   Clock& clock_;
-  std::deque<HttpClient> clients_;
-  size_t client_index_ = 0;
+  Generation generation_ = 1;
+  uint64_t raft_term_ = 0;
+  std::deque<EtcdMember> members_;
+  size_t member_index_ = 0;
   Duration attempt_timeout_ = kMinAttemptTimeout;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Catalog>> OpenEtcdCatalog(Runtime& runtime, const EtcdConfig& config) {
+Result<std::unique_ptr<CatalogClient>> OpenEtcdCatalog(Runtime& runtime, const EtcdConfig& config) {
   if (config.endpoints.empty())
     return MakeError(ErrorCode::kInvalidArgument, "etcd.endpoints is empty");
   const Result<Security> security = LoadSecurity(config.security);

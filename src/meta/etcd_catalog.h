@@ -16,6 +16,6 @@ struct EtcdConfig {
 
 // Returns a client of etcd's JSON gateway that fails over between `config.endpoints`. It connects
 // on first use.
-Result<std::unique_ptr<Catalog>> OpenEtcdCatalog(Runtime& runtime, const EtcdConfig& config);
+Result<std::unique_ptr<CatalogClient>> OpenEtcdCatalog(Runtime& runtime, const EtcdConfig& config);
 
 }  // namespace tidepool

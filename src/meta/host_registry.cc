@@ -28,11 +28,11 @@ Task<Result<std::set<std::string>>> ReadKnownHosts(SourceStore& source, const Ep
   co_return status.transform([&] { return std::move(hosts); });
 }
 
-Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog) {
-  std::set<std::string> hosts;
+Task<Result<AwaitedHosts>> ReadAwaitedHosts(Catalog& catalog) {
+  AwaitedHosts hosts;
   const Status status =
       co_await catalog.ScanPrefix(GetAwaitedHostKey(), [&](CatalogEntry& entry) -> Status {
-        hosts.insert(std::move(entry.value));
+        hosts.emplace(std::move(entry.value), entry.revision);
         return {};
       });
   co_return status.transform([&] { return std::move(hosts); });
@@ -78,8 +78,8 @@ Task<Status> HostRegistry::WriteBatch(const HostBatcher::Batch& batch) {
   if (hosts.empty()) co_return {};
   const std::string id = GenerateId(context_.runtime.random());
   const HostListRecord record{{std::from_range, hosts}};
-  const Status status = co_await WriteSourceRecord(
-      context_.source, GetHostListPath(context_.catalog.epoch(), id), record);
+  const Status status =
+      co_await WriteSourceRecord(context_.source, GetHostListPath(context_.epoch(), id), record);
   if (!status) co_return AddContext(status.error(), "cannot record a new host in the source");
   const Result<CatalogReply> reply = co_await context_.catalog.Execute(
       {.puts = {{kRecordedHostsPrefix + id, EncodeRecord(record)}}});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -11,18 +12,20 @@ namespace tidepool {
 // The name of the host list in which a recovery stores the hosts that it waits for.
 inline constexpr std::string_view kAwaitedHostsBatch = "awaited";
 
-// Returns who reports `group` after a recovery: its node, or "direct:HOST" for the clients of a
+// Returns who reports `group` in a new pin round: its node, or "direct:HOST" for the clients of a
 // machine that open without a node. Those are not enumerable, so only an operator releases them.
 std::string GetReportingHost(const wire::PinGroupT& group);
 
 // Returns the hosts that may have held a process pin during `epoch`.
 Task<Result<std::set<std::string>>> ReadKnownHosts(SourceStore& source, const EpochRecord& epoch);
 
-// Returns the hosts that have not reported their pins since the latest recovery.
-Task<Result<std::set<std::string>>> ReadAwaitedHosts(Catalog& catalog);
+// The hosts that have not reported their pins in the current pin round, each with the revision
+// since which it is awaited.
+using AwaitedHosts = std::map<std::string, Revision>;
+Task<Result<AwaitedHosts>> ReadAwaitedHosts(Catalog& catalog);
 
 // Process pins are too frequent to copy to the source. This records their hosts instead, once per
-// epoch, so that a recovery knows whose pins it may have lost.
+// epoch, so that a new pin round knows whose pins may be lost.
 class HostRegistry {
  public:
   explicit HostRegistry(ServiceContext& context);

@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kMinUpdateInterval = 200ms;
 constexpr Duration kMaxUpdateInterval = 1s;
 constexpr Duration kUpdateIntervalPerMember = 250us;
-constexpr Duration kMinOutageDuration = 1s;
 constexpr int kMaxContradictionCount = 8;
 constexpr size_t kMaxCachedUpdateCount = 64;
 constexpr size_t kMaxAddressCount = 256;
@@ -50,13 +49,11 @@ MemberHead MakeInitialMemberHead(uint64_t epoch_number) {
 }
 
 Task<Status> Membership::Refresh() {
-  const TimePoint start = context_.runtime.clock().Now();
-  const Result<CatalogEntry> entry = co_await context_.catalog.ReadEntry(kMemberHeadKey);
+  const Result<CatalogEntry> entry = co_await context_.epoch_catalog.ReadEntry(kMemberHeadKey);
   if (entry) last_refresh_time_ = context_.runtime.clock().Now();
-  if (!entry || last_refresh_time_ - start > kMinOutageDuration) catalog_interrupted_.Set();
   if (!entry || entry->revision == head_revision_) co_return DiscardValue(entry);
   for (Revision base_revision = head_revision_;; base_revision = 0) {
-    const Result<CatalogReply> reply = co_await context_.catalog.Execute(
+    const Result<CatalogReply> reply = co_await context_.epoch_catalog.Execute(
         {.reads = {{.begin = kMemberHeadKey}, MakePrefixRange(GetMemberKey(), base_revision + 1)}});
     if (!reply) co_return std::unexpected(reply.error());
     const Result<MemberHead> head = DecodeRecord<MemberHead>(reply->GetEntry(0).value);
@@ -159,7 +156,8 @@ Task<Result<bool>> Membership::WriteChanges() {
   }
   if (change_count == 0) co_return false;
   transaction.puts.push_back({kMemberHeadKey, EncodeRecord(head)});
-  const Result<CatalogReply> reply = co_await context_.catalog.Execute(std::move(transaction));
+  const Result<CatalogReply> reply =
+      co_await context_.epoch_catalog.Execute(std::move(transaction));
   if (!reply) co_return std::unexpected(reply.error());
   if (reply->succeeded)
     LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});
@@ -176,7 +174,6 @@ Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT&
   Node& node = nodes_[member.name];
   node.unlisted_report = member == node.listed.member ? std::nullopt : std::optional(member);
   node.heartbeat = heartbeat;
-  node.received_at = context_.runtime.clock().Now();
   node.heartbeat_time = node.evidence_time = last_heartbeat_time_ = observed_time_;
   node.contradiction_count = 0;
   heartbeat_times_by_boot_id_[heartbeat.boot_id] = observed_time_;
@@ -191,8 +188,8 @@ Task<uint64_t> Membership::WaitForChange(uint64_t number) {
 }
 
 Buffer Membership::GetSerializedUpdate(const wire::MemberRequestT& request) {
-  const bool has_base = request.cluster_id == context_.catalog.epoch().cluster_id &&
-                        request.number >= min_base_number_;
+  const bool has_base =
+      request.cluster_id == context_.epoch().cluster_id && request.number >= min_base_number_;
   const uint64_t base_number = has_base ? std::min(request.number, head_.number) : 0;
   if (updates_by_base_.size() > kMaxCachedUpdateCount) updates_by_base_.clear();
   Buffer& update = updates_by_base_[base_number];
@@ -201,7 +198,7 @@ Buffer Membership::GetSerializedUpdate(const wire::MemberRequestT& request) {
 }
 
 wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
-  wire::MemberUpdateT update{.cluster_id = context_.catalog.epoch().cluster_id,
+  wire::MemberUpdateT update{.cluster_id = context_.epoch().cluster_id,
                              .number = head_.number,
                              .base_number = base_number};
   for (const Node& node : nodes_ | std::views::values) {
@@ -235,13 +232,6 @@ bool Membership::IsStale(const wire::PinGroupT& group) const {
   const auto node = nodes_.find(group.host);
   return node == nodes_.end() || node->second.heartbeat.boot_id != boot_id ||
          !IsRecent(node->second.heartbeat_time.value_or(Duration::zero()));
-}
-
-bool Membership::HaveAllHostsReportedSince(TimePoint time) const {
-  return std::ranges::none_of(nodes_ | std::views::values, [&](const Node& node) {
-    const Member& member = node.listed.member;
-    return IsListed(member) && member.role == NodeRole::kHost && node.received_at < time;
-  });
 }
 
 size_t Membership::CountMembers(bool is_available) const {

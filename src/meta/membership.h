@@ -15,7 +15,8 @@ MemberHead MakeInitialMemberHead(uint64_t epoch_number);
 
 // Turns heartbeats into the numbered member list. Heartbeats stay in memory: the catalog is written
 // only when a member joins, changes, becomes unavailable or is removed. Nodes send heartbeats to
-// every metadata node, and each of those may write the list.
+// every metadata node, and each of those may write the list. An outdated list is harmless, so it
+// does not wait for the catalog to be verified.
 class Membership {
  public:
   explicit Membership(ServiceContext& context) : context_(context) {}
@@ -34,12 +35,9 @@ class Membership {
   [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
-  [[nodiscard]] bool HaveAllHostsReportedSince(TimePoint time) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
   // When the catalog last answered. It is asked at least once a second.
   [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }
-  // Set when one of those reads fails or takes as long as a restart of etcd.
-  Event& catalog_interrupted() { return catalog_interrupted_; }
 
  private:
   struct Node {
@@ -47,7 +45,6 @@ class Membership {
     MemberRecord listed;
     std::optional<Member> unlisted_report;
     wire::HeartbeatT heartbeat;
-    TimePoint received_at;
     // These two are values of `observed_time_`.
     std::optional<Duration> heartbeat_time;
     Duration evidence_time{};  // Of the last heartbeat, here or as reported in the catalog.
@@ -78,7 +75,6 @@ class Membership {
   Duration observed_time_{};
   Duration last_heartbeat_time_{};
   Signal list_changed_;
-  Event catalog_interrupted_;
 };
 
 }  // namespace tidepool

@@ -64,6 +64,7 @@ Task<Status> MemoryCatalog::TransmitMessage(double loss_probability) {
   std::uniform_int_distribution<Duration::rep> delay(0, server_.max_delay.count());
   co_await runtime_.clock().Sleep(Duration(delay(runtime_.random())));
   if (std::bernoulli_distribution(loss_probability)(runtime_.random())) {
+    ++failure_count_;
     co_return MakeError(ErrorCode::kUnavailable, "injected catalog failure");
   }
   co_return {};
@@ -73,9 +74,22 @@ Task<Result<CatalogReply>> MemoryCatalog::Execute(CatalogTransaction transaction
   Status status = co_await TransmitMessage(server_.request_loss_probability);
   if (!status) co_return std::unexpected(status.error());
   Result<CatalogReply> reply = server_.data.Apply(transaction);
+  if (reply) {
+    reply->generation =
+        std::ranges::fold_left(server_.restart_counts, 1 + failure_count_, std::plus());
+  }
   status = co_await TransmitMessage(server_.reply_loss_probability);
   if (!status) co_return std::unexpected(status.error());
   co_return reply;
+}
+
+Task<ServerProcesses> MemoryCatalog::ListServerProcesses() {
+  ServerProcesses processes{.member_count = server_.restart_counts.size()};
+  for (size_t index = 0; index < processes.member_count; ++index) {
+    if (co_await TransmitMessage(server_.request_loss_probability))
+      processes.ids.push_back(std::format("{}/{}", index, server_.restart_counts[index]));
+  }
+  co_return processes;
 }
 
 Task<Status> MemoryCatalog::Compact(Revision revision) {

@@ -1,7 +1,7 @@
 // The catalog of simulations and tests.
 #pragma once
 
-#include <functional>
+#include <array>
 #include <map>
 #include <string>
 #include <utility>
@@ -11,7 +11,7 @@
 
 namespace tidepool {
 
-// The content of a catalog. A copy is a snapshot. Assigning one loses writes without a trace.
+// The content of a catalog. A copy is a snapshot.
 struct CatalogData {
   Revision revision = 1;
   Revision compacted_revision = 0;
@@ -19,10 +19,7 @@ struct CatalogData {
   std::map<std::string, CatalogEntry> entries;
 
   // Stands for `etcdctl snapshot restore`.
-  void RestoreSnapshot(const CatalogData& snapshot) {
-    *this = snapshot;
-    restored_revision = revision;
-  }
+  void StartNewLog() { restored_revision = revision; }
 
   // Refuses transactions that exceed etcd's default limits.
   Result<CatalogReply> Apply(const CatalogTransaction& transaction);
@@ -30,7 +27,14 @@ struct CatalogData {
 
 // Stands for an etcd cluster. Its fields may be changed at any time.
 struct MemoryCatalogServer {
+  // Restarts every member, without an outage, on disks that hold `content`.
+  void Restart(CatalogData content) {
+    data = std::move(content);
+    for (size_t& count : restart_counts) ++count;
+  }
+
   CatalogData data;
+  std::array<size_t, 3> restart_counts{};  // Of each member.
   // Requests and replies are each delayed by a uniformly distributed time up to this.
   Duration max_delay = 1ms;
   double request_loss_probability = 0;
@@ -38,7 +42,7 @@ struct MemoryCatalogServer {
 };
 
 // One process's connection to `server`, which must outlive it.
-class MemoryCatalog final : public Catalog {
+class MemoryCatalog final : public CatalogClient {
  public:
   MemoryCatalog(Runtime& runtime, MemoryCatalogServer& server)
       : runtime_(runtime), server_(server) {}
@@ -48,12 +52,14 @@ class MemoryCatalog final : public Catalog {
   Task<Result<Revision>> CountUnloggedRevisions() override {
     co_return server_.data.restored_revision;
   }
+  Task<ServerProcesses> ListServerProcesses() override;
 
  private:
   Task<Status> TransmitMessage(double loss_probability);
 
   Runtime& runtime_;
   MemoryCatalogServer& server_;
+  size_t failure_count_ = 0;
 };
 
 }  // namespace tidepool

@@ -145,11 +145,12 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     status.needs_recovery = true;
     co_return status;
   }
-  const Result<std::set<std::string>> awaited_hosts =
-      co_await ReadAwaitedHosts(services->context.catalog);
+  // The status is needed most while etcd members are down, which can fail this check.
+  std::ignore = co_await services->restarts.CheckNewGeneration();
+  const Result<AwaitedHosts> awaited_hosts = co_await ReadAwaitedHosts(services->context.catalog);
   if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
-  status.cluster_id = services->context.catalog.epoch().cluster_id;
-  status.awaited_hosts.assign_range(*awaited_hosts);
+  status.cluster_id = services->context.epoch().cluster_id;
+  status.awaited_hosts.assign_range(*awaited_hosts | std::views::keys);
   status.nodes = services->membership.GetNodeStatuses();
   co_return status;
 }
@@ -179,7 +180,7 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   LogInfo("serving",
           {{"address", address_}, {"cluster", epoch->cluster_id}, {"epoch", epoch->number}});
   services_ = services;
-  co_await services->context.catalog.ended().Wait();
+  co_await services->context.epoch_catalog.ended().Wait();
   services_.reset();
   co_return MakeError(ErrorCode::kUnavailable, "the catalog was emptied, restored or recovered");
 }
@@ -211,7 +212,7 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                     {{"state", is_available ? "available" : "unavailable"}});
   }
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",
-                  services_->context.catalog.latest_revision());
+                  services_->context.epoch_catalog.latest_revision());
   writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",
                     services_->collector.freed_bytes());
 }

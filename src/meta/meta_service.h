@@ -15,7 +15,7 @@ class EpochServices;
 
 // Replacements for what MetaConfig describes. Simulations pass a MemoryCatalog.
 struct MetaDependencies {
-  std::unique_ptr<Catalog> catalog;
+  std::unique_ptr<CatalogClient> catalog;
   std::unique_ptr<SourceStore> source;
 };
 
@@ -50,7 +50,7 @@ class MetaService {
 
   Runtime& runtime_;
   MetaConfig config_;
-  std::unique_ptr<Catalog> catalog_;
+  std::unique_ptr<CatalogClient> catalog_;
   std::unique_ptr<SourceStore> source_;
   // Null between epochs. Running requests share ownership.
   std::shared_ptr<EpochServices> services_;

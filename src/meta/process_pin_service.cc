@@ -1,6 +1,7 @@
 #include "meta/process_pin_service.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/base64.h"
 #include "control/protocol.h"
@@ -120,10 +121,10 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
 }
 
 ProcessPinService::ProcessPinService(ServiceContext& context, HostRegistry& hosts,
-                                     RollbackDetector& rollbacks)
+                                     RestartMonitor& restarts)
     : context_(context),
       hosts_(hosts),
-      rollbacks_(rollbacks),
+      restarts_(restarts),
       index_refreshes_({}, [this](const auto&, const auto&) { return RefreshIndex(); }) {}
 
 Task<Status> ProcessPinService::AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer) {
@@ -154,13 +155,8 @@ Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT grou
     return plan;
   };
   DatasetStore& datasets = context_.datasets;
-  Result<wire::VersionT> plan =
-      co_await (keys.size() == 1 ? datasets.InsertKeys(group.dataset, keys, create_pins)
-                                 : datasets.UpdateKeys(group.dataset, keys, create_pins));
-  if (!plan) co_return plan;
-  plan->epoch = context_.catalog.epoch().number;
-  plan->revision = context_.catalog.latest_revision();
-  co_return plan;
+  co_return co_await (keys.size() == 1 ? datasets.InsertKeys(group.dataset, keys, create_pins)
+                                       : datasets.UpdateKeys(group.dataset, keys, create_pins));
 }
 
 Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
@@ -204,19 +200,15 @@ Task<Status> ProcessPinService::RestoreGroup(wire::PinGroupT group, const PeerId
 
 Task<Result<wire::HostPinsT>> ProcessPinService::SynchronizePins(wire::HostPinsT request,
                                                                  const PeerIdentity& peer) {
-  wire::HostPinsT reply{.epoch = context_.catalog.epoch().number};
-  if (const Status checked = co_await rollbacks_.CheckReceipts(request.receipts, peer); !checked)
-    co_return std::unexpected(checked.error());
-  if (request.epoch != reply.epoch) co_return reply;
+  wire::HostPinsT reply{.round_id = restarts_.round_id()};
+  if (request.round_id != reply.round_id) co_return reply;
   Status status = co_await ForEachConcurrently(
       request.groups.size(), kMaxPinsPerRequest,
       [&](size_t index) { return RestoreGroup(std::move(request.groups[index]), peer); });
   if (status) status = co_await index_refreshes_.Submit({}, {});
   reply.is_complete = !index_.awaited_hosts.contains(request.host);
-  if (status && !reply.is_complete && request.is_complete && peer.roles.Contains(Role::kNode)) {
-    status = co_await hosts_.RecordHost(request.host);
-    if (status) status = co_await StopAwaitingHost(request.host);
-  }
+  if (status && !reply.is_complete && request.is_complete && peer.roles.Contains(Role::kNode))
+    status = co_await AcceptReport(request.host, request.round_id);
   if (!status) co_return std::unexpected(status.error());
   for (const std::string& boot_id : std::set(std::from_range, request.boot_ids)) {
     for (const std::string& host : {request.host, std::string()}) {
@@ -230,13 +222,21 @@ Task<Result<wire::HostPinsT>> ProcessPinService::SynchronizePins(wire::HostPinsT
 Task<Status> ProcessPinService::RefreshIndex() {
   Clock& clock = context_.runtime.clock();
   co_await clock.SleepUntil(next_scan_time_);
-  const Result<CatalogReply> current = co_await context_.catalog.Execute({});
-  if (!current || current->revision == index_.revision) co_return DiscardValue(current);
+  const auto current = co_await context_.catalog.Execute({.reads = {{.begin = kPinRoundKey}}});
+  if (!current) co_return std::unexpected(current.error());
+  if (current->revision == index_.revision && current->generation == index_.generation)
+    co_return {};
+  const Result<PinRoundRecord> round = DecodeRecord<PinRoundRecord>(current->GetEntry(0).value);
+  if (!round) co_return std::unexpected(round.error());
 
   const TimePoint start = clock.Now();
-  Result<std::set<std::string>> awaited_hosts = co_await ReadAwaitedHosts(context_.catalog);
+  Result<AwaitedHosts> awaited_hosts = co_await ReadAwaitedHosts(context_.catalog);
   if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
-  PinIndex index{.revision = current->revision, .awaited_hosts = std::move(*awaited_hosts)};
+  PinIndex index{.revision = current->revision,
+                 .generation = current->generation,
+                 .awaited_hosts = std::move(*awaited_hosts),
+                 .round_id = round->id,
+                 .round_revision = current->GetEntry(0).revision};
   const Status status = co_await ScanPinGroups(context_.catalog, {}, [&](wire::PinGroupT group) {
     const std::pair key(group.holders.front().boot_id, group.is_direct ? "" : group.host);
     index.groups[key].push_back(std::move(group));
@@ -247,20 +247,28 @@ Task<Status> ProcessPinService::RefreshIndex() {
   co_return {};
 }
 
-Task<Status> ProcessPinService::StopAwaitingHost(const std::string& host) {
+Task<Status> ProcessPinService::AcceptReport(const std::string& host, uint64_t round_id) {
+  // A round's hosts are awaited before its record is written.
+  const Revision revision = index_.awaited_hosts.at(host);
+  if (round_id != index_.round_id || revision > index_.round_revision) co_return {};
+  if (Status status = co_await hosts_.RecordHost(host); !status) co_return status;
+  co_return co_await StopAwaitingHost(host, {{GetAwaitedHostKey(host), revision}});
+}
+
+Task<Status> ProcessPinService::StopAwaitingHost(const std::string& host,
+                                                 std::vector<CatalogCondition> conditions) {
   KeyRange remaining = MakePrefixRange(GetAwaitedHostKey());
   remaining.limit = 1;
-  Result<CatalogReply> reply =
-      co_await context_.catalog.Execute({.deletes = {{.begin = GetAwaitedHostKey(host)}}});
+  Result<CatalogReply> reply = co_await context_.catalog.Execute(
+      {.conditions = std::move(conditions), .deletes = {{.begin = GetAwaitedHostKey(host)}}});
   if (reply) reply = co_await context_.catalog.Execute({.reads = {remaining}});
   if (!reply || !reply->reads.front().empty()) co_return DiscardValue(reply);
-  // The next recovery waits only for the hosts that were seen in this epoch.
-  co_return co_await context_.source.Delete(
-      GetHostListPath(context_.catalog.epoch(), kAwaitedHostsBatch));
+  // The next round waits only for the hosts that were seen in this epoch.
+  co_return co_await context_.source.Delete(GetHostListPath(context_.epoch(), kAwaitedHostsBatch));
 }
 
 Task<Status> ProcessPinService::ReleaseHost(wire::HostRequestT request) {
-  if (request.is_awaited) co_return co_await StopAwaitingHost(request.host);
+  if (request.is_awaited) co_return co_await StopAwaitingHost(request.host, {});
   std::vector<KeyRange> keys;
   const Status status =
       co_await ScanPinGroups(context_.catalog, {}, [&](const wire::PinGroupT& group) {

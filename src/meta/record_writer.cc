@@ -131,10 +131,15 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
 Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord version) {
   const std::string path = GetRecordPath(std::move(dataset), version).Format(catalog_.epoch());
   const Result<VersionRecord> stored = co_await CreateSourceRecord(source_, path, version);
-  if (stored && stored->attempt != version.attempt) {
-    co_return co_await catalog_.MarkOutdated(std::format("{} names another attempt", path));
+  if (stored && (stored->attempt != version.attempt ||
+                 stored->delete_request_id != version.delete_request_id)) {
+    co_return co_await catalog_.MarkOutdated(std::format("{} is from another request", path));
   }
   co_return DiscardValue(stored);
+}
+
+Task<Status> RecordWriter::WriteDraft(std::string dataset, DraftRecord draft) {
+  return CreateDatasetRecord(source_, catalog_.epoch(), std::move(dataset), std::move(draft));
 }
 
 }  // namespace tidepool

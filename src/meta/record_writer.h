@@ -18,8 +18,9 @@ class RecordWriter {
   // Errors are retryable, because the changes stay pending.
   Task<Status> RollForward(std::string dataset) { return batcher_.Submit(std::move(dataset), {}); }
 
-  // Writes the record of `version` in its present state.
+  // Each writes a record in its present state.
   Task<Status> WriteVersion(std::string dataset, VersionRecord version);
+  Task<Status> WriteDraft(std::string dataset, DraftRecord draft);
 
  private:
   struct Changes;

@@ -43,6 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberRecord, member, list_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostListRecord, hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PinRoundRecord, id, trusted_processes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WatermarkRecord, number)
 // NOLINTEND
 
@@ -75,6 +76,7 @@ template struct RecordCodec<ClusterRecord>;
 template struct RecordCodec<MemberHead>;
 template struct RecordCodec<MemberRecord>;
 template struct RecordCodec<HostListRecord>;
+template struct RecordCodec<PinRoundRecord>;
 template struct RecordCodec<WatermarkRecord>;
 
 std::string FormatSequenceNumber(uint64_t number) { return std::format("{:012}", number); }

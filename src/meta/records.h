@@ -47,7 +47,7 @@ struct VersionRecord {
   std::string delete_request_id;
   // Counts the pins taken after the deletion, so that they conflict with a running collector.
   uint64_t late_pin_count = 0;
-  // Predates the latest recovery, so it may have process pins that the catalog has lost.
+  // Predates the current pin round, so it may have process pins that the catalog has lost.
   bool is_recovered = false;
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
@@ -62,7 +62,8 @@ struct VersionRecord {
 
 enum class DraftState : uint8_t { kOpen, kCommitted, kAborted, kCollected };
 
-// One attempt of a draft. Drafts have no copy in the source: a recovery aborts them.
+// One attempt of a draft. A recovery aborts every draft, so the source has a record only of an
+// aborted one whose blobs are being deleted.
 struct DraftRecord {
   static constexpr std::string_view kKind = "drafts";
 
@@ -125,8 +126,9 @@ struct DatasetHead {
 struct EpochRecord {
   std::string cluster_id;
   uint64_t number = 0;
-  std::string id;  // Names the directory of the epoch's records in the source.
-                   // Catalog::CountUnloggedRevisions() at the start of the epoch.
+  // Names the directory of the epoch's records in the source.
+  std::string id;
+  // CatalogClient::CountUnloggedRevisions() at the start of the epoch.
   int64_t unlogged_revision_count = 0;
 
   bool operator==(const EpochRecord&) const = default;
@@ -156,6 +158,12 @@ struct MemberRecord {
 
 struct HostListRecord {
   std::vector<std::string> hosts;
+};
+
+// A pin round is a period in which the catalog has lost no process pin. See RestartMonitor.
+struct PinRoundRecord {
+  uint64_t id = 0;  // Random, because a rollback would repeat a sequence number.
+  std::vector<std::string> trusted_processes;  // ServerProcesses::ids, newest first.
 };
 
 struct WatermarkRecord {

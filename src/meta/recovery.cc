@@ -10,6 +10,7 @@
 #include "format/blob_name.h"
 #include "meta/host_registry.h"
 #include "meta/membership.h"
+#include "meta/restart_monitor.h"
 #include "meta/source_records.h"
 #include "tidepool/dataset_path.h"
 
@@ -22,9 +23,10 @@ class CatalogBuilder {
   CatalogBuilder(SourceStore& source, EpochRecord old_epoch, EpochRecord new_epoch)
       : source_(source), old_epoch_(std::move(old_epoch)), new_epoch_(std::move(new_epoch)) {}
 
-  Task<Status> Build() {
-    const auto paths = co_await ListRecordPaths(source_, old_epoch_, {});
+  Task<Status> Build(const PinRoundRecord& pin_round) {
+    auto paths = co_await ListRecordPaths(source_, old_epoch_, {});
     if (!paths) co_return std::unexpected(paths.error());
+    std::erase_if(*paths, [](const RecordPath& path) { return path.kind == DraftRecord::kKind; });
     Status status =
         co_await ForEachConcurrently(paths->size(), kSourceRecordConcurrency, [&](size_t index) {
           const RecordPath& path = (*paths)[index];
@@ -37,6 +39,7 @@ class CatalogBuilder {
     for (const auto& [dataset, head] : heads_)
       entries_.push_back({GetDatasetHeadKey(dataset), EncodeRecord(head)});
     entries_.push_back({kMemberHeadKey, EncodeRecord(MakeInitialMemberHead(new_epoch_.number))});
+    entries_.push_back({kPinRoundKey, EncodeRecord(pin_round)});
     // Written last, because it declares the catalog complete.
     entries_.push_back(
         {kClusterKey, EncodeRecord(ClusterRecord{ClusterState::kActivating, new_epoch_})});
@@ -140,7 +143,7 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
 
 }  // namespace
 
-Task<Result<wire::RecoverReplyT>> RecoverCatalog(Catalog& catalog, SourceStore& source,
+Task<Result<wire::RecoverReplyT>> RecoverCatalog(CatalogClient& catalog, SourceStore& source,
                                                  Random& random) {
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
   if (!stored) co_return std::unexpected(stored.error());
@@ -169,8 +172,10 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Catalog& catalog, SourceStore& 
   if (reply) reply = co_await new_catalog.Execute({});
   if (!reply) co_return std::unexpected(reply.error());
 
+  const Result<PinRoundRecord> pin_round = co_await MakePinRound(catalog, random);
+  if (!pin_round) co_return std::unexpected(pin_round.error());
   CatalogBuilder builder(source, *old_epoch, cluster.epoch);
-  if (const Status status = co_await builder.Build(); !status)
+  if (const Status status = co_await builder.Build(*pin_round); !status)
     co_return std::unexpected(status.error());
   for (const auto chunk : builder.entries() | std::views::chunk(kMaxKeysPerTransaction)) {
     reply = co_await new_catalog.Execute({.puts = std::ranges::to<std::vector>(chunk)});

@@ -13,7 +13,7 @@ class RecoveryTest : public ClusterTest {
   // Replaces the catalog while no metadata node runs.
   void RestoreCatalog(const CatalogData& data) {
     for (MetaNode& node : metas) node.service.reset();
-    etcd.data = data;
+    etcd.Restart(data);
     StartMeta(0);
     StartMeta(1);
   }
@@ -140,7 +140,7 @@ TEST_F(RecoveryTest, NodeThatNeverSawTheLostWritesDetectsThemAfterTheOutage) {
   Delete(1);
   metas[1].service.reset();
   simulator.RunFor(2s);
-  etcd.data = snapshot;
+  etcd.Restart(snapshot);
   metas[0].breakpoint.Resume();
   simulator.RunFor(100ms);
   EXPECT_TRUE(Require(first.GetClusterStatus()).needs_recovery);
@@ -155,33 +155,11 @@ TEST_F(RecoveryTest, WatermarkDetectsASnapshotThatLacksOnlyAProcessPin) {
   ExpectCollectionToBeRefused();
 }
 
-TEST_F(RecoveryTest, HostRevealsARollbackThatLostOnlyItsPin) {
-  Host& host = AddHost("host");
-  Publish("a");
-  simulator.RunFor(3s);
-  const CatalogData snapshot = etcd.data;
-  const ReadPlan plan = Require(AddReader(host, 100).Open({kDataset}));
-  host.process.SetPaused(true);
-  for (MetaNode& node : metas) node.service.reset();
-  simulator.RunFor(2s);
-  RestoreCatalog(snapshot);
-  Delete(1);
-  EXPECT_EQ(Collect().version_count, 0);
-
-  host.process.SetPaused(false);
-  simulator.RunFor(2s);
-  ExpectCollectionToBeRefused();
-  Require(client.Recover());
-  simulator.RunFor(10s);
-  Collect();
-  EXPECT_TRUE(IsIntact(plan.manifest_root));
-}
-
 TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {
   Publish("a");
   simulator.RunFor(3s);
-  CatalogData restored;
-  restored.RestoreSnapshot(etcd.data);
+  CatalogData restored = etcd.data;
+  restored.StartNewLog();
   RestoreCatalog(restored);
   ExpectCollectionToBeRefused();
   Require(client.Recover());

@@ -6,6 +6,7 @@
 #include "meta/epoch_catalog.h"
 #include "meta/meta_config.h"
 #include "meta/record_writer.h"
+#include "meta/verified_catalog.h"
 #include "source/manifest_io.h"
 
 namespace tidepool {
@@ -15,10 +16,14 @@ struct ServiceContext {
   Runtime& runtime;
   const MetaConfig& config;
   SourceStore& source;
-  EpochCatalog catalog;
+  CatalogClient& etcd;
+  EpochCatalog epoch_catalog;
+  VerifiedCatalog catalog{runtime.clock(), epoch_catalog, source};
   DatasetStore datasets{runtime.clock(), catalog};
-  RecordWriter records{catalog, datasets, source};
+  RecordWriter records{epoch_catalog, datasets, source};
   std::string source_location = SerializeSourceLocation(config.source);
+
+  [[nodiscard]] const EpochRecord& epoch() const { return epoch_catalog.epoch(); }
 
   // Source reads retry until they are cancelled. These fail instead, so that a commit or a
   // collection reports a stopped source.

@@ -132,6 +132,51 @@ def test_every_restore_is_detected_and_no_restart_is_taken_for_one(start_cluster
         cluster.run("recover")
 
 
+def copy_disks(cluster, get_paths):
+    """Restarts etcd, and meanwhile copies a directory as `get_paths(data_directory)` says."""
+    for member in cluster.get_processes("etcd"):
+        member.kill()
+    for member in cluster.get_processes("etcd"):
+        origin, destination = get_paths(read_settings(member)["data-dir"])
+        shutil.rmtree(destination, ignore_errors=True)
+        shutil.copytree(origin, destination)
+    cluster.start("--only", "etcd")
+
+
+def test_metadata_node_that_observes_no_outage_opens_no_old_version(start_cluster):
+    cluster = start_cluster(host_count=1)
+    paused, committer = cluster.get_processes("meta")
+    cluster.publish("tokens", {"key": b"old"})
+    paused.pause()
+    copy_disks(cluster, lambda directory: (directory, f"{directory}.old"))
+    cluster.publish("tokens", {"key": b"new"})
+    committer.kill()
+    copy_disks(cluster, lambda directory: (f"{directory}.old", directory))
+    paused.resume()
+
+    assert "tidepool recover" in cluster.run("cat", "tokens/key", exit_code=None).stderr
+    cluster.run("recover")
+    assert cluster.run("cat", "tokens/key").stdout == b"new"
+
+
+def test_only_a_restart_of_the_majority_awaits_a_stopped_host(start_cluster):
+    cluster = start_cluster(host_count=1)
+    (node,) = cluster.get_processes("host")
+    cluster.publish("tokens", {"key": b"value"})
+    cluster.run("cat", "tokens/key")
+    cluster.run("delete", "tokens@1")
+    node.kill()
+    wait_until(lambda: find_leader(cluster)).kill()
+    assert cluster.run_json("gc", "--dry-run")["version_count"] == 1
+
+    next(member for member in cluster.get_processes("etcd") if member.is_running()).kill()
+    cluster.start("--only", "etcd")
+    assert cluster.run_json("gc")["version_count"] == 0
+    assert cluster.run_json("status", exit_code=None)["awaited_hosts"] == [node.name]
+    node.start()
+    wait_until(lambda: cluster.run_json("gc")["version_count"] == 1)
+
+
 def test_dataset_whose_records_exceed_one_gateway_reply_is_loaded(start_cluster):
     cluster = start_cluster(host_count=1)
     cluster.publish("tokens", {"key": b"value"})

@@ -14,10 +14,8 @@ namespace {
 const std::vector<Address> kMetadataAddresses = {"meta-0:7600", "meta-1:7600"};
 constexpr const char* kSocketPath = "/node.sock";
 
-// Commit, delete and pin records are permanent, unlike blobs.
-bool IsRecordPath(std::string_view path) {
-  return path.contains("/versions/") || path.contains("/pins/");
-}
+// Records are permanent, unlike blobs.
+bool IsRecordPath(std::string_view path) { return path.contains("/control/"); }
 
 // Keeps the server that `start` returns alive until the task is cancelled.
 template <typename Server>

@@ -103,24 +103,31 @@ struct Fault {
     catalog.request_loss_probability = DrawLogUniform(random, 0.01, 0.5);
     catalog.reply_loss_probability = DrawLogUniform(random, 0.01, 0.5);
     co_await WaitForDuration();
-    catalog = {.data = std::move(catalog.data)};
+    catalog = {.data = std::move(catalog.data), .restart_counts = catalog.restart_counts};
+  }
+
+  // Restarts one member after another, or all at once, with their disks intact.
+  Task<> RestartCatalog() {
+    const bool is_rolling = DrawBoolean(random);
+    for (size_t& count : cluster.catalog.restart_counts) {
+      ++count;
+      if (is_rolling) co_await cluster.simulator.clock().Sleep(duration / 3);
+    }
   }
 
   // Replaces the catalog with an empty one, or with a snapshot that is `duration` old.
   Task<> LoseCatalog() {
-    const CatalogData snapshot = DrawBoolean(random) ? cluster.catalog.data : CatalogData();
+    CatalogData snapshot = DrawBoolean(random) ? cluster.catalog.data : CatalogData();
     co_await WaitForDuration();
-    if (!snapshot.entries.empty()) {
-      // etcd restores a snapshot only while it is stopped.
+    if (DrawBoolean(random)) {
+      // Otherwise the outage is too short for any metadata node to observe.
       cluster.catalog.request_loss_probability = 1;
       co_await cluster.simulator.clock().Sleep(2s);
       cluster.catalog.request_loss_probability = 0;
     }
-    if (!snapshot.entries.empty() && DrawBoolean(random)) {
-      cluster.catalog.data.RestoreSnapshot(snapshot);
-    } else {
-      cluster.catalog.data = snapshot;  // Every member's disk is erased or rolled back.
-    }
+    // Otherwise every member's disk is erased or rolled back.
+    if (!snapshot.entries.empty() && DrawBoolean(random)) snapshot.StartNewLog();
+    cluster.catalog.Restart(std::move(snapshot));
   }
 };
 
@@ -159,6 +166,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
      &Fault::PartitionFrom<&Cluster::sources>},
     {"shift_metadata_clock", Scope::kMetadataNode, &Fault::ShiftClock},
     {"degrade_catalog", Scope::kMetadataNode, &Fault::DegradeCatalog},
+    {"restart_catalog", Scope::kMetadataNode, &Fault::RestartCatalog},
     {"lose_catalog", Scope::kMetadataNode, &Fault::LoseCatalog},
     {"cut_source_power", Scope::kSource, &Fault::CutPower},
     {"kill_source", Scope::kSource, &Fault::KillProcess},

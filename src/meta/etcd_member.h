@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <variant>
+
+#include "control/batcher.h"
+#include "http/http_client.h"
+
+namespace tidepool {
+
+// The connections to one etcd member. A connection cannot outlive the member's process, so a
+// restart is detected, however brief, by identifying the process after each new connection.
+// Not thread-safe.
+class EtcdMember {
+ public:
+  // `on_new_process` is called before the first reply of each process is returned.
+  EtcdMember(Runtime& runtime, Address address, Security security,
+             std::function<void()> on_new_process);
+
+  // Returns the body of a successful response.
+  Task<Result<std::string>> Send(HttpRequest request);
+
+  // Identifies the process that sent the latest reply.
+  [[nodiscard]] const std::string& process_id() const { return process_id_; }
+  [[nodiscard]] const Address& address() const { return client_.options().address; }
+
+ private:
+  Task<Status> IdentifyProcess();
+
+  Runtime& runtime_;
+  HttpClient client_;
+  HttpClient metrics_client_;
+  std::function<void()> on_new_process_;
+  std::string process_id_;
+  uint64_t identified_connection_count_ = 0;
+  Batcher<uint64_t, void> identifications_;  // A request is a count of opened connections.
+};
+
+}  // namespace tidepool
