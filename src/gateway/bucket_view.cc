@@ -29,9 +29,8 @@ S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
           version.GetInfo().published_at};
 }
 
-BucketView::BucketView(GatewayState& state, std::string dataset, S3ClientId client_id,
-                       TimePoint now)
-    : state_(state), dataset_(std::move(dataset)), client_id_(client_id), now_(now) {}
+BucketView::BucketView(GatewayState& state, std::string dataset, S3ClientId client_id)
+    : state_(state), dataset_(std::move(dataset)), client_id_(client_id) {}
 
 S3Result<std::vector<VersionInfo>> BucketView::ListVersions() const {
   auto versions = state_.versions.client().ListVersions(dataset_);
@@ -45,7 +44,7 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   const auto number = ParseVersionNumber(segment);
   if (number == kLatestVersion) return OpenNewestVersion();
   if (number) {
-    auto version = state_.versions.OpenVersion(dataset_, *number, now_);
+    auto version = state_.versions.OpenVersion(dataset_, *number, *leases_);
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
   if (const auto visible = ListVersions(); !visible) return std::unexpected(visible.error());
@@ -79,7 +78,7 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
 void BucketView::RecordLatestUse(const Version& version, const std::string& first_key,
                                  const std::string& last_key) const {
   state_.latest_history.RecordUse({client_id_, dataset_}, version.GetInfo().number, first_key,
-                                  last_key, now_);
+                                  last_key, *leases_);
 }
 
 S3Result<Version> BucketView::OpenNewestVersion() const {
@@ -88,7 +87,7 @@ S3Result<Version> BucketView::OpenNewestVersion() const {
     const auto visible = ListVersions();
     if (!visible) return std::unexpected(visible.error());
     const uint64_t number = visible->back().number;
-    auto version = state_.versions.OpenVersion(dataset_, number, now_);
+    auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (version || version.error().code != ErrorCode::kNotFound || number == previous_number)
       return version;
     previous_number = number;
@@ -99,7 +98,7 @@ S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
     const std::string& key, std::string_view etag_condition) const {
   const auto numbers = state_.latest_history.FindVersions({client_id_, dataset_}, key);
   for (const uint64_t number : numbers | std::views::reverse) {
-    auto object = StatObject(state_.versions.OpenVersion(dataset_, number, now_), key);
+    auto object = StatObject(state_.versions.OpenVersion(dataset_, number, *leases_), key);
     if (object ? MatchesEtag(etag_condition, object->info.etag) : object.error().status != 404) {
       return object;
     }
@@ -136,7 +135,7 @@ Result<std::optional<ResolvedObject>> BucketView::FindCommonObject(
     const std::vector<uint64_t>& numbers, const std::string& key) const {
   std::optional<ResolvedObject> common;
   for (const uint64_t number : numbers) {
-    const auto version = state_.versions.OpenVersion(dataset_, number, now_);
+    const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (!version && version.error().code == ErrorCode::kNotFound) return std::nullopt;
     if (!version) return std::unexpected(version.error());
     const auto object = version->Stat(key);

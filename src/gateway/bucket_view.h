@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,10 +23,11 @@ struct ResolvedObject {
 S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object);
 
 // A dataset as one request of one S3 client sees it: a bucket with the keys "VERSION/KEY". Its
-// methods block.
+// methods block. The versions that it uses are not idle until its last copy is destroyed. Copies
+// must not be used concurrently.
 class BucketView {
  public:
-  BucketView(GatewayState& state, std::string dataset, S3ClientId client_id, TimePoint now);
+  BucketView(GatewayState& state, std::string dataset, S3ClientId client_id);
 
   // Returns the visible versions, oldest first. A dataset without one is NoSuchBucket.
   [[nodiscard]] S3Result<std::vector<VersionInfo>> ListVersions() const;
@@ -58,7 +60,7 @@ class BucketView {
   GatewayState& state_;
   std::string dataset_;
   S3ClientId client_id_;
-  TimePoint now_;
+  std::shared_ptr<IdleTimer::Leases> leases_ = std::make_shared<IdleTimer::Leases>();
 };
 
 }  // namespace tidepool

@@ -42,10 +42,10 @@ Result<Security> LoadListenerSecurity(const GatewayConfig& config) {
 Task<> ExpireIdleVersions(Runtime& runtime, GatewayState& state, Duration pin_timeout) {
   while (true) {
     co_await runtime.clock().Sleep(std::max<Duration>(pin_timeout / 10, 10ms));
-    co_await runtime.RunOnWorker([&state, cutoff = runtime.clock().Now() - pin_timeout] {
-      state.latest_history.ExpireBefore(cutoff);
-      state.versions.ExpireBefore(cutoff);
-    });
+    state.latest_history.RemoveIdleVersions(runtime.clock(), pin_timeout);
+    const auto removed = std::make_shared<std::vector<Version>>(
+        state.versions.RemoveIdleVersions(runtime.clock(), pin_timeout));
+    if (!removed->empty()) co_await runtime.RunOnWorker([removed] { removed->clear(); });
   }
 }
 

@@ -79,8 +79,7 @@ class GatewayHandler {
     }
     const BucketView bucket(
         state_, request.bucket,
-        ComputeS3ClientId(exchange.peer().address, exchange.request().headers.Get("user-agent")),
-        loop_.clock().Now());
+        ComputeS3ClientId(exchange.peer().address, exchange.request().headers.Get("user-agent")));
     if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request.key);
     if (is_location) co_return co_await RespondIfExists(exchange, bucket, MakeLocationResponse());
     if (exchange.request().method == "HEAD")

@@ -13,11 +13,11 @@ S3ClientId ComputeS3ClientId(std::string_view peer_address, std::string_view use
 
 void LatestHistory::RecordUse(const ClientDataset& scope, uint64_t number,
                               const std::string& first_key, const std::string& last_key,
-                              TimePoint now) {
+                              IdleTimer::Leases& leases) {
   const std::scoped_lock lock(mutex_);
   VersionUse& use = uses_[scope][number];
   use.keys.add(boost::icl::interval<std::string>::closed(first_key, last_key));
-  use.last_use_time = now;
+  use.idle_timer.AddLease(leases);
 }
 
 std::vector<uint64_t> LatestHistory::FindVersions(const ClientDataset& scope,
@@ -32,10 +32,13 @@ std::vector<uint64_t> LatestHistory::FindVersions(const ClientDataset& scope,
   return numbers;
 }
 
-void LatestHistory::ExpireBefore(TimePoint cutoff) {
+void LatestHistory::RemoveIdleVersions(const Clock& clock, Duration timeout) {
   const std::scoped_lock lock(mutex_);
   for (auto& [scope, versions] : uses_) {
-    std::erase_if(versions, [&](const auto& use) { return use.second.last_use_time < cutoff; });
+    for (auto use = versions.begin(); use != versions.end();) {
+      use =
+          use->second.idle_timer.CheckExpiry(clock, timeout) ? versions.erase(use) : std::next(use);
+    }
   }
   std::erase_if(uses_, [](const auto& entry) { return entry.second.empty(); });
 }

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
+#include "gateway/idle_timer.h"
 
 namespace tidepool {
 
@@ -26,17 +26,16 @@ class LatestHistory {
 
   // Records that the client has opened the keys from `first_key` to `last_key` of version `number`.
   void RecordUse(const ClientDataset& scope, uint64_t number, const std::string& first_key,
-                 const std::string& last_key, TimePoint now);
+                 const std::string& last_key, IdleTimer::Leases& leases);
   // Returns the versions in which the client has opened `key`, oldest first.
   [[nodiscard]] std::vector<uint64_t> FindVersions(const ClientDataset& scope,
                                                    const std::string& key) const;
-  // Drops the versions last used before `cutoff`.
-  void ExpireBefore(TimePoint cutoff);
+  void RemoveIdleVersions(const Clock& clock, Duration timeout);
 
  private:
   struct VersionUse {
     boost::icl::interval_set<std::string> keys;  // A listing adds one interval per page.
-    TimePoint last_use_time;
+    IdleTimer idle_timer;
   };
 
   mutable std::mutex mutex_;

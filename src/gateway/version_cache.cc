@@ -1,32 +1,33 @@
 #include "gateway/version_cache.h"
 
-#include <vector>
-
 namespace tidepool {
 
 Result<Version> VersionCache::OpenVersion(const std::string& dataset, uint64_t number,
-                                          TimePoint now) {
+                                          IdleTimer::Leases& leases) {
   {
     const std::scoped_lock lock(mutex_);
     if (const auto entry = entries_.find({dataset, number}); entry != entries_.end()) {
-      entry->second.last_use_time = now;
+      entry->second.idle_timer.AddLease(leases);
       return entry->second.version;
     }
   }
   auto version = client_.Open(dataset, {.version = number});
   const std::scoped_lock lock(mutex_);
-  if (version) entries_.try_emplace({dataset, number}, *version, now);
+  if (version) {
+    entries_.try_emplace({dataset, number}, *version).first->second.idle_timer.AddLease(leases);
+  }
   return version;
 }
 
-void VersionCache::ExpireBefore(TimePoint cutoff) {
-  std::vector<Version> expired;  // Releasing a pin may block, so it happens after the unlock.
+std::vector<Version> VersionCache::RemoveIdleVersions(const Clock& clock, Duration timeout) {
+  std::vector<Version> removed;
   const std::scoped_lock lock(mutex_);
-  std::erase_if(entries_, [&](const auto& entry) {
-    const bool is_expired = entry.second.last_use_time < cutoff;
-    if (is_expired) expired.push_back(entry.second.version);
-    return is_expired;
-  });
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    if (const auto entry = next++; entry->second.idle_timer.CheckExpiry(clock, timeout)) {
+      removed.push_back(entries_.extract(entry).mapped().version);
+    }
+  }
+  return removed;
 }
 
 size_t VersionCache::GetPinnedCount() const {

@@ -6,8 +6,9 @@
 #include <mutex>
 #include <string>
 #include <utility>
+#include <vector>
 
-#include "base/time.h"
+#include "gateway/idle_timer.h"
 #include "tidepool/client.h"
 
 namespace tidepool {
@@ -18,9 +19,10 @@ class VersionCache {
   explicit VersionCache(Client client) : client_(std::move(client)) {}
 
   // `number` must not be kLatestVersion.
-  Result<Version> OpenVersion(const std::string& dataset, uint64_t number, TimePoint now);
-  // Drops the versions last used before `cutoff`. A response in progress keeps its own reference.
-  void ExpireBefore(TimePoint cutoff);
+  Result<Version> OpenVersion(const std::string& dataset, uint64_t number,
+                              IdleTimer::Leases& leases);
+  // Does not block, unlike the destruction of the result, which releases the pins.
+  std::vector<Version> RemoveIdleVersions(const Clock& clock, Duration timeout);
 
   [[nodiscard]] size_t GetPinnedCount() const;
   [[nodiscard]] const Client& client() const { return client_; }
@@ -28,7 +30,7 @@ class VersionCache {
  private:
   struct Entry {
     Version version;
-    TimePoint last_use_time;
+    IdleTimer idle_timer;
   };
 
   Client client_;

@@ -1,7 +1,9 @@
 """Ranges, conditions, listings, errors and the meaning of "latest"."""
 
+import contextlib
 import http.client
 import itertools
+import time
 
 import pytest
 from botocore.exceptions import ClientError
@@ -118,7 +120,14 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
     def wait_for_release():
         wait_until(lambda: dataset.encode() not in cluster.run("pin", "list").stdout)
 
-    options = ["--pin-timeout", "1s", "--allow-ambiguous-latest"]
+    def reopen_within_timeout(server):
+        """Returns None if this process was so slow that the timeout may have expired again."""
+        start_time = time.monotonic()
+        assert server.send_request("HEAD", path).status == 200
+        response = server.send_request("GET", path, rest)
+        return None if response.status == 412 and time.monotonic() - start_time >= 0.1 else response
+
+    options = ["--pin-timeout", "100ms", "--allow-ambiguous-latest"]
     with run_server("gateway", *options, environment=cluster.environment) as server:
         assert server.send_request("HEAD", path).status == 200
         wait_for_release()
@@ -129,8 +138,27 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
         wait_for_release()
         cluster.run("delete", f"{dataset}@1")
         assert server.send_request("GET", path, rest).status == 412
-        assert server.send_request("HEAD", path).status == 200
-        assert server.send_request("GET", path, rest).body == b"-new"
+        assert wait_until(lambda: reopen_within_timeout(server)).body == b"-new"
+
+
+def test_a_slow_part_keeps_its_download_bound_to_its_version(cluster, dataset):
+    """The part exceeds the socket buffers, so its response lasts until the client reads it."""
+    content = b"old" * (16 * MIB)
+    cluster.publish(dataset, {"key": content})
+    path = f"/{dataset}/latest/key"
+    with (
+        run_server("gateway", "--pin-timeout", "100ms", environment=cluster.environment) as server,
+        contextlib.closing(http.client.HTTPConnection(server.address)) as connection,
+    ):
+        connection.request("GET", path)
+        slow_part = connection.getresponse()
+        cluster.publish(dataset, {"key": b"new"})
+        cluster.run("delete", f"{dataset}@1")
+        assert server.send_request("HEAD", f"/{dataset}/2/key").status == 200
+        wait_until(lambda: not cluster.run_json("pin", "list", f"{dataset}@2"))
+
+        headers = {"Range": "bytes=0-2", "If-Match": slow_part.headers["ETag"]}
+        assert server.send_request("GET", path, headers).body == b"old"
 
 
 @pytest.mark.parametrize("is_old_version_deleted", [False, True])
