@@ -25,9 +25,12 @@ def sum_host_metric(cluster, name):
 
 
 def is_content_on_flash(cluster):
-    """Also warms, because a read that fails over on a loaded machine bypasses the owner."""
+    """Reads through host 0, which must make each owner retain its chunks."""
     check_read(cluster)
-    cluster.run("warm", "tokens")
+    if sum_host_metric(cluster, "tidepool_cache_retained_bytes") < len(CONTENT):
+        # A hedge skipped an owner. Host 0 would serve the next read from its own copy in memory.
+        cluster.processes["host-0"].stop()
+        cluster.processes["host-0"].start()
     flash_bytes = sum_host_metric(cluster, "tidepool_cache_flash_bytes")
     return len(CONTENT) <= flash_bytes == sum_host_metric(cluster, "tidepool_cache_retained_bytes")
 
@@ -56,6 +59,15 @@ def warm_cluster(start_cluster):
     cluster.publish("tokens", {"shard.bin": CONTENT})
     wait_until(lambda: is_content_on_flash(cluster))
     return cluster
+
+
+def test_owner_that_was_paused_for_the_first_read_is_filled_by_later_ones(start_cluster):
+    cluster = start_cluster()
+    cluster.publish("tokens", {"shard.bin": CONTENT})
+    cluster.processes["host-1"].pause()
+    check_read(cluster)
+    cluster.processes["host-1"].resume()
+    wait_until(lambda: is_content_on_flash(cluster))
 
 
 def test_rolling_restart_under_load_fails_no_read_and_keeps_flash(warm_cluster):
