@@ -81,9 +81,25 @@ Status CheckPinExists(const Client& client, const std::string& dataset, const st
   });
 }
 
+// Gives `command` the options that precede its name.
+void InheritGlobalOptions(CLI::App& command) {
+  const CLI::App* root = &command;
+  while (root->get_parent() != nullptr) root = root->get_parent();
+  for (const std::string name : {"--config", "--json"}) {
+    const CLI::results_t& values = root->get_option(name)->results();
+    if (values.empty()) continue;
+    CLI::Option* option = command.get_option_no_throw(name);
+    if (option == nullptr)
+      throw CLI::ValidationError(command.get_name() + " has no option " + name);
+    option->add_result(values);
+  }
+}
+
 }  // namespace
 
 int RunCommandLine(CLI::App& app, int argc, char** argv) {
+  app.add_option("-c,--config", "The same as after the command")->type_name("FILE");
+  app.add_flag("--json", "The same as after the command");
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {
@@ -101,6 +117,7 @@ int RunCommandLine(CLI::App& app, int argc, char** argv) {
 }
 
 void SetAction(CLI::App& command, std::function<Status()> action) {
+  command.preparse_callback([&command](size_t) { InheritGlobalOptions(command); });
   command.callback([&command, action = std::move(action)] {
     Status status;
     try {

@@ -81,6 +81,15 @@ def test_usage_error_is_json_on_request():
     assert json.loads(result.stderr)["error"]["code"] == "invalid_argument"
 
 
+def test_json_and_config_may_precede_the_command(cluster):
+    options = ["--json", "--config", cluster.client_config]
+    assert json.loads(run_tidepool(*options, "status").stdout)["nodes"]
+    assert isinstance(json.loads(run_tidepool(*options, "pin", "list").stdout), list)
+    error = run_tidepool(*options, "cat", "missing/key", exit_code=3).stderr
+    assert json.loads(error)["error"]["code"] == "not_found"
+    assert "no option --json" in run_tidepool("--json", "gateway", exit_code=2).stderr
+
+
 def test_configuration_saved_on_windows_is_accepted(cluster, tmp_path):
     path = tmp_path / "client.toml"
     path.write_text(cluster.client_config.read_text(), encoding="utf-8-sig", newline="\r\n")
