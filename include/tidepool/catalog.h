@@ -66,6 +66,14 @@ struct NodeInfo {
   std::string activity;  // The serialized read activity of the latest heartbeat.
 };
 
+// A client process that, in the last minute, read without its host's node or was stalled by it.
+struct ClientInfo {
+  std::string host;
+  bool has_node = false;  // Its configuration names a node.
+  std::chrono::milliseconds report_age{};
+  std::string activity;  // Like NodeInfo::activity, without the reads that the node served.
+};
+
 struct ClusterStatus {
   std::string cluster_id;
   std::string source;
@@ -74,6 +82,7 @@ struct ClusterStatus {
   // releases them, versions from before the recovery are not collected.
   std::vector<std::string> awaited_hosts;
   std::vector<NodeInfo> nodes;
+  std::vector<ClientInfo> clients;  // At most the 4,096 most recent reports.
 };
 
 }  // namespace tidepool

@@ -40,6 +40,9 @@ struct ListPage {
   std::optional<std::string> next_start_after;  // Set if more results follow.
 };
 
+// How a key selects objects.
+enum class KeyMatch : uint8_t { kPrefix, kExact };
+
 struct ReadOptions {
   // Without a timeout, a read waits for as long as the source tier is saturated.
   std::optional<std::chrono::nanoseconds> timeout;
@@ -140,9 +143,14 @@ class Version {
   // Announces future reads and returns at once. It is a hint: errors surface in the later read.
   void Prefetch(std::vector<PrefetchRange> ranges) const;
 
-  // Loads the objects whose keys start with `prefix` into the cluster's caches.
-  [[nodiscard]] Status Warm(std::string_view prefix = {},
-                            const ProgressCallback& on_progress = {}) const;
+  // Loads the objects that `key` selects into the cluster's caches, which retain what fits.
+  [[nodiscard]] Status Warm(std::string_view key = {}, const ProgressCallback& on_progress = {},
+                            KeyMatch match = KeyMatch::kPrefix) const;
+
+  // Asks the cache nodes how many bytes of the objects that `key` selects they retain now.
+  [[nodiscard]] Result<uint64_t> CountCachedBytes(std::string_view key = {},
+                                                  const ProgressCallback& on_progress = {},
+                                                  KeyMatch match = KeyMatch::kPrefix) const;
 
   // Returns where each part of a range is stored and the hops that a read of it would take.
   [[nodiscard]] Result<std::vector<PlannedRange>> Plan(std::string_view key, uint64_t offset = 0,

@@ -179,6 +179,10 @@ nb::tuple ListOnePage(const Version& version, const ByteString& prefix,
   return nb::make_tuple(objects, prefixes, ByteString{page.next_start_after.value_or("")});
 }
 
+uint64_t CountCachedBytes(const Version& version, const ByteString& prefix) {
+  return CallBlocking([&] { return version.CountCachedBytes(prefix.bytes); });
+}
+
 void WarmObjects(const Version& version, const ByteString& prefix) {
   CallBlocking([&] { return version.Warm(prefix.bytes); });
 }
@@ -204,6 +208,7 @@ void BindVersion(nb::module_& module) {
       .def("start_read_into", StartRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a,
            "timeout"_a.none())
       .def("prefetch", PrefetchRanges)
+      .def("count_cached_bytes", CountCachedBytes)
       .def("warm", WarmObjects)
       .def("close", [](Version& version) { CallBlocking([&] { return version.Close(); }); });
 }

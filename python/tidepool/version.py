@@ -142,6 +142,10 @@ class Version:
         """Load the objects whose keys start with `prefix` into the cluster's caches."""
         self._native.warm(prefix)
 
+    def count_cached_bytes(self, prefix: str = "") -> int:
+        """Return how many bytes of the objects below `prefix` the cluster's caches retain now."""
+        return self._native.count_cached_bytes(prefix)
+
     def open(self, key: str) -> ObjectReader:
         """Return a seekable binary file over the object."""
         return open_object(self, key)

@@ -25,6 +25,10 @@ BlockMask ChunkHandle::GetFlashBlocks() const {
   return flash != nullptr && flash->IsReadable() ? flash->index().GetBlocks(chunk_->key) : 0;
 }
 
+BlockMask ChunkHandle::GetResidentBlocks() const {
+  return cache_->retained_->GetBlocks(chunk_->key) & (GetPresentBlocks() | GetFlashBlocks());
+}
+
 Buffer ChunkHandle::GetBytes(BlockRange blocks) const {
   return TruncateBuffer(cache_->memory_->GetPages(entry_, blocks), chunk_->GetByteCount(blocks));
 }

@@ -23,6 +23,8 @@ class ChunkHandle {
   [[nodiscard]] BlockMask GetPresentBlocks() const;
   // Returns the blocks that flash holds, or 0 while flash is bypassed.
   [[nodiscard]] BlockMask GetFlashBlocks() const;
+  // Returns the retained blocks that are in memory or on flash.
+  [[nodiscard]] BlockMask GetResidentBlocks() const;
   // Returns the longest contiguous and present prefix of `blocks`, without a copy. It is empty if
   // the first block is absent.
   [[nodiscard]] Buffer GetBytes(BlockRange blocks) const;

@@ -7,6 +7,7 @@
 #include "base/serialization.h"
 #include "base/units.h"
 #include "cli/output.h"
+#include "read/activity.h"
 #include "read/activity_generated.h"
 
 namespace tidepool {
@@ -16,47 +17,97 @@ constexpr Duration kMaxHeartbeatAge = 3s;
 constexpr Duration kNotableQueueAge = 500ms;
 constexpr size_t kMaxNamedNodeCount = 3;
 
-void AddHost(ClusterActivity& cluster, const NodeInfo& node, const wire::ActivityT& activity) {
-  const wire::DelayT* slowest = activity.slowest_read.get();
-  if (node.is_regional || slowest == nullptr || slowest->tier >= kTiers.size()) return;
-  HostActivity host{.name = node.name,
-                    .slowest_duration = Duration(slowest->duration_ns),
-                    .slowest_age = Duration(slowest->age_ns) + *node.heartbeat_age,
-                    .slowest_tier = kTiers[slowest->tier],
-                    .slowest_server = slowest->server};
-  for (auto [tier, rate, waiting_reads] : std::views::zip(
-           cluster.tiers, activity.tier_bytes_per_second, activity.tier_waiting_reads)) {
-    tier.bytes_per_second += rate;
-    tier.waiting_reads += waiting_reads;
-    host.bytes_per_second += rate;
-  }
-  LatencyHistogram latency;
-  for (const auto [index, sample_count] : activity.latency_buckets |
-                                              std::views::take(LatencyHistogram::kBucketCount) |
-                                              std::views::enumerate) {
-    latency.Record(LatencyHistogram::GetUpperBound(index), sample_count);
-  }
-  host.latency_p99 = std::min(latency.EstimateQuantile(0.99), host.slowest_duration);
-  cluster.latency.Merge(latency);
-  cluster.bytes_per_second += host.bytes_per_second;
-  cluster.hosts.push_back(std::move(host));
-}
+// A client reports only changes, so its rates and its source queue end when its reports do.
+constexpr Duration kMaxCurrentReportAge = 2 * kClientReportInterval;
 
-void AddStalls(ClusterActivity& cluster, std::map<std::string, StalledPeer>& peers,
-               const NodeInfo& node, const wire::ActivityT& activity) {
-  for (const auto& stall : activity.stalls) {
-    const Duration duration(stall->duration_ns);
-    const Duration age = Duration(stall->age_ns) + *node.heartbeat_age;
-    if (Tier{stall->tier} != Tier::kSource) {
-      StalledPeer& peer = peers.try_emplace(stall->server, stall->server).first->second;
-      ++peer.reporter_count;
-      peer.longest_duration = std::max(peer.longest_duration, duration);
-      peer.age = std::min(peer.age, age);
-    } else if (duration > cluster.longest_source_wait) {
-      cluster.longest_source_wait = duration;
-      cluster.longest_source_wait_age = age;
+// Merges the reports of nodes and clients by host.
+class ActivityMerger {
+ public:
+  explicit ActivityMerger(ClusterActivity& cluster) : cluster_(cluster) {}
+
+  // Returns whether the report contains a read.
+  bool AddReport(const std::string& host, const std::string& report, Duration age) {
+    const auto activity = Deserialize<wire::ActivityT>(AsBytes(report));
+    if (!activity) return false;
+    for (const auto& stall : activity->stalls) AddStall(host, *stall, age);
+    if (age <= kMaxCurrentReportAge) {
+      cluster_.source_queue_length += activity->source_queue_length;
+      cluster_.source_queue_age =
+          std::max(cluster_.source_queue_age, Duration(activity->source_queue_age_ns));
+    }
+    if (!activity->slowest_read || activity->slowest_read->tier >= kTiers.size()) return false;
+    AddReads(hosts_.try_emplace(host, host).first->second, *activity, age);
+    return true;
+  }
+
+  void RankHostsAndPeers() {
+    cluster_.stalled_peers.assign_range(peers_ | std::views::values);
+    std::ranges::stable_sort(cluster_.stalled_peers, std::greater(), [](const StalledPeer& peer) {
+      return std::pair(peer.reporters.size(), peer.longest_duration);
+    });
+    cluster_.hosts.assign_range(hosts_ | std::views::values);
+    std::ranges::stable_sort(cluster_.hosts, std::greater(), &HostActivity::slowest_duration);
+    for (const HostActivity& host : cluster_.hosts) cluster_.latency.Merge(host.latency);
+  }
+
+ private:
+  void AddReads(HostActivity& host, const wire::ActivityT& activity, Duration age) {
+    if (const wire::DelayT& read = *activity.slowest_read;
+        Duration(read.duration_ns) > host.slowest_duration) {
+      host.slowest_duration = Duration(read.duration_ns);
+      host.slowest_age = Duration(read.age_ns) + age;
+      host.slowest_tier = kTiers[read.tier];
+      host.slowest_server = read.server;
+    }
+    for (const auto [index, sample_count] : activity.latency_buckets |
+                                                std::views::take(LatencyHistogram::kBucketCount) |
+                                                std::views::enumerate) {
+      host.latency.Record(LatencyHistogram::GetUpperBound(index), sample_count);
+    }
+    if (age > kMaxCurrentReportAge) return;
+    for (auto [tier, rate, waiting_reads] : std::views::zip(
+             cluster_.tiers, activity.tier_bytes_per_second, activity.tier_waiting_reads)) {
+      tier.bytes_per_second += rate;
+      tier.waiting_reads += waiting_reads;
+      host.bytes_per_second += rate;
+      cluster_.bytes_per_second += rate;
     }
   }
+
+  void AddStall(const std::string& reporter, const wire::DelayT& stall, Duration report_age) {
+    const Duration duration(stall.duration_ns);
+    const Duration age = Duration(stall.age_ns) + report_age;
+    if (Tier{stall.tier} != Tier::kSource) {
+      StalledPeer& peer = peers_.try_emplace(stall.server, stall.server).first->second;
+      peer.reporters.insert(reporter);
+      peer.longest_duration = std::max(peer.longest_duration, duration);
+      peer.age = std::min(peer.age, age);
+    } else if (duration > cluster_.longest_source_wait) {
+      cluster_.longest_source_wait = duration;
+      cluster_.longest_source_wait_age = age;
+    }
+  }
+
+  ClusterActivity& cluster_;
+  std::map<std::string, HostActivity> hosts_;
+  std::map<std::string, StalledPeer> peers_;
+};
+
+// Returns a text such as "5 nodes: a, b, c and others".
+std::string FormatNodes(const std::set<std::string>& names) {
+  return std::format("{}: {:n:}{}", FormatCount(names.size(), "node"),
+                     names | std::views::take(kMaxNamedNodeCount),
+                     names.size() > kMaxNamedNodeCount ? " and others" : "");
+}
+
+std::string DescribeStall(const StalledPeer& peer) {
+  const std::string time = std::format(
+      "for up to {}, {} ago", FormatDuration(peer.longest_duration), FormatDuration(peer.age));
+  if (peer.reporters == std::set{peer.name}) {
+    return std::format("The node of {} stalled its own host's readers {}.", peer.name, time);
+  }
+  return std::format("Peer {} stalled the reads of {} {}.", peer.name,
+                     FormatCount(peer.reporters.size(), "node"), time);
 }
 
 }  // namespace
@@ -67,27 +118,21 @@ Duration ClusterActivity::EstimateLatency(double quantile) const {
   return quantile < 1 ? std::min(latency.EstimateQuantile(quantile), maximum) : maximum;
 }
 
-ClusterActivity SummarizeActivity(const std::vector<NodeInfo>& nodes) {
+ClusterActivity SummarizeActivity(const ClusterStatus& status) {
   ClusterActivity cluster;
-  std::map<std::string, StalledPeer> peers;
-  for (const NodeInfo& node : nodes) {
-    if (!node.is_alive || !node.heartbeat_age || *node.heartbeat_age > kMaxHeartbeatAge) {
-      cluster.silent_nodes.push_back(node.name);
-      continue;
+  ActivityMerger merger(cluster);
+  for (const NodeInfo& node : status.nodes) {
+    if (node.is_alive && node.heartbeat_age && *node.heartbeat_age <= kMaxHeartbeatAge) {
+      merger.AddReport(node.name, node.activity, *node.heartbeat_age);
+    } else {
+      cluster.silent_nodes.insert(node.name);
     }
-    const auto activity = Deserialize<wire::ActivityT>(AsBytes(node.activity));
-    if (!activity) continue;
-    AddHost(cluster, node, *activity);
-    AddStalls(cluster, peers, node, *activity);
-    cluster.source_queue_length += activity->source_queue_length;
-    cluster.source_queue_age =
-        std::max(cluster.source_queue_age, Duration(activity->source_queue_age_ns));
   }
-  cluster.stalled_peers.assign_range(peers | std::views::values);
-  std::ranges::stable_sort(cluster.stalled_peers, std::greater(), [](const StalledPeer& peer) {
-    return std::pair(peer.reporter_count, peer.longest_duration);
-  });
-  std::ranges::stable_sort(cluster.hosts, std::greater(), &HostActivity::slowest_duration);
+  for (const ClientInfo& client : status.clients) {
+    const bool has_reads = merger.AddReport(client.host, client.activity, client.report_age);
+    if (has_reads && client.has_node) cluster.bypassed_nodes.insert(client.host);
+  }
+  merger.RankHostsAndPeers();
   return cluster;
 }
 
@@ -104,16 +149,14 @@ std::vector<std::string> DiagnoseDelays(const ClusterActivity& activity) {
                                    FormatDuration(activity.longest_source_wait_age)));
   }
   for (const StalledPeer& peer : activity.stalled_peers | std::views::take(kMaxNamedNodeCount)) {
-    findings.push_back(std::format("Peer {} stalled the reads of {} for up to {}, {} ago.",
-                                   peer.name, FormatCount(peer.reporter_count, "node"),
-                                   FormatDuration(peer.longest_duration),
-                                   FormatDuration(peer.age)));
+    findings.push_back(DescribeStall(peer));
+  }
+  if (!activity.bypassed_nodes.empty()) {
+    findings.push_back(
+        std::format("Local readers bypassed {}.", FormatNodes(activity.bypassed_nodes)));
   }
   if (!activity.silent_nodes.empty()) {
-    findings.push_back(std::format(
-        "No heartbeat from {}: {:n:}{}.", FormatCount(activity.silent_nodes.size(), "node"),
-        activity.silent_nodes | std::views::take(kMaxNamedNodeCount),
-        activity.silent_nodes.size() > kMaxNamedNodeCount ? " and others" : ""));
+    findings.push_back(std::format("No heartbeat from {}.", FormatNodes(activity.silent_nodes)));
   }
   if (!activity.hosts.empty()) {
     const HostActivity& host = activity.hosts.front();

@@ -1,8 +1,10 @@
-// Combines the activity that nodes report on their heartbeats into a view of the whole cluster.
+// Combines the activity that nodes and clients report into a view of the whole cluster.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,17 +24,21 @@ struct TierActivity {
 struct HostActivity {
   std::string name;
   double bytes_per_second = 0;
-  Duration latency_p99{};
+  LatencyHistogram latency;
   Duration slowest_duration{};
   Duration slowest_age{};
   Tier slowest_tier = Tier::kMemory;
   std::string slowest_server;  // The next hop, or empty.
+
+  [[nodiscard]] Duration EstimateLatency(double quantile) const {
+    return std::min(latency.EstimateQuantile(quantile), slowest_duration);
+  }
 };
 
-// A node on which other nodes' reads lost progress in the last minute.
+// A node on which reads lost progress in the last minute.
 struct StalledPeer {
   std::string name;
-  uint64_t reporter_count = 0;
+  std::set<std::string> reporters;  // Host and node names. It may be among them.
   Duration longest_duration{};
   Duration age = Duration::max();  // Of the most recent report.
 };
@@ -47,13 +53,14 @@ struct ClusterActivity {
   Duration longest_source_wait_age{};
   std::vector<HostActivity> hosts;         // Slowest first.
   std::vector<StalledPeer> stalled_peers;  // Most reported first.
-  std::vector<std::string> silent_nodes;   // Their heartbeats are overdue, so they are not counted.
+  std::set<std::string> bypassed_nodes;    // Their own clients read past them.
+  std::set<std::string> silent_nodes;      // Their heartbeats are overdue, so they are not counted.
 
   // Unlike the histogram's own estimate, this never exceeds the slowest read.
   [[nodiscard]] Duration EstimateLatency(double quantile) const;
 };
 
-ClusterActivity SummarizeActivity(const std::vector<NodeInfo>& nodes);
+ClusterActivity SummarizeActivity(const ClusterStatus& status);
 
 // Returns one sentence for each cause of recent delay.
 std::vector<std::string> DiagnoseDelays(const ClusterActivity& activity);

@@ -27,10 +27,10 @@ TEST(ClusterActivityTest, NamesEachCauseOfDelay) {
   second.RecordStall(kStart + 1s, "host-9", 300ms);
 
   const ClusterActivity activity =
-      SummarizeActivity({MakeNode("host-0", first.Serialize(kStart + 2s)),
-                         MakeNode("host-1", second.Serialize(kStart + 2s)),
-                         MakeNode("host-2", "not a serialized activity"),
-                         MakeNode("host-9", first.Serialize(kStart + 2s), 4s)});
+      SummarizeActivity({.nodes = {MakeNode("host-0", first.Serialize(kStart + 2s)),
+                                   MakeNode("host-1", second.Serialize(kStart + 2s)),
+                                   MakeNode("host-2", "not a serialized activity"),
+                                   MakeNode("host-9", first.Serialize(kStart + 2s), 4s)}});
 
   EXPECT_EQ(activity.latency.GetSampleCount(), 2U);
   EXPECT_EQ(activity.EstimateLatency(0.999), 350ms);
@@ -50,8 +50,30 @@ TEST(ClusterActivityTest, RemembersTheWaitOfACancelledSourceRead) {
   std::ignore = recorder.Serialize(kStart + 3s);
   source_read.reset();
   EXPECT_THAT(
-      DiagnoseDelays(SummarizeActivity({MakeNode("host-0", recorder.Serialize(kStart + 9s))})),
+      DiagnoseDelays(
+          SummarizeActivity({.nodes = {MakeNode("host-0", recorder.Serialize(kStart + 9s))}})),
       testing::ElementsAre("The source tier delayed a read for at least 3.00 s, 7.00 s ago."));
+}
+
+TEST(ClusterActivityTest, MergesClientsIntoTheirHostAndExpiresTheirRates) {
+  ActivityRecorder node;
+  node.RecordRead(kStart, Tier::kPeer, "host-2", 500, 5ms);
+  ActivityRecorder client;
+  client.RecordStall(kStart, "host-0", 40ms);
+  client.RecordRead(kStart, Tier::kPeer, "host-1", 1000, 45ms);
+  ClusterStatus status{.nodes = {MakeNode("host-0", node.Serialize(kStart))},
+                       .clients = {{"host-0", true, 2s, client.Serialize(kStart)}}};
+
+  EXPECT_EQ(SummarizeActivity(status).hosts.at(0).bytes_per_second, 300);
+  status.clients.front().report_age = 20s;
+  EXPECT_EQ(SummarizeActivity(status).bytes_per_second, 100);
+  EXPECT_THAT(
+      DiagnoseDelays(SummarizeActivity(status)),
+      testing::ElementsAre(
+          "The node of host-0 stalled its own host's readers for up to 40.0 ms, 20.0 s ago.",
+          "Local readers bypassed 1 node: host-0.",
+          "The slowest read took 45.0 ms on host-0, from the peer tier through host-1, 20.0 s "
+          "ago."));
 }
 
 }  // namespace

@@ -144,31 +144,43 @@ Status RunVerify(const VersionContext& context, const ObjectSelection& selection
                    FormatCount(damaged_count, "object"));
 }
 
-Result<Progress> WarmSelection(const Version& version, const ObjectSelection& selection) {
-  ProgressBar bar("Warming");
-  Progress totals;
-  const Status warmed = version.Warm(selection.prefix(), [&](const Progress& progress) {
-    totals = progress;
-    bar.Update(progress);
-  });
-  return warmed.transform([&] { return totals; });
-}
-
-void WarnIfCachesAreTooSmall(const Client& client, uint64_t byte_count) {
-  const Result<ClusterStatus> status = client.GetClusterStatus();
-  if (!status) return;
+void WarnAboutUncachedBytes(const Client& client, uint64_t total_bytes, uint64_t cached_bytes) {
   uint64_t capacity = 0;
-  for (const NodeInfo& node : status->nodes) capacity += node.is_alive ? node.capacity_bytes : 0;
-  if (byte_count <= capacity) return;
-  std::cerr << std::format("tidepool: warning: the caches hold at most {} of these {}\n",
-                           FormatSize(capacity), FormatSize(byte_count));
+  for (const NodeInfo& node : client.GetClusterStatus().value_or(ClusterStatus()).nodes) {
+    capacity += node.is_alive ? node.capacity_bytes : 0;
+  }
+  std::cerr << std::format(
+      "tidepool: warning: {} are not cached: {}\n", FormatSize(total_bytes - cached_bytes),
+      total_bytes > capacity ? "the caches hold at most " + FormatSize(capacity)
+                             : "a node is full or does not answer");
 }
 
-Status RunWarm(const VersionContext& context, const ObjectSelection& selection) {
-  return WarmSelection(context.version, selection).transform([&](const Progress& totals) {
-    WarnIfCachesAreTooSmall(context.client, totals.total_byte_count);
-    PrintSummary(context, "Warmed", totals);
-  });
+Status RunWarm(const VersionContext& context, const ObjectSelection& selection, bool only_checks) {
+  const KeyMatch match = selection.object() ? KeyMatch::kExact : KeyMatch::kPrefix;
+  std::optional<ProgressBar> bar;
+  Progress totals;
+  const auto show_progress = [&](const Progress& progress) {
+    totals = progress;
+    if (bar) bar->Update(progress);
+  };
+  if (!only_checks) {
+    bar.emplace("Warming");
+    if (Status status = context.version.Warm(selection.prefix(), show_progress, match); !status)
+      return status;
+  }
+  // A separate pass, because later chunks may evict earlier ones.
+  bar.emplace("Checking");
+  const auto cached_bytes =
+      context.version.CountCachedBytes(selection.prefix(), show_progress, match);
+  bar.reset();
+  if (!cached_bytes) return std::unexpected(cached_bytes.error());
+  PrintSummary(context, only_checks ? "Checked" : "Warmed", totals,
+               std::format(": {} cached", FormatSize(*cached_bytes)),
+               {{"cached_bytes", *cached_bytes}});
+  if (!only_checks && *cached_bytes < totals.total_byte_count) {
+    WarnAboutUncachedBytes(context.client, totals.total_byte_count, *cached_bytes);
+  }
+  return {};
 }
 
 CLI::App& AddSelectionCommand(
@@ -208,8 +220,15 @@ void AddReadCommands(CLI::App& app) {
   AddSelectionCommand(app, "verify", "Check objects in the source tier against their checksums",
                       RunVerify, {.bypasses_caches = true})
       .footer("Example:\n  tidepool verify tokens@3");
-  AddSelectionCommand(app, "warm", "Load objects into the cluster's caches", RunWarm)
-      .footer("Example:\n  tidepool warm tokens@3/validation/");
+
+  auto only_checks = std::make_shared<bool>();
+  CLI::App& warm = AddSelectionCommand(
+      app, "warm", "Load objects into the cluster's caches",
+      [only_checks](const VersionContext& context, const ObjectSelection& selection) {
+        return RunWarm(context, selection, *only_checks);
+      });
+  warm.add_flag("--check", *only_checks, "Only report how many bytes are cached");
+  warm.footer("Example:\n  tidepool warm tokens@3/validation/");
 }
 
 }  // namespace tidepool

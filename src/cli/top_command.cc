@@ -30,6 +30,7 @@ OutputJson DescribeActivity(const ClusterActivity& activity, size_t row_limit) {
       {"bytes_per_second", activity.bytes_per_second},
       {"source_queue",
        {{"length", activity.source_queue_length}, {"age_s", ToSeconds(activity.source_queue_age)}}},
+      {"bypassed_nodes", activity.bypassed_nodes},
       {"silent_nodes", activity.silent_nodes},
       {"stalled_peers", OutputJson::array()},
       {"slowest_hosts", OutputJson::array()}};
@@ -41,14 +42,14 @@ OutputJson DescribeActivity(const ClusterActivity& activity, size_t row_limit) {
   }
   for (const StalledPeer& peer : activity.stalled_peers | std::views::take(row_limit)) {
     json["stalled_peers"].push_back({{"name", peer.name},
-                                     {"reporter_count", peer.reporter_count},
+                                     {"reporter_count", peer.reporters.size()},
                                      {"duration_s", ToSeconds(peer.longest_duration)},
                                      {"age_s", ToSeconds(peer.age)}});
   }
   for (const HostActivity& host : activity.hosts | std::views::take(row_limit)) {
     json["slowest_hosts"].push_back({{"name", host.name},
                                      {"bytes_per_second", host.bytes_per_second},
-                                     {"p99_s", ToSeconds(host.latency_p99)},
+                                     {"p99_s", ToSeconds(host.EstimateLatency(0.99))},
                                      {"duration_s", ToSeconds(host.slowest_duration)},
                                      {"tier", GetTierName(host.slowest_tier)},
                                      {"server", host.slowest_server},
@@ -82,10 +83,10 @@ void PrintTiers(const ClusterActivity& activity) {
 void PrintSlowestHosts(const ClusterActivity& activity, size_t row_limit) {
   Table table = {{"HOST", "THROUGHPUT", "P99", "SLOWEST READ", "TIER", "THROUGH", "AGO"}};
   for (const HostActivity& host : activity.hosts | std::views::take(row_limit)) {
-    table.push_back({host.name, FormatRate(host.bytes_per_second), FormatDuration(host.latency_p99),
-                     FormatDuration(host.slowest_duration),
-                     std::string(GetTierName(host.slowest_tier)), host.slowest_server,
-                     FormatDuration(host.slowest_age)});
+    table.push_back(
+        {host.name, FormatRate(host.bytes_per_second), FormatDuration(host.EstimateLatency(0.99)),
+         FormatDuration(host.slowest_duration), std::string(GetTierName(host.slowest_tier)),
+         host.slowest_server, FormatDuration(host.slowest_age)});
   }
   PrintTable(table);
 }
@@ -115,7 +116,7 @@ Status RunTop(const CommandContext& context, const TopArguments& arguments) {
     const Result<ClusterStatus> status = context.client.GetClusterStatus();
     if (is_live && IsInterrupted()) break;
     if (!status) return std::unexpected(status.error());
-    const ClusterActivity activity = SummarizeActivity(status->nodes);
+    const ClusterActivity activity = SummarizeActivity(*status);
     if (is_live) (void)WriteOutput(kClearScreen);
     if (context.is_json) {
       PrintJson(DescribeActivity(activity, arguments.row_limit));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/activity_reporter.h"
 #include "client/client_config.h"
 #include "client/host_cache.h"
 #include "client/manifest_cache.h"
@@ -17,6 +18,7 @@ struct ClientContext {
   const ClientConfig& config;
   const LoopPoster& post;
   MetaClient& meta;
+  ActivityReporter& activity;
   SourceStore& source;
   ReadEngine& engine;
   HostCache& host_cache;

@@ -10,6 +10,11 @@ namespace {
 constexpr Duration kMemberRefreshInterval = 5s;
 constexpr Duration kConnectRetryInterval = 100ms;
 
+// A node's name defaults to that of its host.
+const std::string& GetHostName(const ClientConfig& config, const ClientEnvironment& environment) {
+  return config.node_name.empty() ? environment.host : config.node_name;
+}
+
 }  // namespace
 
 ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment environment)
@@ -24,6 +29,7 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
              .host = environment_.host,
              .process = environment_.process,
              .retry_timeout = config_.metadata_timeout}),
+      activity_(runtime, rpc_, config_, GetHostName(config_, environment_)),
       host_cache_(runtime, rpc_, stats_, config_, environment_.post) {}
 
 Task<Status> ClientCore::WaitUntilReachable(Duration timeout) {
@@ -126,8 +132,13 @@ Result<ClientContext> ClientCore::GetContext(const std::string& source_location)
     source_ = *std::move(source);
     engine_ = std::make_unique<ReadEngine>(
         runtime_, config_.read,
-        ReadEngineDependencies{
-            .rpc = rpc_, .source = *source_, .stats = stats_, .node_name = config_.node_name});
+        ReadEngineDependencies{.rpc = rpc_,
+                               .source = *source_,
+                               .stats = stats_,
+                               .node_name = config_.node_socket.empty()
+                                                ? config_.node_name
+                                                : GetHostName(config_, environment_),
+                               .activity = &activity_.recorder()});
     host_cache_.SetEngine(*engine_);
     tasks_.Spawn([this]() -> Task<> {
       while (true) {
@@ -140,6 +151,7 @@ Result<ClientContext> ClientCore::GetContext(const std::string& source_location)
                        .config = config_,
                        .post = environment_.post,
                        .meta = meta_,
+                       .activity = activity_,
                        .source = *source_,
                        .engine = *engine_,
                        .host_cache = host_cache_,

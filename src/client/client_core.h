@@ -58,6 +58,7 @@ class ClientCore {
   ManifestCache manifest_cache_;
   RpcClient rpc_;
   MetaClient meta_;
+  ActivityReporter activity_;
   std::unique_ptr<SourceStore> source_;
   std::unique_ptr<ReadEngine> engine_;
   MemberListPtr members_;

@@ -173,12 +173,27 @@ void Version::Prefetch(std::vector<PrefetchRange> ranges) const {
   }
 }
 
-Status Version::Warm(std::string_view prefix, const ProgressCallback& on_progress) const {
+Status Version::Warm(std::string_view key, const ProgressCallback& on_progress,
+                     KeyMatch match) const {
   return impl_->GetReader().and_then([&](PinnedReader* pinned) {
     return pinned->thread.RunWithProgress(
-        std::bind_front(&VersionReader::Warm, pinned->reader.get(), std::string(prefix)),
+        std::bind_front(&VersionReader::Warm, pinned->reader.get(), std::string(key), match),
         on_progress);
   });
+}
+
+Result<uint64_t> Version::CountCachedBytes(std::string_view key,
+                                           const ProgressCallback& on_progress,
+                                           KeyMatch match) const {
+  uint64_t byte_count = 0;
+  return impl_->GetReader()
+      .and_then([&](PinnedReader* pinned) {
+        return pinned->thread.RunWithProgress(
+            std::bind_front(&VersionReader::CountCachedBytes, pinned->reader.get(),
+                            std::string(key), match, std::ref(byte_count)),
+            on_progress);
+      })
+      .transform([&] { return byte_count; });
 }
 
 Result<std::vector<PlannedRange>> Version::Plan(std::string_view key, uint64_t offset,

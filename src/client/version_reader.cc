@@ -1,7 +1,6 @@
 #include "client/version_reader.h"
 
 #include <algorithm>
-#include <unordered_set>
 #include <utility>
 
 #include "client/object_listing.h"
@@ -11,9 +10,7 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kReadConcurrency = 64;
-constexpr size_t kWarmConcurrency = 128;
 constexpr size_t kMaxDetachedPageLoadCount = 64;
-constexpr size_t kWarmListLimit = 16384;
 // Longer timeouts and deadlines are clamped to this, so that time points cannot overflow.
 constexpr Duration kMaxDelay = std::chrono::years(10);
 
@@ -46,12 +43,6 @@ PlannedRange PlanSlice(const ReadEngine& engine, const ChunkSlice& slice) {
         {.tier = std::string(tier), .node = hop.node_name, .address = hop.address});
   }
   return range;
-}
-
-Task<Status> WarmSlice(ReadEngine& engine, ChunkSlice slice, ProgressCounters& progress) {
-  Status status = co_await engine.Warm(slice.chunk);
-  progress.byte_count.Add(slice.length);
-  co_return status;
 }
 
 }  // namespace
@@ -219,30 +210,19 @@ void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {
   }
 }
 
-Task<Status> VersionReader::Warm(std::string prefix, ProgressCounters& progress) {
-  TaskPool pool(kWarmConcurrency);
-  std::unordered_set<ChunkKey> warmed_packs;
-  ListOptions options{.prefix = std::move(prefix), .limit = kWarmListLimit};
-  while (true) {
-    const Result<ListPage> page = co_await List(options);
-    if (!page) co_return std::unexpected(page.error());
-    for (const ObjectInfo& object : page->objects) progress.AddToTotals(object.size);
-    auto warm_slice = [&](ChunkSlice slice) -> Task<Status> {
-      if (slice.length == slice.chunk->length || warmed_packs.insert(slice.chunk->key).second) {
-        co_return co_await pool.Submit(WarmSlice(context_.engine, std::move(slice), progress));
-      }
-      progress.byte_count.Add(slice.length);
-      co_return {};
-    };
-    for (const ObjectInfo& object : page->objects) {
-      const auto length = co_await manifest_.VisitSlices(object.key, 0, kToEnd, 1, warm_slice);
-      if (!length) co_return std::unexpected(length.error());
-      progress.object_count.Add();
-    }
-    if (!page->next_start_after) co_return co_await pool.Join();
-    options.start_after = *page->next_start_after;
-    warmed_packs.clear();
-  }
+ObjectSet VersionReader::SelectObjects(std::string key, KeyMatch match) {
+  return {manifest_, std::bind_front(&VersionReader::List, this), std::move(key), match};
+}
+
+Task<Status> VersionReader::Warm(std::string key, KeyMatch match, ProgressCounters& progress) {
+  return WarmObjects(context_.engine, SelectObjects(std::move(key), match), progress);
+}
+
+Task<Status> VersionReader::CountCachedBytes(std::string key, KeyMatch match, uint64_t& byte_count,
+                                             ProgressCounters& progress) {
+  const auto count =
+      co_await CountResidentBytes(context_.engine, SelectObjects(std::move(key), match), progress);
+  co_return count.transform([&](uint64_t value) { byte_count = value; });
 }
 
 Task<Result<std::vector<PlannedRange>>> VersionReader::Plan(std::string key, uint64_t offset,
@@ -262,7 +242,9 @@ Task<Status> VersionReader::Close() {
   closed_.Set();
   prefetcher_.reset();
   context_.host_cache.SendReport();
-  co_return co_await context_.meta.Close(info_.dataset, pin_);
+  const Status status = co_await context_.meta.Close(info_.dataset, pin_);
+  co_await context_.activity.SendChanges();
+  co_return status;
 }
 
 }  // namespace tidepool

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/cache_warming.h"
 #include "client/client_context.h"
 #include "client/prefetcher.h"
 #include "client/progress_counters.h"
@@ -45,13 +46,16 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
                             ReadOptions options = {});
 
   void Prefetch(std::vector<PrefetchRange> ranges);
-  Task<Status> Warm(std::string prefix, ProgressCounters& progress);
+  Task<Status> Warm(std::string key, KeyMatch match, ProgressCounters& progress);
+  Task<Status> CountCachedBytes(std::string key, KeyMatch match, uint64_t& byte_count,
+                                ProgressCounters& progress);
   Task<Result<std::vector<PlannedRange>>> Plan(std::string key, uint64_t offset, uint64_t length);
 
   // Ends reads and prefetches in progress, then releases the pin.
   Task<Status> Close();
 
  private:
+  ObjectSet SelectObjects(std::string key, KeyMatch match);
   Task<Result<size_t>> FetchRemainder(std::string_view key, uint64_t offset, MutableByteView buffer,
                                       LocalRead local);
   Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output);

@@ -27,10 +27,10 @@ class VersionReaderTest : public testing::Test {
       object.Finish();
     }
     const ManifestRoot root = Unwrap(simulator_.Run(writer.Finish(MakePageLoader(*source_))));
-    reader_ =
-        std::make_shared<VersionReader>(ClientContext{process_, config_, post_, meta_, *source_,
-                                                      engine_, host_cache_, manifest_cache_},
-                                        ReadPlan(), Unwrap(ManifestPage::ParseRoot(root)), 0);
+    reader_ = std::make_shared<VersionReader>(
+        ClientContext{process_, config_, post_, meta_, activity_, *source_, engine_, host_cache_,
+                      manifest_cache_},
+        ReadPlan(), Unwrap(ManifestPage::ParseRoot(root)), 0);
     Unwrap(simulator_.Run(reader_->Plan(objects_.begin()->first, 0, kToEnd)));
     initial_statistics_ = source_->statistics();
   }
@@ -58,6 +58,7 @@ class VersionReaderTest : public testing::Test {
   ReadStats stats_;
   RpcClient rpc_{process_, {}};
   MetaClient meta_{process_, rpc_, {}};
+  ActivityReporter activity_{process_, rpc_, config_, "host"};
   std::unique_ptr<SourceStore> source_ =
       Unwrap(OpenSourceStore(process_, {.directory = "/source"}));
   ReadEngine engine_{process_, config_.read, {.rpc = rpc_, .source = *source_, .stats = stats_}};

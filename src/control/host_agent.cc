@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "control/activity_reports.h"
 #include "control/member_cache.h"
 #include "control/pin_session.h"
 #include "control/state_file.h"
@@ -60,6 +61,7 @@ class HostAgentImpl final : public HostAgent {
 
   void RegisterMethods(RpcServer& server) override {
     RegisterControlPing(server);
+    activity_sender_.RegisterMethods(server);
     RegisterControlMethod(server, kAbandonOpens,
                           std::bind_front(&HostAgentImpl::HandleAbandon, this));
     RegisterControlMethod(server, kCreateNamedPin,
@@ -273,6 +275,7 @@ class HostAgentImpl final : public HostAgent {
   Random& random_;
   RpcClient& rpc_;
   HostAgentOptions options_;
+  ActivitySender activity_sender_{rpc_, options_.metadata};
   std::string boot_id_;
   MetaChannel service_;
   MemberCache members_;

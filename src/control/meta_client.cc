@@ -54,6 +54,10 @@ NodeInfo DecodeNode(const wire::NodeStatusT& node) {
           .activity = node.activity};
 }
 
+ClientInfo DecodeClient(const wire::ClientActivityT& client) {
+  return {client.host, client.has_node, client.age_ms * 1ms, client.activity};
+}
+
 template <typename Element, typename Decoder>
 auto DecodeAll(const std::vector<Element>& elements, Decoder decode) {
   return elements | std::views::transform(decode) | std::ranges::to<std::vector>();
@@ -341,7 +345,8 @@ Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
                           .source = reply->source,
                           .needs_recovery = reply->needs_recovery,
                           .awaited_hosts = reply->awaited_hosts,
-                          .nodes = DecodeAll(reply->nodes, DecodeNode)};
+                          .nodes = DecodeAll(reply->nodes, DecodeNode),
+                          .clients = DecodeAll(reply->clients, DecodeClient)};
 }
 
 }  // namespace tidepool

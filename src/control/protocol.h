@@ -49,6 +49,7 @@ inline constexpr ControlMethod<wire::MemberRequestT, wire::MemberUpdateT> kGetMe
 inline constexpr ControlMethod<wire::ReleaseRequestT, wire::EmptyT> kReleaseProcessPins{2};
 // The reply lists no pin if the request must be repeated with the reply's `release_count`.
 inline constexpr ControlMethod<wire::NamedPinRequestT, wire::PinListT> kCreateNamedPin{7};
+inline constexpr ControlMethod<wire::ClientActivityT, wire::EmptyT> kReportActivity{40};
 
 // Served by the host agent. The request has one holder.
 inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLocally{3};

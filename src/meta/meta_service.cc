@@ -98,6 +98,7 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
 void MetaService::RegisterMethods() {
   using Services = EpochServices;
   RegisterControlPing(server_);
+  client_activity_.RegisterMethods(server_);
   RegisterControlMethod(
       server_, kGetMembers,
       [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
@@ -152,6 +153,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   status.cluster_id = services->context.epoch().cluster_id;
   status.awaited_hosts.assign_range(*awaited_hosts | std::views::keys);
   status.nodes = services->membership.GetNodeStatuses();
+  status.clients = client_activity_.GetReports();
   co_return status;
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/metrics.h"
+#include "control/activity_reports.h"
 #include "control/protocol.h"
 #include "meta/catalog.h"
 #include "meta/meta_config.h"
@@ -59,6 +60,7 @@ class MetaService {
   Address address_;
   Counter request_count_;
   Counter failure_count_;
+  ActivityTable client_activity_{runtime_.clock()};
   RpcServer server_;
   TaskGroup tasks_;
 };

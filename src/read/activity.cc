@@ -22,6 +22,7 @@ void ActivityRecorder::RecordRead(TimePoint now, Tier tier, std::string_view ser
   interval.tier_bytes[std::to_underlying(tier)] += byte_count;
   interval.tier_wait[std::to_underlying(tier)] += latency;
   interval.latency.Record(latency);
+  change_count_.Add();
   if (latency > interval.slowest_read.duration) {
     interval.slowest_read = {tier, std::string(server), latency, now};
   }
@@ -35,6 +36,7 @@ void ActivityRecorder::RecordLocalHits(TimePoint now, uint64_t byte_count) {
 void ActivityRecorder::RecordStall(TimePoint now, std::string_view peer, Duration duration) {
   const std::scoped_lock lock(mutex_);
   MergeStall(AdvanceIntervals(now).stalls, {Tier::kPeer, std::string(peer), duration, now});
+  change_count_.Add();
 }
 
 std::shared_ptr<void> ActivityRecorder::TrackSourceRead(TimePoint now) {
@@ -43,7 +45,13 @@ std::shared_ptr<void> ActivityRecorder::TrackSourceRead(TimePoint now) {
   return {this, [entry](ActivityRecorder* recorder) {
             const std::scoped_lock erase_lock(recorder->mutex_);
             recorder->source_read_starts_.erase(entry);
+            recorder->change_count_.Add();
           }};
+}
+
+bool ActivityRecorder::HasSourceReads() {
+  const std::scoped_lock lock(mutex_);
+  return !source_read_starts_.empty();
 }
 
 std::string ActivityRecorder::Serialize(TimePoint now) {

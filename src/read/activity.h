@@ -15,8 +15,11 @@
 
 namespace tidepool {
 
-// Summarizes the last minute of a node's reads in bounded memory. Thread-safe, so the shards of a
-// node share one instance.
+// How often a client reports, if it has recorded anything.
+inline constexpr Duration kClientReportInterval = 3s;
+
+// Summarizes the recent reads of a node or a client in bounded memory. Thread-safe, so the shards
+// of a node share one instance.
 class ActivityRecorder {
  public:
   // Records a finished demand read. `server` is the next hop's member name, or empty.
@@ -32,6 +35,10 @@ class ActivityRecorder {
   // Counts a source read as queued until the result is destroyed, which must precede this object's
   // destruction.
   [[nodiscard]] std::shared_ptr<void> TrackSourceRead(TimePoint now);
+
+  // Increases with each recorded read or stall, and with the end of each source read.
+  [[nodiscard]] uint64_t GetChangeCount() const { return change_count_.value(); }
+  [[nodiscard]] bool HasSourceReads();
 
   // Returns a serialized wire::Activity.
   [[nodiscard]] std::string Serialize(TimePoint now);
@@ -59,6 +66,7 @@ class ActivityRecorder {
   // Drops expired intervals and returns the one that contains `now`. Requires `mutex_`.
   Interval& AdvanceIntervals(TimePoint now);
 
+  Counter change_count_;
   std::mutex mutex_;
   std::list<Interval> intervals_;            // Oldest first.
   std::list<TimePoint> source_read_starts_;  // Oldest first.

@@ -33,6 +33,8 @@ void FetchService::RegisterMethods(RpcServer& server) {
                        std::bind_front(&FetchService::HandleLocalHits, this));
   server.RegisterUnary(kRepairMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleRepair, this));
+  server.RegisterUnary(kGetResidencyMethod, kAllRoles,
+                       std::bind_front(&FetchService::HandleResidencyQuery, this));
   server.RegisterUnary(kProbeMethod, kAllRoles,
                        [](ServerCall&) static -> Task<Result<Message>> { co_return Message(); });
 }
@@ -101,6 +103,13 @@ Task<Result<Message>> FetchService::HandleFill(ServerCall& call) {
     handle.Commit(blocks, bytes);
   }
   co_return Message();
+}
+
+Task<Result<Message>> FetchService::HandleResidencyQuery(ServerCall& call) {
+  co_return ParseChunk(call.request().header.span()).transform([&](const ChunkPtr& chunk) {
+    return Message{Serialize(
+        wire::ResidencyReplyT{.blocks = context_.cache->Open(chunk).GetResidentBlocks()})};
+  });
 }
 
 Task<Result<Message>> FetchService::HandleRepair(ServerCall& call) {

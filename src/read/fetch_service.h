@@ -17,6 +17,7 @@ class FetchService {
  private:
   Task<Status> HandleFetch(ServerCall& call);
   Task<Result<Message>> HandleFill(ServerCall& call);
+  Task<Result<Message>> HandleResidencyQuery(ServerCall& call);
   Task<Result<Message>> HandleRepair(ServerCall& call);
   Task<Result<Message>> HandleLocalHits(ServerCall& call);
 

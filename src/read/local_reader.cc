@@ -31,7 +31,9 @@ Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin
   const TimePoint start_time = context_.clock.Now();
   const Status status = co_await FetchWithinWindow(subscription);
   RecordRead(subscription.chunk().key, subscription.blocks());
-  if (status) RecordDelivery(subscription, begin, end, start_time);
+  if (!status) co_return status;
+  RecordDelivery(subscription, begin, end, start_time);
+  RecordActivity(subscription, start_time);
   co_return status;
 }
 
@@ -109,13 +111,19 @@ void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begi
     context_.stats.delivered_bytes(run.tier).Add(std::min(end, run.blocks.end * kBlockSize) -
                                                  std::max(begin, run.blocks.byte_offset()));
   }
+  context_.stats.demand_latency.Record(context_.clock.Now() - start_time);
+}
+
+void LocalReader::RecordActivity(const Subscription& subscription, TimePoint start_time) {
+  if (context_.activity == nullptr) return;
+  const Chunk& chunk = subscription.chunk();
+  const std::string& server = subscription.transfer()->server_name();
+  // The host's node records the reads that it serves.
+  if (server == context_.router.node_name() && context_.router.has_host_node()) return;
   const TimePoint now = context_.clock.Now();
-  context_.stats.demand_latency.Record(now - start_time);
-  if (context_.activity != nullptr) {
-    context_.activity->RecordRead(now, subscription.GetSlowestTier(),
-                                  subscription.transfer()->server_name(),
-                                  CountMaskBytes(subscription.blocks()), now - start_time);
-  }
+  context_.activity->RecordRead(
+      now, subscription.GetSlowestTier(), server,
+      chunk.kind == ChunkKind::kData ? CountMaskBytes(subscription.blocks()) : 0, now - start_time);
 }
 
 bool LocalReader::CopyBlocks(const Subscription& subscription, uint32_t offset,

@@ -30,6 +30,7 @@ class LocalReader {
   Task<Status> FetchWithinWindow(Subscription& subscription);
   void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
                       TimePoint start_time);
+  void RecordActivity(const Subscription& subscription, TimePoint start_time);
   // Returns false if a block is no longer in the shared memory of the host's node.
   bool CopyBlocks(const Subscription& subscription, uint32_t offset, MutableByteView destination);
 

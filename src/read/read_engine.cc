@@ -138,6 +138,23 @@ Task<Status> ReadEngine::Warm(ChunkPtr chunk) {
   co_return status;
 }
 
+Task<BlockMask> ReadEngine::GetResidentBlocks(ChunkPtr chunk) {
+  ReadContext& context = components_->context;
+  BlockMask blocks = 0;
+  for (const NodeRole role : {NodeRole::kHost, NodeRole::kRegional}) {
+    const Result<Hop> owner = FindHealthyOwner(context, *chunk, role);
+    if (!owner || blocks == ToBlockMask(chunk->all_blocks())) continue;
+    const Result<Message> reply = co_await context.rpc.CallUnary(
+        owner->address, kGetResidencyMethod, {Serialize(EncodeChunk(*chunk))}, kSilenceTimeout);
+    if (!reply) {
+      if (reply.error().IsRetryable()) context.peer_health.Suspect(owner->address);
+    } else if (const auto fields = Deserialize<wire::ResidencyReplyT>(reply->header.span())) {
+      blocks |= fields->blocks;
+    }
+  }
+  co_return blocks;
+}
+
 Task<Status> ReadEngine::Fill(ChunkPtr chunk, Buffer bytes) {
   ReadContext& context = components_->context;
   const Result<Hop> owner = FindHealthyOwner(context, *chunk, NodeRole::kHost);

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "cache/block_mask.h"
 #include "format/chunk.h"
 #include "format/members.h"
 #include "read/placement.h"
@@ -88,6 +89,10 @@ class ReadEngine {
 
   // Makes the owner of `chunk` fetch it, without sending the bytes here.
   Task<Status> Warm(ChunkPtr chunk);
+
+  // Returns the blocks of `chunk` that its owner or its regional node retains. A node that does not
+  // answer counts as empty. It does not count as a read.
+  Task<BlockMask> GetResidentBlocks(ChunkPtr chunk);
 
   // Sends the `bytes` of a newly published chunk to its owner. It gives up quickly on a slow owner,
   // and an error only means that the chunk is not cached.

@@ -63,6 +63,8 @@ class Router {
 
   // Returns whether this host owns the chunk.
   [[nodiscard]] bool IsOwner(const ChunkKey& key) const;
+  [[nodiscard]] const std::string& node_name() const { return node_name_; }
+  [[nodiscard]] bool has_host_node() const { return !host_node_addresses_.empty(); }
   [[nodiscard]] size_t host_count() const { return placement_->hosts().size(); }
 
  private:

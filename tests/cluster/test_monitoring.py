@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import shutil
+import socket
 import subprocess
 import urllib.parse
 from pathlib import Path
@@ -101,9 +102,7 @@ def test_top_names_the_peer_that_stalled_reads_after_it_has_resumed(start_cluste
     cluster = start_cluster("--set", "meta.absence_timeout=1h")
     cluster.publish("tokens", {"shard": SHARD})
     cluster.processes["host-2"].pause()
-    # A client may bypass its node if that is short of CPU, and the node then observes nothing.
-    while cluster.processes["host-0"].get_metric("tidepool_read_bytes_total") < len(SHARD):
-        assert cluster.run("cat", "tokens/shard").stdout == SHARD
+    assert cluster.run("cat", "tokens/shard").stdout == SHARD
     cluster.processes["host-2"].resume()
 
     wait_until(lambda: b"Peer host-2 stalled" in cluster.run("top").stdout)
@@ -124,7 +123,34 @@ def test_top_names_the_source_while_reads_wait_for_it(start_cluster):
             cluster.processes["source"].resume()
         assert reader.stdout.read() == b"value"
 
+    wait_until(lambda: b"on host-0, from the source tier" in cluster.run("top").stdout)
     wait_until(lambda: b"source tier delayed a read" in cluster.run("top").stdout)
+
+
+def test_top_names_a_paused_local_node_and_counts_the_reads_past_it(start_cluster):
+    cluster = start_cluster(memory="16MiB")
+    cluster.publish("tokens", {"shard": SHARD * 4})
+    node = cluster.processes["host-0"]
+    with cluster.spawn("cat", "tokens/shard") as reader:
+        first_byte = reader.stdout.read(1)
+        node.pause()
+        try:
+            assert first_byte + reader.stdout.read() == SHARD * 4
+            report = wait_until(lambda: (top := cluster.run_json("top"))["bypassed_nodes"] and top)
+        finally:
+            node.resume()
+    assert report["bypassed_nodes"] == ["host-0"]
+    assert "host-0" in [peer["name"] for peer in report["stalled_peers"]]
+    assert [host["name"] for host in report["slowest_hosts"]] == ["host-0"]
+
+
+def test_top_lists_a_client_without_a_node(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.publish("tokens", {"key": b"value"})
+    assert cluster.run("cat", "tokens/key").stdout == b"value"
+    hosts = wait_until(lambda: cluster.run_json("top")["slowest_hosts"])
+    assert [(host["name"], host["tier"]) for host in hosts] == [(socket.gethostname(), "source")]
+    assert cluster.run_json("top")["bypassed_nodes"] == []
 
 
 def test_metrics_count_memory_hits_that_bypass_the_node(start_cluster, dataset):

@@ -173,6 +173,25 @@ def test_warm_warns_if_the_data_exceeds_the_caches(start_cluster):
     assert "at most" not in cluster.run("warm", "tokens/small").stderr
 
 
+def test_warm_selects_one_object_and_reports_what_the_caches_retain(start_cluster):
+    cluster = start_cluster(host_count=1, memory="8MiB", flash="0")
+    packed = {f"packed/{index}": make_bytes(1000, index) for index in range(100)}
+    cluster.publish("tokens", {"shard-1": SHARD[:MIB], "shard-10": SHARD * 4} | packed)
+
+    def run_warm(*arguments):
+        report = cluster.run_json("warm", *arguments)
+        return report["object_count"], report["cached_bytes"]
+
+    assert run_warm("tokens", "--check") == (102, 0)
+    assert run_warm("tokens/shard-1") == (1, MIB)
+    assert run_warm("tokens/shard-10", "--check") == (1, 0)
+    assert run_warm("tokens/packed") == (100, 100_000)
+    assert 0 < run_warm("tokens")[1] <= 16 * MIB
+    for node in cluster.get_processes("host", "regional"):
+        node.kill()
+    assert run_warm("tokens", "--check") == (102, 0)
+
+
 def test_verify_finds_source_damage_behind_a_warm_cache(cluster, dataset, tmp_path):
     cluster.publish(dataset, {"cold": make_bytes(MIB, 1), "intact": b"1", "warm": SHARD})
     assert cluster.run_json("verify", dataset)["damaged_count"] == 0

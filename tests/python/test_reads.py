@@ -125,6 +125,16 @@ def test_listing_pages_and_collapses_prefixes(version):
     assert pages[1:] == [([], ["text/"])]
 
 
+def test_warm_caches_only_its_prefix(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"cold/0": bytes(4 * MIB), "warm/0": bytes(4 * MIB)})
+    version = tidepool.Client(cluster.client_config).open("tokens")
+    version.warm("warm/")
+    assert version.count_cached_bytes("cold/") == 0
+    assert version.count_cached_bytes() == 4 * MIB
+    version.close()
+
+
 def test_keys_are_opaque(publish_objects):
     keys = ["/leading", "trailing/", "a//b", "a/b", "../up", "ü 空 +%20", "line\nbreak", "\udcff"]
     version = publish_objects({key: ascii(key).encode() for key in keys})

@@ -1,0 +1,35 @@
+#include "client/activity_reporter.h"
+
+#include <utility>
+
+namespace tidepool {
+
+ActivityReporter::ActivityReporter(Runtime& runtime, RpcClient& rpc, const ClientConfig& config,
+                                   std::string host)
+    : runtime_(runtime),
+      node_(config.GetNodeAddress()),
+      report_{.id = runtime.random()(),
+              .host = std::move(host),
+              .has_node = !config.node_socket.empty() && !config.bypasses_caches},
+      sender_(rpc, config.metadata) {
+  tasks_.Spawn(ReportPeriodically());
+}
+
+Task<> ActivityReporter::SendChanges() {
+  if (recorder_.GetChangeCount() == reported_change_count_ && !recorder_.HasSourceReads())
+    co_return;
+  const uint64_t change_count = recorder_.GetChangeCount();
+  report_.activity = recorder_.Serialize(runtime_.clock().Now());
+  co_await sender_.SendReport(node_, report_);
+  // Only now, so that a process that exits meanwhile sends the report again.
+  reported_change_count_ = change_count;
+}
+
+Task<> ActivityReporter::ReportPeriodically() {
+  while (true) {
+    co_await runtime_.clock().Sleep(kClientReportInterval);
+    co_await SendChanges();
+  }
+}
+
+}  // namespace tidepool
