@@ -5,6 +5,7 @@
 //   simulate_reads pause --hosts 4096 --read 'hedging = "none"'
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cmath>
 #include <print>
 #include <ranges>
 
@@ -24,6 +25,9 @@ struct Arguments {
   double slow_fraction = 0;
   double killed_fraction = 0;
   double paused_fraction = 0;
+  double isolated_fraction = 0;
+  double rate_spread = 1;
+  size_t table_count = 0;
 };
 
 double ToMiB(uint64_t byte_count) { return static_cast<double>(byte_count) / kMiB; }
@@ -33,47 +37,80 @@ Task<> KillNode(ReadCluster& cluster, ClusterMachine& host, Duration delay) {
   host.node.reset();
 }
 
+Task<> IsolateHost(ReadCluster& cluster, std::string name, Duration delay, Duration duration) {
+  SimNetwork& network = cluster.simulator().network();
+  co_await cluster.clock().Sleep(delay);
+  network.Block(name, "*");
+  network.Block("*", name);
+  co_await cluster.clock().Sleep(duration);
+  network.Unblock(name, "*");
+  network.Unblock("*", name);
+}
+
+// Varies the hosts' link rates, and schedules faults that start by `fault_time` and last as long.
+void PerturbHosts(ReadCluster& cluster, const Arguments& arguments, Duration fault_time,
+                  TaskGroup& faults) {
+  Random random(arguments.cluster.seed);
+  const auto draw_fraction = [&] { return std::uniform_real_distribution()(random); };
+  for (ClusterMachine& host : cluster.hosts()) {
+    SimLink& link = host.machine.link();
+    const double rate = link.uplink.rate() * std::pow(arguments.rate_spread, draw_fraction());
+    link.downlink.set_rate(rate);
+    link.uplink.set_rate(draw_fraction() < arguments.slow_fraction ? rate / 3 : rate);
+    if (draw_fraction() < arguments.killed_fraction) {
+      faults.Spawn(KillNode(cluster, host, fault_time));
+    } else if (draw_fraction() < arguments.paused_fraction) {
+      faults.Spawn(PauseNode(cluster, host, fault_time, fault_time));
+    } else if (draw_fraction() < arguments.isolated_fraction) {
+      const Duration delay = FromSeconds(draw_fraction() * ToSeconds(fault_time));
+      faults.Spawn(IsolateHost(cluster, host.member.name, delay, fault_time));
+    }
+  }
+}
+
+void PrintPeerTraffic(const PeerTraffic& traffic) {
+  const std::vector<size_t>& fan_outs = traffic.fan_outs;
+  std::println("fan_out_p50={} fan_out_p99={} fan_out_max={} fan_in_max={} cross_rack={:.1f}%",
+               fan_outs[fan_outs.size() / 2], fan_outs[fan_outs.size() * 99 / 100], fan_outs.back(),
+               traffic.fan_ins.back(),
+               100 * ToMiB(traffic.cross_rack_byte_count) / ToMiB(traffic.byte_count));
+}
+
 Status SimulateHerd(Arguments arguments) {
   ReadClusterOptions& options = arguments.cluster;
   options.link_rates = arguments.link_mib_s |
                        std::views::transform([](double rate) { return rate * kMiB; }) |
                        std::ranges::to<std::vector>();
-  options.regional_size = kGiB;
+  options.regional_size = kGiB / std::max<size_t>(options.regional_count, 1);
   options.regional_rate = 2 * arguments.source_mib_s * kMiB;
   options.source_limits = {
       .read_rate = arguments.source_mib_s * kMiB, .latency_median = 20ms, .latency_p99 = 100ms};
   ReadCluster cluster(options);
   const std::vector<ChunkPtr> chunks = cluster.AddDataset(arguments.data_mib * kMiB);
+  if (arguments.table_count > 0) {
+    arguments.restore.checksum_tables = cluster.AddMetadataPages(*chunks[0], arguments.table_count);
+  }
 
   const auto data_mib = static_cast<double>(arguments.data_mib);
   const double slice_mib = data_mib / static_cast<double>(arguments.restore.slice_count);
   const double floor_seconds = std::max(slice_mib / std::ranges::min(arguments.link_mib_s),
                                         data_mib / arguments.source_mib_s);
-  const Duration fault_time = FromSeconds(0.4 * floor_seconds);
   TaskGroup faults;
-  for (ClusterMachine& host : cluster.hosts()) {
-    const double draw = std::uniform_real_distribution()(cluster.simulator().random());
-    TokenBucket& uplink = host.machine.link().uplink;
-    if (draw < arguments.slow_fraction) uplink.set_rate(uplink.rate() / 3);
-    if (draw < arguments.killed_fraction) {
-      faults.Spawn(KillNode(cluster, host, fault_time));
-    } else if (1 - draw < arguments.paused_fraction) {
-      faults.Spawn(PauseNode(cluster, host, fault_time, fault_time));
-    }
-  }
+  PerturbHosts(cluster, arguments, FromSeconds(0.4 * floor_seconds), faults);
   const auto elapsed = cluster.simulator().Run(RunRestore(cluster, chunks, arguments.restore));
   if (!elapsed) return std::unexpected(elapsed.error());
 
   const double delivered_mib = slice_mib * static_cast<double>(options.host_count);
-  std::println(
+  std::print(
       "hosts={} time_s={:.2f} time/floor={:.3f} source/data={:.3f} network/delivered={:.3f} "
-      "hedged={:.2f}% failed_over={:.2f}% redirects={}",
+      "hedged={:.2f}% failed_over={:.2f}% redirects={} ",
       options.host_count, ToSeconds(*elapsed), ToSeconds(*elapsed) / floor_seconds,
-      ToMiB(cluster.GetSourceBytes()) / data_mib,
+      ToMiB(cluster.GetSourceBytes()) / (data_mib + ToMiB(arguments.table_count * kBlockSize)),
       ToMiB(cluster.SumCounter(&ReadStats::peer_received_bytes)) / delivered_mib,
       100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) / delivered_mib,
       100 * ToMiB(cluster.SumCounter(&ReadStats::failover_bytes)) / delivered_mib,
       cluster.SumCounter(&ReadStats::redirected_requests));
+  PrintPeerTraffic(cluster.GetPeerTraffic());
   return {};
 }
 
@@ -119,6 +156,43 @@ Status SimulatePause(const Arguments& arguments) {
   return {};
 }
 
+void AddMillisecondsOption(CLI::App& app, const std::string& name, Duration& value,
+                           const std::string& description) {
+  app.add_option_function<double>(
+         name, [&value](double milliseconds) { value = FromSeconds(milliseconds / 1000); },
+         description)
+      ->check(CLI::NonNegativeNumber);
+}
+
+void AddNetworkOptions(CLI::App& app, SimNetworkOptions& network) {
+  AddMillisecondsOption(app, "--latency-ms", network.latency, "One way");
+  AddMillisecondsOption(app, "--setup-cost-ms", network.path_setup_cost,
+                        "Time for which a first contact occupies each of the two machines");
+  AddMillisecondsOption(app, "--setup-delay-ms", network.path_setup_delay,
+                        "Median further delay of a first contact");
+}
+
+void AddHerdOptions(CLI::App& app, Arguments& arguments) {
+  app.add_option("--link-mib-s", arguments.link_mib_s, "One rate for each equal group of hosts");
+  app.add_option("--rate-spread", arguments.rate_spread,
+                 "Each link is faster by a random factor of up to this")
+      ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--source-mib-s", arguments.source_mib_s)->check(CLI::PositiveNumber);
+  app.add_option("--regional-nodes", arguments.cluster.regional_count);
+  app.add_option("--slices", arguments.restore.slice_count)->check(CLI::PositiveNumber);
+  app.add_option("--tables", arguments.table_count, "Checksum tables of the checkpoint");
+  app.add_option("--concurrency", arguments.restore.concurrency, "Chunks in flight on each host");
+  AddMillisecondsOption(app, "--start-spread-ms", arguments.restore.start_spread,
+                        "Time within which the hosts start");
+  app.add_option("--racks", arguments.cluster.rack_count)->check(CLI::PositiveNumber);
+  app.add_flag("!--no-rack-labels", arguments.cluster.has_rack_labels);
+  app.add_option("--slow", arguments.slow_fraction, "Fraction of hosts with a third of the uplink");
+  app.add_option("--killed", arguments.killed_fraction, "Fraction of nodes killed midway");
+  app.add_option("--paused", arguments.paused_fraction, "Fraction of nodes paused midway");
+  app.add_option("--isolated", arguments.isolated_fraction,
+                 "Fraction of hosts that lose their network for 40% of the floor");
+}
+
 int RunMain(int argument_count, char** argument_values) {
   Arguments arguments;
   std::string workload;
@@ -132,15 +206,8 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--data-mib", arguments.data_mib)->check(CLI::PositiveNumber);
   app.add_option("--memory-mib", memory_mib, "Cache of each host")->check(CLI::Range(4, 65536));
   app.add_option("--read", read_table, "The [read] table as TOML");
-  CLI::App& herd = *app.add_option_group("herd");
-  herd.add_option("--link-mib-s", arguments.link_mib_s, "One rate for each equal group of hosts");
-  herd.add_option("--source-mib-s", arguments.source_mib_s)->check(CLI::PositiveNumber);
-  herd.add_option("--slices", arguments.restore.slice_count)->check(CLI::PositiveNumber);
-  herd.add_option("--concurrency", arguments.restore.concurrency, "Chunks in flight on each host");
-  herd.add_option("--slow", arguments.slow_fraction,
-                  "Fraction of hosts with a third of the uplink");
-  herd.add_option("--killed", arguments.killed_fraction, "Fraction of nodes killed midway");
-  herd.add_option("--paused", arguments.paused_fraction, "Fraction of nodes paused midway");
+  AddNetworkOptions(*app.add_option_group("network"), arguments.cluster.network);
+  AddHerdOptions(*app.add_option_group("herd"), arguments);
   CLI::App& pause = *app.add_option_group("pause");
   pause.add_option("--steps", arguments.steps.step_count)->check(CLI::PositiveNumber);
   pause.add_option("--reads-per-step", arguments.steps.reads_per_step)->check(CLI::PositiveNumber);

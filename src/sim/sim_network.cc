@@ -84,7 +84,8 @@ class SimProcessNetwork final : public Network {
     const auto key = ResolveAddress(address, link_);
     if (!key) co_return std::unexpected(key.error());
     const auto server = network_.links_.find(key->first);
-    const SimLink& responder = server == network_.links_.end() ? link_ : server->second;
+    SimLink& responder = server == network_.links_.end() ? link_ : server->second;
+    co_await network_.WaitForPath(link_, responder);
     co_await network_.TransferPacket(link_, responder);
     co_await network_.TransferPacket(responder, link_);
     co_await clock_.WaitUntilResumed();
@@ -145,6 +146,25 @@ Duration SimNetwork::DrawLatency(const SimLink& from, const SimLink& to) {
          Duration(random_() % (options_.jitter.count() + 1));
 }
 
+Task<> SimNetwork::WaitForPath(SimLink& from, SimLink& to) {
+  if (&from == &to) co_return;
+  const TimePoint now = clock_.Now();
+  const auto [path, is_new] = from.paths.try_emplace(to.name, now, /*is_initiator=*/true);
+  TimePoint& ready_time = path->second.ready_time;
+  if (is_new) {
+    for (TimePoint* end_time : {&from.path_setup_end_time, &to.path_setup_end_time}) {
+      *end_time = std::max(*end_time, now) + options_.path_setup_cost;
+      ready_time = std::max(ready_time, *end_time);
+    }
+    if (options_.path_setup_delay > 0s) {
+      ready_time += FromSeconds(ToSeconds(options_.path_setup_delay) *
+                                std::lognormal_distribution()(random_));
+    }
+    to.paths.try_emplace(from.name, ready_time);
+  }
+  if (ready_time > now) co_await clock_.SleepUntil(ready_time);
+}
+
 Task<> SimNetwork::TransferPacket(const SimLink& from, const SimLink& to) {
   co_await clock_.Sleep(DrawLatency(from, to));
   while (IsBlocked(from, to)) co_await unblocked_.Wait();
@@ -173,6 +193,8 @@ Task<> SimNetwork::DeliverSegments(std::shared_ptr<SimPipe> pipe) {
       const TimePoint end = to.downlink.Reserve(static_cast<double>(bytes.size()), clock_.Now());
       if (end > clock_.Now()) co_await clock_.SleepUntil(end);
       to.received_bytes += bytes.size();
+      if (pipe->path == nullptr) pipe->path = &to.paths.at(pipe->from->name);
+      pipe->path->received_bytes += bytes.size();
     }
     trace_hash_ = MixBits(trace_hash_ + clock_.Now().time_since_epoch().count()) + bytes.size();
     if (bytes.empty()) {

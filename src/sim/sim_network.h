@@ -23,6 +23,19 @@ struct SimNetworkOptions {
   size_t segment_size = 32 << 10;
   // A sender blocks while this many bytes are in flight or unread.
   size_t window_size = 256 << 10;
+  // The first connection between two machines sets up their path, as address resolution or a
+  // tunnel does. That occupies each machine for `path_setup_cost`, one path at a time, and then
+  // takes a lognormal time with the median `path_setup_delay` and a 99th percentile of ten times
+  // it.
+  Duration path_setup_cost{};
+  Duration path_setup_delay{};
+};
+
+// One machine's end of its path to another machine.
+struct SimPath {
+  TimePoint ready_time;
+  bool is_initiator = false;  // This machine opened the first connection.
+  uint64_t received_bytes = 0;
 };
 
 // A machine's connection to the network. Tests may change its fields at any time.
@@ -34,6 +47,8 @@ struct SimLink {
   double corruption_probability = 0;  // Of one flipped bit in each segment that it sends.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  std::map<std::string, SimPath> paths;  // By the other machine's name.
+  TimePoint path_setup_end_time;
 };
 
 // Reliable streams between machines, which are addressed as "NAME:PORT". Traffic inside a machine
@@ -62,6 +77,8 @@ class SimNetwork {
 
   [[nodiscard]] bool IsBlocked(const SimLink& from, const SimLink& to) const;
   Duration DrawLatency(const SimLink& from, const SimLink& to);
+  // Waits until the path between `from` and `to` is set up.
+  Task<> WaitForPath(SimLink& from, SimLink& to);
   // Waits for one packet to travel from `from` to `to`.
   Task<> TransferPacket(const SimLink& from, const SimLink& to);
   // Sends one segment. Empty `bytes` close the pipe.

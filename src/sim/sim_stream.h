@@ -16,6 +16,7 @@ struct SimPipe {
 
   SimLink* from = nullptr;
   SimLink* to = nullptr;
+  SimPath* path = nullptr;  // In `to`, once a segment has crossed it.
   std::weak_ptr<SimPipe> reverse;
   std::list<Segment> in_flight;
   std::list<Buffer> unread;

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <format>
 #include <new>
+#include <ranges>
 #include <utility>
 
 #include "cache/arena_view.h"
@@ -55,7 +56,7 @@ EngineProcess::EngineProcess(SimProcess& process, const ReadClusterOptions& opti
       server(process) {}
 
 ReadCluster::ReadCluster(const ReadClusterOptions& options)
-    : options_(options), simulator_(options.seed) {
+    : options_(options), simulator_(options.seed, options.network) {
   SimMachine& source_machine = simulator_.AddMachine("source");
   const SourceServerConfig source_config{.listen = kSourceAddress,
                                          .directory = "/source",
@@ -72,6 +73,7 @@ ReadCluster::ReadCluster(const ReadClusterOptions& options)
   for (size_t index = 0; index < options.regional_count; ++index) {
     AddMachine(std::format("regional-{}", index), NodeRole::kRegional, options.regional_rate);
   }
+  AssignRacks();
   auto members = std::make_shared<MemberList>();
   for (auto* machines : {&hosts_, &regional_nodes_}) {
     for (const ClusterMachine& machine : *machines) members->members.push_back(machine.member);
@@ -88,6 +90,15 @@ void ReadCluster::AddMachine(const std::string& name, NodeRole role, double link
   (role == NodeRole::kHost ? hosts_ : regional_nodes_)
       .emplace_back(simulator_.AddMachine(name, link_rate),
                     Member{.name = name, .role = role, .addresses = {name + ":7000"}});
+}
+
+void ReadCluster::AssignRacks() {
+  auto order = std::views::iota(size_t{0}, hosts_.size()) | std::ranges::to<std::vector>();
+  std::ranges::shuffle(order, Random(options_.seed));
+  for (auto [host, position] : std::views::zip(hosts_, order)) {
+    host.rack_index = position % options_.rack_count;
+    if (options_.has_rack_labels) host.member.rack = std::format("rack-{}", host.rack_index);
+  }
 }
 
 Task<> ReadCluster::StartNode(ClusterMachine& machine) {
@@ -167,6 +178,21 @@ std::vector<ChunkPtr> ReadCluster::AddDataset(uint64_t size) {
   return chunks;
 }
 
+std::vector<ChunkPtr> ReadCluster::AddMetadataPages(const Chunk& chunk, size_t count) {
+  Chunk page = chunk;
+  page.blob.key += "-metadata";
+  page.kind = ChunkKind::kMetadata;
+  page.length = kBlockSize;
+  const Buffer& blob = blobs_[page.blob.key] = GenerateContent(count * kBlockSize);
+  PutBlob(page.blob.key, blob);
+  std::vector<ChunkPtr> pages;
+  for (page.offset = 0; page.offset < blob.size(); page.offset += kBlockSize) {
+    page.checksums = {ComputeChecksum(blob.span().subspan(page.offset, kBlockSize))};
+    pages.push_back(MakeChunk(page).value());
+  }
+  return pages;
+}
+
 void ReadCluster::PutBlob(const std::string& key, Buffer content) {
   simulator_.Run(publisher_->Put(key, {std::move(content)}, {})).value();
 }
@@ -189,6 +215,26 @@ Task<Status> ReadCluster::Read(ClusterMachine& host, ChunkPtr chunk, uint32_t of
 ClusterMachine& ReadCluster::GetOwner(const Chunk& chunk) {
   const Member* owner = placement_->FindOwner(chunk.key, NodeRole::kHost);
   return hosts_[owner - placement_->member_list().members.data()];
+}
+
+PeerTraffic ReadCluster::GetPeerTraffic() const {
+  PeerTraffic traffic;
+  for (const ClusterMachine& host : hosts_) {
+    size_t& fan_out = traffic.fan_outs.emplace_back();
+    size_t& fan_in = traffic.fan_ins.emplace_back();
+    for (const auto& [name, path] : host.machine.link().paths) {
+      const Member* peer = placement_->FindMember(name);
+      if (peer == nullptr || peer->role != NodeRole::kHost) continue;
+      ++(path.is_initiator ? fan_out : fan_in);
+      traffic.byte_count += path.received_bytes;
+      if (hosts_[peer - placement_->member_list().members.data()].rack_index != host.rack_index) {
+        traffic.cross_rack_byte_count += path.received_bytes;
+      }
+    }
+  }
+  std::ranges::sort(traffic.fan_outs);
+  std::ranges::sort(traffic.fan_ins);
+  return traffic;
 }
 
 uint64_t ReadCluster::SumCounter(Counter ReadStats::* counter) const {

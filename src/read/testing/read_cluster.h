@@ -29,6 +29,10 @@ struct ReadClusterOptions {
   SourceLimits source_limits = {
       .read_rate = 200 * kMiB, .latency_median = 10ms, .latency_p99 = 40ms};
   ReadEngineConfig engine;
+  SimNetworkOptions network;
+  // Hosts are in equally large racks, in an order that is unrelated to their names.
+  size_t rack_count = 1;
+  bool has_rack_labels = true;
   // Gives all blocks the same content and maps all hosts' arenas to the same physical memory, so
   // that thousands of hosts fit in one process. A misplaced block then goes undetected.
   bool shares_host_memory = false;
@@ -50,11 +54,21 @@ struct EngineProcess {
 struct ClusterMachine {
   SimMachine& machine;
   Member member;
+  size_t rack_index = 0;
   ReadStats node_stats;
   ReadStats client_stats;
   std::shared_ptr<Arena> arena;
   std::unique_ptr<EngineProcess> node;    // Reset it to kill the node.
   std::unique_ptr<EngineProcess> client;  // Null on a regional machine.
+};
+
+// Connections and bytes between hosts.
+struct PeerTraffic {
+  // For each host, in ascending order: how many hosts it contacted, and how many contacted it.
+  std::vector<size_t> fan_outs;
+  std::vector<size_t> fan_ins;
+  uint64_t byte_count = 0;
+  uint64_t cross_rack_byte_count = 0;
 };
 
 // Real engines, caches and a source server in the simulator, with a fixed member list. The machines
@@ -65,6 +79,8 @@ class ReadCluster {
 
   // Stores `size` random bytes in the source, in blobs of 64 MiB, and returns their chunks.
   std::vector<ChunkPtr> AddDataset(uint64_t size);
+  // Stores `count` metadata pages of one block in the version of `chunk`, and returns them.
+  std::vector<ChunkPtr> AddMetadataPages(const Chunk& chunk, size_t count);
   // Replaces the source's copy of the blob with `key`.
   void PutBlob(const std::string& key, Buffer content);
   [[nodiscard]] const Buffer& GetBlob(const std::string& key) const { return blobs_.at(key); }
@@ -78,6 +94,7 @@ class ReadCluster {
 
   ClusterMachine& GetOwner(const Chunk& chunk);
   [[nodiscard]] uint64_t SumCounter(Counter ReadStats::* counter) const;
+  [[nodiscard]] PeerTraffic GetPeerTraffic() const;
   uint64_t GetSourceBytes() { return source_limiter().counters().read_bytes.value(); }
 
   Simulator& simulator() { return simulator_; }
@@ -88,6 +105,7 @@ class ReadCluster {
 
  private:
   void AddMachine(const std::string& name, NodeRole role, double link_rate);
+  void AssignRacks();
   void StartClient(ClusterMachine& host);
   std::shared_ptr<Arena> CreateArena(NodeRole role);
   Buffer GenerateContent(size_t size);

@@ -10,13 +10,23 @@ Task<Result<Duration>> RunRestore(ReadCluster& cluster, std::span<const ChunkPtr
   const TimePoint start_time = clock.Now();
   const size_t host_count = cluster.hosts().size();
   const size_t slice_size = chunks.size() / options.slice_count;
+  const std::vector<ChunkPtr>& tables = options.checksum_tables;
   const auto restore_host = [&](size_t host_index) -> Task<Status> {
     std::uniform_int_distribution<Duration::rep> delay(0, options.start_spread.count());
     co_await clock.Sleep(Duration(delay(cluster.simulator().random())));
-    const auto slice = chunks.subspan(host_index % options.slice_count * slice_size, slice_size);
-    co_return co_await ForEachConcurrently(slice.size(), options.concurrency, [&](size_t index) {
-      return cluster.Read(cluster.hosts()[host_index], slice[index]);
-    });
+    ClusterMachine& host = cluster.hosts()[host_index];
+    std::vector<bool> is_table_loaded(tables.size());
+    const auto read_chunk = [&](size_t index) -> Task<Status> {
+      index += host_index % options.slice_count * slice_size;
+      const size_t table_index = index * tables.size() / chunks.size();
+      if (!tables.empty() && !is_table_loaded[table_index]) {
+        const Status status = co_await cluster.Read(host, tables[table_index]);
+        if (!status) co_return status;
+        is_table_loaded[table_index] = true;
+      }
+      co_return co_await cluster.Read(host, chunks[index]);
+    };
+    co_return co_await ForEachConcurrently(slice_size, options.concurrency, read_chunk);
   };
   const Status status = co_await ForEachConcurrently(host_count, host_count, restore_host);
   co_return status.transform([&] { return clock.Now() - start_time; });
