@@ -102,11 +102,28 @@ TEST_P(FailoverTest, HostCutOffFromTheSourceReturnsToItsPeers) {
   EXPECT_LT(MeasureDuration(ReadFirstChunk()), 7s);
 }
 
+TEST_P(FailoverTest, OwnerCutOffFromTheSourceReadsThroughTheAlternate) {
+  StartCluster(kMiB);
+  network().Block("source", GetOwner().member.name);
+  network().Block("source", cluster_->regional().member.name);
+  EXPECT_LT(MeasureDuration(cluster_->Read(GetOwner(), chunks_[0])), 3s);
+}
+
 TEST_P(FailoverTest, AbandonsATricklingOwner) {
   StartCluster(kMiB);
   ExpectSuccess(WarmChunks(*cluster_, chunks_));
   GetOwner().machine.link().uplink.set_rate(100 * kKiB);
   EXPECT_LT(MeasureDuration(ReadFirstChunk()), 500ms);
+}
+
+// The connection never stalls, because it delivers the blocks of one request after another.
+TEST_P(FailoverTest, AbandonsASlowRegionalNodeWithManyQueuedRequests) {
+  for (const double rate : {0.5 * kMiB, 1.0 * kMiB, 2.0 * kMiB}) {
+    SCOPED_TRACE(rate);
+    StartCluster(8 * kMiB, {.host_count = 1, .memory_size = 64 * kMiB});
+    cluster_->regional().machine.link().uplink.set_rate(rate);
+    EXPECT_LT(MeasureDuration(ReadAllChunks(GetReader(), 8)), 2s);
+  }
 }
 
 TEST_P(FailoverTest, WaitersCoalesceAgainWhenTheirLeaderDiesMidStream) {

@@ -20,36 +20,28 @@ constexpr Duration kMinHostNodeHedgeDelay = 40ms;
 constexpr Duration kMinFailoverDelay = 300ms;
 constexpr Duration kMaxFailoverDelay = 500ms;
 constexpr Duration kAlternateHopTime = 150ms;
-// Only the children of a stalled relay go to the source, and their subtrees wait for them.
-constexpr Duration kRelayDeferral = 800ms;
+// A request may wait behind others on its connection for this many times the time that the host's
+// backlog takes at kSlowLinkRate. A longer wait shows that the server's link is the bottleneck.
+constexpr int kMaxQueueTimeFactor = 8;
+// Small transfers leave room for one kMaxProgressGap within the timeout of a bulk transfer.
+constexpr int kSmallTimeoutPercent = 72;
 
 size_t GetWindowIndex(HopKind kind) {
   if (kind == HopKind::kHostNode) return 0;
   return kind == HopKind::kRegional ? 2 : 1;
 }
 
-// Nodes nearer the source time out first, so that their waiters need not.
-Duration GetProgressTimeout(HopKind first_kind) {
-  switch (first_kind) {
-    case HopKind::kHostNode:
-      return 920ms;
-    case HopKind::kTreeParent:
-    case HopKind::kOwner:
-      return 820ms;
-    default:
-      return 700ms;
-  }
+Duration GetSlowLinkTime(uint64_t byte_count) {
+  return FromSeconds(static_cast<double>(byte_count) / kSlowLinkRate);
 }
 
 TimePoint GetSourceTime(const FetchProgress& fetch) {
-  const Duration timeout = GetProgressTimeout(fetch.first_kind);
-  if (fetch.is_bulk) {
-    return std::max(fetch.progress_time + timeout, fetch.deferral_time + kRelayDeferral);
-  }
+  if (fetch.is_bulk) return fetch.progress_time + fetch.progress_timeout;
   // A small transfer times out sooner, and after an interruption only continuous progress postpones
   // the source, so that a flapping node cannot restart the timeout.
   const TimePoint start_time = fetch.interruption_time.value_or(fetch.progress_time);
-  return std::max(start_time + timeout - kMaxProgressGap, fetch.progress_time + kMaxProgressGap);
+  return std::max(start_time + (fetch.progress_timeout * kSmallTimeoutPercent / 100),
+                  fetch.progress_time + kMaxProgressGap);
 }
 
 }  // namespace
@@ -77,9 +69,7 @@ void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
 
 StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   const Duration quantile = windows_[GetWindowIndex(fetch.latest_kind)].quantile;
-  const Duration backlog_time =
-      FromSeconds(static_cast<double>(fetch.download_backlog) / kSlowLinkRate);
-  const Duration normal_stall = std::max(3 * quantile, backlog_time);
+  const Duration normal_stall = std::max(3 * quantile, GetSlowLinkTime(fetch.download_backlog));
   StallDeadlines deadlines{.hedge = kNoDeadline};
   deadlines.source = GetSourceTime(fetch);
 
@@ -98,7 +88,10 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   } else if (mode_ == HedgingMode::kProgress) {
     const Duration min_delay =
         fetch.latest_kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
-    deadlines.hedge = fetch.stall_start_time + std::max(normal_stall, min_delay);
+    const Duration max_queue_time = std::max(
+        kMaxQueueTimeFactor * GetSlowLinkTime(fetch.max_download_backlog), kMinQueueTimeout);
+    deadlines.hedge = std::min(fetch.stall_start_time + std::max(normal_stall, min_delay),
+                               fetch.queue_start_time + max_queue_time);
   }
   return deadlines;
 }

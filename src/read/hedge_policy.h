@@ -13,21 +13,23 @@ namespace tidepool {
 inline constexpr Duration kMinHedgeDelay = 20ms;
 // A longer time without progress is an interruption.
 inline constexpr Duration kMaxProgressGap = 250ms;
+// A request on an active connection is never hedged before its blocks have been queued this long.
+inline constexpr Duration kMinQueueTimeout = 500ms;
 
 // What a fetch knows about its attempts on nodes.
 struct FetchProgress {
-  HopKind first_kind = HopKind::kOwner;
   HopKind latest_kind = HopKind::kOwner;
   bool is_latest_suspected = false;
   TimePoint latest_start_time;
   TimePoint stall_start_time;  // Since when every node has owed a reply.
+  TimePoint queue_start_time;  // Since when the blocks have waited only for the network.
   TimePoint progress_time;
+  Duration progress_timeout{};  // That of the latest hop.
   // When the first recent interruption began, if there was one.
   std::optional<TimePoint> interruption_time;
-  // When a node last reported that it waits for a relay, and so has a timeout of its own running.
-  TimePoint deferral_time;
-  uint64_t download_backlog = 0;  // The bytes with which the fetch shares this host's link.
-  bool is_bulk = false;           // At some time they filled much of a read window.
+  uint64_t download_backlog = 0;      // The bytes with which the fetch shares this host's link.
+  uint64_t max_download_backlog = 0;  // Since the start of the fetch.
+  bool is_bulk = false;               // That maximum is much of a read window.
 };
 
 struct StallDeadlines {
@@ -50,6 +52,7 @@ class HedgePolicy {
   // Adds the budget fraction of `requested_bytes` to the budget.
   void EarnBudget(uint64_t requested_bytes);
   bool TrySpendBudget(uint64_t hedged_bytes);
+  void RefundBudget(uint64_t hedged_bytes) { budget_bytes_ += static_cast<double>(hedged_bytes); }
 
  private:
   struct Sample {

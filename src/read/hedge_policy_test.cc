@@ -27,7 +27,7 @@ TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
 
 TEST(HedgePolicyTest, BriefProgressAfterAStallDoesNotRestartTheTimeout) {
   const HedgePolicy policy(HedgingMode::kProgress, 0.05);
-  FetchProgress fetch{.first_kind = HopKind::kHostNode, .progress_time = TimePoint(600ms)};
+  FetchProgress fetch{.progress_time = TimePoint(600ms), .progress_timeout = 960ms};
   EXPECT_GT(policy.GetDeadlines(fetch).source, TimePoint(1s));
   fetch.interruption_time = TimePoint();
   EXPECT_LT(policy.GetDeadlines(fetch).source, TimePoint(1s));

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "read/testing/read_fixture.h"
 
 namespace tidepool {
@@ -15,9 +17,9 @@ class HerdTest : public ReadFixture {
   }
 
   // Returns the bytes that hosts received, divided by those that they read.
-  double RestoreCheckpoint(size_t slice_count = 1, uint64_t max_source_percent = 102) {
+  double RestoreCheckpoint(size_t slice_count = 1) {
     ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = slice_count, .concurrency = 12}));
-    EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * max_source_percent / 100);
+    EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * 102 / 100);
     uint64_t received_bytes = 0;
     for (ClusterMachine& host : cluster_->hosts()) {
       received_bytes += host.machine.link().received_bytes;
@@ -51,8 +53,39 @@ TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
   StartHerd(RelayMode::kTree);
   ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.
   faults_.Spawn(PauseNode(*cluster_, cluster_->hosts()[2], 900ms, 1h));
-  // The chunks that the failed hosts owned may be read from the source again.
-  EXPECT_LT(RestoreCheckpoint(1, 110), 1.25);
+  EXPECT_LT(RestoreCheckpoint(), 1.25);
+}
+
+// The owner and the first `isolated_count` of the 7 ancestors of host 0 cannot reach the source.
+TEST_P(HerdTest, AncestorsCutOffFromTheSourceDoNotExtendTheFailoverBound) {
+  constexpr size_t kHostCount = 128;
+  for (const size_t isolated_count : {0, 7}) {
+    SCOPED_TRACE(isolated_count);
+    // With these windows, one chunk is a bulk transfer for nodes and clients.
+    StartCluster(5 * kMiB, {.host_count = kHostCount,
+                            .link_rates = {kGiB},
+                            .memory_size = 8 * kMiB,
+                            .regional_count = 0,
+                            .engine = {.max_inflight_bytes = 2 * kMiB}});
+    const ChunkPtr& last_chunk = chunks_.back();
+    ExpectSuccess(RunRestore(*cluster_, std::span(chunks_).first(4),
+                             {.concurrency = 1, .start_spread = 0ms}));
+
+    std::set<std::string> isolated_names = {cluster_->GetOwner(*last_chunk).member.name};
+    for (size_t depth = 0; depth < isolated_count; ++depth) {
+      isolated_names.insert(cluster_->hosts()[(kHostCount >> depth) - 1].member.name);
+    }
+    for (const std::string& name : isolated_names) network().Block("source", name);
+    const uint64_t earlier_bytes = cluster_->GetSourceBytes();
+    const auto read_last_chunk = [&](size_t index) -> Task<Status> {
+      ClusterMachine& host = cluster_->hosts()[index];
+      if (isolated_names.contains(host.member.name)) co_return Status{};
+      co_return co_await cluster_->Read(host, last_chunk);
+    };
+    EXPECT_LT(MeasureDuration(ForEachConcurrently(kHostCount, kHostCount, read_last_chunk)), 1s);
+    // The subtree beside each isolated ancestor needs one copy.
+    EXPECT_LE(cluster_->GetSourceBytes() - earlier_bytes, (isolated_count + 2) * kMiB);
+  }
 }
 
 TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {

@@ -9,8 +9,9 @@
 namespace tidepool {
 namespace {
 
-// Beyond this, a cold restore bypasses a regional node, which would otherwise limit its rate.
-constexpr uint64_t kMaxRegionalRestoreBacklog = uint64_t{4} * kChunkSize;
+// A regional node with this backlog holds most of a host's smallest read window, so it limits the
+// rate of a cold restore. Only then is it bypassed, which leaves the owner with the only copy.
+constexpr uint64_t kMaxRegionalRestoreBacklog = uint64_t{10} * kChunkSize;
 constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;

@@ -18,9 +18,11 @@ std::vector<TreeParent> GetBinaryTreeParents(const Chunk& chunk, size_t host_ind
   const size_t shift = chunk.offset / kChunkSize % 2;
   const size_t position = ((host_index + shift) % host_count) + 1;
   if (position == std::bit_floor(host_count)) return {};
+  const int root_height = std::countr_zero(std::bit_floor(host_count));
   const auto make_parent = [&](size_t parent_position) {
+    const int height = std::countr_zero(parent_position);
     return TreeParent{(parent_position - 1 + host_count - shift) % host_count,
-                      kMaxTreeDepth - std::countr_zero(parent_position)};
+                      kMaxTreeDepth - height, (root_height - height + 1.0) / root_height};
   };
 
   size_t parent_position = position;
@@ -47,7 +49,9 @@ std::vector<TreeParent> GetRadixTreeParents(const Chunk& chunk, size_t host_inde
   std::vector<TreeParent> parents;
   while (distance != 0 && parents.size() < 2) {
     distance &= distance - 1;
-    parents.push_back({(root_index + distance) % host_count, std::popcount(distance)});
+    const int depth = std::popcount(distance);
+    parents.push_back({(root_index + distance) % host_count, depth,
+                       (depth + 1.0) / std::bit_width(host_count - 1)});
   }
   return parents;
 }

@@ -14,6 +14,8 @@ inline constexpr int kMaxTreeDepth = 32;
 struct TreeParent {
   size_t host_index = 0;
   int depth = 0;  // In [0, kMaxTreeDepth], and lower than that of each child.
+  double child_depth_fraction =
+      0;  // The depth below this parent over the tree's height, in (0, 1].
 };
 
 // Both functions return the parent of the host at `host_index`, followed by a backup if there is

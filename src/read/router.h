@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "read/placement.h"
 #include "read/read_config.h"
 
@@ -41,6 +42,8 @@ struct Hop {
   bool accepts_redirect = false;
   bool accepts_bypass = false;  // Reading the source instead would lose no coalescing.
   bool is_tree_root = false;    // The requester is the root of the chunk's relay tree.
+  // The time without progress after which a bulk transfer on this hop reads the source.
+  Duration progress_timeout{};
 };
 
 // Chooses the hops of a fetch. It performs no I/O.
@@ -59,6 +62,7 @@ class Router {
   [[nodiscard]] std::optional<Hop> FindOwnerHop(const ChunkKey& key, NodeRole role) const;
   [[nodiscard]] std::optional<Hop> FindRedirectHop(const ChunkKey& key, std::string_view name,
                                                    int depth) const;
+  [[nodiscard]] std::optional<Hop> FindAlternateHop(const ChunkKey& key) const;
   [[nodiscard]] std::optional<Hop> FindHostNodeHop(const ChunkKey& key) const;
 
   // Returns whether this host owns the chunk.
@@ -68,12 +72,15 @@ class Router {
   [[nodiscard]] size_t host_count() const { return placement_->hosts().size(); }
 
  private:
-  // Appends a hop to `member` unless it is null, unavailable or this host's node.
+  // Both ignore a `member` that is null, unavailable or this host's node.
+  std::optional<Hop> ResolvePeerHop(const Member* member, const ChunkKey& key, Hop hop) const;
   void AppendHop(std::vector<Hop>& route, const Member* member, const ChunkKey& key, Hop hop) const;
-  // Returns whether this host is the root of the chunk's tree.
-  bool AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk) const;
-  void AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
-                       bool is_herd) const;
+  // Returns this host's depth in the chunk's tree as a fraction of the height, if it is in the
+  // tree.
+  std::optional<double> AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk) const;
+  // Returns the progress timeout of a node with this route.
+  Duration AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
+                           bool is_herd) const;
 
   RelayMode relay_mode_;
   std::string node_name_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxProgressAge = 1s;
 // A requester that accepts no reply for this long must not delay the others.
 constexpr Duration kMaxSendTime = 200ms;
+// How often a request whose requester is approaching its timeout is checked for new progress.
+constexpr Duration kStalePollInterval = 20ms;
 
 }  // namespace
 
@@ -26,8 +28,7 @@ StatusReporter::Registration::Registration(StatusReporter& reporter, ServerCall&
 void StatusReporter::Registration::ReportWaiting() {
   is_sending_ = false;
   if (!reported_progress_time_ ||
-      (*reported_progress_time_ + 2 * kStatusInterval < reporter_.clock_.Now() &&
-       *reported_progress_time_ + kStatusInterval / 2 < GetProgressTime())) {
+      (HasStaleReport() && *reported_progress_time_ + kStatusInterval / 2 < GetProgressTime())) {
     SendStatus();
   }
 }
@@ -36,6 +37,11 @@ void StatusReporter::Registration::RecordSend() {
   is_sending_ = true;
   reported_progress_time_.reset();
   reporter_.latest_progress_time_ = send_time_ = reporter_.clock_.Now();
+}
+
+bool StatusReporter::Registration::HasStaleReport() const {
+  return reported_progress_time_ &&
+         *reported_progress_time_ + 2 * kStatusInterval < reporter_.clock_.Now();
 }
 
 TimePoint StatusReporter::Registration::GetProgressTime() const {
@@ -49,7 +55,6 @@ void StatusReporter::Registration::SendStatus() {
   if (!is_sending_) {
     const TimePoint progress_time = GetProgressTime();
     reported_progress_time_ = progress_time;
-    reply.is_relayed = subscription_.IsWaitingForTree();
     if (const TimePoint now = reporter_.clock_.Now(); progress_time + kMaxProgressAge > now) {
       reply.progress_age_ms = static_cast<uint32_t>((now - progress_time) / 1ms);
     }
@@ -57,13 +62,31 @@ void StatusReporter::Registration::SendStatus() {
   call_.Notify(Serialize(reply));
 }
 
+void StatusReporter::SampleLatestProgress() {
+  for (const Registration& registration : registrations_) {
+    if (registration.is_sending_) continue;
+    latest_progress_time_ = std::max(latest_progress_time_, registration.GetProgressTime());
+  }
+}
+
+Task<> StatusReporter::RefreshStaleReports(TimePoint end_time) {
+  while (clock_.Now() + kStalePollInterval < end_time &&
+         std::ranges::any_of(registrations_, &Registration::HasStaleReport)) {
+    co_await clock_.Sleep(kStalePollInterval);
+    SampleLatestProgress();
+    for (Registration& registration : registrations_) {
+      if (registration.HasStaleReport()) registration.ReportWaiting();
+    }
+  }
+}
+
 Task<> StatusReporter::SendPeriodically() {
   while (!registrations_.empty()) {
-    co_await clock_.Sleep(kStatusInterval);
+    const TimePoint status_time = clock_.Now() + kStatusInterval;
+    co_await RefreshStaleReports(status_time);
+    co_await clock_.SleepUntil(status_time);
+    SampleLatestProgress();
     for (Registration& registration : registrations_) {
-      if (!registration.is_sending_) {
-        latest_progress_time_ = std::max(latest_progress_time_, registration.GetProgressTime());
-      }
       registration.SendStatus();
       if (registration.is_sending_ && clock_.Now() - registration.send_time_ > kMaxSendTime) {
         registration.permit_.reset();

@@ -27,6 +27,7 @@ class StatusReporter {
    private:
     friend class StatusReporter;
     [[nodiscard]] TimePoint GetProgressTime() const;
+    [[nodiscard]] bool HasStaleReport() const;
     void SendStatus();
 
     StatusReporter& reporter_;
@@ -41,6 +42,9 @@ class StatusReporter {
   explicit StatusReporter(Clock& clock) : clock_(clock) {}
 
  private:
+  void SampleLatestProgress();
+  // Until `end_time`, forwards new progress to the requesters that have had none recently.
+  Task<> RefreshStaleReports(TimePoint end_time);
   Task<> SendPeriodically();
 
   Clock& clock_;

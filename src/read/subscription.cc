@@ -80,13 +80,6 @@ Tier Subscription::GetSlowestTier() const {
   return slowest_tier;
 }
 
-bool Subscription::IsWaitingForTree() const {
-  if (fetches_.empty())
-    return level_ > kFirstTreeLevel && context_.herd_tracker.IsHerd(chunk(), context_.clock.Now());
-  return std::ranges::all_of(
-      fetches_, [](const auto& fetch) { return fetch->GetLevel() >= kFirstTreeLevel; });
-}
-
 TimePoint Subscription::GetProgressTime() const {
   TimePoint progress_time = context_.clock.Now();
   for (const auto& fetch : fetches_) {

@@ -35,7 +35,6 @@ class Subscription {
   BlockRun PopRun(BlockMask& blocks, uint32_t max_block_count = kBlocksPerChunk) const;
   // Requires that no block is missing.
   [[nodiscard]] Tier GetSlowestTier() const;
-  [[nodiscard]] bool IsWaitingForTree() const;
   [[nodiscard]] bool has_fetches() const { return !fetches_.empty(); }
   // Returns the earliest progress time of its running fetches, or the present time if it has none.
   [[nodiscard]] TimePoint GetProgressTime() const;

@@ -115,8 +115,13 @@ void UpstreamFetch::StartNextAttempt() {
     StartSourceAttempt();
     return;
   }
-  Attempt& attempt = attempts_.emplace_back(std::move(route_.front()), context_.clock.Now());
+  StartNodeAttempt(std::move(route_.front()));
   route_.erase(route_.begin());
+}
+
+void UpstreamFetch::StartNodeAttempt(Hop hop) {
+  Attempt& attempt = attempts_.emplace_back(std::move(hop), context_.clock.Now());
+  queue_start_time_ = attempt.start_time;
   SendRequest(attempt);
   tasks_.Spawn(RunNodeAttempt(attempt));
   attempts_changed_.NotifyAll();
@@ -140,6 +145,7 @@ void UpstreamFetch::Finish(Status status) {
     }
     attempt.request.reset();
   }
+  if (context_.clock.Now() < refund_deadline_) context_.hedge_policy.RefundBudget(hedged_bytes_);
   is_finished_ = true;
   status_ = std::move(status);
   transfer_->changed().NotifyAll();
@@ -266,7 +272,7 @@ void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
 
 void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
   const TimePoint now = context_.clock.Now();
-  if (reply.kind == wire::ReplyKind::Waiting) deferral_time_ = reply.is_relayed ? now : kNever;
+  if (reply.kind == wire::ReplyKind::Waiting) queue_start_time_ = now;
   SampleProgress();
   // When the caches recover from a timeout, their waiters must not all keep reading the source.
   if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > now) {
@@ -296,18 +302,19 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   Attempt& latest = attempts_.back();
   const TimePoint progress_time = std::max(start_time_, GetProgressTime());
   const TimePoint stall_start = GetStallStartTime();
-  is_bulk_ |= context_.download_backlog >= std::min(kBulkBacklog, context_.buffer_limit / 4);
+  max_download_backlog_ = std::max(max_download_backlog_, context_.download_backlog);
   const StallDeadlines deadlines = context_.hedge_policy.GetDeadlines(
-      {.first_kind = attempts_.front().hop.kind,
-       .latest_kind = latest.hop.kind,
+      {.latest_kind = latest.hop.kind,
        .is_latest_suspected = context_.peer_health.IsSuspected(latest.hop.address),
        .latest_start_time = latest.start_time,
        .stall_start_time = stall_start,
+       .queue_start_time = std::max(start_time_, queue_start_time_),
        .progress_time = progress_time,
+       .progress_timeout = latest.hop.progress_timeout,
        .interruption_time = interruption_time_,
-       .deferral_time = deferral_time_,
        .download_backlog = context_.download_backlog,
-       .is_bulk = is_bulk_});
+       .max_download_backlog = max_download_backlog_,
+       .is_bulk = max_download_backlog_ >= std::min(kBulkBacklog, context_.buffer_limit / 4)});
 
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
   const TimePoint failover_time = std::min(deadlines.failover, deadlines.source);
@@ -315,6 +322,9 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
     context_.stats.failover_bytes.Add(missing_bytes);
   } else if (now >= deadlines.hedge && context_.hedge_policy.TrySpendBudget(missing_bytes)) {
     context_.stats.hedged_bytes.Add(missing_bytes);
+    hedged_bytes_ = missing_bytes;
+    const Duration queue_time = now - queue_start_time_;
+    refund_deadline_ = queue_time >= kMinQueueTimeout ? now + (queue_time / 4) : now;
   } else {
     return now < deadlines.hedge ? std::min(deadlines.hedge, failover_time) : failover_time;
   }
@@ -356,6 +366,16 @@ TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
     attempts_.clear();
     PlanRoute();
     StartNextAttempt();
+  }
+  // A fetch that depends on no other host holds up all readers of the chunk, and the alternate may
+  // still reach the source.
+  const bool waits_for_host = std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+    return attempt.request && attempt.hop.kind != HopKind::kRegional;
+  });
+  if (!waits_for_host && max_level_ > kRegionalLevel) {
+    if (auto hop = context_.router.FindAlternateHop(transfer_->chunk().key)) {
+      StartNodeAttempt(std::move(*hop));
+    }
   }
   return now + kCacheRetryInterval;
 }

@@ -45,6 +45,7 @@ class UpstreamFetch {
   [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
   void PlanRoute();
   void StartNextAttempt();
+  void StartNodeAttempt(Hop hop);
   void StartSourceAttempt();
   void Finish(Status status);
 
@@ -79,9 +80,12 @@ class UpstreamFetch {
   TimePoint progress_time_ = kNever;
   std::optional<TimePoint> interruption_time_;
   TimePoint source_silence_start_ = kNoDeadline;
-  TimePoint deferral_time_ = kNever;
+  TimePoint queue_start_time_;  // Of the latest attempt or Waiting status.
+  // A hedge that overtakes a long queue by this time has found spare capacity, and costs no budget.
+  TimePoint refund_deadline_;
+  uint64_t hedged_bytes_ = 0;
+  uint64_t max_download_backlog_ = 0;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
-  bool is_bulk_ = false;
   bool is_finished_ = false;
   Status status_;
   Signal attempts_changed_;
