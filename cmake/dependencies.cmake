@@ -1,3 +1,5 @@
+# Builds with and without tests then have equal flags, and so share their compiler cache entries.
+set(THREADS_PREFER_PTHREAD_FLAG ON)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
