@@ -74,6 +74,10 @@ uint64_t DrawOffset(Random& random, size_t read_size) {
   return random() % (kChunkCount * kChunkSize / read_size) * read_size;
 }
 
+size_t GetQueueDepth(size_t read_size) {
+  return read_size == kChunkSize ? kFlashReadConcurrency : kSmallFlashReadConcurrency;
+}
+
 void MeasureBlockingReads(benchmark::State& state) {
   const FileDescriptor file = GetFilledFlash().OpenDataFile();
   const Buffer buffer = AllocateHugePages(state.range(0) * kKiB);
@@ -89,9 +93,10 @@ void MeasureBlockingReads(benchmark::State& state) {
 void MeasureIoUringReads(benchmark::State& state) {
   const FileDescriptor file = GetFilledFlash().OpenDataFile();
   const size_t read_size = state.range(0) * kKiB;
-  const Buffer buffers = AllocateHugePages(kFlashReadConcurrency * read_size);
+  const size_t queue_depth = GetQueueDepth(read_size);
+  const Buffer buffers = AllocateHugePages(queue_depth * read_size);
   io_uring ring{};
-  if (io_uring_queue_init(kFlashReadConcurrency, &ring, 0) != 0) {
+  if (io_uring_queue_init(queue_depth, &ring, 0) != 0) {
     state.SkipWithError("io_uring is unavailable");
     return;
   }
@@ -113,10 +118,10 @@ void MeasureIoUringReads(benchmark::State& state) {
     io_uring_cqe_seen(&ring, completion);
     return slot;
   };
-  for (size_t slot = 0; slot < kFlashReadConcurrency; ++slot) start_read(slot);
+  for (size_t slot = 0; slot < queue_depth; ++slot) start_read(slot);
   for ([[maybe_unused]] auto iteration : state) start_read(finish_read());
   state.SetBytesProcessed(byte_count);
-  for (size_t slot = 0; slot < kFlashReadConcurrency; ++slot) finish_read();
+  for (size_t slot = 0; slot < queue_depth; ++slot) finish_read();
   io_uring_queue_exit(&ring);
 }
 
@@ -137,7 +142,7 @@ void MeasureFlashHits(benchmark::State& state) {
   const size_t read_size = state.range(0) * kKiB;
   while (state.KeepRunningBatch(state.max_iterations)) {
     const Status status = flash.loop->Run(
-        ForEachConcurrently(state.max_iterations, 2 * kFlashReadConcurrency,
+        ForEachConcurrently(state.max_iterations, 2 * GetQueueDepth(read_size),
                             [&](size_t) { return LoadRandomRange(flash, read_size); }));
     if (!status) state.SkipWithError(status.error().message);
   }

@@ -20,6 +20,12 @@ std::string GetPathPrefix(const std::string& directory, uint32_t shard_index) {
   return std::format("{}/shard-{}", directory, shard_index);
 }
 
+size_t CountReadSlots(BlockRange blocks) {
+  constexpr size_t kBlocksPerSlot =
+      kBlocksPerChunk * kFlashReadConcurrency / kSmallFlashReadConcurrency;
+  return (blocks.size() + kBlocksPerSlot - 1) / kBlocksPerSlot;
+}
+
 // Removes the files that an earlier run with more shards left behind.
 Task<> RemoveUnusedShards(Disk& disk, std::string directory, uint32_t shard_count) {
   for (uint32_t index = shard_count; index < kMaxShardCount; ++index) {
@@ -124,7 +130,7 @@ Task<Result<Buffer>> FlashStore::ReadQueued(ChunkKey key, BlockRange blocks,
     Buffer pages;
   };
   co_await WaitForBandwidth(size_t{blocks.size()} * kBlockSize, read_latency_);
-  Permit permit = co_await read_slots_->Acquire();
+  Permit permit = co_await read_slots_->Acquire(CountReadSlots(blocks));
   const auto operation = std::make_shared<Operation>(read_slots_, std::move(permit), allocate());
   for (Buffer rest(operation, operation->pages.span()); !blocks.empty();) {
     const PageRun run = index_.FindPages(key, blocks);

@@ -15,7 +15,9 @@ namespace tidepool {
 
 // The limit on one flash read, including its time in the queue.
 inline constexpr Duration kFlashReadTimeout = 250ms;
+// Reads in flight: small ones need a deeper queue than whole chunks to keep a disk busy.
 inline constexpr size_t kFlashReadConcurrency = 12;
+inline constexpr size_t kSmallFlashReadConcurrency = 4 * kFlashReadConcurrency;
 inline constexpr size_t kFlashWriteConcurrency = 3;
 
 // One shard's data file and index file, accessed with direct I/O. Nothing is ever synced: the
@@ -68,7 +70,7 @@ class FlashStore {
   TimePoint write_resume_time_ = TimePoint::min();
   // A cancelled read holds its permit until the disk releases the buffer, which can outlive the
   // store.
-  std::shared_ptr<Semaphore> read_slots_ = std::make_shared<Semaphore>(kFlashReadConcurrency);
+  std::shared_ptr<Semaphore> read_slots_ = std::make_shared<Semaphore>(kSmallFlashReadConcurrency);
   Semaphore index_write_lock_{1};
   TaskGroup tasks_;
 };
