@@ -19,6 +19,7 @@ class Signal {
   void NotifyAll() {
     while (!waiters_.empty()) waiters_.front().Wake();
   }
+  [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
 
  private:
   IntrusiveList<Waiter> waiters_;

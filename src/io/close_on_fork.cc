@@ -41,7 +41,6 @@ CloseOnFork::CloseOnFork(int descriptor) : descriptor_(descriptor) {
 }
 
 CloseOnFork::~CloseOnFork() {
-  if (descriptor_ < 0) return;
   const std::scoped_lock lock(GetRegistry().mutex);
   GetRegistry().descriptors.erase(descriptor_);
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <utility>
-
 namespace tidepool {
 
 // While it lives, `descriptor` is closed in forked children, as by FD_CLOFORK, which Linux lacks.
@@ -9,7 +7,7 @@ namespace tidepool {
 class CloseOnFork {
  public:
   explicit CloseOnFork(int descriptor);
-  CloseOnFork(CloseOnFork&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  CloseOnFork(CloseOnFork&&) = delete;
   ~CloseOnFork();
 
  private:

@@ -9,8 +9,10 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <ranges>
 #include <thread>
 
+#include "io/record_buffer_pool.h"
 #include "io/serve.h"
 
 namespace tidepool {
@@ -47,6 +49,22 @@ class EventLoopTest : public ::testing::Test {
           client_closed_.Set();
         }));
     return bound_address;
+  }
+
+  using StreamPair = std::pair<std::unique_ptr<Stream>, std::unique_ptr<Stream>>;
+
+  // Returns the client's and the server's end of a TCP connection.
+  StreamPair ConnectStreams(const Security& security) {
+    const auto listener = loop_->network().Listen("127.0.0.1:0", {.security = security}).value();
+    StreamPair streams;
+    TaskGroup acceptor;
+    acceptor.Spawn([&]() -> Task<> {
+      streams.second = co_await listener->Accept();
+      EXPECT_TRUE(co_await streams.second->Handshake());
+    });
+    streams.first = loop_->Run(loop_->network().Connect(listener->address(), security)).value();
+    loop_->Run(acceptor.Join());
+    return streams;
   }
 
   // Sends 8 MiB of random bytes and checks their echo. Returns the server's identity.
@@ -135,6 +153,57 @@ TEST_F(EventLoopTest, PublicTlsChecksTheHostName) {
   EXPECT_EQ(last_client_.roles.ToString(), "");
   EXPECT_EQ(ExchangeBytes(FormatHostPort("127.0.0.1", port), client).error().code,
             ErrorCode::kPermissionDenied);
+}
+
+TEST_F(EventLoopTest, ReportsAnEndOfStreamThatArrivesWithTheLastBytes) {
+  for (const Security& security :
+       {Security(), IssueCredentials("ca", "node", "serverAuth,clientAuth")}) {
+    auto [client, server] = ConnectStreams(security);
+    ASSERT_TRUE(loop_->Run(server->Write(AsBytes("abc"))));
+    server.reset();
+    loop_->Run(loop_->clock().Sleep(1ms));  // The poll consumes the only edge.
+    const Buffer buffer = Buffer::Allocate(10);
+    EXPECT_EQ(loop_->Run(client->ReadSome(buffer.span())), 3);
+    EXPECT_EQ(loop_->Run(WithTimeout(loop_->clock(), 30s, client->ReadSome(buffer.span()))), 0);
+  }
+}
+
+TEST_F(EventLoopTest, TlsTransfersPartsWhileBlockedWritersHoldAllRecordBuffers) {
+  const Security node = IssueCredentials("ca", "node", "serverAuth,clientAuth");
+  std::string content(16 << 20, 0);
+  std::generate_n(content.begin(), 1 << 20, std::ref(loop_->random()));
+  const std::vector<size_t> offsets = {0, 24, 24, 100, 4200, 20'584, 20'585, 1 << 20, 1 << 20};
+  std::vector<ByteView> parts;
+  for (const auto [begin, end] : offsets | std::views::pairwise) {
+    parts.push_back(AsBytes(content).subspan(begin, end - begin));
+  }
+  std::vector<StreamPair> blocked_pairs;
+  TaskGroup blocked_writers;
+  for (size_t count = 0; count <= RecordBufferPool::kMaxBufferCount; ++count) {
+    const auto& [client, server] = blocked_pairs.emplace_back(ConnectStreams(node));
+    const Buffer received = Buffer::Allocate(offsets.back());
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(client->ReadExactly(received.span()));
+    tasks.push_back(server->WriteParts(parts));
+    for (const Status& status : loop_->Run(WhenAll(std::move(tasks)))) ASSERT_TRUE(status);
+    EXPECT_TRUE(content.starts_with(AsString(received.span())));
+    blocked_writers.Spawn([&content, stream = server.get()]() -> Task<> {
+      std::ignore = co_await stream->Write(AsBytes(content));
+    });
+  }
+}
+
+TEST_F(EventLoopTest, ReceivesASignalThatPrecedesTheWait) {
+  Task<> shutdown = loop_->WaitForShutdownSignal();
+  ASSERT_EQ(raise(SIGTERM), 0);
+  loop_->Run(loop_->clock().Sleep(1ms));
+  Event received;
+  TaskGroup tasks;
+  tasks.Spawn([&]() -> Task<> {
+    co_await shutdown;
+    received.Set();
+  });
+  EXPECT_TRUE(loop_->Run(WaitUntil(loop_->clock(), loop_->clock().Now() + 30s, received)));
 }
 
 TEST_F(EventLoopTest, ForkedChildDoesNotKeepConnectionsOpen) {

@@ -4,7 +4,6 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <boost/container/small_vector.hpp>
 #include <cerrno>
 #include <climits>
@@ -30,46 +29,36 @@ std::span<iovec> SkipBytes(std::span<iovec> vectors, size_t byte_count) {
 
 }  // namespace
 
-Socket::Socket(boost::asio::io_context& context, FileDescriptor descriptor, Address address)
-    : descriptor_(context, descriptor.get()), address_(std::move(address)) {
-  descriptor.release();
+Socket::Socket(Reactor& reactor, FileDescriptor descriptor, Address address)
+    : reactor_(reactor), descriptor_(std::move(descriptor)), address_(std::move(address)) {}
+
+Waiter Socket::WaitReadable() {
+  if (std::exchange(read_bytes_, 0) >= kMaxBytesPerTurn) return reactor_.Yield();
+  return readiness_.WaitReadable();
 }
 
-Waiter Socket::WaitReadable() { return Wait(Descriptor::wait_read, readable_); }
+Waiter Socket::WaitWritable() {
+  if (std::exchange(written_bytes_, 0) >= kMaxBytesPerTurn) return reactor_.Yield();
+  return readiness_.WaitWritable();
+}
 
-Waiter Socket::WaitWritable() { return Wait(Descriptor::wait_write, writable_); }
-
-Waiter Socket::Wait(Descriptor::wait_type type, const std::shared_ptr<Readiness>& readiness) {
-  readiness->transferred_bytes = 0;
-  if (!std::exchange(readiness->is_armed, true)) {
-    descriptor_.async_wait(type, [readiness](const boost::system::error_code& /*error*/) {
-      readiness->is_armed = false;
-      readiness->signal.NotifyAll();
-    });
+ssize_t Socket::TryRead(MutableByteView buffer) {
+  if (readiness_.is_drained() || read_bytes_ >= kMaxBytesPerTurn) {
+    errno = EAGAIN;
+    return -1;
   }
-  return readiness->signal.Wait();
-}
-
-bool Socket::ShouldYieldRead() const { return readable_->transferred_bytes >= kMaxBytesPerTurn; }
-
-Waiter Socket::YieldRead() {
-  readable_->transferred_bytes = 0;
-  boost::asio::post(descriptor_.get_executor(),
-                    [readiness = readable_] { readiness->signal.NotifyAll(); });
-  return readable_->signal.Wait();
+  const ssize_t size = recv(descriptor(), buffer.data(), buffer.size(), 0);
+  if (size > 0) read_bytes_ += size;
+  const bool is_short = size > 0 && std::cmp_less(size, buffer.size());
+  if (is_short || (size < 0 && errno == EAGAIN)) readiness_.MarkDrained();
+  return size;
 }
 
 Task<Result<size_t>> Socket::ReadSome(MutableByteView buffer) {
-  if (ShouldYieldRead() && !is_drained_) co_await YieldRead();
   while (true) {
-    if (is_drained_) co_await WaitReadable();
-    const ssize_t size = recv(descriptor(), buffer.data(), buffer.size(), 0);
-    is_drained_ = std::cmp_less(size, buffer.size());
-    if (size >= 0) {
-      CountRead(size);
-      co_return size;
-    }
+    if (const ssize_t size = TryRead(buffer); size >= 0) co_return size;
     if (errno != EAGAIN) co_return MakeSocketError(errno);
+    co_await WaitReadable();
   }
 }
 
@@ -80,12 +69,12 @@ Task<Status> Socket::WriteParts(std::span<const ByteView> parts) {
   }
   std::span<iovec> remaining(vectors.data(), vectors.size());
   while (!remaining.empty()) {
-    if (writable_->transferred_bytes >= kMaxBytesPerTurn) co_await WaitWritable();
+    if (written_bytes_ >= kMaxBytesPerTurn) co_await WaitWritable();
     const msghdr message{.msg_iov = remaining.data(),
                          .msg_iovlen = std::min<size_t>(remaining.size(), IOV_MAX)};
     const ssize_t size = sendmsg(descriptor(), &message, MSG_NOSIGNAL);
     if (size >= 0) {
-      writable_->transferred_bytes += size;
+      written_bytes_ += size;
       remaining = SkipBytes(remaining, size);
     } else if (errno == EAGAIN) {
       co_await WaitWritable();

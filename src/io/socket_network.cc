@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "io/socket_stream.h"
+#include "io/worker_pool.h"
 
 namespace tidepool {
 namespace {
@@ -25,10 +26,12 @@ namespace asio = boost::asio;
 using Endpoint = asio::generic::stream_protocol::endpoint;
 using TcpEndpoint = asio::ip::tcp::endpoint;
 using Resolver = asio::ip::tcp::resolver;
+using SocketPtr = std::unique_ptr<Socket>;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr Duration kRetryDelay = 20ms;
+constexpr size_t kMaxResolverThreadCount = 4;
 
 // On a saturated link, BBR starves a connection that has so far carried only small messages; see
 // journal/restart-herd.md. Any other system default is kept. Reno is allowed to every user.
@@ -42,10 +45,26 @@ void ReplaceBbr(int descriptor) {
   }
 }
 
+// Accepted sockets inherit these options from their listener.
+void ConfigureTcp(int descriptor) {
+  auto set_option = [descriptor](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  ReplaceBbr(descriptor);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Unsent data stays in user space, where it can still be overtaken or cancelled.
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
+  // A connection to a machine that has vanished fails after 30 to 40 s.
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 20);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
+}
+
 FileDescriptor OpenSocket(const Endpoint& endpoint) {
   const int family = endpoint.protocol().family();
   FileDescriptor descriptor(socket(family, SOCK_STREAM | kSocketFlags, 0));
-  if (descriptor && family != AF_UNIX) ReplaceBbr(descriptor.get());
+  if (descriptor && family != AF_UNIX) ConfigureTcp(descriptor.get());
   return descriptor;
 }
 
@@ -80,10 +99,12 @@ Address FormatEndpoint(const TcpEndpoint& endpoint) {
   return FormatHostPort(endpoint.address().to_string(), endpoint.port());
 }
 
-// Returns the resolved endpoints, IPv4 first.
-Result<std::vector<TcpEndpoint>> ConvertResolution(const std::string& host,
-                                                   const boost::system::error_code& error,
-                                                   const Resolver::results_type& results) {
+// Returns the endpoints of `host`, IPv4 first. It blocks while the name is resolved.
+Result<std::vector<TcpEndpoint>> ResolveHost(const std::string& host, uint16_t port) {
+  asio::io_context context;
+  boost::system::error_code error;
+  const auto results =
+      Resolver(context).resolve(host, std::to_string(port), Resolver::numeric_service, error);
   if (error) {
     return MakeError(ErrorCode::kUnavailable, "cannot resolve '{}': {}", host, error.message());
   }
@@ -94,9 +115,11 @@ Result<std::vector<TcpEndpoint>> ConvertResolution(const std::string& host,
 
 class SocketListener final : public Listener {
  public:
-  SocketListener(asio::io_context& context, Clock& clock, Socket socket, ListenOptions options)
-      : context_(context),
+  SocketListener(Reactor& reactor, Clock& clock, RecordBufferPool& record_buffers, SocketPtr socket,
+                 ListenOptions options)
+      : reactor_(reactor),
         clock_(clock),
+        record_buffers_(record_buffers),
         socket_(std::move(socket)),
         options_(std::move(options)) {}
 
@@ -104,40 +127,44 @@ class SocketListener final : public Listener {
     while (true) {
       TcpEndpoint peer;
       socklen_t size = peer.capacity();
-      FileDescriptor accepted(accept4(socket_.descriptor(), peer.data(), &size, kSocketFlags));
+      FileDescriptor accepted(accept4(socket_->descriptor(), peer.data(), &size, kSocketFlags));
       if (accepted) {
         const bool is_unix = address().starts_with(kUnixAddressPrefix);
         co_return MakeSocketStream(
-            Socket(context_, std::move(accepted), is_unix ? address() : FormatEndpoint(peer)),
+            std::make_unique<Socket>(reactor_, std::move(accepted),
+                                     is_unix ? address() : FormatEndpoint(peer)),
+            record_buffers_,
             {.is_server = true,
              .tls = options_.security.tls,
              .shared_descriptor = options_.shared_descriptor});
       }
-      if (errno == EAGAIN || errno == ECONNABORTED) {
-        co_await socket_.WaitReadable();
-      } else {
+      if (errno == EAGAIN) {
+        co_await socket_->WaitReadable();
+      } else if (errno != ECONNABORTED) {
         co_await clock_.Sleep(kRetryDelay);
       }
     }
   }
 
-  [[nodiscard]] const Address& address() const override { return socket_.address(); }
+  [[nodiscard]] const Address& address() const override { return socket_->address(); }
 
  private:
-  asio::io_context& context_;
+  Reactor& reactor_;
   Clock& clock_;
-  Socket socket_;
+  RecordBufferPool& record_buffers_;
+  SocketPtr socket_;
   ListenOptions options_;
 };
 
 class SocketNetwork final : public Network {
  public:
-  SocketNetwork(asio::io_context& context, Clock& clock) : context_(context), clock_(clock) {}
+  SocketNetwork(Reactor& reactor, Clock& clock) : reactor_(reactor), clock_(clock) {}
 
   Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
     auto socket = co_await ConnectAddress(address);
     if (!socket) co_return std::unexpected(socket.error());
-    auto stream = MakeSocketStream(std::move(*socket), {.tls = std::move(security.tls)});
+    auto stream =
+        MakeSocketStream(std::move(*socket), record_buffers_, {.tls = std::move(security.tls)});
     if (const Status status = co_await stream->Handshake(); !status) {
       co_return std::unexpected(status.error());
     }
@@ -149,13 +176,14 @@ class SocketNetwork final : public Network {
                                                           : BindTcp(address, options);
     const std::string context = "cannot listen on " + address;
     if (!socket) return AddContext(socket.error(), context);
-    if (listen(socket->descriptor(), kListenBacklog) != 0) return MakeSystemError(errno, context);
-    return std::make_unique<SocketListener>(context_, clock_, std::move(*socket),
+    if (listen((*socket)->descriptor(), kListenBacklog) != 0)
+      return MakeSystemError(errno, context);
+    return std::make_unique<SocketListener>(reactor_, clock_, record_buffers_, std::move(*socket),
                                             std::move(options));
   }
 
  private:
-  Task<Result<Socket>> ConnectAddress(const Address& address) {
+  Task<Result<SocketPtr>> ConnectAddress(const Address& address) {
     if (address.starts_with(kUnixAddressPrefix)) {
       const auto resolved = ResolveUnixAddress(address);
       if (!resolved) co_return std::unexpected(resolved.error());
@@ -176,23 +204,13 @@ class SocketNetwork final : public Network {
     const auto numeric_host = asio::ip::make_address(parsed->host, parse_error);
     if (!parse_error) co_return std::vector{TcpEndpoint(numeric_host, parsed->port)};
 
-    struct Resolution {
-      Result<std::vector<TcpEndpoint>> endpoints;
-      Event finished;
-    };
-    auto resolution = std::make_shared<Resolution>();
-    Resolver resolver(context_);
-    resolver.async_resolve(
-        parsed->host, std::to_string(parsed->port), Resolver::numeric_service,
-        [resolution, host = parsed->host](const auto& error, const auto& results) {
-          resolution->endpoints = ConvertResolution(host, error, results);
-          resolution->finished.Set();
-        });
-    co_await resolution->finished.Wait();
-    co_return std::move(resolution->endpoints);
+    const auto endpoints = std::make_shared<Result<std::vector<TcpEndpoint>>>();
+    auto resolve = [endpoints, name = *parsed] { *endpoints = ResolveHost(name.host, name.port); };
+    co_await resolver_threads_.RunFunction(std::move(resolve));
+    co_return std::move(*endpoints);
   }
 
-  Task<Result<Socket>> ConnectEndpoint(Endpoint endpoint, const Address& address) {
+  Task<Result<SocketPtr>> ConnectEndpoint(Endpoint endpoint, const Address& address) {
     FileDescriptor descriptor = OpenSocket(endpoint);
     if (!descriptor) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot open a socket to {}: {}", address,
@@ -203,17 +221,17 @@ class SocketNetwork final : public Network {
     while ((error_number = StartConnect(descriptor.get(), endpoint)) == EAGAIN) {
       co_await clock_.Sleep(kRetryDelay);
     }
-    Socket socket(context_, std::move(descriptor), address);
+    auto socket = std::make_unique<Socket>(reactor_, std::move(descriptor), address);
     if (error_number == EINPROGRESS) {
-      co_await socket.WaitWritable();
+      co_await socket->WaitWritable();
       socklen_t size = sizeof(error_number);
-      getsockopt(socket.descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+      getsockopt(socket->descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
     }
-    if (error_number != 0) co_return socket.MakeSocketError(error_number);
+    if (error_number != 0) co_return socket->MakeSocketError(error_number);
     co_return socket;
   }
 
-  Result<Socket> BindUnix(const Address& address, const ListenOptions& options) {
+  Result<SocketPtr> BindUnix(const Address& address, const ListenOptions& options) {
     const auto resolved = ResolveUnixAddress(address);
     if (!resolved) return std::unexpected(resolved.error());
     const Endpoint& endpoint = resolved->endpoint;
@@ -229,16 +247,13 @@ class SocketNetwork final : public Network {
         chmod(path.c_str(), options.socket_mode) != 0) {
       return MakeSystemError(errno, "bind");
     }
-    return Socket(context_, std::move(descriptor), address);
+    return std::make_unique<Socket>(reactor_, std::move(descriptor), address);
   }
 
-  Result<Socket> BindTcp(const Address& address, const ListenOptions& options) {
+  Result<SocketPtr> BindTcp(const Address& address, const ListenOptions& options) {
     const auto parsed = ParseHostPort(address);
     if (!parsed) return std::unexpected(parsed.error());
-    boost::system::error_code error;
-    const auto results = Resolver(context_).resolve(parsed->host, std::to_string(parsed->port),
-                                                    Resolver::numeric_service, error);
-    const auto endpoints = ConvertResolution(parsed->host, error, results);
+    const auto endpoints = ResolveHost(parsed->host, parsed->port);
     if (!endpoints) return std::unexpected(endpoints.error());
     TcpEndpoint endpoint = endpoints->front();
     if (!endpoint.address().is_loopback() && !options.security.tls && !options.security.insecure) {
@@ -258,17 +273,21 @@ class SocketNetwork final : public Network {
         getsockname(descriptor.get(), endpoint.data(), &size) != 0) {
       return MakeSystemError(errno, "bind");
     }
-    return Socket(context_, std::move(descriptor), FormatHostPort(parsed->host, endpoint.port()));
+    return std::make_unique<Socket>(reactor_, std::move(descriptor),
+                                    FormatHostPort(parsed->host, endpoint.port()));
   }
 
-  asio::io_context& context_;
+  Reactor& reactor_;
   Clock& clock_;
+  RecordBufferPool record_buffers_;
+  // Separate from the workers of the disk, so that neither can block the other.
+  WorkerPool resolver_threads_{reactor_, kMaxResolverThreadCount};
 };
 
 }  // namespace
 
-std::unique_ptr<Network> MakeSocketNetwork(asio::io_context& context, Clock& clock) {
-  return std::make_unique<SocketNetwork>(context, clock);
+std::unique_ptr<Network> MakeSocketNetwork(Reactor& reactor, Clock& clock) {
+  return std::make_unique<SocketNetwork>(reactor, clock);
 }
 
 }  // namespace tidepool

@@ -1,14 +1,14 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
 #include <memory>
 
 #include "io/clock.h"
 #include "io/network.h"
+#include "io/reactor.h"
 
 namespace tidepool {
 
 // Returns the Network of real sockets. Internal to src/io.
-std::unique_ptr<Network> MakeSocketNetwork(boost::asio::io_context& context, Clock& clock);
+std::unique_ptr<Network> MakeSocketNetwork(Reactor& reactor, Clock& clock);
 
 }  // namespace tidepool

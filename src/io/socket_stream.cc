@@ -1,7 +1,5 @@
 #include "io/socket_stream.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -19,20 +17,6 @@ namespace {
 // in credentials fails at once.
 constexpr std::string_view kGreeting = "tidepool";
 
-void ConfigureTcp(int descriptor) {
-  auto set_option = [descriptor](int level, int name, int value) {
-    setsockopt(descriptor, level, name, &value, sizeof(value));
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  // Unsent data stays in user space, where it can still be overtaken or cancelled.
-  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
-  // A connection to a machine that has vanished fails after 30 to 40 s.
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 20);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
-}
-
 // A greeting with room for one SCM_RIGHTS descriptor.
 struct GreetingMessage {
   std::string text{kGreeting};
@@ -46,19 +30,19 @@ struct GreetingMessage {
 
 class SocketStream final : public Stream {
  public:
-  SocketStream(Socket socket, SocketStreamOptions options)
+  SocketStream(std::unique_ptr<Socket> socket, RecordBufferPool& record_buffers,
+               SocketStreamOptions options)
       : socket_(std::move(socket)), options_(std::move(options)) {
-    peer_.address = socket_.address();
-    if (!IsUnix()) ConfigureTcp(socket_.descriptor());
-    if (options_.tls) tls_.emplace(*options_.tls, socket_, options_.is_server);
+    peer_.address = socket_->address();
+    if (options_.tls) tls_.emplace(*options_.tls, *socket_, record_buffers, options_.is_server);
   }
 
   Task<Result<size_t>> ReadSome(MutableByteView buffer) override {
-    return tls_ ? tls_->ReadSome(buffer) : socket_.ReadSome(buffer);
+    return tls_ ? tls_->ReadSome(buffer) : socket_->ReadSome(buffer);
   }
 
   Task<Status> WriteParts(std::span<const ByteView> parts) override {
-    return tls_ ? tls_->WriteParts(parts) : socket_.WriteParts(parts);
+    return tls_ ? tls_->WriteParts(parts) : socket_->WriteParts(parts);
   }
 
   Task<Status> Handshake() override {
@@ -69,8 +53,8 @@ class SocketStream final : public Stream {
     tls_.reset();
     ucred credentials{};
     socklen_t size = sizeof(credentials);
-    if (getsockopt(socket_.descriptor(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
-      co_return socket_.MakeSocketError(errno);
+    if (getsockopt(socket_->descriptor(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
+      co_return socket_->MakeSocketError(errno);
     }
     peer_.process = {.pid = credentials.pid, .uid = credentials.uid};
     if (Status status = SendGreeting(); !status) co_return status;
@@ -93,8 +77,8 @@ class SocketStream final : public Stream {
     } else {
       message.header.msg_controllen = 0;
     }
-    if (sendmsg(socket_.descriptor(), &message.header, MSG_NOSIGNAL) < 0) {
-      return socket_.MakeSocketError(errno);
+    if (sendmsg(socket_->descriptor(), &message.header, MSG_NOSIGNAL) < 0) {
+      return socket_->MakeSocketError(errno);
     }
     return {};
   }
@@ -102,11 +86,11 @@ class SocketStream final : public Stream {
   Task<Status> ReceiveGreeting() {
     GreetingMessage message;
     ssize_t size = 0;
-    while ((size = recvmsg(socket_.descriptor(), &message.header, MSG_CMSG_CLOEXEC)) < 0) {
-      if (errno != EAGAIN) co_return socket_.MakeSocketError(errno);
-      co_await socket_.WaitReadable();
+    while ((size = recvmsg(socket_->descriptor(), &message.header, MSG_CMSG_CLOEXEC)) < 0) {
+      if (errno != EAGAIN) co_return socket_->MakeSocketError(errno);
+      co_await socket_->WaitReadable();
     }
-    if (size == 0) co_return socket_.MakeSocketError(ECONNRESET);
+    if (size == 0) co_return socket_->MakeSocketError(ECONNRESET);
     const cmsghdr* control = CMSG_FIRSTHDR(&message.header);
     if (control != nullptr && control->cmsg_type == SCM_RIGHTS) {
       int descriptor = -1;
@@ -122,7 +106,7 @@ class SocketStream final : public Stream {
     co_return Status{};
   }
 
-  Socket socket_;
+  std::unique_ptr<Socket> socket_;
   SocketStreamOptions options_;
   std::optional<TlsSession> tls_;
   PeerIdentity peer_;
@@ -130,8 +114,10 @@ class SocketStream final : public Stream {
 
 }  // namespace
 
-std::unique_ptr<Stream> MakeSocketStream(Socket socket, SocketStreamOptions options) {
-  return std::make_unique<SocketStream>(std::move(socket), std::move(options));
+std::unique_ptr<Stream> MakeSocketStream(std::unique_ptr<Socket> socket,
+                                         RecordBufferPool& record_buffers,
+                                         SocketStreamOptions options) {
+  return std::make_unique<SocketStream>(std::move(socket), record_buffers, std::move(options));
 }
 
 }  // namespace tidepool

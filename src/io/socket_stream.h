@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/network.h"
+#include "io/record_buffer_pool.h"
 #include "io/socket.h"
 
 namespace tidepool {
@@ -14,6 +15,8 @@ struct SocketStreamOptions {
 };
 
 // Wraps a connected TCP or Unix socket, told apart by its address. Internal to src/io.
-std::unique_ptr<Stream> MakeSocketStream(Socket socket, SocketStreamOptions options);
+std::unique_ptr<Stream> MakeSocketStream(std::unique_ptr<Socket> socket,
+                                         RecordBufferPool& record_buffers,
+                                         SocketStreamOptions options);
 
 }  // namespace tidepool

@@ -4,6 +4,9 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <boost/scope/defer.hpp>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -13,22 +16,25 @@
 namespace tidepool {
 namespace {
 
-constexpr size_t kWriteBatchSize = 256 << 10;
-constexpr size_t kReadBufferSize = 96 << 10;  // Allocated only while records are being read.
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kMaxEncryptedRecordSize = kRecordSize + SSL3_RT_MAX_ENCRYPTED_OVERHEAD;
+// Consecutive parts share a record if they fit in this size.
+constexpr size_t kGatherSize = 4096;
 
-// Returns a BIO method that appends to the std::string in the BIO's data pointer.
-const BIO_METHOD* GetStringSinkMethod() {
-  static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "string sink");
-    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      static_cast<std::string*>(BIO_get_data(bio))->append(data, size);
-      return size;
-    });
-    BIO_meth_set_ctrl(
-        method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
-    return method;
-  }();
-  return kMethod;
+// Removes the plaintext of one record from `parts`. Small parts are copied into `scratch`.
+ByteView TakeRecordBytes(std::span<ByteView>& parts, MutableByteView scratch) {
+  size_t gathered_size = 0;
+  while (!parts.empty() && parts.front().size() <= scratch.size() - gathered_size) {
+    std::ranges::copy(parts.front(), scratch.data() + gathered_size);
+    gathered_size += parts.front().size();
+    parts = parts.subspan(1);
+  }
+  if (gathered_size > 0 || parts.empty()) return scratch.first(gathered_size);
+  ByteView& part = parts.front();
+  const ByteView bytes = part.first(std::min(part.size(), kRecordSize));
+  part = part.subspan(bytes.size());
+  if (part.empty()) parts = parts.subspan(1);
+  return bytes;
 }
 
 void ReadSubject(const X509& certificate, PeerIdentity& peer) {
@@ -56,7 +62,6 @@ TlsContext::TlsContext(bool checks_host_name)
   SSL_CTX_set_options(get(), SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(get(), 0);
-  SSL_CTX_set_default_read_buffer_len(get(), kReadBufferSize);
 }
 
 std::string TakeTlsErrorReason() {
@@ -67,11 +72,36 @@ std::string TakeTlsErrorReason() {
   return reason != nullptr ? reason : "unknown TLS error";
 }
 
-TlsSession::TlsSession(const TlsContext& context, Socket& socket, bool is_server)
-    : socket_(socket), ssl_(SSL_new(context.get()), SSL_free) {
-  BIO* sink = BIO_new(GetStringSinkMethod());
-  BIO_set_data(sink, &pending_records_);
-  SSL_set_bio(ssl_.get(), BIO_new_socket(socket.descriptor(), BIO_NOCLOSE), sink);
+const BIO_METHOD* TlsSession::GetBioMethod() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "TlsSession");
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->pending_records_.append(data, size);
+      return size;
+    });
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int capacity) {
+      const ssize_t size = static_cast<TlsSession*>(BIO_get_data(bio))
+                               ->ReceiveRecords(std::as_writable_bytes(std::span(data, capacity)));
+      BIO_clear_retry_flags(bio);
+      if (size < 0 && errno == EAGAIN) BIO_set_retry_read(bio);
+      if (size == 0) BIO_set_flags(bio, BIO_FLAGS_IN_EOF);
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_ctrl(method, [](BIO* bio, int command, long, void*) {
+      const bool is_end = command == BIO_CTRL_EOF && BIO_test_flags(bio, BIO_FLAGS_IN_EOF) != 0;
+      return is_end || command == BIO_CTRL_FLUSH ? 1L : 0L;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
+TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers,
+                       bool is_server)
+    : socket_(socket), buffers_(buffers), ssl_(SSL_new(context.get()), SSL_free) {
+  BIO* bio = BIO_new(GetBioMethod());
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
   if (is_server) {
     SSL_set_accept_state(ssl_.get());
     return;
@@ -94,57 +124,97 @@ Task<Status> TlsSession::Handshake(PeerIdentity& peer) {
       status = MakeTlsError(ssl_error);
     }
     // After a failure, the records hold the alert that tells the peer the reason.
-    const Status flushed = co_await FlushRecords();
+    const std::string records = std::exchange(pending_records_, {});
+    const Status flushed = co_await SendRecords(records);
     if (!status) co_return status;
     if (!flushed) co_return flushed;
     if (ssl_error == SSL_ERROR_NONE) break;
-    co_await socket_.WaitReadable();
+    // Sending may have suspended, so the socket is read again before a wait.
+    if (records.empty()) co_await socket_.WaitReadable();
   }
   peer.roles = {};
   if (const X509* certificate = SSL_get0_peer_certificate(ssl_.get())) {
     ReadSubject(*certificate, peer);
   }
-  SSL_set_read_ahead(ssl_.get(), 1);
+  is_established_ = true;
   co_return Status{};
 }
 
 Task<Result<size_t>> TlsSession::ReadSome(MutableByteView buffer) {
-  if (socket_.ShouldYieldRead()) co_await socket_.YieldRead();
-  while (true) {
-    ERR_clear_error();
-    size_t size = 0;
-    if (SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size) == 1) {
-      socket_.CountRead(size);
-      co_return size;
+  size_t total_size = 0;
+  ERR_clear_error();
+  while (read_status_ && total_size < buffer.size()) {
+    const MutableByteView rest = buffer.subspan(total_size);
+    if (size_t size = 0; SSL_read_ex(ssl_.get(), rest.data(), rest.size(), &size) == 1) {
+      total_size += size;
+      // A short record ends a part, and the caller may have another destination for the next.
+      if (size < kGatherSize) break;
+      continue;
     }
     const int ssl_error = SSL_get_error(ssl_.get(), 0);
-    if (ssl_error == SSL_ERROR_ZERO_RETURN) co_return 0;
-    if (ssl_error != SSL_ERROR_WANT_READ) co_return MakeTlsError(ssl_error);
+    if (ssl_error == SSL_ERROR_ZERO_RETURN) break;
+    if (ssl_error != SSL_ERROR_WANT_READ) read_status_ = MakeTlsError(ssl_error);
+    if (!read_status_ || total_size > 0) break;
     co_await socket_.WaitReadable();
+    ERR_clear_error();
   }
+  if (total_size == 0 && !read_status_) co_return std::unexpected(read_status_.error());
+  co_return total_size;
+}
+
+// OpenSSL's own read-ahead moves all buffered records to the front of its buffer after each record.
+ssize_t TlsSession::ReceiveRecords(MutableByteView output) {
+  if (unread_records_.empty()) {
+    RecordBufferPool::Lease buffer = is_established_ ? buffers_.TryAcquire() : nullptr;
+    if (!buffer) return socket_.TryRead(output);
+    ssize_t size = 0;
+    buffer->resize_and_overwrite(RecordBufferPool::kBufferSize, [&](char* data, size_t capacity) {
+      size = socket_.TryRead(std::as_writable_bytes(std::span(data, capacity)));
+      return std::max<ssize_t>(size, 0);
+    });
+    if (size <= 0) return size;
+    unread_records_ = AsBytes(*buffer);
+    received_records_ = std::move(buffer);
+  }
+  const ByteView bytes = unread_records_.first(std::min(output.size(), unread_records_.size()));
+  std::ranges::copy(bytes, output.data());
+  unread_records_ = unread_records_.subspan(bytes.size());
+  if (unread_records_.empty()) received_records_.reset();
+  return std::ssize(bytes);
 }
 
 Task<Status> TlsSession::WriteParts(std::span<const ByteView> parts) {
-  for (ByteView part : parts) {
-    while (!part.empty()) {
-      if (pending_records_.size() >= kWriteBatchSize) {
-        if (Status flushed = co_await FlushRecords(); !flushed) co_return flushed;
-      }
-      size_t size = std::min(part.size(), kWriteBatchSize);
-      // Record headers and tags add 22 bytes to each 16 KiB.
-      pending_records_.reserve(pending_records_.size() + size + 1024);
-      ERR_clear_error();
-      if (SSL_write_ex(ssl_.get(), part.data(), size, &size) != 1) {
-        co_return MakeTlsError(SSL_get_error(ssl_.get(), 0));
-      }
-      part = part.subspan(size);
-    }
+  boost::container::small_vector<ByteView, 12> part_list(parts.begin(), parts.end());
+  Status status;
+  for (std::span rest(part_list.data(), part_list.size()); status && !rest.empty();) {
+    const RecordBufferPool::Lease buffer = buffers_.TryAcquire();
+    std::string single_record;
+    std::string& batch = buffer ? *buffer : single_record;
+    status = EncryptBatch(rest, batch);
+    if (status) status = co_await SendRecords(batch);
   }
-  co_return co_await FlushRecords();
+  co_return status;
 }
 
-Task<Status> TlsSession::FlushRecords() {
-  const std::string records = std::exchange(pending_records_, {});
+Status TlsSession::EncryptBatch(std::span<ByteView>& parts, std::string& batch) {
+  // Reads can leave records behind, such as the response to a key update.
+  batch += std::exchange(pending_records_, {});
+  pending_records_.swap(batch);
+  const boost::scope::defer_guard on_exit([&] { pending_records_.swap(batch); });
+  std::array<std::byte, kGatherSize> scratch;
+  ERR_clear_error();
+  do {
+    const ByteView bytes = TakeRecordBytes(parts, scratch);
+    size_t size = 0;
+    if (!bytes.empty() && SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &size) != 1) {
+      return MakeTlsError(SSL_get_error(ssl_.get(), 0));
+    }
+  } while (!parts.empty() &&
+           pending_records_.size() + kMaxEncryptedRecordSize <= pending_records_.capacity());
+  return {};
+}
+
+Task<Status> TlsSession::SendRecords(const std::string& records) {
   const ByteView bytes = AsBytes(records);
   co_return co_await socket_.WriteParts({&bytes, 1});
 }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "io/network.h"
+#include "io/record_buffer_pool.h"
 
 namespace tidepool {
 
@@ -28,11 +29,11 @@ class TlsContext {
 // Returns the reason for the calling thread's oldest OpenSSL error, and clears its error queue.
 std::string TakeTlsErrorReason();
 
-// TLS on a socket, which must outlive it. OpenSSL reads the socket directly. Written records are
-// collected and sent in batches, which saves system calls and cannot raise SIGPIPE.
+// TLS on a socket. Records are sent and received in batches, which saves system calls, and sending
+// cannot raise SIGPIPE. `socket` and `buffers` must outlive the session.
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, Socket& socket, bool is_server);
+  TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers, bool is_server);
   TlsSession(TlsSession&&) = delete;
 
   // Performs the handshake without reading past its end, and sets `peer.name` and `peer.roles`.
@@ -41,11 +42,22 @@ class TlsSession {
   Task<Status> WriteParts(std::span<const ByteView> parts);
 
  private:
-  Task<Status> FlushRecords();
+  static const BIO_METHOD* GetBioMethod();
+  // Like Socket::TryRead(), but reads ahead after the handshake.
+  ssize_t ReceiveRecords(MutableByteView output);
+  // Moves bytes from `parts` into records in `batch`: one record, and more while its capacity
+  // lasts.
+  Status EncryptBatch(std::span<ByteView>& parts, std::string& batch);
+  Task<Status> SendRecords(const std::string& records);
   std::unexpected<Error> MakeTlsError(int ssl_error);
 
   Socket& socket_;
-  std::string pending_records_;
+  RecordBufferPool& buffers_;
+  bool is_established_ = false;
+  RecordBufferPool::Lease received_records_;
+  ByteView unread_records_;      // The part of `received_records_` that OpenSSL has not read.
+  std::string pending_records_;  // What OpenSSL has written.
+  Status read_status_;           // An error is returned after the bytes that preceded it.
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
 };
 

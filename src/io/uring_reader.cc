@@ -2,27 +2,28 @@
 
 #include <liburing.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <cerrno>
-#include <map>
+#include <optional>
 #include <utility>
+#include <vector>
 
-#include "base/sync.h"
+#include "base/task_group.h"
 
 namespace tidepool {
 namespace {
 
 constexpr unsigned kRingSize = 64;
+// A larger batch would leave the disk idle while it is collected.
+constexpr size_t kMaxBatchSize = 8;
 
-class AsioUringReader final : public UringReader {
+class BatchingUringReader final : public UringReader {
  public:
-  explicit AsioUringReader(boost::asio::io_context& context) : ring_descriptor_(context) {}
+  explicit BatchingUringReader(Reactor& reactor) : reactor_(reactor) {}
 
-  ~AsioUringReader() override {
-    if (!ring_descriptor_.is_open()) return;
-    ring_descriptor_.release();
-    while (!reads_.empty()) {
+  ~BatchingUringReader() override {
+    if (!readiness_) return;
+    tasks_.CancelAll();
+    readiness_.reset();
+    while (submitted_count_ > 0) {
       io_uring_cqe* completion = nullptr;
       io_uring_wait_cqe(&ring_, &completion);
       ReapCompletions();
@@ -32,16 +33,15 @@ class AsioUringReader final : public UringReader {
 
   Task<bool> TryRead(std::shared_ptr<const FileDescriptor> file, uint64_t offset,
                      Buffer buffer) override {
-    if (!OpenRing() || reads_.size() == kRingSize) co_return false;
-    io_uring_sqe* request = io_uring_get_sqe(&ring_);
-    io_uring_prep_read(request, file->get(), buffer.data(), buffer.size(), offset);
-    io_uring_sqe_set_data64(request, next_id_);
-    // A request that the kernel did not take stays queued, so the ring must never submit again.
-    is_usable_ = io_uring_submit(&ring_) == 1;
-    if (!is_usable_) co_return false;
+    if (!OpenRing() || submitted_count_ + queued_reads_.size() == kRingSize) co_return false;
     const auto read = std::make_shared<PendingRead>(std::move(file), std::move(buffer));
-    reads_.emplace(next_id_++, read);
-    if (reads_.size() == 1) WaitForCompletions();
+    io_uring_sqe* request = io_uring_get_sqe(&ring_);
+    io_uring_prep_read(request, read->file->get(), read->buffer.data(), read->buffer.size(),
+                       offset);
+    io_uring_sqe_set_data(request, read.get());
+    queued_reads_.push_back(read);
+    read_queued_.NotifyAll();
+    if (queued_reads_.size() == kMaxBatchSize) SubmitQueuedReads();
     co_await read->finished.Wait();
     co_return read->is_complete;
   }
@@ -51,48 +51,77 @@ class AsioUringReader final : public UringReader {
     std::shared_ptr<const FileDescriptor> file;
     Buffer buffer;
     bool is_complete = false;
-    Signal finished;
+    Event finished;
+    std::shared_ptr<PendingRead> kernel_reference;  // To this object, while the kernel uses it.
   };
 
   bool OpenRing() {
-    if (is_usable_ && !ring_descriptor_.is_open()) {
-      is_usable_ = io_uring_queue_init(kRingSize, &ring_, 0) == 0;
-      if (is_usable_) ring_descriptor_.assign(ring_.ring_fd);
-    }
-    return is_usable_;
+    if (!is_usable_ || readiness_) return is_usable_;
+    is_usable_ = io_uring_queue_init(kRingSize, &ring_, 0) == 0;
+    if (!is_usable_) return false;
+    tasks_.Spawn(ProcessCompletions(readiness_.emplace(reactor_, ring_.ring_fd)));
+    tasks_.Spawn(SubmitBatches());
+    return true;
   }
 
-  void WaitForCompletions() {
-    ring_descriptor_.async_wait(boost::asio::posix::descriptor_base::wait_read,
-                                [this](const boost::system::error_code& error) {
-                                  if (error) return;
-                                  ReapCompletions();
-                                  if (!reads_.empty()) WaitForCompletions();
-                                });
+  // The reads that are queued before this task runs share a system call and a device notification.
+  Task<> SubmitBatches() {
+    while (true) {
+      SubmitQueuedReads();
+      co_await read_queued_.Wait();
+    }
+  }
+
+  void SubmitQueuedReads() {
+    if (queued_reads_.empty()) return;
+    const int accepted_count = io_uring_submit(&ring_);
+    // A request that the kernel did not take stays queued, so the ring must never submit again.
+    is_usable_ = std::cmp_equal(accepted_count, queued_reads_.size());
+    for (int index = 0; const auto& read : queued_reads_) {
+      if (index++ < accepted_count) {
+        read->kernel_reference = read;
+        ++submitted_count_;
+      } else {
+        read->finished.Set();
+      }
+    }
+    queued_reads_.clear();
+    ReapCompletions();
+  }
+
+  Task<> ProcessCompletions(Readiness& readiness) {
+    while (true) {
+      ReapCompletions();
+      co_await readiness.WaitReadable();
+    }
   }
 
   void ReapCompletions() {
     io_uring_cqe* completion = nullptr;
     while (io_uring_peek_cqe(&ring_, &completion) == 0) {
-      const auto entry = reads_.extract(completion->user_data);
-      PendingRead& read = *entry.mapped();
-      read.is_complete = std::cmp_equal(completion->res, read.buffer.size());
-      read.finished.NotifyAll();
+      const auto read =
+          std::move(static_cast<PendingRead*>(io_uring_cqe_get_data(completion))->kernel_reference);
+      read->is_complete = std::cmp_equal(completion->res, read->buffer.size());
+      read->finished.Set();
+      --submitted_count_;
       io_uring_cqe_seen(&ring_, completion);
     }
   }
 
+  Reactor& reactor_;
   io_uring ring_{};
-  boost::asio::posix::stream_descriptor ring_descriptor_;
+  std::optional<Readiness> readiness_;  // Present once the ring is open.
   bool is_usable_ = true;
-  uint64_t next_id_ = 0;
-  std::map<uint64_t, std::shared_ptr<PendingRead>> reads_;
+  std::vector<std::shared_ptr<PendingRead>> queued_reads_;
+  size_t submitted_count_ = 0;
+  Signal read_queued_;
+  TaskGroup tasks_;
 };
 
 }  // namespace
 
-std::unique_ptr<UringReader> UringReader::Create(boost::asio::io_context& context) {
-  return std::make_unique<AsioUringReader>(context);
+std::unique_ptr<UringReader> UringReader::Create(Reactor& reactor) {
+  return std::make_unique<BatchingUringReader>(reactor);
 }
 
 }  // namespace tidepool

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <boost/asio/ts/netfwd.hpp>
 #include <cstdint>
 #include <memory>
 
 #include "base/buffer.h"
 #include "base/task.h"
 #include "io/file_descriptor.h"
+#include "io/reactor.h"
 
 namespace tidepool {
 
@@ -14,8 +14,8 @@ namespace tidepool {
 // switches of a worker. See journal/io-model.md. Internal to src/io.
 class UringReader {
  public:
-  // The ring is created on first use. `context` must outlive the reader.
-  static std::unique_ptr<UringReader> Create(boost::asio::io_context& context);
+  // The ring is created on first use. `reactor` must outlive the reader.
+  static std::unique_ptr<UringReader> Create(Reactor& reactor);
   // Waits for the reads in flight.
   virtual ~UringReader() = default;
 
