@@ -50,6 +50,18 @@ TEST_P(FailoverTest, HedgesPastAPausedOwner) {
   }
 }
 
+TEST_P(FailoverTest, HedgesABulkReadOnceTheOtherChunksHaveArrived) {
+  StartCluster(
+      32 * kMiB,
+      {.host_count = 16, .link_rates = {4 * kGiB}, .memory_size = 128 * kMiB, .source_limits = {}});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  ASSERT_NE(&GetOwner(), &GetReader());
+  GetOwner().node->process.SetPaused(true);
+  ClusterMachine& reader = GetReader();
+  std::ranges::reverse(chunks_);  // The paused owner is asked while the backlog is large.
+  EXPECT_LT(MeasureDuration(ReadAllChunks(reader, 32)), 200ms);
+}
+
 TEST_P(FailoverTest, FailsOverWithoutHedging) {
   StartCluster(kMiB, {.engine = {.hedging = HedgingMode::kNone}});
   GetOwner().node->process.SetPaused(true);

@@ -46,13 +46,33 @@ TimePoint GetSourceTime(const FetchProgress& fetch) {
 
 }  // namespace
 
+TimePoint StallDeadlines::GetNextCheckTime(TimePoint now) const {
+  const TimePoint failover_time = std::min(failover, source);
+  if (now >= hedge) return failover_time;
+  // Aligned times let all fetches of an engine share one wake-up.
+  const TimePoint poll_time = now - now.time_since_epoch() % kMinHedgeDelay + kMinHedgeDelay;
+  return std::min({failover_time, hedge, std::max(earliest_hedge, poll_time)});
+}
+
 HedgePolicy::HedgePolicy(HedgingMode mode, double budget_fraction)
     : mode_(mode), budget_fraction_(budget_fraction), budget_bytes_(kInitialBudgetBytes) {}
 
 void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
+  AddSample(kind, {.time = now, .latency = latency});
+}
+
+void HedgePolicy::RecordStall(const Hop& hop, Duration stall, TimePoint now) {
+  const std::string& node = hop.node_name.empty() ? hop.address : hop.node_name;
+  std::erase_if(windows_[GetWindowIndex(hop.kind)].samples,
+                [&](const Sample& sample) { return sample.stalled_node == node; });
+  AddSample(hop.kind, {.time = now, .latency = stall, .stalled_node = node});
+}
+
+void HedgePolicy::AddSample(HopKind kind, Sample sample) {
+  const TimePoint now = sample.time;
   auto& [samples, new_sample_count, quantile] = windows_[GetWindowIndex(kind)];
   const bool follows_idle_period = !samples.empty() && now - samples.back().time > 100ms;
-  samples.push_back({now, latency});
+  samples.push_back(std::move(sample));
   while (samples.size() > kMaxSampleCount ||
          (samples.size() > kMinSampleCount && now - samples.front().time > kSampleLifetime)) {
     samples.pop_front();
@@ -70,7 +90,7 @@ void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
 StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   const Duration quantile = windows_[GetWindowIndex(fetch.latest_kind)].quantile;
   const Duration normal_stall = std::max(3 * quantile, GetSlowLinkTime(fetch.download_backlog));
-  StallDeadlines deadlines{.hedge = kNoDeadline};
+  StallDeadlines deadlines{.hedge = kNoDeadline, .earliest_hedge = kNoDeadline};
   deadlines.source = GetSourceTime(fetch);
 
   // A late stall fails over sooner, so that the next hop can answer before the source is tried.
@@ -92,6 +112,7 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
         kMaxQueueTimeFactor * GetSlowLinkTime(fetch.max_download_backlog), kMinQueueTimeout);
     deadlines.hedge = std::min(fetch.stall_start_time + std::max(normal_stall, min_delay),
                                fetch.queue_start_time + max_queue_time);
+    deadlines.earliest_hedge = fetch.stall_start_time + std::max(3 * quantile, min_delay);
   }
   return deadlines;
 }

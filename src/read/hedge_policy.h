@@ -36,6 +36,11 @@ struct StallDeadlines {
   TimePoint hedge;     // Try the next hop if the budget allows.
   TimePoint failover;  // Try the next hop.
   TimePoint source;    // Try the source.
+  // What `hedge` becomes if the host's other downloads end.
+  TimePoint earliest_hedge;
+
+  // Returns when to evaluate the deadlines again, if no attempt starts at `now`.
+  [[nodiscard]] TimePoint GetNextCheckTime(TimePoint now) const;
 };
 
 // Decides when a stalled request is hedged or failed over, and keeps the hedge budget. Latencies
@@ -46,6 +51,9 @@ class HedgePolicy {
 
   // Records the time to a request's first reply or, in HedgingMode::kPercentile, to its last.
   void RecordLatency(HopKind kind, Duration latency, TimePoint now);
+  // Records how long a request that lost to a hedge had waited. Without such samples the latencies
+  // would hide a common long tail. A node counts once, so a paused one cannot delay its own hedges.
+  void RecordStall(const Hop& hop, Duration stall, TimePoint now);
 
   [[nodiscard]] StallDeadlines GetDeadlines(const FetchProgress& fetch) const;
 
@@ -58,12 +66,15 @@ class HedgePolicy {
   struct Sample {
     TimePoint time;
     Duration latency;
+    std::string stalled_node;  // Empty if the node replied.
   };
   struct LatencyWindow {
     std::deque<Sample> samples;
     size_t new_sample_count = 0;  // Since `quantile` was computed.
     Duration quantile = 50ms;
   };
+
+  void AddSample(HopKind kind, Sample sample);
 
   HedgingMode mode_;
   double budget_fraction_;

@@ -25,6 +25,19 @@ TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
   EXPECT_EQ(GetHedgeDelay(policy, HopKind::kRegional), regional_delay);
 }
 
+TEST(HedgePolicyTest, OnlyStallsOfSeveralNodesIncreaseTheDelay) {
+  HedgePolicy policy(HedgingMode::kProgress, 0.05);
+  RecordLatencies(policy, 1ms, 0s);
+  for (int count = 0; count < 8; ++count) {
+    policy.RecordStall({.kind = HopKind::kOwner, .node_name = "paused"}, 90ms, TimePoint(1s));
+  }
+  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kOwner), kMinHedgeDelay);
+  for (const char* name : {"a", "b", "c", "d"}) {
+    policy.RecordStall({.kind = HopKind::kOwner, .node_name = name}, 90ms, TimePoint(1s));
+  }
+  EXPECT_GT(GetHedgeDelay(policy, HopKind::kOwner), 90ms);
+}
+
 TEST(HedgePolicyTest, BriefProgressAfterAStallDoesNotRestartTheTimeout) {
   const HedgePolicy policy(HedgingMode::kProgress, 0.05);
   FetchProgress fetch{.progress_time = TimePoint(600ms), .progress_timeout = 960ms};

@@ -139,8 +139,7 @@ void UpstreamFetch::Finish(Status status) {
       attempt.request->SampleConnection();
       const TimePoint now = context_.clock.Now();
       const Duration stall = now - attempt.request->GetStallStartTime();
-      // Without the attempts that lose, the samples would hide a common long tail.
-      context_.hedge_policy.RecordLatency(attempt.hop.kind, std::max(stall, kMinHedgeDelay), now);
+      context_.hedge_policy.RecordStall(attempt.hop, std::max(stall, kMinHedgeDelay), now);
       if (stall >= kMinHedgeDelay) context_.peer_health.Suspect(attempt.hop.address);
     }
     attempt.request.reset();
@@ -326,7 +325,7 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
     const Duration queue_time = now - queue_start_time_;
     refund_deadline_ = queue_time >= kMinQueueTimeout ? now + (queue_time / 4) : now;
   } else {
-    return now < deadlines.hedge ? std::min(deadlines.hedge, failover_time) : failover_time;
+    return deadlines.GetNextCheckTime(now);
   }
 
   LogDebug("trying another hop", {{"node", context_.node_name},
