@@ -6,6 +6,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/frame_allocator.h"
+
 namespace tidepool {
 namespace internal {
 
@@ -35,7 +37,7 @@ class [[nodiscard]] Task {
  public:
   using ValueType = T;
 
-  struct promise_type : internal::TaskResult<T> {
+  struct promise_type : internal::TaskResult<T>, internal::PooledFrame {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().continuation;

@@ -6,7 +6,7 @@ namespace tidepool {
 
 // The outermost coroutine of a spawned task.
 struct TaskGroup::Root {
-  struct promise_type {
+  struct promise_type : internal::PooledFrame {
     Root get_return_object() {
       entry.root = std::coroutine_handle<promise_type>::from_promise(*this);
       return {this};
