@@ -9,8 +9,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
-#include <cstdlib>
-#include <filesystem>
 #include <functional>
 #include <thread>
 #include <vector>
@@ -18,6 +16,7 @@
 #include "cache/test_chunk.h"
 #include "node/node.h"
 #include "node/shard_runner.h"
+#include "peer_setup.h"
 
 namespace tidepool {
 namespace {
@@ -65,23 +64,6 @@ void MeasureRawTcp(benchmark::State& state) {
   });
 }
 
-// An engine without a cache, whose only peer is `owner`. The source is empty, so a miss fails.
-struct PeerReader {
-  PeerReader(const NodeConfig& config, const Member& owner)
-      : rpc(*loop, LoadSecurity(config.security).value()),
-        source(OpenSourceStore(*loop, config.source).value()) {
-    engine.SetPlacement(
-        std::make_shared<Placement>(std::make_shared<MemberList>(1, std::vector{owner})));
-  }
-
-  std::unique_ptr<EventLoop> loop = EventLoop::Create();
-  RpcClient rpc;
-  std::unique_ptr<SourceStore> source;
-  ReadStats stats;
-  ReadEngine engine{
-      *loop, {.hedging = HedgingMode::kNone}, {.rpc = rpc, .source = *source, .stats = stats}};
-};
-
 void FillAndMeasure(benchmark::State& state, const NodeConfig& config, const Member& owner) {
   std::vector<std::vector<ChunkPtr>> chunks_by_shard(config.thread_count);
   PeerReader publisher(config, owner);
@@ -102,25 +84,16 @@ void FillAndMeasure(benchmark::State& state, const NodeConfig& config, const Mem
 }
 
 void MeasurePeerHits(benchmark::State& state) {
-  NodeConfig config = {
-      .listen = "127.0.0.1:0",
-      .thread_count = static_cast<uint32_t>(state.range(0)),
-      .cache = {.memory_size = 2 * kChunkCount * kChunkSize, .checkpoint_share = 0.75},
-      .source = {.directory = std::filesystem::temp_directory_path() / "tidepool-empty-source"}};
-  NodeConfig reader_config = config;
-  if (state.range(1) != 0) {
-    const char* directory = secure_getenv("TIDEPOOL_CREDENTIALS");
-    if (directory == nullptr) {
-      state.SkipWithMessage("TIDEPOOL_CREDENTIALS is not set");
-      return;
-    }
-    const std::filesystem::path path = directory;
-    config.security = {path / "ca.crt", path / "node.crt", path / "node.key"};
-    reader_config.security = {path / "ca.crt", path / "admin.crt", path / "admin.key"};
+  const auto configs = MakePeerConfigs(state.range(0), 2 * kChunkCount * kChunkSize,
+                                       /*uses_tls=*/state.range(1) != 0);
+  if (!configs) {
+    state.SkipWithMessage(configs.error().message);
+    return;
   }
   const std::unique_ptr<EventLoop> loop = CreateShardEventLoop();
-  const auto node = loop->Run(Node::Start(*loop, config, {.event_loop = loop.get()})).value();
-  loop->Run(loop->RunOnWorker([&] { FillAndMeasure(state, reader_config, node->member()); }));
+  const auto node =
+      loop->Run(Node::Start(*loop, configs->node, {.event_loop = loop.get()})).value();
+  loop->Run(loop->RunOnWorker([&] { FillAndMeasure(state, configs->reader, node->member()); }));
 }
 
 void UseProcessTimes(benchmark::Benchmark* benchmark) {
