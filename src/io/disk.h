@@ -43,6 +43,8 @@ class File {
   virtual Task<Status> Sync() = 0;
   virtual Task<Status> Resize(uint64_t size) = 0;
   virtual Task<Result<FileInfo>> GetInfo() = 0;
+  // Returns the information of some moment since the file was opened, which needs no system call.
+  virtual Task<Result<FileInfo>> GetInitialInfo() { return GetInfo(); }
 };
 
 struct FileOptions {

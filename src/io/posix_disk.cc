@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,9 @@
 
 namespace tidepool {
 namespace {
+
+// A copy of this size takes less time than a switch to a worker thread and back.
+constexpr size_t kMaxInlineReadSize = 256 << 10;
 
 Status CheckSystemCall(int result, std::string_view operation, const std::string& path) {
   if (result >= 0) return {};
@@ -79,6 +83,22 @@ struct OpenFile {
   FileDescriptor descriptor;
   std::string path;
   bool is_direct = false;
+  Result<FileInfo> initial_info = GetInfo();
+
+  [[nodiscard]] Result<FileInfo> GetInfo() const {
+    struct stat status{};
+    return CheckSystemCall(fstat(descriptor.get(), &status), "stat", path).transform([&] {
+      return ConvertStat(status);
+    });
+  }
+
+  // Returns whether all of `bytes` came from the page cache. It never waits for the disk.
+  [[nodiscard]] bool TryReadCached(uint64_t offset, MutableByteView bytes) const {
+    const iovec vector{bytes.data(), bytes.size()};
+    return !is_direct && bytes.size() <= kMaxInlineReadSize &&
+           preadv2(descriptor.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) ==
+               std::ssize(bytes);
+  }
 
   [[nodiscard]] Result<size_t> Read(uint64_t offset, MutableByteView bytes) const {
     size_t total = 0;
@@ -157,6 +177,7 @@ class PosixFile final : public File {
     if (file_->is_direct && co_await uring_.TryRead({file_, &file_->descriptor}, offset, buffer)) {
       co_return buffer.size();
     }
+    if (file_->TryReadCached(offset, buffer.span())) co_return buffer.size();
     auto read = [file = file_, offset, buffer] { return file->Read(offset, buffer.span()); };
     co_return co_await runtime_.RunBlocking(std::move(read));
   }
@@ -180,12 +201,10 @@ class PosixFile final : public File {
   }
 
   Task<Result<FileInfo>> GetInfo() override {
-    return runtime_.RunBlocking([file = file_] {
-      struct stat status{};
-      return CheckSystemCall(fstat(file->descriptor.get(), &status), "stat", file->path)
-          .transform([&] { return ConvertStat(status); });
-    });
+    return runtime_.RunBlocking([file = file_] { return file->GetInfo(); });
   }
+
+  Task<Result<FileInfo>> GetInitialInfo() override { co_return file_->initial_info; }
 
  private:
   Runtime& runtime_;

@@ -8,7 +8,7 @@
 namespace tidepool {
 
 // Returns the Disk of real files, whose system calls run on the workers of `runtime`, except for
-// direct reads. Internal to src/io.
+// direct reads and small reads from the page cache. Internal to src/io.
 std::unique_ptr<Disk> MakePosixDisk(Runtime& runtime, UringReader& uring);
 
 }  // namespace tidepool

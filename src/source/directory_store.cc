@@ -41,6 +41,14 @@ bool HasErrorCode(const Status& status, ErrorCode code) {
   return !status && status.error().code == code;
 }
 
+Result<SourceObject> DescribeObject(std::string key, const Result<FileInfo>& info) {
+  if (!info && info.error().code != ErrorCode::kNotFound) return std::unexpected(info.error());
+  if (!info || info->type != FileType::kRegular) {
+    return MakeError(ErrorCode::kNotFound, "object {:?} does not exist", key);
+  }
+  return DescribeFile(std::move(key), *info);
+}
+
 Task<Status> CheckVersion(File& file, const std::string& key, const std::string& version) {
   if (version.empty()) co_return {};
   const auto info = co_await file.GetInfo();
@@ -139,7 +147,7 @@ DirectoryStore::DirectoryStore(Runtime& runtime, std::string root,
 }
 
 Task<Status> DirectoryStore::Read(BackendRead read) {
-  const auto file = co_await OpenObject(read.key, "");
+  const auto file = co_await OpenForReading(read.key);
   if (!file) co_return std::unexpected(file.error());
   const auto count = co_await (*file)->ReadAt(read.offset, read.destination);
   last_response_time_ = runtime_.clock().Now();
@@ -169,11 +177,7 @@ Task<Result<SourceObject>> DirectoryStore::Stat(std::string key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
   const auto info = co_await runtime_.disk().GetInfo(*path);
-  if (!info && info.error().code != ErrorCode::kNotFound) co_return std::unexpected(info.error());
-  if (!info || info->type != FileType::kRegular) {
-    co_return MakeError(ErrorCode::kNotFound, "object {:?} does not exist", key);
-  }
-  co_return DescribeFile(std::move(key), *info);
+  co_return DescribeObject(std::move(key), info);
 }
 
 Task<Result<std::vector<SourceObject>>> DirectoryStore::List(SourceListing& listing) {
@@ -197,15 +201,19 @@ Task<Status> DirectoryStore::Delete(std::string key) {
   co_return synced;
 }
 
-Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenObject(std::string key,
-                                                               std::string version) {
+Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_view key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
-  auto file = co_await runtime_.disk().Open(*path, read_options_);
-  if (!file) co_return file;
-  const Status status = co_await CheckVersion(**file, key, version);
-  if (!status) co_return std::unexpected(status.error());
-  co_return file;
+  co_return co_await runtime_.disk().Open(*path, read_options_);
+}
+
+Task<Result<DirectoryStore::OpenedObject>> DirectoryStore::OpenObject(std::string key) {
+  auto file = co_await OpenForReading(key);
+  if (!file) co_return std::unexpected((co_await Stat(std::move(key))).error_or(file.error()));
+  const auto info = co_await (*file)->GetInitialInfo();
+  co_return DescribeObject(std::move(key), info).transform([&](SourceObject object) {
+    return OpenedObject{std::move(object), std::move(*file)};
+  });
 }
 
 Task<Status> DirectoryStore::PrepareForWrites() {

@@ -50,14 +50,19 @@ class DirectoryStore final : public SourceBackend {
   Task<Status> Delete(std::string key) override;
   [[nodiscard]] TimePoint GetLastResponseTime() const override { return last_response_time_; }
 
-  // Opens an object for reading. Fails with kConflict unless `version` is empty or current.
-  Task<Result<std::unique_ptr<File>>> OpenObject(std::string key, std::string version);
+  struct OpenedObject {
+    SourceObject object;
+    std::unique_ptr<File> file;
+  };
+  // Like Stat(), but also opens the object for reading.
+  Task<Result<OpenedObject>> OpenObject(std::string key);
 
   // Durably creates the root, and removes the temporary files of writers that crashed.
   Task<Status> PrepareForWrites();
 
  private:
   [[nodiscard]] Result<std::string> GetPath(std::string_view key) const;
+  Task<Result<std::unique_ptr<File>>> OpenForReading(std::string_view key);
   // Returns the directories from the one that contains `key` up to the root.
   [[nodiscard]] std::vector<std::string> GetAncestors(std::string_view key) const;
   Task<Status> SyncAncestors(std::string_view key);

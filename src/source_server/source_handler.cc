@@ -104,29 +104,41 @@ Task<S3Status> SourceHandler::RunOperation(HttpExchange& exchange, const S3Reque
 
 Task<S3Status> SourceHandler::GetObject(HttpExchange& exchange, std::string key, Urgency urgency) {
   if (exchange.request().method == "GET") limiter_.counters().read_request_count.Add();
-  const auto object = co_await store_.Stat(key);
-  if (!object) co_return std::unexpected(object.error());
-  const auto range = StartObjectResponse(
-      exchange, {key, object->size, object->version, object->modification_time});
+  auto opened = co_await store_.OpenObject(key);
+  if (!opened) co_return std::unexpected(opened.error());
+  const SourceObject& object = opened->object;
+  const auto range =
+      StartObjectResponse(exchange, {key, object.size, object.version, object.modification_time});
   if (!range) co_return std::unexpected(range.error());
   for (uint64_t sent_size = 0; sent_size < range->length; sent_size += kGrantSize) {
     const HttpRange grant{range->offset + sent_size,
                           std::min(kGrantSize, range->length - sent_size)};
+    // A queued request holds neither a file nor a buffer.
+    if (limiter_.IsLimited(RateKind::kRead) || limiter_.IsLimited(RateKind::kShared)) {
+      opened->file.reset();
+    }
     co_await WaitForBytes(RateKind::kRead, urgency, grant.length);
-    if (Status status = co_await SendRange(exchange, *object, grant); !status) co_return status;
+    if (Status status = co_await SendRange(exchange, *opened, grant); !status) co_return status;
   }
   co_return {};
 }
 
-// The file and the buffer exist only here, so that a queued request holds neither.
-Task<Status> SourceHandler::SendRange(HttpExchange& exchange, const SourceObject& object,
+Task<Status> SourceHandler::SendRange(HttpExchange& exchange, DirectoryStore::OpenedObject& opened,
                                       HttpRange range) {
-  const auto file = co_await store_.OpenObject(object.key, object.version);
-  if (!file) co_return std::unexpected(file.error());
+  const SourceObject& object = opened.object;
+  if (!opened.file) {
+    auto reopened = co_await store_.OpenObject(object.key);
+    if (!reopened) co_return std::unexpected(reopened.error());
+    if (reopened->object.version != object.version) {
+      co_return MakeError(ErrorCode::kConflict, "object {:?} changed during the response",
+                          object.key);
+    }
+    opened.file = std::move(reopened->file);
+  }
   const Buffer buffer = Buffer::Allocate(std::min(kTransferBufferSize, range.length));
   for (uint64_t sent_size = 0; sent_size < range.length; sent_size += buffer.size()) {
     const Buffer part = buffer.Slice(0, std::min(buffer.size(), range.length - sent_size));
-    const auto count = co_await (*file)->ReadAt(range.offset + sent_size, part);
+    const auto count = co_await opened.file->ReadAt(range.offset + sent_size, part);
     if (!count) co_return std::unexpected(count.error());
     if (*count < part.size()) {
       co_return MakeError(ErrorCode::kIoError, "object {:?} was truncated", object.key);
