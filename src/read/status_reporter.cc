@@ -59,7 +59,7 @@ void StatusReporter::Registration::SendStatus() {
       reply.progress_age_ms = static_cast<uint32_t>((now - progress_time) / 1ms);
     }
   }
-  call_.Notify(Serialize(reply));
+  call_.NotifyStatus(Serialize(reply));
 }
 
 void StatusReporter::SampleLatestProgress() {

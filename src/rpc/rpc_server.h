@@ -28,6 +28,9 @@ class ServerCall {
   // Queues a small reply, such as an acknowledgement, without waiting. It overtakes queued
   // payloads, also those of this call.
   virtual void Notify(Buffer header) = 0;
+  // Like Notify(), but withdraws the call's previous status if it is still queued, so that statuses
+  // do not accumulate for a client that does not read.
+  virtual void NotifyStatus(Buffer header) = 0;
 
   // Calls `handler` for each ClientCall::SendUpdate until the call's handler ends. The latest
   // update that arrived earlier is delivered at once.

@@ -85,6 +85,24 @@ TEST_F(RpcTest, SmallRepliesOvertakeQueuedPayloads) {
   EXPECT_LT(client_.GetProgress(kAddress).received_bytes, 2 * kPayloadSize);
 }
 
+TEST_F(RpcTest, OnlyTheLatestStatusWaitsForABlockedConnection) {
+  constexpr Method kSendStatuses{4};
+  server_->RegisterStream(kSendStatuses, kAllRoles, [&](ServerCall& call) -> Task<Status> {
+    client_process_.SetPaused(true);
+    TaskGroup sender;
+    sender.Spawn(call.Send({.payload = Buffer::FromString(std::string(4 * kPayloadSize, 'x'))}));
+    for (int index = 1; index <= 10; ++index) {
+      co_await simulator_.clock().Sleep(100ms);
+      call.NotifyStatus(Buffer::FromString(std::to_string(index)));
+    }
+    client_process_.SetPaused(false);
+    co_return Status{};
+  });
+  ClientCall call = client_.StartCall(kAddress, kSendStatuses, {});
+  EXPECT_EQ(simulator_.Run(call.Receive())->value_or(Message()).size(), 4 * kPayloadSize);
+  EXPECT_EQ(AsString(simulator_.Run(call.Receive())->value_or(Message()).header.span()), "10");
+}
+
 TEST_F(RpcTest, CancelledCallStopsWritingToItsBufferAndCancelsTheHandler) {
   const Buffer target = Buffer::FromString(std::string(kPayloadSize, '.'));
   {

@@ -46,10 +46,11 @@ class ServerConnection::Call final : public ServerCall {
     last_reply_deadline_ = deadline;
   }
 
-  void Notify(Buffer header) override {
-    if (connection_.writer_.queued_count() >= kMaxQueuedFrameCount) return;
-    connection_.writer_.Enqueue({{.type = FrameType::kReply, .call_id = id_}, {std::move(header)}},
-                                FrameWriter::kUrgent);
+  void Notify(Buffer header) override { EnqueueNotification(std::move(header)); }
+
+  void NotifyStatus(Buffer header) override {
+    if (status_ticket_) connection_.writer_.Remove(*status_ticket_);
+    status_ticket_ = EnqueueNotification(std::move(header));
   }
 
   void SetUpdateHandler(std::function<void(ByteView)> handler) override {
@@ -82,6 +83,12 @@ class ServerConnection::Call final : public ServerCall {
     connection_.calls_.extract(id_);  // Destroys this object.
   }
 
+  std::optional<FrameWriter::Ticket> EnqueueNotification(Buffer header) {
+    if (connection_.writer_.queued_count() >= kMaxQueuedFrameCount) return std::nullopt;
+    return connection_.writer_.Enqueue(
+        {{.type = FrameType::kReply, .call_id = id_}, {std::move(header)}}, FrameWriter::kUrgent);
+  }
+
   Task<> SendFrame(FrameType type, Message message, TimePoint deadline) {
     if (message.payload.empty()) deadline = FrameWriter::kUrgent;
     return connection_.writer_.Send({{.type = type, .call_id = id_}, std::move(message)}, deadline);
@@ -92,6 +99,7 @@ class ServerConnection::Call final : public ServerCall {
   Message request_;
   std::optional<Message> last_reply_;
   TimePoint last_reply_deadline_;
+  std::optional<FrameWriter::Ticket> status_ticket_;
   std::optional<Buffer> early_update_;
   std::function<void(ByteView)> update_handler_;
   TaskGroup task_;
