@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <memory>
+#include <thread>
 
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -124,6 +126,16 @@ TEST(SemaphoreTest, CancelledRequestsReleaseTheirPositionAndUnits) {
   RunReadyTasks();
   EXPECT_THAT(granted, ElementsAre(1, 9));
   EXPECT_EQ(semaphore.used_count(), 0);
+}
+
+TEST(TaskTest, FramesCanBeFreedOnAnotherThreadThatThenExits) {
+  const auto owner = std::make_shared<int>(7);
+  const auto get_value = [](std::shared_ptr<int> value) -> Task<int> { co_return *value; };
+  std::vector<Task<int>> tasks;
+  // Their frames exceed the capacity of one thread's pool.
+  std::generate_n(std::back_inserter(tasks), 20'000, [&] { return get_value(owner); });
+  std::jthread([&] { tasks.clear(); }).join();
+  EXPECT_EQ(owner.use_count(), 1);
 }
 
 }  // namespace
