@@ -7,9 +7,11 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <boost/align/align_up.hpp>
 #include <boost/align/aligned_alloc.hpp>
 #include <filesystem>
+#include <random>
 #include <vector>
 
 #include "cache/flash_store.h"
@@ -20,6 +22,7 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kChunkCount = 1024;
+constexpr int kShardCount = 2;
 
 struct FilledFlash {
   FilledFlash() {
@@ -45,8 +48,8 @@ struct FilledFlash {
         open((directory / "shard-0.data").c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   }
 
-  std::filesystem::path directory =
-      std::filesystem::temp_directory_path() / std::format("tidepool-flash-hit-{}", getpid());
+  std::filesystem::path directory = std::filesystem::temp_directory_path() /
+                                    std::format("tidepool-flash-hit-{}", std::random_device()());
   std::unique_ptr<EventLoop> loop = CreateShardEventLoop();
   std::shared_ptr<Arena> arena = Arena::CreateShared(32 * kMiB, 1).value();
   ChunkCache cache{*loop,
@@ -55,9 +58,12 @@ struct FilledFlash {
   std::vector<ChunkPtr> chunks;
 };
 
-FilledFlash& GetFilledFlash() {
-  static FilledFlash flash;
-  return flash;
+// Each thread of a benchmark is a shard with a file of its own, as in a node.
+FilledFlash& GetFilledFlash(size_t shard_index) {
+  static std::array<std::unique_ptr<FilledFlash>, kShardCount> shards;
+  std::unique_ptr<FilledFlash>& shard = shards.at(shard_index);
+  if (!shard) shard = std::make_unique<FilledFlash>();
+  return *shard;
 }
 
 // Huge pages shorten the scatter lists of large reads, as they do in the arena.
@@ -79,7 +85,7 @@ size_t GetQueueDepth(size_t read_size) {
 }
 
 void MeasureBlockingReads(benchmark::State& state) {
-  const FileDescriptor file = GetFilledFlash().OpenDataFile();
+  const FileDescriptor file = GetFilledFlash(0).OpenDataFile();
   const Buffer buffer = AllocateHugePages(state.range(0) * kKiB);
   Random random(state.thread_index());
   int64_t byte_count = 0;
@@ -91,7 +97,7 @@ void MeasureBlockingReads(benchmark::State& state) {
 }
 
 void MeasureIoUringReads(benchmark::State& state) {
-  const FileDescriptor file = GetFilledFlash().OpenDataFile();
+  const FileDescriptor file = GetFilledFlash(state.thread_index()).OpenDataFile();
   const size_t read_size = state.range(0) * kKiB;
   const size_t queue_depth = GetQueueDepth(read_size);
   const Buffer buffers = AllocateHugePages(queue_depth * read_size);
@@ -138,7 +144,7 @@ Task<Status> LoadRandomRange(FilledFlash& flash, size_t read_size) {
 }
 
 void MeasureFlashHits(benchmark::State& state) {
-  FilledFlash& flash = GetFilledFlash();
+  FilledFlash& flash = GetFilledFlash(state.thread_index());
   const size_t read_size = state.range(0) * kKiB;
   while (state.KeepRunningBatch(state.max_iterations)) {
     const Status status = flash.loop->Run(
@@ -146,6 +152,7 @@ void MeasureFlashHits(benchmark::State& state) {
                             [&](size_t) { return LoadRandomRange(flash, read_size); }));
     if (!status) state.SkipWithError(status.error().message);
   }
+  RunReadyTasks();  // The next repetition may run this loop on another thread.
   state.SetBytesProcessed(state.iterations() * static_cast<int64_t>(read_size));
 }
 
@@ -155,8 +162,8 @@ void AddCases(benchmark::Benchmark* benchmark) {
 }
 
 BENCHMARK(MeasureBlockingReads)->Apply(AddCases)->Threads(kFlashReadConcurrency);
-BENCHMARK(MeasureIoUringReads)->Apply(AddCases);
-BENCHMARK(MeasureFlashHits)->Apply(AddCases);
+BENCHMARK(MeasureIoUringReads)->Apply(AddCases)->ThreadRange(1, kShardCount);
+BENCHMARK(MeasureFlashHits)->Apply(AddCases)->ThreadRange(1, kShardCount);
 
 }  // namespace
 }  // namespace tidepool

@@ -13,7 +13,7 @@ namespace {
 
 constexpr unsigned kRingSize = 64;
 // A larger batch would leave the disk idle while it is collected.
-constexpr size_t kMaxBatchSize = 8;
+constexpr size_t kMaxBatchBytes = 128 << 10;
 
 class BatchingUringReader final : public UringReader {
  public:
@@ -41,7 +41,8 @@ class BatchingUringReader final : public UringReader {
     io_uring_sqe_set_data(request, read.get());
     queued_reads_.push_back(read);
     read_queued_.NotifyAll();
-    if (queued_reads_.size() == kMaxBatchSize) SubmitQueuedReads();
+    queued_bytes_ += read->buffer.size();
+    if (queued_bytes_ >= kMaxBatchBytes) SubmitQueuedReads();
     co_await read->finished.Wait();
     co_return read->is_complete;
   }
@@ -86,6 +87,7 @@ class BatchingUringReader final : public UringReader {
       }
     }
     queued_reads_.clear();
+    queued_bytes_ = 0;
     ReapCompletions();
   }
 
@@ -113,6 +115,7 @@ class BatchingUringReader final : public UringReader {
   std::optional<Readiness> readiness_;  // Present once the ring is open.
   bool is_usable_ = true;
   std::vector<std::shared_ptr<PendingRead>> queued_reads_;
+  size_t queued_bytes_ = 0;
   size_t submitted_count_ = 0;
   Signal read_queued_;
   TaskGroup tasks_;
