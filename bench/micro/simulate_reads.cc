@@ -90,6 +90,8 @@ Status SimulateHerd(Arguments arguments) {
   if (arguments.table_count > 0) {
     arguments.restore.checksum_tables = cluster.AddMetadataPages(*chunks[0], arguments.table_count);
   }
+  // The nodes are running before the job restarts.
+  cluster.simulator().RunFor(10s);
 
   const auto data_mib = static_cast<double>(arguments.data_mib);
   const double slice_mib = data_mib / static_cast<double>(arguments.restore.slice_count);

@@ -35,6 +35,8 @@ void FetchService::RegisterMethods(RpcServer& server) {
                        std::bind_front(&FetchService::HandleRepair, this));
   server.RegisterUnary(kGetResidencyMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleResidencyQuery, this));
+  server.RegisterUnary(kCensusMethod, {Role::kNode},
+                       std::bind_front(&HerdCensus::HandleRequest, &context_.herd_census));
   server.RegisterUnary(kProbeMethod, kAllRoles,
                        [](ServerCall&) static -> Task<Result<Message>> { co_return Message(); });
 }

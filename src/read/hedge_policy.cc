@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 namespace tidepool {
@@ -25,11 +26,6 @@ constexpr Duration kAlternateHopTime = 150ms;
 constexpr int kMaxQueueTimeFactor = 8;
 // Small transfers leave room for one kMaxProgressGap within the timeout of a bulk transfer.
 constexpr int kSmallTimeoutPercent = 72;
-
-size_t GetWindowIndex(HopKind kind) {
-  if (kind == HopKind::kHostNode) return 0;
-  return kind == HopKind::kRegional ? 2 : 1;
-}
 
 Duration GetSlowLinkTime(uint64_t byte_count) {
   return FromSeconds(static_cast<double>(byte_count) / kSlowLinkRate);
@@ -57,20 +53,21 @@ TimePoint StallDeadlines::GetNextCheckTime(TimePoint now) const {
 HedgePolicy::HedgePolicy(HedgingMode mode, double budget_fraction)
     : mode_(mode), budget_fraction_(budget_fraction), budget_bytes_(kInitialBudgetBytes) {}
 
-void HedgePolicy::RecordLatency(HopKind kind, Duration latency, TimePoint now) {
-  AddSample(kind, {.time = now, .latency = latency});
+void HedgePolicy::RecordLatency(LatencyClass latency_class, Duration latency, TimePoint now) {
+  AddSample(latency_class, {.time = now, .latency = latency});
 }
 
-void HedgePolicy::RecordStall(const Hop& hop, Duration stall, TimePoint now) {
+void HedgePolicy::RecordStall(LatencyClass latency_class, const Hop& hop, Duration stall,
+                              TimePoint now) {
   const std::string& node = hop.node_name.empty() ? hop.address : hop.node_name;
-  std::erase_if(windows_[GetWindowIndex(hop.kind)].samples,
+  std::erase_if(windows_[std::to_underlying(latency_class)].samples,
                 [&](const Sample& sample) { return sample.stalled_node == node; });
-  AddSample(hop.kind, {.time = now, .latency = stall, .stalled_node = node});
+  AddSample(latency_class, {.time = now, .latency = stall, .stalled_node = node});
 }
 
-void HedgePolicy::AddSample(HopKind kind, Sample sample) {
+void HedgePolicy::AddSample(LatencyClass latency_class, Sample sample) {
   const TimePoint now = sample.time;
-  auto& [samples, new_sample_count, quantile] = windows_[GetWindowIndex(kind)];
+  auto& [samples, new_sample_count, quantile] = windows_[std::to_underlying(latency_class)];
   const bool follows_idle_period = !samples.empty() && now - samples.back().time > 100ms;
   samples.push_back(std::move(sample));
   while (samples.size() > kMaxSampleCount ||
@@ -88,7 +85,7 @@ void HedgePolicy::AddSample(HopKind kind, Sample sample) {
 }
 
 StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
-  const Duration quantile = windows_[GetWindowIndex(fetch.latest_kind)].quantile;
+  const Duration quantile = windows_[std::to_underlying(fetch.latest_class)].quantile;
   const Duration normal_stall = std::max(3 * quantile, GetSlowLinkTime(fetch.download_backlog));
   StallDeadlines deadlines{.hedge = kNoDeadline, .earliest_hedge = kNoDeadline};
   deadlines.source = GetSourceTime(fetch);
@@ -96,7 +93,7 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   // A late stall fails over sooner, so that the next hop can answer before the source is tried.
   const Duration remaining_time = deadlines.source - kAlternateHopTime - fetch.stall_start_time;
   // No link delays the host's own node, and more hops follow it.
-  const Duration failover_delay = fetch.latest_kind == HopKind::kHostNode
+  const Duration failover_delay = fetch.latest_class == LatencyClass::kHostNode
                                       ? kMinFailoverDelay
                                       : std::clamp(std::min(2 * normal_stall, remaining_time),
                                                    kMinFailoverDelay, kMaxFailoverDelay);
@@ -107,7 +104,7 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
     deadlines.hedge = fetch.latest_start_time + quantile;
   } else if (mode_ == HedgingMode::kProgress) {
     const Duration min_delay =
-        fetch.latest_kind == HopKind::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
+        fetch.latest_class == LatencyClass::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
     const Duration max_queue_time = std::max(
         kMaxQueueTimeFactor * GetSlowLinkTime(fetch.max_download_backlog), kMinQueueTimeout);
     deadlines.hedge = std::min(fetch.stall_start_time + std::max(normal_stall, min_delay),

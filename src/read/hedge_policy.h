@@ -16,15 +16,18 @@ inline constexpr Duration kMaxProgressGap = 250ms;
 // A request on an active connection is never hedged before its blocks have been queued this long.
 inline constexpr Duration kMinQueueTimeout = 500ms;
 
+// Requests whose latencies are pooled, because a host rarely meets one peer twice.
+enum class LatencyClass : uint8_t { kHostNode, kPeer, kRegional, kFirstContact };
+
 // What a fetch knows about its attempts on nodes.
 struct FetchProgress {
-  HopKind latest_kind = HopKind::kOwner;
+  LatencyClass latest_class = LatencyClass::kPeer;
   bool is_latest_suspected = false;
   TimePoint latest_start_time;
   TimePoint stall_start_time;  // Since when every node has owed a reply.
   TimePoint queue_start_time;  // Since when the blocks have waited only for the network.
   TimePoint progress_time;
-  Duration progress_timeout{};  // That of the latest hop.
+  Duration progress_timeout{};
   // When the first recent interruption began, if there was one.
   std::optional<TimePoint> interruption_time;
   uint64_t download_backlog = 0;      // The bytes with which the fetch shares this host's link.
@@ -43,17 +46,17 @@ struct StallDeadlines {
   [[nodiscard]] TimePoint GetNextCheckTime(TimePoint now) const;
 };
 
-// Decides when a stalled request is hedged or failed over, and keeps the hedge budget. Latencies
-// are pooled by tier, because a host rarely meets one peer twice. It performs no I/O.
+// Decides when a stalled request is hedged or failed over, and keeps the hedge budget. It performs
+// no I/O.
 class HedgePolicy {
  public:
   HedgePolicy(HedgingMode mode, double budget_fraction);
 
   // Records the time to a request's first reply or, in HedgingMode::kPercentile, to its last.
-  void RecordLatency(HopKind kind, Duration latency, TimePoint now);
+  void RecordLatency(LatencyClass latency_class, Duration latency, TimePoint now);
   // Records how long a request that lost to a hedge had waited. Without such samples the latencies
   // would hide a common long tail. A node counts once, so a paused one cannot delay its own hedges.
-  void RecordStall(const Hop& hop, Duration stall, TimePoint now);
+  void RecordStall(LatencyClass latency_class, const Hop& hop, Duration stall, TimePoint now);
 
   [[nodiscard]] StallDeadlines GetDeadlines(const FetchProgress& fetch) const;
 
@@ -74,12 +77,12 @@ class HedgePolicy {
     Duration quantile = 50ms;
   };
 
-  void AddSample(HopKind kind, Sample sample);
+  void AddSample(LatencyClass latency_class, Sample sample);
 
   HedgingMode mode_;
   double budget_fraction_;
   double budget_bytes_;
-  std::array<LatencyWindow, 3> windows_;  // The host's node, peers and regional nodes.
+  std::array<LatencyWindow, 4> windows_;  // By LatencyClass.
 };
 
 }  // namespace tidepool

@@ -7,35 +7,37 @@ namespace {
 
 void RecordLatencies(HedgePolicy& policy, Duration latency, Duration time) {
   for (int count = 0; count < 20; ++count) {
-    policy.RecordLatency(HopKind::kOwner, latency, TimePoint(time));
+    policy.RecordLatency(LatencyClass::kPeer, latency, TimePoint(time));
   }
 }
 
-Duration GetHedgeDelay(const HedgePolicy& policy, HopKind kind) {
-  return policy.GetDeadlines({.latest_kind = kind}).hedge - TimePoint();
+Duration GetHedgeDelay(const HedgePolicy& policy, LatencyClass latency_class) {
+  return policy.GetDeadlines({.latest_class = latency_class}).hedge - TimePoint();
 }
 
 TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
   HedgePolicy policy(HedgingMode::kProgress, 0.05);
-  const Duration regional_delay = GetHedgeDelay(policy, HopKind::kRegional);
+  const Duration regional_delay = GetHedgeDelay(policy, LatencyClass::kRegional);
   RecordLatencies(policy, 60ms, 0s);
-  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kOwner), 180ms);
+  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), 180ms);
   RecordLatencies(policy, 1ms, 10s);
-  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kOwner), 20ms);
-  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kRegional), regional_delay);
+  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), 20ms);
+  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kRegional), regional_delay);
 }
 
 TEST(HedgePolicyTest, OnlyStallsOfSeveralNodesIncreaseTheDelay) {
   HedgePolicy policy(HedgingMode::kProgress, 0.05);
   RecordLatencies(policy, 1ms, 0s);
   for (int count = 0; count < 8; ++count) {
-    policy.RecordStall({.kind = HopKind::kOwner, .node_name = "paused"}, 90ms, TimePoint(1s));
+    policy.RecordStall(LatencyClass::kPeer, {.kind = HopKind::kOwner, .node_name = "paused"}, 90ms,
+                       TimePoint(1s));
   }
-  EXPECT_EQ(GetHedgeDelay(policy, HopKind::kOwner), kMinHedgeDelay);
+  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), kMinHedgeDelay);
   for (const char* name : {"a", "b", "c", "d"}) {
-    policy.RecordStall({.kind = HopKind::kOwner, .node_name = name}, 90ms, TimePoint(1s));
+    policy.RecordStall(LatencyClass::kPeer, {.kind = HopKind::kOwner, .node_name = name}, 90ms,
+                       TimePoint(1s));
   }
-  EXPECT_GT(GetHedgeDelay(policy, HopKind::kOwner), 90ms);
+  EXPECT_GT(GetHedgeDelay(policy, LatencyClass::kPeer), 90ms);
 }
 
 TEST(HedgePolicyTest, BriefProgressAfterAStallDoesNotRestartTheTimeout) {

@@ -49,6 +49,66 @@ TEST_P(HerdTest, HostsDoNotRelayOtherSlices) {
   EXPECT_LT(RestoreCheckpoint(3), 1.25);  // The owners' copies add up to 3 / 13.
 }
 
+TEST_P(HerdTest, HostsOfASliceFormTreesOfTheirOwn) {
+  StartCluster(128 * kMiB, {.host_count = 24, .link_rates = {25 * kMiB}, .memory_size = 64 * kMiB});
+  ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 2, .start_spread = 100ms}));
+  // Without trees, 10 of the 12 readers of each chunk are redirected.
+  EXPECT_LT(cluster_->SumCounter(&ReadStats::redirected_requests), 4 * chunks_.size());
+  EXPECT_LT(cluster_->SumCounter(&ReadStats::peer_received_bytes), 24 * 64 * kMiB * 11 / 10);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 128 * kMiB);
+}
+
+TEST_P(HerdTest, HostsLeaveACohortWhenTheirReadsDiverge) {
+  constexpr size_t kHostCount = 8;
+  StartCluster(16 * kMiB, {.host_count = kHostCount, .memory_size = 16 * kMiB});
+  // Half of the hosts read the same 16 chunks, and then 32 chunks each of the same version.
+  std::vector<ChunkPtr> own_chunks = cluster_->AddDataset(128 * kMiB);
+  for (ChunkPtr& chunk : own_chunks) {
+    Chunk copy = *chunk;
+    copy.dataset_id = chunks_[0]->dataset_id;
+    chunk = MakeChunk(std::move(copy)).value();
+  }
+  ExpectSuccess(ForEachConcurrently(
+      4, 4, [&](size_t index) { return ReadAllChunks(cluster_->hosts()[index], 16); }));
+  cluster_->simulator().RunFor(500ms);
+  const uint64_t earlier_bytes = cluster_->GetPeerTraffic().byte_count;
+  ExpectSuccess(ForEachConcurrently(own_chunks.size(), 4, [&](size_t index) {
+    return cluster_->Read(cluster_->hosts()[index / 2 % 4], own_chunks[index]);
+  }));
+  EXPECT_LT(cluster_->GetPeerTraffic().byte_count - earlier_bytes, 140 * kMiB);
+}
+
+TEST_P(HerdTest, NoHostIsContactedByMostOfAHerd) {
+  StartCluster(kMiB, {.host_count = 256,
+                      .memory_size = 4 * kMiB,
+                      .network = {.path_setup_cost = 2ms, .path_setup_delay = 5ms}});
+  ExpectSuccess(RunRestore(*cluster_, chunks_,
+                           {.checksum_tables = cluster_->AddMetadataPages(*chunks_[0], 1)}));
+  const PeerTraffic traffic = cluster_->GetPeerTraffic();
+  EXPECT_LE(traffic.fan_ins.back(), 48);
+  EXPECT_LE(traffic.fan_outs.back(), 8);
+  EXPECT_EQ(cluster_->GetSourceBytes(), kMiB + kBlockSize);
+}
+
+TEST_P(HerdTest, RestoresWithAPausedDirectoryAndCoordinator) {
+  StartCluster(24 * kMiB, {.host_count = 40, .memory_size = 64 * kMiB});
+  cluster_->hosts().front().node->process.SetPaused(true);
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_)), 2500ms);
+  EXPECT_LE(cluster_->GetSourceBytes(), 26 * kMiB);
+}
+
+TEST_P(HerdTest, RackLabelsKeepRedirectsInsideRacks) {
+  const auto count_cross_rack_bytes = [&](bool has_rack_labels) {
+    StartCluster(8 * kMiB, {.host_count = 32,
+                            .engine = {.relay = RelayMode::kRedirect},
+                            .rack_count = 4,
+                            .has_rack_labels = has_rack_labels});
+    ExpectSuccess(RunRestore(*cluster_, chunks_));
+    return cluster_->GetPeerTraffic().cross_rack_byte_count;
+  };
+  EXPECT_LT(count_cross_rack_bytes(true), count_cross_rack_bytes(false) * 2 / 3);
+}
+
 TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
   StartHerd(RelayMode::kTree);
   ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.
@@ -62,16 +122,21 @@ TEST_P(HerdTest, AncestorsCutOffFromTheSourceDoNotExtendTheFailoverBound) {
   for (const size_t isolated_count : {0, 7}) {
     SCOPED_TRACE(isolated_count);
     // With these windows, one chunk is a bulk transfer for nodes and clients.
-    StartCluster(5 * kMiB, {.host_count = kHostCount,
-                            .link_rates = {kGiB},
-                            .memory_size = 8 * kMiB,
-                            .regional_count = 0,
-                            .engine = {.max_inflight_bytes = 2 * kMiB}});
+    StartCluster(25 * kMiB, {.host_count = kHostCount,
+                             .link_rates = {kGiB},
+                             .memory_size = 8 * kMiB,
+                             .regional_count = 0,
+                             .source_limits = {.latency_median = 10ms},
+                             .engine = {.max_inflight_bytes = 2 * kMiB}});
     const ChunkPtr& last_chunk = chunks_.back();
-    ExpectSuccess(RunRestore(*cluster_, std::span(chunks_).first(4),
-                             {.concurrency = 1, .start_spread = 0ms}));
+    for (const ChunkPtr& chunk : std::span(chunks_).first(24)) {
+      ExpectSuccess(ForEachConcurrently(kHostCount, kHostCount, [&](size_t index) {
+        return cluster_->Read(cluster_->hosts()[index], chunk, 0, kChunkSize / 4);
+      }));
+    }
 
-    std::set<std::string> isolated_names = {cluster_->GetOwner(*last_chunk).member.name};
+    const std::string& owner_name = cluster_->GetOwner(*last_chunk).member.name;
+    std::set<std::string> isolated_names = {owner_name};
     for (size_t depth = 0; depth < isolated_count; ++depth) {
       isolated_names.insert(cluster_->hosts()[(kHostCount >> depth) - 1].member.name);
     }
@@ -83,8 +148,11 @@ TEST_P(HerdTest, AncestorsCutOffFromTheSourceDoNotExtendTheFailoverBound) {
       co_return co_await cluster_->Read(host, last_chunk);
     };
     EXPECT_LT(MeasureDuration(ForEachConcurrently(kHostCount, kHostCount, read_last_chunk)), 1s);
-    // The subtree beside each isolated ancestor needs one copy.
-    EXPECT_LE(cluster_->GetSourceBytes() - earlier_bytes, (isolated_count + 2) * kMiB);
+    // Each subtree below an isolated host needs one copy. Hosts with an odd index have two
+    // children.
+    const size_t owner_child_count = 2 * ((owner_name.back() - '0') % 2);
+    EXPECT_LE(cluster_->GetSourceBytes() - earlier_bytes,
+              (isolated_count + 1 + owner_child_count) * kMiB);
   }
 }
 

@@ -3,13 +3,16 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
+#include <vector>
 
 #include "base/time.h"
 #include "format/chunk.h"
+#include "read/router.h"
 
 namespace tidepool {
 
@@ -19,41 +22,75 @@ enum class RelayDecision : uint8_t {
   kForwardAndHold,  // The host is expected to read the chunk itself.
 };
 
-// One host's view of which dataset versions most hosts are reading at once, and of whether it
-// should fetch a chunk for a child in the relay tree. It performs no I/O.
+// One host's view of which other hosts read a dataset version together with it, and of whether it
+// should fetch a chunk for a child in a relay tree. It performs no I/O.
 class HerdTracker {
  public:
   // A host with reads of its own relays at most `max_unread_bytes` that it has not read itself.
   explicit HerdTracker(uint64_t max_unread_bytes)
       : max_unread_count_(max_unread_bytes / kChunkSize) {}
 
-  // Records evidence of a herd on the version of `chunk`. It expires unless it is renewed.
-  void RecordHerd(const Chunk& chunk, TimePoint now);
-  [[nodiscard]] bool IsHerd(const Chunk& chunk, TimePoint now) const;
+  // Records a fetch of `byte_count` bytes of `chunk`, and returns how to route it.
+  RelayPlan PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePoint now);
+
+  // Records that `cohort`, or the whole cluster if it is null, reads the version of `chunk`. The
+  // herd expires unless it is renewed.
+  void RecordHerd(const Chunk& chunk, CohortPtr cohort, TimePoint now);
+  void RenewHerd(const Chunk& chunk, TimePoint now);
+  // Stops using the trees of a cohort, whose members no longer read what this host reads.
+  void LeaveCohort(const Chunk& chunk);
+  [[nodiscard]] bool IsClusterHerd(const Chunk& chunk, TimePoint now) const;
 
   // Records that a request for `chunk` was redirected to the host named `relay`.
   void RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now);
   [[nodiscard]] const std::string& latest_relay() const { return latest_relay_; }
-  // Returns whether the version of `chunk` has a herd or had the latest redirect, recently.
+  // Returns whether the version of `chunk` has a herd or had a redirect recently.
   [[nodiscard]] bool IsHot(const Chunk& chunk, TimePoint now) const;
+  // A node that serves a request of a host for which the version is hot serves a restore for a
+  // while.
+  void RecordHotRequest(const Chunk& chunk, TimePoint now);
+  [[nodiscard]] bool IsServingRestore(const Chunk& chunk, TimePoint now) const;
+
+  // Records a transfer of `byte_count` bytes of `chunk`. Returns a sample of chunk hashes when the
+  // host should ask for its cohort. The first sample holds the first bulk fetches of the version,
+  // and later ones only chunks that another host also fetches, which `is_shared` marks.
+  std::optional<std::vector<uint32_t>> SampleChunk(const Chunk& chunk, uint64_t byte_count,
+                                                   bool is_shared, TimePoint now);
 
   void RecordLocalRead(const ChunkKey& key, TimePoint now);
 
   // Decides whether to fetch an absent chunk for a child. The host refuses if it has read and
   // evicted the chunk, or if the chunks that it relayed were not useful to it: it is slower than
   // its children, or they read other slices.
-  RelayDecision DecideRelay(const ChunkKey& key, TimePoint now);
+  RelayDecision DecideRelay(const Chunk& chunk, TimePoint now);
 
  private:
   using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
 
+  // It starts afresh when the host reads the version again after a long pause.
+  struct VersionState {
+    TimePoint last_use_time;
+    size_t metadata_fetch_count = 0;
+    size_t bulk_fetch_count = 0;
+    TimePoint redirect_expiry;
+    TimePoint hot_request_expiry;
+    std::vector<uint32_t> sample;
+    TimePoint sample_expiry;
+    size_t census_count = 0;
+    TimePoint census_expiry;
+    TimePoint herd_expiry;
+    CohortPtr cohort;
+  };
+
+  VersionState& UseVersion(const Chunk& chunk, TimePoint now);
+  [[nodiscard]] const VersionState* FindVersion(const Chunk& chunk) const;
+  void ExtendHerd(VersionState& version, TimePoint now);
   void ForgetEndedHerds(TimePoint now);
 
   size_t max_unread_count_;
-  std::map<VersionId, TimePoint> expiry_by_version_;
+  std::map<VersionId, VersionState> versions_;
   std::string latest_relay_;
-  VersionId redirected_version_;
-  TimePoint redirect_expiry_;
+  std::optional<TimePoint> latest_herd_expiry_;  // Of any version.
   TimePoint idle_time_;  // When the host counts as having no reads of its own.
   std::unordered_map<ChunkKey, TimePoint> expiry_by_unread_chunk_;
   std::unordered_set<ChunkKey> read_chunks_;

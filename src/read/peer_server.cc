@@ -9,9 +9,11 @@
 namespace tidepool {
 namespace {
 
-// A regional node with this backlog holds most of a host's smallest read window, so it limits the
-// rate of a cold restore. Only then is it bypassed, which leaves the owner with the only copy.
-constexpr uint64_t kMaxRegionalRestoreBacklog = uint64_t{10} * kChunkSize;
+// With a larger backlog, a regional node limits the rate of a cold restore and is bypassed. That
+// leaves an owner with the only copy, so a herd of the whole cluster, which needs only one host's
+// rate, may first queue most of a read window.
+constexpr uint64_t kMaxRestoreBacklog = uint64_t{4} * kChunkSize;
+constexpr uint64_t kMaxClusterHerdBacklog = uint64_t{10} * kChunkSize;
 constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
@@ -22,11 +24,23 @@ PeerServer::PeerServer(ReadContext& context, LocalReader& local_reader)
     : context_(context),
       local_reader_(local_reader),
       redirector_(context.config.relay, context.random),
+      directory_(context.config.relay, context.random),
       upload_limit_(context.config.peer_bandwidth),
       unqueued_status_(context.clock),
       flash_queue_{FairQueue(context.clock, context.buffer_limit / 2),
                    StatusReporter(context.clock)},
-      miss_queue_{FairQueue(context.clock, context.buffer_limit), StatusReporter(context.clock)} {}
+      miss_queue_{FairQueue(context.clock, context.buffer_limit), StatusReporter(context.clock)} {
+  if (context.cache != nullptr) neighbor_probes_.Spawn(ProbeNeighborsPeriodically());
+}
+
+Task<> PeerServer::ProbeNeighborsPeriodically() {
+  while (true) {
+    co_await context_.clock.Sleep(kNeighborProbeInterval);
+    for (const Hop& hop : context_.router.GetNeighborHops()) {
+      context_.SendHint(hop.address, kProbeMethod, {});
+    }
+  }
+}
 
 Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
                                Subscription& subscription) {
@@ -56,27 +70,39 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
 std::optional<wire::FetchReplyT> PeerServer::AdmitRequest(const FetchRequest& request,
                                                           const Subscription& subscription) {
   if (request.fields.mode == wire::FetchMode::Join) {
-    if (subscription.IsCovered()) return std::nullopt;
-    return MakeReply(wire::ReplyKind::Declined);
+    if (!subscription.IsCovered()) return MakeReply(wire::ReplyKind::Declined);
+    context_.herd_census.SampleChunk(*request.chunk, CountMaskBytes(subscription.blocks()),
+                                     /*is_shared=*/true);
+    return std::nullopt;
+  }
+  if (request.fields.mode == wire::FetchMode::Locate) {
+    return directory_.RouteRequest(request, context_.router.host_count(), context_.clock.Now())
+        .value_or(MakeReply(wire::ReplyKind::Declined));
   }
   if (request.fields.mode == wire::FetchMode::Relay) {
-    if (AdmitRelay(subscription)) return std::nullopt;
+    if (AdmitRelay(request, subscription)) return std::nullopt;
     return MakeReply(wire::ReplyKind::Declined);
   }
   if (request.fields.level == kOwnerLevel || context_.role == NodeRole::kRegional) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
-    const bool would_delay_restore =
-        request.fields.is_hot && context_.upload_backlog >= kMaxRegionalRestoreBacklog;
-    if (request.fields.accepts_bypass &&
-        (!subscription.transfer()->is_retained() || would_delay_restore) &&
-        !subscription.IsCovered()) {
-      return MakeReply(wire::ReplyKind::Declined);
-    }
+    if (request.fields.is_hot)
+      context_.herd_tracker.RecordHotRequest(*request.chunk, context_.clock.Now());
+    if (ShouldBeBypassed(request, subscription)) return MakeReply(wire::ReplyKind::Declined);
   }
   auto redirect =
       redirector_.RouteRequest(request, context_.router.host_count(), context_.clock.Now());
   if (redirect) context_.stats.redirected_requests.Add();
   return redirect;
+}
+
+bool PeerServer::ShouldBeBypassed(const FetchRequest& request,
+                                  const Subscription& subscription) const {
+  if (!request.fields.accepts_bypass || subscription.IsCovered()) return false;
+  const uint64_t max_backlog =
+      request.fields.knows_herd ? kMaxClusterHerdBacklog : kMaxRestoreBacklog;
+  return !subscription.transfer()->is_retained() ||
+         (context_.upload_backlog >= max_backlog &&
+          context_.herd_tracker.IsServingRestore(*request.chunk, context_.clock.Now()));
 }
 
 void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscription& ended) {
@@ -96,14 +122,18 @@ void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscrip
   });
 }
 
-bool PeerServer::AdmitRelay(const Subscription& subscription) {
+bool PeerServer::AdmitRelay(const FetchRequest& request, const Subscription& subscription) {
   const TimePoint now = context_.clock.Now();
-  const RelayDecision decision =
-      subscription.IsCovered() ? RelayDecision::kForward
-                               : context_.herd_tracker.DecideRelay(subscription.chunk().key, now);
+  const RelayDecision decision = subscription.IsCovered()
+                                     ? RelayDecision::kForward
+                                     : context_.herd_tracker.DecideRelay(subscription.chunk(), now);
   if (decision == RelayDecision::kDecline) return false;
   if (decision == RelayDecision::kForwardAndHold) local_reader_.HoldRelayedBlocks(subscription);
-  context_.herd_tracker.RecordHerd(subscription.chunk(), now);
+  if (request.fields.is_cohort) {
+    context_.herd_tracker.RenewHerd(subscription.chunk(), now);
+  } else {
+    context_.herd_tracker.RecordHerd(subscription.chunk(), nullptr, now);
+  }
   return true;
 }
 
@@ -125,7 +155,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     const TimePoint now = context_.clock.Now();
     // The first hosts of a herd get most redirects, so they hand their children over to the tree.
     if (request.fields.mode == wire::FetchMode::Join && !request.fields.knows_herd &&
-        context_.herd_tracker.IsHerd(subscription.chunk(), now)) {
+        context_.herd_tracker.IsClusterHerd(subscription.chunk(), now)) {
       call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
       break;
     }

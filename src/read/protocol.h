@@ -18,6 +18,8 @@ inline constexpr Method kProbeMethod{kReadMethodBase + 2};
 inline constexpr Method kReportLocalHitsMethod{kReadMethodBase + 3};
 // A ChunkDescriptor whose blocks, as this server sent them, failed verification.
 inline constexpr Method kRepairMethod{kReadMethodBase + 4};
+// CensusRequest, answered by a CensusReply.
+inline constexpr Method kCensusMethod{kReadMethodBase + 5};
 // A ChunkDescriptor, answered by a ResidencyReply.
 inline constexpr Method kGetResidencyMethod{kReadMethodBase + 10};
 

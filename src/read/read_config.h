@@ -22,8 +22,8 @@ enum class HedgingMode : uint8_t {
 // kTree are slower. Turn on kRedirect if some hosts have very slow uplinks; the others exist to
 // reproduce the comparison in journal/restart-herd.md.
 enum class RelayMode : uint8_t {
-  kTree,      // Redirects; a double binary tree when most hosts read the same bytes.
-  kRadix,     // Redirects; radix-2 trees with striped roots when most hosts read the same bytes.
+  kTree,      // Redirects; then a double binary tree of the hosts that read the same bytes.
+  kRadix,     // Redirects; then radix-2 trees of those hosts, with striped roots.
   kRedirect,  // The owner redirects to earlier requesters. No host relays bytes it does not read.
   kNone,      // The owner serves every host.
 };

@@ -3,6 +3,7 @@
 #include "io/runtime.h"
 #include "read/chunk_transfer.h"
 #include "read/hedge_policy.h"
+#include "read/herd_census.h"
 #include "read/herd_tracker.h"
 #include "read/peer_health.h"
 #include "read/read_engine.h"
@@ -32,6 +33,7 @@ struct ReadContext : ReadEngineDependencies {
   Router router;
   HedgePolicy hedge_policy;
   HerdTracker herd_tracker;
+  HerdCensus herd_census{*this};
   PeerHealth peer_health;
   FairQueue source_window;  // In bytes.
   TransferTable transfers;

@@ -12,11 +12,11 @@ namespace {
 constexpr Duration kRecordLifetime = 2s;
 constexpr size_t kMaxRecordCount = 4096;
 constexpr size_t kRelaySampleSize = 256;
-// With fewer hosts, owners share the uploads evenly enough.
-constexpr size_t kMinHerdHostCount = 8;
 // A relay with one child uploads no more than it downloads, so chains are preferred: a further
 // child costs as much as this many levels of depth.
 constexpr uint64_t kChildCost = 8;
+// A parent in another rack costs less than a second child, which would halve the parent's rate.
+constexpr uint64_t kCrossRackCost = 6;
 // Up to this depth a requester keeps its previous parent, so that its chunks arrive in order on one
 // connection.
 constexpr int kMaxPreferredDepth = 12;
@@ -42,16 +42,18 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
   record.requested_bytes += byte_count;
 
   // Short chunks are excluded because every host also reads the small index of a sliced checkpoint.
-  record.is_herd |= fields.is_tree_root || record.requested_bytes > host_count * kChunkSize / 2;
+  record.is_herd |=
+      fields.is_tree_root || IsMostOfCluster(record.requested_bytes / kChunkSize, host_count);
   std::optional<wire::FetchReplyT> reply;
-  if (record.is_herd && !fields.knows_herd && mode_ != RelayMode::kRedirect &&
-      request.chunk->kind == ChunkKind::kData && host_count >= kMinHerdHostCount) {
+  if (record.is_herd && !fields.knows_herd && UsesTrees(mode_, host_count) &&
+      request.chunk->kind == ChunkKind::kData) {
     reply.emplace().kind = wire::ReplyKind::Herd;
     return reply;
   }
 
   const uint32_t fan_out = GetFanOut(byte_count);
-  Requester* parent = record.served_count < fan_out || fields.is_tree_root
+  const uint32_t max_served_count = fields.mode == wire::FetchMode::Locate ? 1 : fan_out;
+  Requester* parent = record.served_count < max_served_count || fields.is_tree_root
                           ? nullptr
                           : SelectRelay(record, fields, nullptr);
   const int depth = parent == nullptr ? 0 : parent->depth + 1;
@@ -74,6 +76,7 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
       record.relays.size() < host_count) {
     record.relays.push_back({.name = fields.relay_name,
                              .blocks = fields.blocks,
+                             .rack_id = fields.rack_id,
                              .cost = (fields.upload_backlog / 2) + (depth * byte_count),
                              .depth = depth});
   }
@@ -101,6 +104,10 @@ Redirector::Requester* Redirector::SelectRelay(ChunkRecord& record,
                                                const wire::FetchRequestT& request,
                                                const Requester* primary) {
   const size_t relay_count = record.relays.size();
+  const auto get_cost = [&](const Requester& relay) {
+    const uint64_t rack_cost = relay.rack_id == request.rack_id ? 0 : kCrossRackCost;
+    return relay.cost + (rack_cost * CountMaskBytes(request.blocks));
+  };
   Requester* best = nullptr;
   for (size_t draw = 0; draw < std::min(relay_count, kRelaySampleSize); ++draw) {
     Requester& relay =
@@ -111,7 +118,7 @@ Redirector::Requester* Redirector::SelectRelay(ChunkRecord& record,
         relay.name == request.preferred_relay) {
       return &relay;
     }
-    if (best == nullptr || relay.cost < best->cost) best = &relay;
+    if (best == nullptr || get_cost(relay) < get_cost(*best)) best = &relay;
   }
   return best;
 }

@@ -14,12 +14,13 @@
 namespace tidepool {
 
 // Protects the uplink of a chunk's owner. It remembers who recently requested each chunk, lets the
-// owner serve the first few, and sends later ones to earlier ones. It performs no I/O.
+// owner serve the first few, and sends later ones to earlier ones. A group's directory does the
+// same, and passes on one requester. It performs no I/O.
 class Redirector {
  public:
   Redirector(RelayMode mode, Random& random) : mode_(mode), random_(random) {}
 
-  // Records `request`, and returns a Redirect or Herd reply, or nothing if the owner serves it.
+  // Records `request`, and returns a Redirect or Herd reply, or nothing if it is for the owner.
   std::optional<wire::FetchReplyT> RouteRequest(const FetchRequest& request, size_t host_count,
                                                 TimePoint now);
 
@@ -27,6 +28,7 @@ class Redirector {
   struct Requester {
     std::string name;
     BlockMask blocks = 0;
+    uint32_t rack_id = 0;
     uint64_t cost = 0;  // Grows with its reported upload backlog, its depth and its children.
     uint32_t child_count = 0;
     int depth = 0;  // 0 if the owner serves it.

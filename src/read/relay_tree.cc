@@ -5,9 +5,10 @@
 namespace tidepool {
 namespace {
 
-// The children of a failed host spread their requests over at least this many backups. Near the
-// root there are fewer, and they use the chunks' owners instead.
-constexpr size_t kMinBackupCount = 16;
+// Each child of a failed host spreads its requests over this many of the hosts above it.
+constexpr size_t kMaxBackupCount = 8;
+// Near the root there are too few hosts above, and a child uses the chunks' owners instead.
+constexpr size_t kMinHigherHostCount = 16;
 
 }  // namespace
 
@@ -33,8 +34,10 @@ std::vector<TreeParent> GetBinaryTreeParents(const Chunk& chunk, size_t host_ind
   std::vector parents = {make_parent(parent_position)};
 
   const size_t stride = size_t{2} << std::countr_zero(position);
-  if (const size_t higher_count = host_count / stride; higher_count >= kMinBackupCount) {
-    size_t backup_position = stride * (1 + MixBits(chunk.key.low + position) % (higher_count - 1));
+  if (const size_t higher_count = host_count / stride; higher_count >= kMinHigherHostCount) {
+    size_t backup_position =
+        stride * (1 + MixBits((position * kMaxBackupCount) + (chunk.key.low % kMaxBackupCount)) %
+                          (higher_count - 1));
     if (backup_position >= parent_position) backup_position += stride;
     parents.push_back(make_parent(backup_position));
   }

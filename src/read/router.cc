@@ -1,6 +1,7 @@
 #include "read/router.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "read/relay_tree.h"
@@ -18,6 +19,13 @@ constexpr Duration kPeerTimeout = 820ms;
 constexpr Duration kRedirectTimeoutStep = 10ms;
 constexpr Duration kLeafTimeout = 900ms;
 constexpr Duration kClientTimeout = 960ms;
+
+constexpr size_t kMinGroupSize = 32;
+
+// In a large cluster, a directory has as many members as there are groups.
+size_t GetGroupSize(size_t host_count) {
+  return std::max(kMinGroupSize, static_cast<size_t>(std::sqrt(host_count)));
+}
 
 Duration GetTreeTimeout(double depth_fraction) {
   return kTreeRootTimeout +
@@ -41,16 +49,28 @@ std::optional<Hop> ResolveHop(const Member* member, const ChunkKey& key, Hop hop
 Router::Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role)
     : relay_mode_(relay_mode), node_name_(std::move(node_name)), node_role_(node_role) {}
 
+void Router::SetPlacement(PlacementPtr placement) {
+  placement_ = std::move(placement);
+  LocateHost();
+}
+
 void Router::SetHostNode(std::string name, std::vector<Address> addresses) {
   if (!name.empty()) node_name_ = std::move(name);
   host_node_addresses_ = std::move(addresses);
+  LocateHost();
 }
 
-std::vector<Hop> Router::PlanRoute(const Chunk& chunk, int max_level, bool is_herd) const {
+void Router::LocateHost() {
+  host_index_ = placement_->FindHostIndex(node_name_);
+  if (!host_index_) return;
+  rack_id_ = static_cast<uint32_t>(ComputeHash64(AsBytes(placement_->hosts()[*host_index_]->rack)));
+}
+
+std::vector<Hop> Router::PlanRoute(const Chunk& chunk, int max_level, const RelayPlan& plan) const {
   std::vector<Hop> route;
   if (auto hop = FindHostNodeHop(chunk.key)) route.push_back(std::move(*hop));
   if (node_role_ != NodeRole::kRegional) {
-    const Duration node_timeout = AppendCacheHops(route, chunk, max_level, is_herd);
+    const Duration node_timeout = AppendCacheHops(route, chunk, max_level, plan);
     for (Hop& hop : route) hop.progress_timeout = node_role_ ? node_timeout : kClientTimeout;
   }
   std::erase_if(route, [&](const Hop& hop) { return hop.level >= max_level; });
@@ -59,7 +79,7 @@ std::vector<Hop> Router::PlanRoute(const Chunk& chunk, int max_level, bool is_he
 }
 
 Duration Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
-                                 bool is_herd) const {
+                                 const RelayPlan& plan) const {
   const ChunkKey& key = chunk.key;
   const Member* regional = placement_->FindOwner(key, NodeRole::kRegional);
   const Member* owner =
@@ -73,12 +93,16 @@ Duration Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, in
   }
 
   const bool accepts_redirect = relay_mode_ != RelayMode::kNone && max_level >= kFirstTreeLevel;
-  const std::optional<double> tree_depth = is_herd ? AppendTreeHops(route, chunk) : std::nullopt;
+  const std::optional<double> tree_depth =
+      plan.uses_tree ? AppendTreeHops(route, chunk, plan.cohort.get()) : std::nullopt;
+  if (plan.uses_directory && accepts_redirect && host_count() > kMinGroupSize) {
+    if (auto hop = FindDirectoryHop(key)) route.push_back(std::move(*hop));
+  }
   AppendHop(route, owner, key,
             {.kind = HopKind::kOwner,
              .level = kOwnerLevel,
              .accepts_redirect = accepts_redirect,
-             .is_tree_root = tree_depth == 0.0});
+             .is_tree_root = tree_depth == 0.0 && !plan.cohort});
   Hop fallback{
       .kind = HopKind::kRegional, .level = kRegionalLevel, .accepts_redirect = accepts_redirect};
   AppendHop(route, regional, key, fallback);
@@ -87,14 +111,16 @@ Duration Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, in
   return tree_depth.transform(GetTreeTimeout).value_or(kPeerTimeout);
 }
 
-std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk) const {
-  const std::optional<size_t> host_index = placement_->FindHostIndex(node_name_);
-  if (!host_index) return std::nullopt;
+std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
+                                             const Cohort* cohort) const {
+  if (!host_index_) return std::nullopt;
+  const auto hosts = cohort != nullptr ? std::span(cohort->hosts) : placement_->hosts();
+  const size_t own_index = cohort != nullptr ? cohort->own_index : *host_index_;
   const auto get_parents =
       relay_mode_ == RelayMode::kRadix ? GetRadixTreeParents : GetBinaryTreeParents;
-  const std::vector<TreeParent> parents = get_parents(chunk, *host_index, host_count());
+  const std::vector<TreeParent> parents = get_parents(chunk, own_index, hosts.size());
   for (const TreeParent& parent : parents) {
-    AppendHop(route, placement_->hosts()[parent.host_index], chunk.key,
+    AppendHop(route, hosts[parent.host_index], chunk.key,
               {.kind = HopKind::kTreeParent, .level = kFirstTreeLevel + parent.depth});
   }
   return parents.empty() ? 0 : parents.front().child_depth_fraction;
@@ -121,11 +147,13 @@ std::optional<Hop> Router::FindOwnerHop(const ChunkKey& key, NodeRole role) cons
                         : Hop{.kind = HopKind::kRegional, .level = kRegionalLevel});
 }
 
-std::optional<Hop> Router::FindRedirectHop(const ChunkKey& key, std::string_view name,
-                                           int depth) const {
+std::optional<Hop> Router::FindRedirectHop(const ChunkKey& key, HopKind server_kind,
+                                           std::string_view name, int depth) const {
+  const int first_level =
+      server_kind == HopKind::kDirectory ? kFirstGroupRedirectLevel : kFirstRedirectLevel;
   return ResolveHop(placement_->FindMember(name), key,
                     {.kind = HopKind::kRedirectParent,
-                     .level = kFirstRedirectLevel + std::min(depth, kMaxRedirectDepth),
+                     .level = first_level + std::min(depth, kMaxRedirectDepth),
                      .progress_timeout = std::min(
                          kPeerTimeout + ((depth + 1) * kRedirectTimeoutStep), kLeafTimeout)});
 }
@@ -135,6 +163,40 @@ std::optional<Hop> Router::FindAlternateHop(const ChunkKey& key) const {
   return ResolvePeerHop(
       placement_->FindOwner(key, NodeRole::kHost, owner), key,
       {.kind = HopKind::kAlternate, .level = kRegionalLevel, .progress_timeout = kOwnerTimeout});
+}
+
+// A directory waits for no fetch, so it has the lowest level of a node.
+std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& key) const {
+  if (!host_index_) return std::nullopt;
+  const size_t first_index = *host_index_ - (*host_index_ % GetGroupSize(host_count()));
+  return ResolvePeerHop(
+      FindAvailableHost(first_index), key,
+      {.kind = HopKind::kDirectory, .level = kRegionalLevel, .accepts_redirect = true});
+}
+
+std::optional<Hop> Router::FindCoordinatorHop(const ChunkKey& key) const {
+  return ResolvePeerHop(FindAvailableHost(0), key, {.kind = HopKind::kDirectory});
+}
+
+const Member* Router::FindAvailableHost(size_t first_index) const {
+  const auto hosts = placement_->hosts().subspan(first_index);
+  const auto host = std::ranges::find_if(hosts, &Member::is_available);
+  return host == hosts.end() ? nullptr : *host;
+}
+
+std::vector<Hop> Router::GetNeighborHops() const {
+  std::vector<Hop> hops;
+  if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree) return hops;
+  if (auto hop = FindDirectoryHop({}).or_else([&] { return FindCoordinatorHop({}); })) {
+    hops.push_back(std::move(*hop));
+  }
+  for (const uint64_t offset : {0U, kChunkSize}) {
+    const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
+    if (parents.empty()) continue;
+    AppendHop(hops, placement_->hosts()[parents.front().host_index], {},
+              {.kind = HopKind::kTreeParent});
+  }
+  return hops;
 }
 
 std::optional<Hop> Router::FindHostNodeHop(const ChunkKey& key) const {

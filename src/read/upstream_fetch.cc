@@ -29,6 +29,12 @@ Tier GetObservedTier(HopKind kind, Tier reported) {
   return kind == HopKind::kRegional ? Tier::kRegional : Tier::kPeer;
 }
 
+LatencyClass ClassifyHop(const ReadContext& context, const Hop& hop) {
+  if (hop.kind == HopKind::kHostNode) return LatencyClass::kHostNode;
+  if (!context.rpc.GetProgress(hop.address).is_connected) return LatencyClass::kFirstContact;
+  return hop.kind == HopKind::kRegional ? LatencyClass::kRegional : LatencyClass::kPeer;
+}
+
 // Returns whether a node got `error` from the source, so that other caches would get it too.
 bool IsSourceError(const Error& error) {
   return error.code == ErrorCode::kChecksumMismatch || error.code == ErrorCode::kNotFound ||
@@ -100,8 +106,13 @@ BlockMask UpstreamFetch::GetMissingBlocks() const {
 }
 
 void UpstreamFetch::PlanRoute() {
-  knows_herd_ |= context_.herd_tracker.IsHerd(transfer_->chunk(), context_.clock.Now());
-  route_ = context_.router.PlanRoute(transfer_->chunk(), max_level_, knows_herd_);
+  const Chunk& chunk = transfer_->chunk();
+  if (!relay_plan_.uses_tree && max_level_ >= kFirstTreeLevel) {
+    relay_plan_ =
+        context_.herd_tracker.PlanFetch(chunk, CountMaskBytes(blocks_), context_.clock.Now());
+    context_.herd_census.SampleChunk(chunk, CountMaskBytes(blocks_), /*is_shared=*/false);
+  }
+  route_ = context_.router.PlanRoute(chunk, max_level_, relay_plan_);
 }
 
 void UpstreamFetch::StartNextAttempt() {
@@ -121,6 +132,8 @@ void UpstreamFetch::StartNextAttempt() {
 
 void UpstreamFetch::StartNodeAttempt(Hop hop) {
   Attempt& attempt = attempts_.emplace_back(std::move(hop), context_.clock.Now());
+  attempt.latency_class = ClassifyHop(context_, attempt.hop);
+  progress_timeout_ = std::max(progress_timeout_, attempt.hop.progress_timeout);
   queue_start_time_ = attempt.start_time;
   SendRequest(attempt);
   tasks_.Spawn(RunNodeAttempt(attempt));
@@ -139,7 +152,8 @@ void UpstreamFetch::Finish(Status status) {
       attempt.request->SampleConnection();
       const TimePoint now = context_.clock.Now();
       const Duration stall = now - attempt.request->GetStallStartTime();
-      context_.hedge_policy.RecordStall(attempt.hop, std::max(stall, kMinHedgeDelay), now);
+      context_.hedge_policy.RecordStall(attempt.latency_class, attempt.hop,
+                                        std::max(stall, kMinHedgeDelay), now);
       if (stall >= kMinHedgeDelay) context_.peer_health.Suspect(attempt.hop.address);
     }
     attempt.request.reset();
@@ -176,19 +190,26 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   request.level = static_cast<uint8_t>(hop.level);
   if (hop.kind == HopKind::kTreeParent) request.mode = wire::FetchMode::Relay;
+  if (hop.kind == HopKind::kDirectory) request.mode = wire::FetchMode::Locate;
   if (hop.kind == HopKind::kRedirectParent) request.mode = wire::FetchMode::Join;
   if (hop.kind == HopKind::kHostNode && context_.read_shared &&
       transfer_->accepts_shared_memory()) {
     request.mode = wire::FetchMode::ReadShared;
   }
-  request.knows_herd = knows_herd_;
-  request.accepts_bypass = hop.accepts_bypass;
+  request.knows_herd = relay_plan_.uses_tree;
+  request.is_cohort = relay_plan_.cohort != nullptr;
   request.is_hot = context_.herd_tracker.IsHot(chunk, attempt.start_time);
+  if (hop.accepts_bypass) {
+    request.accepts_bypass = true;
+    request.is_hot |= context_.herd_tracker.IsServingRestore(chunk, attempt.start_time);
+    request.knows_herd = context_.herd_tracker.IsClusterHerd(chunk, attempt.start_time);
+  }
   if (hop.accepts_redirect) {
     request.accepts_redirect = true;
     if (context_.cache != nullptr) request.relay_name = context_.node_name;
     request.preferred_relay = context_.herd_tracker.latest_relay();
     request.upload_backlog = context_.upload_backlog;
+    request.rack_id = context_.router.rack_id();
     request.is_tree_root = hop.is_tree_root;
   }
   auto allocate_payload = [&chunk, buffer = ReceiveBuffer(*transfer_, request.blocks)](
@@ -226,14 +247,18 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
   const bool measures_last_reply = context_.config.hedging == HedgingMode::kPercentile;
   const auto record_latency = [&] {
     const TimePoint now = context_.clock.Now();
-    context_.hedge_policy.RecordLatency(hop.kind, now - attempt.start_time, now);
+    context_.hedge_policy.RecordLatency(attempt.latency_class, now - attempt.start_time, now);
   };
   for (bool is_first = true; GetMissingBlocks() != 0; is_first = false) {
     auto received = co_await request.ReceiveReply();
     if (!received) co_return std::unexpected(received.error());
     std::optional<NodeReply>& reply = *received;
-    if (!reply || reply->fields.kind == wire::ReplyKind::Declined) co_return Status{};
+    if (!reply) co_return Status{};
     const wire::FetchReplyT& fields = reply->fields;
+    if (fields.kind == wire::ReplyKind::Declined) {
+      if (hop.kind == HopKind::kTreeParent) context_.herd_tracker.LeaveCohort(transfer_->chunk());
+      co_return Status{};
+    }
     if (is_first && !measures_last_reply) record_latency();
     if (fields.block_count > 0) {
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
@@ -247,26 +272,28 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
   if (measures_last_reply) record_latency();
   context_.peer_health.RecordSuccess(hop.address);
   if (hop.kind == HopKind::kTreeParent) {
-    context_.herd_tracker.RecordHerd(transfer_->chunk(), context_.clock.Now());
+    context_.herd_tracker.RenewHerd(transfer_->chunk(), context_.clock.Now());
   }
   co_return Status{};
 }
 
 void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
+  const Chunk& chunk = transfer_->chunk();
   if (reply.kind == wire::ReplyKind::Herd) {
-    context_.herd_tracker.RecordHerd(transfer_->chunk(), context_.clock.Now());
-    if (!std::exchange(knows_herd_, true)) PlanRoute();
+    context_.herd_tracker.RecordHerd(chunk, nullptr, context_.clock.Now());
+    if (!std::exchange(relay_plan_, {.uses_tree = true}).uses_tree) PlanRoute();
     return;
   }
   if (!std::exchange(server.accepts_redirect, false)) return;
-  route_.insert(route_.begin(), std::move(server));
+  const HopKind server_kind = server.kind;
+  if (server_kind != HopKind::kDirectory) route_.insert(route_.begin(), std::move(server));
   for (const auto& relay :
        reply.relays | std::views::take(kMaxRedirectHopCount) | std::views::reverse) {
-    auto hop = context_.router.FindRedirectHop(transfer_->chunk().key, relay->name, relay->depth);
+    auto hop = context_.router.FindRedirectHop(chunk.key, server_kind, relay->name, relay->depth);
     if (hop) route_.insert(route_.begin(), std::move(*hop));
   }
-  context_.herd_tracker.RecordRedirect(transfer_->chunk(), route_.front().node_name,
-                                       context_.clock.Now());
+  context_.herd_tracker.RecordRedirect(chunk, route_.front().node_name, context_.clock.Now());
+  context_.herd_census.SampleChunk(chunk, CountMaskBytes(blocks_), /*is_shared=*/true);
 }
 
 void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
@@ -303,13 +330,13 @@ TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   const TimePoint stall_start = GetStallStartTime();
   max_download_backlog_ = std::max(max_download_backlog_, context_.download_backlog);
   const StallDeadlines deadlines = context_.hedge_policy.GetDeadlines(
-      {.latest_kind = latest.hop.kind,
+      {.latest_class = ClassifyHop(context_, latest.hop),
        .is_latest_suspected = context_.peer_health.IsSuspected(latest.hop.address),
        .latest_start_time = latest.start_time,
        .stall_start_time = stall_start,
        .queue_start_time = std::max(start_time_, queue_start_time_),
        .progress_time = progress_time,
-       .progress_timeout = latest.hop.progress_timeout,
+       .progress_timeout = progress_timeout_,
        .interruption_time = interruption_time_,
        .download_backlog = context_.download_backlog,
        .max_download_backlog = max_download_backlog_,

@@ -36,6 +36,7 @@ class UpstreamFetch {
   struct Attempt {
     Hop hop;
     TimePoint start_time;
+    LatencyClass latency_class = LatencyClass::kPeer;
     std::optional<NodeRequest> request;  // Set while the attempt runs.
     bool is_stalled = false;
   };
@@ -73,11 +74,12 @@ class UpstreamFetch {
   Event demanded_;
 
   std::vector<Hop> route_;  // The hops not yet tried.
-  bool knows_herd_ = false;
+  RelayPlan relay_plan_;
   std::list<Attempt> attempts_;  // On nodes, in the order of their start.
 
   TimePoint start_time_;
   TimePoint progress_time_ = kNever;
+  Duration progress_timeout_{};  // The longest of the hops tried.
   std::optional<TimePoint> interruption_time_;
   TimePoint source_silence_start_ = kNoDeadline;
   TimePoint queue_start_time_;  // Of the latest attempt or Waiting status.

@@ -1,0 +1,161 @@
+#include "read/herd_census.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "base/serialization.h"
+#include "read/protocol.h"
+#include "read/read_context.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kMinSharedChunkCount = 4;
+// An owner serves fewer hosts without a redirect.
+constexpr size_t kMinCohortSize = 3;
+constexpr Duration kGroupBatchTime = 20ms;
+// The coordinator replies when no report has arrived for kQuietTime, or after kMaxBatchTime.
+constexpr Duration kQuietTime = 300ms;
+constexpr Duration kMaxBatchTime = 1s;
+constexpr Duration kCoordinatorTimeout = 1500ms;
+
+std::vector<uint8_t> EncodeHosts(const boost::dynamic_bitset<uint8_t>& hosts) {
+  std::vector<uint8_t> bytes(hosts.num_blocks());
+  boost::to_block_range(hosts, bytes.begin());
+  return bytes;
+}
+
+boost::dynamic_bitset<uint8_t> DecodeHosts(const std::vector<uint8_t>& bytes, size_t host_count) {
+  boost::dynamic_bitset<uint8_t> hosts(bytes.begin(), bytes.end());
+  hosts.resize(host_count);
+  return hosts;
+}
+
+}  // namespace
+
+void HerdCensus::SampleChunk(const Chunk& chunk, uint64_t byte_count, bool is_shared) {
+  if (context_.cache == nullptr || !UsesTrees(context_.config.relay, context_.router.host_count()))
+    return;
+  auto sample =
+      context_.herd_tracker.SampleChunk(chunk, byte_count, is_shared, context_.clock.Now());
+  if (sample) tasks_.Spawn(FindCohort(chunk, std::move(*sample)));
+}
+
+Task<> HerdCensus::FindCohort(Chunk chunk, std::vector<uint32_t> sample) {
+  auto cohort = std::make_shared<Cohort>(context_.router.placement());
+  const std::optional<size_t> own_index = context_.router.host_index();
+  if (!own_index) co_return;
+  Report report{chunk.key, std::move(sample), HostSet(context_.router.host_count())};
+  report.hosts.set(*own_index);
+  const std::optional<Hop> directory = context_.router.FindDirectoryHop(chunk.key);
+  Task<HostSet> census = directory
+                             ? SendReport(directory->address, std::move(report), kCensusTimeout)
+                             : MergeReport(std::move(report));
+  const HostSet hosts = co_await census;
+  LogDebug("counted a herd", {{"node", context_.node_name}, {"host_count", hosts.count()}});
+
+  const TimePoint now = context_.clock.Now();
+  if (hosts.count() < kMinCohortSize || context_.herd_tracker.IsClusterHerd(chunk, now)) co_return;
+  if (IsMostOfCluster(hosts.count(), hosts.size())) {
+    cohort = nullptr;
+  } else {
+    for (size_t index = hosts.find_first(); index < hosts.size(); index = hosts.find_next(index)) {
+      if (index == own_index) cohort->own_index = cohort->hosts.size();
+      cohort->hosts.push_back(cohort->placement->hosts()[index]);
+    }
+  }
+  context_.herd_tracker.RecordHerd(chunk, std::move(cohort), now);
+}
+
+Task<HerdCensus::HostSet> HerdCensus::SendReport(Address address, Report report, Duration timeout) {
+  const wire::CensusRequestT request{.shard_key_high = report.shard_key.high,
+                                     .shard_key_low = report.shard_key.low,
+                                     .sample = std::move(report.sample),
+                                     .host_count = static_cast<uint32_t>(report.hosts.size()),
+                                     .hosts = EncodeHosts(report.hosts)};
+  const Result<Message> message =
+      co_await context_.rpc.CallUnary(address, kCensusMethod, {Serialize(request)}, timeout);
+  const auto reply = message.and_then(
+      [](const Message& value) { return Deserialize<wire::CensusReplyT>(value.header.span()); });
+  if (reply) report.hosts |= DecodeHosts(reply->hosts, report.hosts.size());
+  co_return std::move(report.hosts);
+}
+
+Task<Result<Message>> HerdCensus::HandleRequest(ServerCall& call) {
+  auto request = Deserialize<wire::CensusRequestT>(call.request().header.span());
+  if (!request) co_return std::unexpected(request.error());
+  const size_t host_count = context_.router.host_count();
+  if (request->host_count != host_count || request->sample.size() != kCensusSampleSize) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "census request has {} hosts and {} chunks, expected {} and {}",
+                        request->host_count, request->sample.size(), host_count, kCensusSampleSize);
+  }
+  Report report{.sample = std::move(request->sample),
+                .hosts = DecodeHosts(request->hosts, host_count)};
+  report.shard_key.high = request->shard_key_high;
+  report.shard_key.low = request->shard_key_low;
+  const HostSet hosts = co_await MergeReport(std::move(report));
+  co_return Message{Serialize(wire::CensusReplyT{.hosts = EncodeHosts(hosts)})};
+}
+
+Task<HerdCensus::HostSet> HerdCensus::MergeReport(Report report) {
+  BatchPtr batch = FindBatch(report);
+  if (batch) {
+    batch->report.hosts |= report.hosts;
+    batch->grown.NotifyAll();
+  } else {
+    batch = std::make_shared<Batch>(std::move(report));
+    for (const uint32_t chunk : batch->report.sample) open_batches_.try_emplace(chunk, batch);
+    tasks_.Spawn(RunBatch(batch));
+  }
+  batch->last_report_time = context_.clock.Now();
+  co_await batch->finished.Wait();
+  co_return batch->report.hosts;
+}
+
+HerdCensus::BatchPtr HerdCensus::FindBatch(const Report& report) const {
+  std::unordered_map<BatchPtr, size_t> shared_counts;
+  for (const uint32_t chunk : report.sample) {
+    const auto entry = open_batches_.find(chunk);
+    if (entry != open_batches_.end() && entry->second->report.hosts.size() == report.hosts.size() &&
+        ++shared_counts[entry->second] == kMinSharedChunkCount) {
+      return entry->second;
+    }
+  }
+  return nullptr;
+}
+
+Task<> HerdCensus::RunBatch(BatchPtr batch) {
+  Report& report = batch->report;
+  const std::optional<Hop> coordinator = context_.router.FindCoordinatorHop(report.shard_key);
+  if (coordinator) {
+    co_await context_.clock.Sleep(kGroupBatchTime);
+  } else {
+    co_await WaitForReports(*batch);
+  }
+  for (const uint32_t chunk : report.sample) {
+    const auto entry = open_batches_.find(chunk);
+    if (entry != open_batches_.end() && entry->second == batch) open_batches_.erase(entry);
+  }
+  if (coordinator) {
+    report.hosts = co_await SendReport(coordinator->address, report, kCoordinatorTimeout);
+  }
+  batch->finished.Set();
+}
+
+Task<> HerdCensus::WaitForReports(Batch& batch) {
+  Clock& clock = context_.clock;
+  const TimePoint max_end_time = clock.Now() + kMaxBatchTime;
+  const HostSet& hosts = batch.report.hosts;
+  while (!IsMostOfCluster(hosts.count(), hosts.size())) {
+    const TimePoint end_time = std::min(batch.last_report_time + kQuietTime, max_end_time);
+    if (clock.Now() >= end_time) co_return;
+    co_await WaitUntil(clock, end_time, batch.grown);
+  }
+  // More reports cannot change the result, so they receive it at once.
+  batch.finished.Set();
+  co_await clock.Sleep(kMaxBatchTime);
+}
+
+}  // namespace tidepool

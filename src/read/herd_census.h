@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <cstdint>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "base/task_group.h"
+#include "base/time.h"
+#include "format/chunk.h"
+#include "io/address.h"
+#include "rpc/rpc_server.h"
+
+namespace tidepool {
+
+struct ReadContext;
+
+inline constexpr size_t kCensusSampleSize = 16;
+inline constexpr Duration kCensusTimeout = 2s;
+
+// Finds the hosts that read the same chunks at the same time, so that they can form relay trees.
+//
+// A host sends a sample of its chunks to its group's directory, which merges overlapping samples
+// and forwards them to the coordinator. The coordinator merges them again and replies once no more
+// arrive, so every member receives the same cohort. If it fails, each group keeps its own cohort.
+// A wrong or missing result only costs time.
+class HerdCensus {
+ public:
+  explicit HerdCensus(ReadContext& context) : context_(context) {}
+
+  // See HerdTracker::SampleChunk. Starts a census if one is due.
+  void SampleChunk(const Chunk& chunk, uint64_t byte_count, bool is_shared);
+
+  // Answers a CensusRequest.
+  Task<Result<Message>> HandleRequest(ServerCall& call);
+
+ private:
+  using HostSet = boost::dynamic_bitset<uint8_t>;  // Indexed like Placement::hosts().
+
+  struct Report {
+    ChunkKey shard_key;  // Any of the chunks. It selects the shard of the next node.
+    std::vector<uint32_t> sample;
+    HostSet hosts;
+  };
+  struct Batch {
+    Report report;
+    TimePoint last_report_time;
+    Signal grown;
+    Event finished;
+  };
+  using BatchPtr = std::shared_ptr<Batch>;
+
+  Task<> FindCohort(Chunk chunk, std::vector<uint32_t> sample);
+  // Each returns the hosts whose samples overlap that of `report`. The first returns `report.hosts`
+  // if the node at `address` fails.
+  Task<HostSet> SendReport(Address address, Report report, Duration timeout);
+  Task<HostSet> MergeReport(Report report);
+  [[nodiscard]] BatchPtr FindBatch(const Report& report) const;
+  Task<> RunBatch(BatchPtr batch);
+  Task<> WaitForReports(Batch& batch);
+
+  ReadContext& context_;
+  // The batches that accept reports, by each chunk of their sample.
+  std::unordered_map<uint32_t, BatchPtr> open_batches_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool
