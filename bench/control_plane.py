@@ -54,7 +54,9 @@ class Benchmark:
 
     def run_command(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> int:
         """Kills `victim_pids` 100 ms after the start, and returns the number of operations."""
-        workers = self.workers[:1] if command in ("open-whole", "commit") else self.workers
+        workers = (
+            self.workers[:1] if command in ("open-one", "release-one", "commit") else self.workers
+        )
         time.sleep(SETTLE_TIME_S)
         counters = {} if victim_pids else self.get_counters()
         start_ns = time.monotonic_ns() + int(START_DELAY_S * 1e9)
@@ -91,7 +93,8 @@ class Benchmark:
         for victim in reversed(victims):
             victim.start()
         self.run_command("restart", "join")
-        self.run_command("lone open with the member list", "open-whole")
+        self.run_command("lone open", "open-one")
+        self.run_command("lone release", "release-one")
 
     def measure_publish(self) -> None:
         """Every host writes to one draft. Collection then marks it and removes the previous one."""
@@ -160,6 +163,7 @@ def main() -> None:
         workers = start_workers(stack, cluster, arguments.hosts, arguments.processes)
         benchmark = Benchmark(cluster, workers)
         benchmark.run_command("first join", "join")
+        benchmark.run_command("clients copy the member list", "connect")
         for _ in range(arguments.rounds):
             if arguments.publish:
                 benchmark.measure_publish()

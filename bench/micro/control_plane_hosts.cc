@@ -9,7 +9,6 @@
 
 #include "control/host_agent.h"
 #include "control/meta_client.h"
-#include "control/pin_session.h"
 #include "format/blob_name.h"
 #include "format/fragment_writer.h"
 #include "io/event_loop.h"
@@ -68,23 +67,21 @@ class BenchmarkHost {
       co_await runtime_.clock().Sleep(50ms);
   }
 
-  // Omits the copy of the member list from the node to the process, which "open-whole" includes.
+  // The host's readers share one client, so only the first open copies the node's member list.
   Task<> Open(std::string named_pin) {
-    const wire::PinGroupT request{.dataset = options_.dataset,
-                                  .holders = {EncodeHolder(process_, {})},
-                                  .named_pin = named_pin};
-    pins_.push_back(GetValueOrExit(co_await node_.Call(kOpenLocally, request)).pin);
-  }
-
-  Task<> OpenWholePlan() {
-    MetaClient client(runtime_, client_rpc_, {.node = socket_, .process = process_});
-    pins_.push_back(GetValueOrExit(co_await client.Open({options_.dataset})).pin);
+    const OpenRequest request{.dataset = options_.dataset, .named_pin = std::move(named_pin)};
+    pins_.push_back(GetValueOrExit(co_await client_.Open(request)).pin);
   }
 
   Task<> Release() {
-    const wire::ReleaseRequestT request{.dataset = options_.dataset, .pins = {pins_.back()}};
+    std::string pin = std::move(pins_.back());
     pins_.pop_back();
-    GetValueOrExit(co_await node_.Call(kReleaseProcessPins, request));
+    GetValueOrExit(co_await client_.Close(options_.dataset, std::move(pin)));
+  }
+
+  Task<> OpenAndRelease() {
+    co_await Open({});
+    co_await Release();
   }
 
   Task<> WriteFragment() {
@@ -121,17 +118,20 @@ class BenchmarkHost {
   std::unique_ptr<HostAgent> agent_;
   std::unique_ptr<RpcServer> server_;
   RpcClient client_rpc_{runtime_, {}};
-  MetaChannel node_{runtime_, client_rpc_, {socket_}, 60s};
+  MetaClient client_{
+      runtime_, client_rpc_, {.metadata = options_.metadata, .node = socket_, .process = process_}};
   std::vector<std::string> pins_;
   DraftInfo draft_;
 };
 
 std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::string& command) {
   std::vector<Task<>> operations;
-  if (command == "open-whole") operations.push_back(hosts.front().OpenWholePlan());
+  if (command == "open-one") operations.push_back(hosts.front().Open({}));
+  if (command == "release-one") operations.push_back(hosts.front().Release());
   if (command == "commit") operations.push_back(hosts.front().Commit());
   for (BenchmarkHost& host : hosts) {
     if (command == "write") operations.push_back(host.WriteFragment());
+    if (command == "connect") operations.push_back(host.OpenAndRelease());
     if (command == "join") operations.push_back(host.Join());
     for (size_t index = 0; index < kOpensPerHost; ++index) {
       if (command == "open") operations.push_back(host.Open({}));
