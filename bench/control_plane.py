@@ -66,12 +66,17 @@ class Benchmark:
         for pid in victim_pids:
             os.kill(pid, signal.SIGKILL)
         end_times: list[float] = []
+        received_bytes = 0
         for worker in workers:
             assert worker.stdout
-            end_times += json.loads(worker.stdout.readline())
+            report = json.loads(worker.stdout.readline())
+            end_times += report["end_times"]
+            received_bytes += sum(report["received_bytes"])
         self.results[label].append(max(end_times))
         totals = self.get_counters() if counters else {}
         costs = [f"{name}={total - counters[name]:.4g}" for name, total in totals.items()]
+        if command == "join":
+            costs.append(f"received_bytes_per_host={received_bytes // len(end_times)}")
         print(f"{label}: {max(end_times):.3f} s", *costs, flush=True)
         return len(end_times)
 
@@ -92,7 +97,9 @@ class Benchmark:
         self.measure_opens("open, metadata node and etcd leader killed", "open", victim_pids)
         for victim in reversed(victims):
             victim.start()
-        self.run_command("restart", "join")
+        self.run_command("graceful stop", "leave")
+        self.run_command("start after the graceful stop", "join")
+        self.run_command("clients update the member list", "connect")
         self.run_command("lone open", "open-one")
         self.run_command("lone release", "release-one")
 
@@ -116,7 +123,7 @@ class Benchmark:
         """Returns the etcd writes during a mass restart and the steady state after it."""
         time.sleep(SETTLE_TIME_S)
         revision = get_revision(self.cluster)
-        self.run_command("restart", "join")
+        self.run_command("crash and restart", "join")
         time.sleep(STEADY_STATE_S)
         return int(get_revision(self.cluster) - revision)
 

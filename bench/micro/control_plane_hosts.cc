@@ -1,11 +1,12 @@
 // Runs many host agents with real connections for bench/control_plane.py. It reads one command per
 // line, "COMMAND START_NS", starts it at that CLOCK_MONOTONIC time, and prints the seconds from
-// that time to the end of each operation.
+// that time to the end of each operation, and the bytes that each node has received.
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <iostream>
 #include <list>
 #include <print>
+#include <ranges>
 
 #include "control/host_agent.h"
 #include "control/meta_client.h"
@@ -42,6 +43,32 @@ T GetValueOrExit(Result<T> result) {
 
 std::string GetHostName(size_t index) { return std::format("load-{:05}", index); }
 
+// The machine's real process table under a boot id of its own, as a separate machine would have.
+class HostProcessTable final : public ProcessTable {
+ public:
+  explicit HostProcessTable(std::string boot_id) : boot_id_(std::move(boot_id)) {}
+
+  [[nodiscard]] ProcessIdentity GetOwnIdentity() const override {
+    return ReplaceBootId(own_identity_, boot_id_);
+  }
+  [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override {
+    return system_.FindProcess(pid).transform(std::bind_back(ReplaceBootId, boot_id_));
+  }
+  [[nodiscard]] bool HasExited(const ProcessIdentity& process) const override {
+    return system_.HasExited(ReplaceBootId(process, own_identity_.boot_id));
+  }
+
+ private:
+  static ProcessIdentity ReplaceBootId(ProcessIdentity process, const std::string& boot_id) {
+    process.boot_id = boot_id;
+    return process;
+  }
+
+  const ProcessTable& system_ = GetSystemProcessTable();
+  ProcessIdentity own_identity_ = system_.GetOwnIdentity();
+  std::string boot_id_;
+};
+
 class BenchmarkHost {
  public:
   BenchmarkHost(Runtime& runtime, const Options& options, size_t index)
@@ -50,21 +77,39 @@ class BenchmarkHost {
         name_(GetHostName(index)),
         socket_(std::format("unix:{}/{}.sock", options.directory, name_)) {}
 
-  // Starts or restarts the node, and waits until it has the whole member list.
+  // Starts or restarts the node, and waits until its member list has every host available.
   Task<> Join() {
     server_.reset();
     agent_.reset();
     node_rpc_ = std::make_unique<RpcClient>(runtime_, Security{});
     const HostAgentOptions options{.metadata = options_.metadata,
                                    .member = {.name = name_, .addresses = {socket_}},
-                                   .state_directory = options_.directory + "/" + name_};
+                                   .state_directory = options_.directory + "/" + name_,
+                                   .processes = &processes_};
     agent_ = GetValueOrExit(co_await HostAgent::Start(runtime_, *node_rpc_, options));
     server_ = std::make_unique<RpcServer>(runtime_);
     agent_->RegisterMethods(*server_);
     GetValueOrExit(server_->Listen(socket_, {}));
     co_await agent_->WaitUntilJoined();
-    while (agent_->GetMembers()->members.size() < options_.total_host_count + kOtherMemberCount)
+    while (agent_->GetMembers()->members.size() < options_.total_host_count + kOtherMemberCount ||
+           !std::ranges::all_of(agent_->GetMembers()->members, &Member::is_available)) {
       co_await runtime_.clock().Sleep(50ms);
+    }
+  }
+
+  // Stops the node gracefully, which marks it unavailable in the member list.
+  Task<> Leave() {
+    co_await agent_->Leave();
+    server_.reset();
+    agent_.reset();
+  }
+
+  // Since the node's last start.
+  [[nodiscard]] uint64_t CountReceivedBytes() const {
+    uint64_t byte_count = 0;
+    for (const Address& address : options_.metadata)
+      byte_count += node_rpc_->GetProgress(address).received_bytes;
+    return byte_count;
   }
 
   // The host's readers share one client, so only the first open copies the node's member list.
@@ -113,13 +158,15 @@ class BenchmarkHost {
   const Options& options_;
   std::string name_;
   Address socket_;
-  ProcessIdentity process_ = GetSystemProcessTable().GetOwnIdentity();
+  HostProcessTable processes_{GenerateId(runtime_.random())};
   std::unique_ptr<RpcClient> node_rpc_;
   std::unique_ptr<HostAgent> agent_;
   std::unique_ptr<RpcServer> server_;
   RpcClient client_rpc_{runtime_, {}};
   MetaClient client_{
-      runtime_, client_rpc_, {.metadata = options_.metadata, .node = socket_, .process = process_}};
+      runtime_,
+      client_rpc_,
+      {.metadata = options_.metadata, .node = socket_, .process = processes_.GetOwnIdentity()}};
   std::vector<std::string> pins_;
   DraftInfo draft_;
 };
@@ -131,6 +178,7 @@ std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::s
   if (command == "commit") operations.push_back(hosts.front().Commit());
   for (BenchmarkHost& host : hosts) {
     if (command == "write") operations.push_back(host.WriteFragment());
+    if (command == "leave") operations.push_back(host.Leave());
     if (command == "connect") operations.push_back(host.OpenAndRelease());
     if (command == "join") operations.push_back(host.Join());
     for (size_t index = 0; index < kOpensPerHost; ++index) {
@@ -164,7 +212,11 @@ Task<> RunCommands(Runtime& runtime, const Options& options) {
       });
     }
     co_await group.Join();
-    std::cout << std::format("{}\n", end_times) << std::flush;
+    const auto received_bytes = hosts | std::views::transform(&BenchmarkHost::CountReceivedBytes);
+    std::cout << std::format(R"({{"end_times":{},"received_bytes":{}}})"
+                             "\n",
+                             end_times, received_bytes)
+              << std::flush;
   }
 }
 
