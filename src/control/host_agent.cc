@@ -22,6 +22,7 @@ constexpr Duration kHeartbeatRetryDelay = 250ms;
 constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
 constexpr Duration kMaxHeartbeatRetryDelay = 2s;
 constexpr Duration kMemberFetchTimeout = 10s;
+constexpr Duration kSaveDelayPerMember = 1ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kPinSynchronizationInterval = 10s;
 constexpr Duration kSaveTimeout = 1s;
@@ -43,7 +44,7 @@ class HostAgentImpl final : public HostAgent {
         pin_file_(runtime.disk(), options_.state_directory, "pins.state",
                   [this] { return Serialize(pins_.ExportState()); }),
         member_file_(runtime.disk(), options_.state_directory, "members.state",
-                     [this] { return Serialize(members_.MakeUpdate({})); }) {}
+                     [this] { return members_.GetSerializedUpdate({}); }) {}
 
   Task<> LoadAndStart() {
     const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
@@ -69,11 +70,11 @@ class HostAgentImpl final : public HostAgent {
     RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this));
     RegisterControlMethod(server, kReleaseProcessPins,
                           std::bind_front(&HostAgentImpl::HandleRelease, this));
-    RegisterControlMethod(server, kGetMembers,
-                          [this](wire::MemberRequestT request,
-                                 const PeerIdentity&) -> Task<Result<wire::MemberUpdateT>> {
-                            co_return members_.MakeUpdate(request);
-                          });
+    RegisterControlMethod(
+        server, kGetMembers,
+        [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
+          co_return members_.GetSerializedUpdate(request);
+        });
   }
 
   Task<> WaitUntilJoined() override {
@@ -265,10 +266,16 @@ class HostAgentImpl final : public HostAgent {
     if (!update) co_return;
     if (members_.ApplyUpdate(std::move(*update))) {
       NotifyMembersChanged();
-      StartSave(member_file_);
+      if (member_save_.empty()) member_save_.Spawn(SaveMembersAfterDelay());
     }
     has_fetched_members_ = true;
     members_fetched_.NotifyAll();
+  }
+
+  // One write covers a burst of changes.
+  Task<> SaveMembersAfterDelay() {
+    co_await clock_.Sleep(kSaveDelayPerMember * members_.list()->members.size());
+    StartSave(member_file_);
   }
 
   Clock& clock_;
@@ -291,6 +298,7 @@ class HostAgentImpl final : public HostAgent {
   StateFile member_file_;
   TaskGroup tasks_;
   TaskGroup member_fetch_;
+  TaskGroup member_save_;
   TaskGroup heartbeats_;
 };
 

@@ -1,11 +1,43 @@
 #include "control/member_cache.h"
 
+#include <climits>
 #include <span>
 #include <utility>
 
 #include "control/protocol.h"
 
 namespace tidepool {
+namespace {
+
+std::vector<Member> MergeMembers(std::span<const Member> base, std::vector<wire::MemberT> changes) {
+  std::vector<Member> members;
+  members.reserve(base.size() + changes.size());
+  auto next = base.begin();
+  for (wire::MemberT& change : changes) {
+    for (; next != base.end() && next->name <= change.name; ++next) {
+      if (next->name != change.name) members.push_back(*next);
+    }
+    if (!change.addresses.empty()) members.push_back(DecodeMember(std::move(change)));
+  }
+  members.insert(members.end(), next, base.end());
+  return members;
+}
+
+bool IsBitSet(const std::vector<uint8_t>& bitmap, size_t index) {
+  return index / CHAR_BIT < bitmap.size() &&
+         (bitmap[index / CHAR_BIT] >> index % CHAR_BIT & 1) != 0;
+}
+
+}  // namespace
+
+void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_changed) {
+  if (is_changed) update.members.push_back(EncodeMember(member));
+  const size_t index = update.member_count.value_or(0);
+  update.member_count = index + 1;
+  if (member.is_available) return;
+  update.unavailable_bitmap.resize((index / CHAR_BIT) + 1);
+  update.unavailable_bitmap.back() |= 1 << index % CHAR_BIT;
+}
 
 wire::MemberRequestT MemberCache::MakeRequest() const {
   return {.cluster_id = cluster_id_, .number = list_->number};
@@ -14,34 +46,39 @@ wire::MemberRequestT MemberCache::MakeRequest() const {
 bool MemberCache::ApplyUpdate(wire::MemberUpdateT update) {
   const uint64_t cached_number = update.cluster_id == cluster_id_ ? list_->number : 0;
   if (update.number <= cached_number || update.base_number > cached_number) return false;
+  if (update.base_number == 0 || !update.members.empty()) min_base_number_ = update.number;
 
   std::span<const Member> base;
   if (update.base_number != 0) base = list_->members;
-  MemberList merged{.number = update.number};
-  merged.members.reserve(base.size() + update.members.size());
-  auto next = base.begin();
-  for (wire::MemberT& change : update.members) {
-    for (; next != base.end() && next->name <= change.name; ++next) {
-      if (next->name != change.name) merged.members.push_back(*next);
-    }
-    if (!change.addresses.empty()) merged.members.push_back(DecodeMember(std::move(change)));
+  std::vector<Member> members = MergeMembers(base, std::move(update.members));
+  if (update.member_count.value_or(members.size()) != members.size()) {
+    // A rollback of the catalog has reused list numbers. The next request gets the whole list.
+    cluster_id_.clear();
+    return false;
   }
-  merged.members.insert(merged.members.end(), next, base.end());
+  for (size_t index = 0; index < update.member_count.value_or(0); ++index)
+    members[index].is_available = !IsBitSet(update.unavailable_bitmap, index);
 
   cluster_id_ = std::move(update.cluster_id);
-  list_ = std::make_shared<MemberList>(std::move(merged));
+  list_ = std::make_shared<MemberList>(update.number, std::move(members));
+  whole_update_ = {};
   return true;
 }
 
-wire::MemberUpdateT MemberCache::MakeUpdate(const wire::MemberRequestT& request) const {
-  wire::MemberUpdateT update{.cluster_id = cluster_id_, .number = list_->number};
-  if (request.cluster_id == cluster_id_ && request.number >= list_->number) {
-    update.base_number = list_->number;
-    return update;
-  }
-  update.members.reserve(list_->members.size());
-  for (const Member& member : list_->members) update.members.push_back(EncodeMember(member));
-  return update;
+Buffer MemberCache::GetSerializedUpdate(const wire::MemberRequestT& request) {
+  if (request.number != 0 && request.cluster_id == cluster_id_ &&
+      request.number >= min_base_number_)
+    return SerializeUpdate(min_base_number_);
+  if (whole_update_.empty()) whole_update_ = SerializeUpdate(0);
+  return whole_update_;
+}
+
+Buffer MemberCache::SerializeUpdate(uint64_t base_number) const {
+  wire::MemberUpdateT update{
+      .cluster_id = cluster_id_, .number = list_->number, .base_number = base_number};
+  if (base_number == 0) update.members.reserve(list_->members.size());
+  for (const Member& member : list_->members) AppendMember(update, member, base_number == 0);
+  return Serialize(update);
 }
 
 }  // namespace tidepool

@@ -3,12 +3,17 @@
 #include <memory>
 #include <string>
 
+#include "base/buffer.h"
 #include "control/control_generated.h"
 #include "format/members.h"
 
 namespace tidepool {
 
-// A copy of the member list that is kept current with incremental updates.
+// Adds the next member of the list, in the order of names, to `update`. Unless `is_changed`, only
+// its availability is transferred, as one bit.
+void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_changed);
+
+// A copy of the member list that is kept current with incremental updates. Not thread-safe.
 class MemberCache {
  public:
   // Returns the request for the changes since the cached list.
@@ -17,14 +22,18 @@ class MemberCache {
   // Returns whether the list changed. Outdated updates are ignored.
   bool ApplyUpdate(wire::MemberUpdateT update);
 
-  // Answers another cache's `request` with the whole list, or with no change if it is current.
-  [[nodiscard]] wire::MemberUpdateT MakeUpdate(const wire::MemberRequestT& request) const;
+  // Returns the wire::MemberUpdate that answers another cache's `request`.
+  Buffer GetSerializedUpdate(const wire::MemberRequestT& request);
 
   [[nodiscard]] const MemberListPtr& list() const { return list_; }
 
  private:
+  [[nodiscard]] Buffer SerializeUpdate(uint64_t base_number) const;
+
   std::string cluster_id_;
   MemberListPtr list_ = std::make_shared<MemberList>();
+  uint64_t min_base_number_ = 0;  // Only availability has changed since this list.
+  Buffer whole_update_;           // Empty until it is requested.
 };
 
 }  // namespace tidepool

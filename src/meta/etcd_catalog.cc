@@ -17,6 +17,7 @@ constexpr Duration kMinAttemptTimeout = 400ms;
 constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr Duration kRetryTimeout = 5s;
 constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kTermPollInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
 constexpr const char* kTransactionPath = "/v3/kv/txn";
 
@@ -80,8 +81,7 @@ class EtcdCatalog final : public CatalogClient {
     if (!body) co_return std::unexpected(body.error());
     Result<EtcdReply> reply = DecodeTransactionReply(*body, transaction.reads.size());
     if (!reply) co_return std::unexpected(reply.error());
-    // The member that answers may have kept running while the others restarted.
-    if (std::exchange(raft_term_, reply->raft_term) != reply->raft_term) ++generation_;
+    RecordTerm(reply->raft_term);
     co_return std::move(reply->content);
   }
 
@@ -107,7 +107,7 @@ class EtcdCatalog final : public CatalogClient {
       const size_t index = member_index_;
       const TimePoint start = clock_.Now();
       Result<std::string> reply =
-          co_await WithTimeout(clock_, timeout, members_[index].Send(request));
+          co_await WhenAny(members_[index].Send(request), MonitorAttempt(start + timeout));
       if (reply) {
         attempt_timeout_ =
             std::clamp(3 * (clock_.Now() - start), kMinAttemptTimeout, kMaxAttemptTimeout);
@@ -127,12 +127,38 @@ class EtcdCatalog final : public CatalogClient {
     }
   }
 
+  // Ends an attempt at `deadline`, or earlier after an election, which drops forwarded requests.
+  Task<Result<std::string>> MonitorAttempt(TimePoint deadline) {
+    const uint64_t term = raft_term_;
+    while (term == 0 || raft_term_ <= term) {
+      if (clock_.Now() >= deadline) co_return MakeError(ErrorCode::kDeadlineExceeded, "timed out");
+      co_await clock_.Sleep(kTermPollInterval);
+      if (term_probe_.empty()) term_probe_.Spawn(ProbeTerm());
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "a new leader was elected");
+  }
+
+  Task<> ProbeTerm() {
+    // A member answers an empty transaction without its leader.
+    const Result<std::string> body = co_await WithTimeout(
+        clock_, kMinAttemptTimeout, members_[member_index_].Send(MakePost(kTransactionPath, "{}")));
+    if (const auto reply = body.and_then(std::bind_back(DecodeTransactionReply, 0)))
+      RecordTerm(reply->raft_term);
+    co_await clock_.Sleep(kTermPollInterval / 2);
+  }
+
+  // The member that answers may have kept running while the others restarted.
+  void RecordTerm(uint64_t term) {
+    if (std::exchange(raft_term_, term) != term) ++generation_;
+  }
+
   Clock& clock_;
   Generation generation_ = 1;
   uint64_t raft_term_ = 0;
   std::deque<EtcdMember> members_;
   size_t member_index_ = 0;
   Duration attempt_timeout_ = kMinAttemptTimeout;
+  TaskGroup term_probe_;
 };
 
 }  // namespace

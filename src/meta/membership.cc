@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "control/member_cache.h"
 #include "control/protocol.h"
 
 namespace tidepool {
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kMinUpdateInterval = 200ms;
 constexpr Duration kMaxUpdateInterval = 1s;
 constexpr Duration kUpdateIntervalPerMember = 250us;
+constexpr Duration kRefreshInterval = 900ms;
 constexpr int kMaxContradictionCount = 8;
 constexpr size_t kMaxCachedUpdateCount = 64;
 constexpr size_t kMaxAddressCount = 256;
@@ -22,6 +24,13 @@ constexpr size_t kMaxAddressCount = 256;
 constexpr size_t kMaxTransactionBytes = size_t{1} << 20;
 
 bool IsListed(const Member& member) { return !member.addresses.empty(); }
+
+MemberRecord MakeNextRecord(MemberRecord previous, Member member, uint64_t list_number) {
+  previous.member.is_available = member.is_available;
+  const uint64_t description_number =
+      previous.member == member ? previous.GetDescriptionNumber() : list_number;
+  return {std::move(member), list_number, description_number};
+}
 
 Status ValidateHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
   if (!IsListed(member) || member.addresses.size() > kMaxAddressCount) {
@@ -52,10 +61,15 @@ Task<Status> Membership::Refresh() {
   const Result<CatalogEntry> entry = co_await context_.epoch_catalog.ReadEntry(kMemberHeadKey);
   if (entry) last_refresh_time_ = context_.runtime.clock().Now();
   if (!entry || entry->revision == head_revision_) co_return DiscardValue(entry);
+  co_return co_await ReadChanges();
+}
+
+Task<Status> Membership::ReadChanges() {
   for (Revision base_revision = head_revision_;; base_revision = 0) {
     const Result<CatalogReply> reply = co_await context_.epoch_catalog.Execute(
         {.reads = {{.begin = kMemberHeadKey}, MakePrefixRange(GetMemberKey(), base_revision + 1)}});
     if (!reply) co_return std::unexpected(reply.error());
+    last_refresh_time_ = context_.runtime.clock().Now();
     const Result<MemberHead> head = DecodeRecord<MemberHead>(reply->GetEntry(0).value);
     if (!head) co_return std::unexpected(head.error());
     // An incremental read does not show deleted keys.
@@ -100,9 +114,10 @@ Task<> Membership::MaintainList() {
   Clock& clock = context_.runtime.clock();
   while (true) {
     const TimePoint start = clock.Now();
-    for (bool has_more = (co_await Refresh()).has_value(); has_more;) {
-      has_more = (co_await WriteChanges()).value_or(false);
-    }
+    // Other metadata nodes get the same heartbeats, so a conflict usually reveals their writes.
+    bool has_more = true;
+    if (start - last_refresh_time_ >= kRefreshInterval) has_more = (co_await Refresh()).has_value();
+    while (has_more) has_more = (co_await WriteChanges()).value_or(false);
     if (std::exchange(announced_number_, head_.number) != head_.number) list_changed_.NotifyAll();
     std::erase_if(heartbeat_times_by_boot_id_,
                   [&](const auto& entry) { return !IsRecent(entry.second); });
@@ -145,7 +160,8 @@ Task<Result<bool>> Membership::WriteChanges() {
     if (!member) continue;
     if (IsListed(*member)) {
       transaction.puts.push_back(
-          {GetMemberKey(name), EncodeRecord(MemberRecord{std::move(*member), head.number})});
+          {GetMemberKey(name),
+           EncodeRecord(MakeNextRecord(node.listed, std::move(*member), head.number))});
       byte_count += transaction.puts.back().value.size();
     } else {
       transaction.deletes.push_back({.begin = GetMemberKey(name)});
@@ -162,7 +178,7 @@ Task<Result<bool>> Membership::WriteChanges() {
   if (reply->succeeded)
     LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});
   const bool has_more = !reply->succeeded || is_full;
-  co_return (co_await Refresh()).transform([&] { return has_more; });
+  co_return (co_await ReadChanges()).transform([&] { return has_more; });
 }
 
 Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
@@ -202,9 +218,12 @@ wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
                              .number = head_.number,
                              .base_number = base_number};
   for (const Node& node : nodes_ | std::views::values) {
-    if (node.listed.list_number > update.base_number &&
-        (update.base_number != 0 || IsListed(node.listed.member))) {
-      update.members.push_back(EncodeMember(node.listed.member));
+    const Member& member = node.listed.member;
+    const bool is_changed = node.listed.GetDescriptionNumber() > base_number;
+    if (IsListed(member)) {
+      AppendMember(update, member, is_changed);
+    } else if (is_changed && base_number != 0) {
+      update.members.push_back(EncodeMember(member));
     }
   }
   return update;

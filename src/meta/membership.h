@@ -36,7 +36,7 @@ class Membership {
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
-  // When the catalog last answered. It is asked at least once a second.
+  // When the catalog last answered. It is asked about once a second.
   [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }
 
  private:
@@ -53,6 +53,7 @@ class Membership {
     int contradiction_count = 0;
   };
 
+  Task<Status> ReadChanges();
   Status ApplyEntries(const MemberHead& head, const std::vector<CatalogEntry>& entries,
                       bool is_whole_list);
   // Returns the member as it should be listed, or nothing if it is listed correctly.

@@ -1,3 +1,4 @@
+#include "control/member_cache.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -16,6 +17,13 @@ class MembershipTest : public ClusterTest {
       names.push_back(member.is_available ? member.name : std::format("({})", member.name));
     }
     return names;
+  }
+
+  std::vector<Host*> AddHosts(size_t count) {
+    std::vector<Host*> hosts;
+    while (hosts.size() < count) hosts.push_back(&AddHost(std::format("host-{}", hosts.size())));
+    simulator.RunFor(3s);
+    return hosts;
   }
 
   Host& observer = AddHost("a");
@@ -78,10 +86,7 @@ TEST_F(MembershipTest, PartialPartitionRarelyChangesTheList) {
 }
 
 TEST_F(MembershipTest, MassRestartTransfersNoMemberList) {
-  std::vector<Host*> hosts;
-  for (int index = 0; index < 300; ++index)
-    hosts.push_back(&AddHost(std::format("host-{}", index)));
-  simulator.RunFor(3s);
+  const std::vector<Host*> hosts = AddHosts(300);
   const Revision revision = etcd.data.revision;
   const SimLink& link = hosts.back()->process.machine().link();
   const uint64_t join_bytes = link.received_bytes;
@@ -91,6 +96,35 @@ TEST_F(MembershipTest, MassRestartTransfersNoMemberList) {
   for (const Host* host : hosts) EXPECT_EQ(host->agent->GetMembers()->members.size(), 302);
   EXPECT_EQ(etcd.data.revision, revision);
   EXPECT_LT(link.received_bytes - join_bytes, join_bytes / 10);
+}
+
+TEST_F(MembershipTest, MassRestartAfterAnAbsenceTransfersOnlyAvailability) {
+  std::vector<Host*> hosts = AddHosts(300);
+  const SimLink& link = observer.process.machine().link();
+  const uint64_t join_bytes = link.received_bytes;
+
+  for (Host* host : hosts) host->StopNode();
+  simulator.RunFor(config.absence_timeout + 2s);
+  EXPECT_THAT(DescribeMembers(), testing::Contains(testing::StartsWith("(")).Times(300));
+  hosts.erase(hosts.begin() + 123);
+  for (Host* host : hosts) StartNode(*host);
+  simulator.RunFor(2s);
+  EXPECT_THAT(DescribeMembers(), testing::Contains(testing::StartsWith("(")).Times(1));
+  EXPECT_THAT(DescribeMembers(), testing::Contains("(host-123)"));
+  EXPECT_EQ(hosts.back()->agent->GetMembers()->members, observer.agent->GetMembers()->members);
+  EXPECT_LT(link.received_bytes - join_bytes, join_bytes / 4);
+}
+
+TEST(MemberCacheTest, UpdateOfADifferentListLeadsToARequestForTheWholeList) {
+  MemberCache cache;
+  const Member member{.name = "a", .addresses = {"a:7000"}};
+  wire::MemberUpdateT update{.cluster_id = "cluster", .number = 1};
+  AppendMember(update, member, /*is_changed=*/true);
+  ASSERT_TRUE(cache.ApplyUpdate(update));
+  EXPECT_FALSE(cache.ApplyUpdate(
+      {.cluster_id = "cluster", .number = 2, .base_number = 1, .member_count = 2}));
+  EXPECT_THAT(cache.list()->members, ElementsAre(member));
+  EXPECT_EQ(cache.MakeRequest().cluster_id, "");
 }
 
 }  // namespace

@@ -41,7 +41,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id, unlogged
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberRecord, member, list_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, member, list_number,
+                                                description_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostListRecord, hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PinRoundRecord, id, trusted_processes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WatermarkRecord, number)

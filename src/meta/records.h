@@ -154,6 +154,12 @@ struct MemberHead {
 struct MemberRecord {
   Member member;
   uint64_t list_number = 0;  // Of the last change.
+  // Of the last change to more than the availability. 0 stands for `list_number`.
+  uint64_t description_number = 0;
+
+  [[nodiscard]] uint64_t GetDescriptionNumber() const {
+    return description_number != 0 ? description_number : list_number;
+  }
 };
 
 struct HostListRecord {

@@ -15,6 +15,7 @@ Task<Status> Watermark::Verify() {
 }
 
 Task<Status> Watermark::Advance() {
+  if (epoch_catalog_.latest_revision() == written_revision_) co_return {};
   Result<State> state = co_await ReadState(written_number_);
   if (!state) co_return std::unexpected(state.error());
   if (!state->is_latest_write) {
@@ -29,8 +30,10 @@ Task<Status> Watermark::Advance() {
   if (state->number == written_number_) co_return {};
   const Status status = co_await WriteSourceRecord(
       source_, GetWatermarkPath(epoch_catalog_.epoch()), WatermarkRecord{state->number});
-  if (status) written_number_ = state->number;
-  co_return status;
+  if (!status) co_return status;
+  written_number_ = state->number;
+  written_revision_ = state->revision;
+  co_return {};
 }
 
 Task<Result<Watermark::State>> Watermark::ReadState(uint64_t min_number) {

@@ -14,7 +14,7 @@ class Watermark {
 
   // Marks the catalog as outdated, and fails, if the source has a higher watermark.
   Task<Status> Verify();
-  // Makes a rollback to any earlier revision detectable. Without new writes, it only reads. Calls
+  // Makes a rollback to any earlier revision detectable. Without new writes, it does nothing. Calls
   // must not overlap.
   Task<Status> Advance();
 
@@ -30,7 +30,9 @@ class Watermark {
   Catalog& catalog_;
   EpochCatalog& epoch_catalog_;
   SourceStore& source_;
-  uint64_t written_number_ = 0;  // The last one that this object wrote to the source.
+  // Of the last watermark that this object wrote to the source.
+  uint64_t written_number_ = 0;
+  Revision written_revision_ = 0;
 };
 
 }  // namespace tidepool
