@@ -7,7 +7,10 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kCheckInterval = 125ms;
-constexpr Duration kSilenceBeforePing = 3 * kCheckInterval;
+// The silence before a ping doubles, so that thousands of waiting callers do not saturate a slow
+// server. The maximum exceeds the interval of heartbeats, whose replies then replace the pings.
+constexpr Duration kMinSilenceBeforePing = 3 * kCheckInterval;
+constexpr Duration kMaxSilenceBeforePing = 4 * kMinSilenceBeforePing;
 constexpr Duration kInitialPingTimeout = 1s;
 constexpr Duration kMaxPingTimeout = 4s;
 constexpr Duration kRecoveryTimeout = 3s;
@@ -61,15 +64,18 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
 Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_timeout) {
   std::optional<ClientCall> ping;
   uint64_t received_bytes = rpc_.GetProgress(address).received_bytes;
+  Duration ping_delay = kMinSilenceBeforePing;
   // Counted in checks rather than by the clock, so a pause of this process adds one interval only.
-  for (Duration silence{}; silence < kSilenceBeforePing + ping_timeout;) {
+  for (Duration silence{}; silence < ping_delay + ping_timeout;) {
     co_await runtime_.clock().Sleep(kCheckInterval);
     const uint64_t previous_bytes =
         std::exchange(received_bytes, rpc_.GetProgress(address).received_bytes);
     silence = received_bytes == previous_bytes ? silence + kCheckInterval : 0s;
     // A failover repeats the work, so the timeout grows with the time that the call has run.
     if (silence == 0s) ping_timeout = std::min(ping_timeout + kCheckInterval, kMaxPingTimeout);
-    if (silence == kSilenceBeforePing) {
+    if (silence == 0s && std::exchange(ping, std::nullopt))
+      ping_delay = std::min(2 * ping_delay, kMaxSilenceBeforePing);
+    if (silence == ping_delay) {
       ping = rpc_.StartCall(address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})});
     }
   }

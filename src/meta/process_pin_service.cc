@@ -87,6 +87,25 @@ void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
   transaction.PutRecord(changed);
 }
 
+Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group) {
+  // A retry gets the version of the first attempt, even if `latest` has moved.
+  const Result<wire::PinGroupT> existing =
+      DecodeGroup(transaction.GetValue(GetPinGroupKey(group.dataset, group.id)));
+  const Result<const VersionRecord*> version =
+      existing ? FindPinnedVersion(transaction.state(), existing->version)
+               : SelectVersion(transaction, group);
+  if (!version) return std::unexpected(version.error());
+  wire::VersionT plan = EncodeVersion(group.dataset, **version);
+  plan.manifest_root = DecodeBase64((*version)->manifest_root_base64);
+  if (!existing) PutGroup(transaction, group, **version);
+  return plan;
+}
+
+bool IsBeingCreated(const DatasetState& state, const std::string& pin_name) {
+  const NamedPinRecord* pin = pin_name.empty() ? nullptr : state.FindNamedPin(pin_name);
+  return pin != nullptr && pin->state == NamedPinState::kCreating;
+}
+
 Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
                      const std::set<uint32_t>& indexes, const PeerIdentity& peer) {
   if (transaction.GetValue(key).empty()) return {};
@@ -141,22 +160,21 @@ Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT grou
   if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
     keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
   }
-  const auto create_pins = [&](DatasetTransaction& transaction) -> Result<wire::VersionT> {
-    // A retry gets the version of the first attempt, even if `latest` has moved.
-    const Result<wire::PinGroupT> existing = DecodeGroup(transaction.GetValue(keys.front()));
-    const Result<const VersionRecord*> version =
-        existing ? FindPinnedVersion(transaction.state(), existing->version)
-                 : SelectVersion(transaction, group);
-    if (!version) return std::unexpected(version.error());
-    wire::VersionT plan = EncodeVersion(group.dataset, **version);
-    plan.manifest_root = DecodeBase64((*version)->manifest_root_base64);
-    plan.source = context_.source_location;
-    if (!existing) PutGroup(transaction, group, **version);
-    return plan;
+  bool awaits_named_pin = false;
+  const auto create_pins = [&](DatasetTransaction& transaction) {
+    awaits_named_pin = IsBeingCreated(transaction.state(), group.named_pin);
+    return CreatePins(transaction, group);
   };
-  DatasetStore& datasets = context_.datasets;
-  co_return co_await (keys.size() == 1 ? datasets.InsertKeys(group.dataset, keys, create_pins)
-                                       : datasets.UpdateKeys(group.dataset, keys, create_pins));
+  const auto submit = [&] {
+    return keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
+                            : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
+  };
+  Result<wire::VersionT> plan = co_await submit();
+  // Otherwise every rank that arrives during the creation would request it too.
+  if (!plan && awaits_named_pin && co_await context_.records.RollForward(group.dataset))
+    plan = co_await submit();
+  if (plan) plan->source = context_.source_location;
+  co_return plan;
 }
 
 Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
