@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/checksum.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -67,12 +68,19 @@ const std::string& DatasetTransaction::GetValue(const std::string& key) const {
   return write != writes_.end() ? write->second : entries_.at(key).value;
 }
 
-CatalogTransaction DatasetTransaction::MakeCatalogTransaction() const {
+CatalogTransaction DatasetTransaction::MakeCatalogTransaction() {
   const std::string head_key = GetDatasetHeadKey(snapshot_->name);
   CatalogTransaction transaction{.conditions = {{head_key, snapshot_->revision}},
                                  .deletes = deleted_ranges_};
   for (const auto& [key, entry] : entries_) transaction.conditions.push_back({key, entry.revision});
-  if (changed_state_) transaction.puts.push_back({head_key, EncodeRecord(changed_state_->head)});
+  if (snapshot_->revision != 0)
+    transaction.conditions.push_back({.key = head_key, .value = snapshot_->encoded_head});
+  if (changed_state_) {
+    uint64_t& hash = changed_state_->head.history_hash;
+    for (const auto& [key, value] : writes_) hash = ComputeHash64(AsBytes(key + value), hash);
+    changed_state_->encoded_head = EncodeRecord(changed_state_->head);
+    transaction.puts.push_back({head_key, changed_state_->encoded_head});
+  }
   for (const auto& [key, value] : writes_) {
     if (value.empty()) {
       transaction.deletes.push_back({.begin = key});

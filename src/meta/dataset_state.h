@@ -23,6 +23,7 @@ class DatasetState {
   Revision revision = 0;      // 0 if the dataset does not exist.
   Generation generation = 0;  // In which `revision` was read. A rollback reuses revisions.
   DatasetHead head;
+  std::string encoded_head;  // As the catalog stores it.
 
   // Returns the records of one type in the order of their ids.
   template <typename Record>
@@ -125,8 +126,9 @@ class DatasetTransaction {
 
   [[nodiscard]] size_t GetWriteCount() const { return writes_.size() + deleted_ranges_.size(); }
   [[nodiscard]] bool HasWrites() const { return changed_state_ || GetWriteCount() != 0; }
-  // Returns the writes, conditional on everything that was read being unchanged.
-  [[nodiscard]] CatalogTransaction MakeCatalogTransaction() const;
+  // Returns the writes, conditional on everything that was read being unchanged. No change may
+  // follow.
+  [[nodiscard]] CatalogTransaction MakeCatalogTransaction();
   // Returns the dataset's state after that transaction succeeded at `revision`.
   DatasetStatePtr Finish(Revision revision);
 

@@ -141,6 +141,7 @@ Task<Result<DatasetStatePtr>> DatasetStore::RefreshState(const std::string& data
     state->revision = reply->GetEntry(0).revision;
     state->generation = reply->generation;
     state->head = *head;
+    state->encoded_head = reply->GetEntry(0).value;
     for (const CatalogEntry& entry : reply->reads[1]) {
       if (const Status status = state->LoadRecord(entry); !status)
         co_return AddContext(status.error(), entry.key);

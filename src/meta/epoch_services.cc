@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kWatermarkInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
-constexpr Duration kCompactionInterval = 1min;
+constexpr Duration kCompactionInterval = 10s;
 
 bool HasPendingChanges(const DatasetState& state) {
   return state.head.retention.is_pending ||
@@ -123,7 +123,8 @@ Task<Status> EpochServices::CollectInBackground() {
   co_return DiscardValue(report);
 }
 
-// Only a paged read needs history, so one interval of it is kept.
+// Only a paged read needs history, so one interval of it is kept. Until then, the keys of
+// released pins also slow down etcd's scans.
 Task<Status> EpochServices::CompactCatalog() {
   const Revision revision =
       std::exchange(next_compaction_revision_, context.epoch_catalog.latest_revision());

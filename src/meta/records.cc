@@ -35,8 +35,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DraftRecord, attempt, state, name, token, bas
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
                                    release_request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetentionRecord, sequence, retain_count, request_id, is_pending)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetHead, last_version, attempt_count, release_count,
-                                   erase_count, retention)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
+                                                release_count, erase_count, history_hash, retention)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id, unlogged_revision_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)

@@ -119,6 +119,8 @@ struct DatasetHead {
   uint64_t attempt_count = 0;
   uint64_t release_count = 0;  // Of named pins.
   uint64_t erase_count = 0;    // Of tombstones. A change invalidates incremental reads.
+  // Of all changes so far. It distinguishes states to which a rollback gave the same revision.
+  uint64_t history_hash = 0;
   RetentionRecord retention;
 };
 

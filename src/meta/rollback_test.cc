@@ -57,6 +57,24 @@ TEST(RollbackRaceTest, OpenNeverMissesAnAcknowledgedDeletion) {
                       });
 }
 
+// Node 1 caches the dataset at a revision that, for one `draft_count`, the deletion reuses.
+TEST(RollbackRaceTest, ReusedRevisionDoesNotValidateACachedDataset) {
+  for (size_t draft_count = 1; draft_count <= 8; ++draft_count) {
+    TestCluster cluster;
+    EXPECT_TRUE(cluster.IsReadable(cluster.Publish("a")));
+    cluster.metas[0].service.reset();
+    const CatalogData snapshot = cluster.etcd.data;
+    for (size_t index = 0; index < draft_count; ++index)
+      cluster.Require(cluster.second.BeginDraft({.dataset = kDataset}));
+    cluster.metas[1].process.SetPaused(true);
+    cluster.etcd.Restart(snapshot);
+    cluster.StartMeta(0);
+    cluster.Require(cluster.first.DeleteVersion(kDataset, 1));
+    cluster.metas[1].process.SetPaused(false);
+    EXPECT_FALSE(cluster.Run(cluster.second.Open({kDataset})).has_value()) << draft_count;
+  }
+}
+
 class RollbackTest : public ClusterTest {
  protected:
   RollbackTest() {
@@ -149,6 +167,23 @@ TEST_F(RollbackTest, CollectionDirectlyAfterARestartWaitsForTheRunningHosts) {
   Delete(1);
   etcd.Restart(etcd.data);
   EXPECT_EQ(Collect().version_count, 1);
+}
+
+TEST_F(RollbackTest, LostDeletionIsFoundAmongPagesOfCollectedVersions) {
+  constexpr uint64_t kKeptVersion = 350;
+  for (uint64_t version = 2; version <= 360; ++version) {
+    const DraftInfo draft = Require(second.BeginDraft({.dataset = kDataset}));
+    Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "b", 1)));
+    Require(CommitDraft(second, draft));
+    if (version != kKeptVersion) Delete(version);
+  }
+  Collect();
+  RollBackWithoutEvidence(etcd.data);
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, kKeptVersion));
+  const CatalogData snapshot = etcd.data;
+  Delete(kKeptVersion);
+  RollBackWithoutEvidence(snapshot);
+  EXPECT_TRUE(Require(second.GetClusterStatus()).needs_recovery);
 }
 
 TEST_F(RollbackTest, CollectedDraftDoesNotCommit) {

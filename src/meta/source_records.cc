@@ -39,20 +39,30 @@ std::string RecordPath::Format(const EpochRecord& epoch) const {
 }
 
 Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const EpochRecord& epoch,
-                                                      std::string dataset) {
-  const auto keys = co_await ListSourceKeys(source, GetDatasetRecordsPrefix(epoch, dataset));
-  if (!keys) co_return std::unexpected(keys.error());
+                                                      std::string dataset, RecordSkipper skip) {
   const size_t prefix_length = GetDatasetRecordsPrefix(epoch).size();
   const auto get_identity = [](const RecordPath& path) {
     return std::tie(path.dataset, path.kind, path.id);
   };
   std::vector<RecordPath> paths;
-  for (const std::string_view key : *keys) {
-    std::optional<RecordPath> path = ParseRecordPath(key.substr(prefix_length));
-    if (!path)
-      co_return MakeError(ErrorCode::kMalformedData, "source object {:?} is not a record", key);
-    if (!paths.empty() && get_identity(paths.back()) == get_identity(*path)) paths.pop_back();
-    paths.push_back(std::move(*path));
+  for (SourceListing listing{.prefix = GetDatasetRecordsPrefix(epoch, dataset)};
+       !listing.is_finished;) {
+    const Result<std::vector<SourceObject>> page = co_await source.List(listing);
+    if (!page) co_return std::unexpected(page.error());
+    for (const SourceObject& object : *page) {
+      std::optional<RecordPath> path =
+          ParseRecordPath(std::string_view(object.key).substr(prefix_length));
+      if (!path)
+        co_return MakeError(ErrorCode::kMalformedData, "source object {:?} is not a record",
+                            object.key);
+      if (!paths.empty() && get_identity(paths.back()) == get_identity(*path)) paths.pop_back();
+      paths.push_back(std::move(*path));
+    }
+    if (!skip || listing.is_finished || page->empty()) continue;
+    RecordPath next{paths.back().dataset, paths.back().kind};
+    next.id = co_await skip(paths.back());
+    if (next.id > paths.back().id)
+      listing = {.prefix = listing.prefix, .start_after = next.Format(epoch)};
   }
   co_return paths;
 }

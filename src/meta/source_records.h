@@ -38,9 +38,13 @@ struct RecordPath {
   [[nodiscard]] std::string Format(const EpochRecord& epoch) const;
 };
 
+// Receives the last path of a page, and returns the next id of interest among the records of that
+// dataset and kind. An id that is not higher than the path's skips nothing.
+using RecordSkipper = std::function<Task<std::string>(const RecordPath&)>;
+
 // Returns the paths of the last stages of one dataset's records, or of all if `dataset` is empty.
 Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const EpochRecord& epoch,
-                                                      std::string dataset);
+                                                      std::string dataset, RecordSkipper skip = {});
 
 // Calls `visit` with each page of the objects below `prefix`.
 Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,

@@ -44,6 +44,15 @@ Progress GetProgress(const DatasetState& state, const RecordPath& path) {
   return RequireFinal(path.id <= retention.GetId());
 }
 
+// Returns the first version from `id` on of which the catalog could lack a record. Records are
+// permanent, so most are those of collected versions.
+std::string FindUncollectedVersion(const DatasetState& state, const std::string& id) {
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
+    if (!version.IsTombstone() && version.GetId() >= id) return version.GetId();
+  }
+  return FormatSequenceNumber(state.head.last_version + 1);
+}
+
 // One comparison of the records. It has its own cache, since a rollback invalidates older ones.
 class RecordComparison {
  public:
@@ -71,7 +80,12 @@ class RecordComparison {
  private:
   // Returns the path of the first record that the catalog lacks, or an empty string.
   Task<Result<std::string>> FindMissingRecord(const std::string& dataset) {
-    const auto paths = co_await ListRecordPaths(source_, catalog_.epoch(), dataset);
+    const auto skip_collected = [this](const RecordPath& path) -> Task<std::string> {
+      if (path.kind != VersionRecord::kKind) co_return path.id;
+      const Result<DatasetStatePtr> state = co_await datasets_.ReadState(path.dataset);
+      co_return state ? FindUncollectedVersion(**state, path.id) : path.id;
+    };
+    const auto paths = co_await ListRecordPaths(source_, catalog_.epoch(), dataset, skip_collected);
     if (!paths) co_return std::unexpected(paths.error());
     Result<DatasetStatePtr> state = nullptr;
     for (const RecordPath& path : *paths) {

@@ -6,7 +6,7 @@ import json
 import shutil
 
 from tests.support.cluster import send_http_request, wait_until
-from tests.support.etcd import find_leader, get_member_status, run_etcdctl
+from tests.support.etcd import find_leader, get_member_status, get_revision, run_etcdctl
 
 
 def encode_base64(text):
@@ -175,6 +175,20 @@ def test_only_a_restart_of_the_majority_awaits_a_stopped_host(start_cluster):
     assert cluster.run_json("status", exit_code=None)["awaited_hosts"] == [node.name]
     node.start()
     wait_until(lambda: cluster.run_json("gc")["version_count"] == 1)
+
+
+def test_history_is_compacted(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"key": b"value"})
+    body = json.dumps({"key": encode_base64("key"), "revision": get_revision(cluster) - 1})
+
+    def is_compacted():
+        address = cluster.processes["etcd-0"].address
+        _, reply, *_ = send_http_request(address, "/v3/kv/range", method="POST", body=body)
+        return "has been compacted" in str(reply)
+
+    wait_until(is_compacted)
+    assert cluster.run("cat", "tokens/key").stdout == b"value"
 
 
 def test_dataset_whose_records_exceed_one_gateway_reply_is_loaded(start_cluster):
