@@ -1,5 +1,6 @@
 #include "meta/dataset_state.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/checksum.h"
@@ -27,6 +28,12 @@ Status DatasetState::LoadRecord(const CatalogEntry& entry) {
 Status DatasetState::CheckExists() const {
   if (head.last_version != 0) return {};
   return MakeError(ErrorCode::kNotFound, "dataset '{}' does not exist", name);
+}
+
+bool DatasetState::HasPendingChanges() const {
+  return head.retention.is_pending ||
+         std::ranges::any_of(GetRecords<VersionRecord>(), &VersionRecord::IsPending) ||
+         std::ranges::any_of(GetRecords<NamedPinRecord>(), &NamedPinRecord::IsPending);
 }
 
 const VersionRecord* DatasetState::FindVersion(uint64_t number) const {

@@ -66,11 +66,14 @@ Task<Status> DatasetStore::RunBatch(const std::string& dataset, Entries batch) {
 }
 
 Task<Status> DatasetStore::RunInsertBatch(const std::string& dataset, Entries batch) {
+  DatasetStatePtr cached = GetCachedState(dataset);
+  // The change may have been acknowledged since, and then lost its last step in a rollback.
+  if (cached->HasPendingChanges()) co_return co_await RunBatch(dataset, batch);
   std::map<std::string, CatalogEntry> absent_entries;
   for (const auto& entry : batch) {
     for (const std::string& key : entry->request.keys) absent_entries.try_emplace(key);
   }
-  DatasetTransaction transaction(GetCachedState(dataset), std::move(absent_entries),
+  DatasetTransaction transaction(std::move(cached), std::move(absent_entries),
                                  clock_.GetWallTime());
   if (ApplyOperations(batch, transaction) == batch.size() && transaction.HasWrites()) {
     const Result<bool> is_committed = co_await CommitTransaction(transaction);

@@ -1,6 +1,5 @@
 #include "meta/epoch_services.h"
 
-#include <algorithm>
 #include <type_traits>
 #include <utility>
 
@@ -13,12 +12,6 @@ namespace {
 constexpr Duration kWatermarkInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kCompactionInterval = 10s;
-
-bool HasPendingChanges(const DatasetState& state) {
-  return state.head.retention.is_pending ||
-         std::ranges::any_of(state.GetRecords<VersionRecord>(), &VersionRecord::IsPending) ||
-         std::ranges::any_of(state.GetRecords<NamedPinRecord>(), &NamedPinRecord::IsPending);
-}
 
 template <typename Record>
 Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) {
@@ -93,7 +86,7 @@ Task<Status> EpochServices::RollForwardAll() {
   if (!states) co_return std::unexpected(states.error());
   Status result;
   for (const DatasetStatePtr& state : *states) {
-    if (!HasPendingChanges(*state)) continue;
+    if (!state->HasPendingChanges()) continue;
     if (const Status status = co_await context.records.RollForward(state->name); !status)
       result = status;
   }

@@ -11,7 +11,7 @@ using testing::Field;
 using testing::IsEmpty;
 
 // Runs `change` on metadata node 0 and rolls the catalog back to each of its steps in turn. Node 1,
-// which `check` must use, has seen none of the lost writes and no outage.
+// which `check` must use, has cached that step, and sees no later write and no outage.
 void RollBackToEveryStep(const std::function<Task<Status>(TestCluster&)>& change,
                          const std::function<void(TestCluster&)>& check) {
   for (size_t step = 0;; ++step) {
@@ -19,8 +19,10 @@ void RollBackToEveryStep(const std::function<Task<Status>(TestCluster&)>& change
     TestCluster cluster;
     EXPECT_TRUE(cluster.IsReadable(cluster.Publish("a")));
     CatalogData snapshot;
-    const auto status =
-        cluster.InterleaveAtStep(step, change(cluster), [&] { snapshot = cluster.etcd.data; });
+    const auto status = cluster.InterleaveAtStep(step, change(cluster), [&] {
+      cluster.ListVersionNumbers();
+      snapshot = cluster.etcd.data;
+    });
     if (!status) break;
     ASSERT_THAT(*status, IsOk());
     cluster.metas[0].service.reset();
@@ -47,6 +49,15 @@ TEST(RollbackRaceTest, OpenNeverMissesAnAcknowledgedCommit) {
       [](TestCluster& cluster) { return CommitDraft(cluster.first, cluster.PrepareDraft("b")); },
       [](TestCluster& cluster) {
         EXPECT_EQ(OpenOrRecover(cluster, kLatestVersion).value().version.number, 2);
+      });
+}
+
+TEST(RollbackRaceTest, ListNeverMissesAnAcknowledgedCommit) {
+  RollBackToEveryStep(
+      [](TestCluster& cluster) { return CommitDraft(cluster.first, cluster.PrepareDraft("b")); },
+      [](TestCluster& cluster) {
+        const auto versions = cluster.Run(cluster.second.ListVersions(kDataset));
+        EXPECT_TRUE(versions ? versions->size() == 2 : versions.error().IsRetryable());
       });
 }
 

@@ -121,14 +121,20 @@ VerifiedCatalog::VerifiedCatalog(Clock& clock, EpochCatalog& catalog, SourceStor
       }) {}
 
 Task<Result<CatalogReply>> VerifiedCatalog::Execute(CatalogTransaction transaction) {
-  Result<CatalogReply> reply = co_await catalog_.Execute(std::move(transaction));
-  if (!reply || reply->generation <= verified_generation_) co_return reply;
-  latest_generation_ = std::max(latest_generation_, reply->generation);
-  const Status status = co_await verifications_.Submit({}, reply->generation);
-  if (status) co_return reply;
-  // Always retryable for the caller, because the transaction has been applied.
-  co_return MakeError(ErrorCode::kUnavailable, "cannot verify the catalog against the source: {}",
-                      status.error().message);
+  while (true) {
+    const Generation trusted_generation = verified_generation_;
+    Result<CatalogReply> reply = co_await catalog_.Execute(transaction);
+    if (!reply || reply->generation <= trusted_generation) co_return reply;
+    latest_generation_ = std::max(latest_generation_, reply->generation);
+    if (const Status status = co_await verifications_.Submit({}, reply->generation); !status) {
+      // Always retryable for the caller, because the transaction has been applied.
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "cannot verify the catalog against the source: {}",
+                          status.error().message);
+    }
+    // A read is repeated, because the verification may have completed an acknowledged change.
+    if (!transaction.puts.empty() || !transaction.deletes.empty()) co_return reply;
+  }
 }
 
 Task<Status> VerifiedCatalog::CompareWithSource(std::string dataset) {
