@@ -62,6 +62,18 @@ TEST_P(FailoverTest, HedgesABulkReadOnceTheOtherChunksHaveArrived) {
   EXPECT_LT(MeasureDuration(ReadAllChunks(reader, 32)), 200ms);
 }
 
+TEST_P(FailoverTest, HedgesPastSilentNodesDoNotExhaustTheBudget) {
+  StartCluster(64 * kMiB, {.host_count = 24, .source_limits = {}});
+  ClusterMachine& reader = GetReader();
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  for (const ChunkPtr& chunk : chunks_) ExpectSuccess(cluster_->Read(reader, chunk, 0, 1));
+  for (ClusterMachine& host : cluster_->hosts()) host.node->process.SetPaused(&host != &reader);
+  for (const ChunkPtr& chunk : chunks_) {
+    EXPECT_LT(MeasureDuration(cluster_->Read(reader, chunk)), 100ms);
+    RunTask(cluster_->clock().Sleep(200ms));
+  }
+}
+
 TEST_P(FailoverTest, FailsOverWithoutHedging) {
   StartCluster(kMiB, {.engine = {.hedging = HedgingMode::kNone}});
   GetOwner().node->process.SetPaused(true);

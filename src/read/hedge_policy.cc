@@ -18,7 +18,7 @@ constexpr Duration kSampleLifetime = 2500ms;
 constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 // Bypassing the host's node opens connections from every local process, so it starts later.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
-constexpr Duration kMinFailoverDelay = 300ms;
+constexpr Duration kPollInterval = 20ms;
 constexpr Duration kMaxFailoverDelay = 500ms;
 constexpr Duration kAlternateHopTime = 150ms;
 // A request may wait behind others on its connection for this many times the time that the host's
@@ -26,6 +26,10 @@ constexpr Duration kAlternateHopTime = 150ms;
 constexpr int kMaxQueueTimeFactor = 8;
 // Small transfers leave room for one kMaxProgressGap within the timeout of a bulk transfer.
 constexpr int kSmallTimeoutPercent = 72;
+
+const std::string& GetNodeId(const Hop& hop) {
+  return hop.node_name.empty() ? hop.address : hop.node_name;
+}
 
 Duration GetSlowLinkTime(uint64_t byte_count) {
   return FromSeconds(static_cast<double>(byte_count) / kSlowLinkRate);
@@ -46,7 +50,7 @@ TimePoint StallDeadlines::GetNextCheckTime(TimePoint now) const {
   const TimePoint failover_time = std::min(failover, source);
   if (now >= hedge) return failover_time;
   // Aligned times let all fetches of an engine share one wake-up.
-  const TimePoint poll_time = now - now.time_since_epoch() % kMinHedgeDelay + kMinHedgeDelay;
+  const TimePoint poll_time = now - now.time_since_epoch() % kPollInterval + kPollInterval;
   return std::min({failover_time, hedge, std::max(earliest_hedge, poll_time)});
 }
 
@@ -59,34 +63,51 @@ void HedgePolicy::RecordLatency(LatencyClass latency_class, Duration latency, Ti
 
 void HedgePolicy::RecordStall(LatencyClass latency_class, const Hop& hop, Duration stall,
                               TimePoint now) {
-  const std::string& node = hop.node_name.empty() ? hop.address : hop.node_name;
+  RemoveStall(latency_class, hop);
+  AddSample(latency_class, {.time = now, .latency = stall, .stalled_node = GetNodeId(hop)});
+}
+
+void HedgePolicy::RecordFailure(LatencyClass latency_class, const Hop& hop, uint64_t hedged_bytes) {
+  RefundBudget(hedged_bytes);
+  RemoveStall(latency_class, hop);
+  UpdateQuantile(windows_[std::to_underlying(latency_class)]);
+}
+
+void HedgePolicy::RemoveStall(LatencyClass latency_class, const Hop& hop) {
   std::erase_if(windows_[std::to_underlying(latency_class)].samples,
-                [&](const Sample& sample) { return sample.stalled_node == node; });
-  AddSample(latency_class, {.time = now, .latency = stall, .stalled_node = node});
+                [&](const Sample& sample) { return sample.stalled_node == GetNodeId(hop); });
 }
 
 void HedgePolicy::AddSample(LatencyClass latency_class, Sample sample) {
   const TimePoint now = sample.time;
-  auto& [samples, new_sample_count, quantile] = windows_[std::to_underlying(latency_class)];
+  LatencyWindow& window = windows_[std::to_underlying(latency_class)];
+  std::deque<Sample>& samples = window.samples;
   const bool follows_idle_period = !samples.empty() && now - samples.back().time > 100ms;
   samples.push_back(std::move(sample));
   while (samples.size() > kMaxSampleCount ||
          (samples.size() > kMinSampleCount && now - samples.front().time > kSampleLifetime)) {
     samples.pop_front();
   }
-  if (++new_sample_count <= samples.size() / kMinSampleCount && !follows_idle_period) return;
+  if (++window.new_sample_count > samples.size() / kMinSampleCount || follows_idle_period) {
+    UpdateQuantile(window);
+  }
+}
 
-  new_sample_count = 0;
+void HedgePolicy::UpdateQuantile(LatencyWindow& window) const {
+  if (window.samples.empty()) return;
+  window.new_sample_count = 0;
   auto latencies =
-      samples | std::views::transform(&Sample::latency) | std::ranges::to<std::vector>();
+      window.samples | std::views::transform(&Sample::latency) | std::ranges::to<std::vector>();
   const size_t index = latencies.size() * (mode_ == HedgingMode::kPercentile ? 95 : 90) / 100;
   std::ranges::nth_element(latencies, latencies.begin() + static_cast<ptrdiff_t>(index));
-  quantile = latencies[index];
+  window.quantile = latencies[index];
 }
 
 StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   const Duration quantile = windows_[std::to_underlying(fetch.latest_class)].quantile;
-  const Duration normal_stall = std::max(3 * quantile, GetSlowLinkTime(fetch.download_backlog));
+  // Peers have the most samples, so their delay needs the least margin.
+  const Duration normal_latency = (fetch.latest_class == LatencyClass::kPeer ? 2 : 3) * quantile;
+  const Duration normal_stall = std::max(normal_latency, GetSlowLinkTime(fetch.download_backlog));
   StallDeadlines deadlines{.hedge = kNoDeadline, .earliest_hedge = kNoDeadline};
   deadlines.source = GetSourceTime(fetch);
 
@@ -109,7 +130,7 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
         kMaxQueueTimeFactor * GetSlowLinkTime(fetch.max_download_backlog), kMinQueueTimeout);
     deadlines.hedge = std::min(fetch.stall_start_time + std::max(normal_stall, min_delay),
                                fetch.queue_start_time + max_queue_time);
-    deadlines.earliest_hedge = fetch.stall_start_time + std::max(3 * quantile, min_delay);
+    deadlines.earliest_hedge = fetch.stall_start_time + std::max(normal_latency, min_delay);
   }
   return deadlines;
 }

@@ -10,7 +10,8 @@
 
 namespace tidepool {
 
-inline constexpr Duration kMinHedgeDelay = 20ms;
+inline constexpr Duration kMinHedgeDelay = 10ms;
+inline constexpr Duration kMinFailoverDelay = 300ms;
 // A longer time without progress is an interruption.
 inline constexpr Duration kMaxProgressGap = 250ms;
 // A request on an active connection is never hedged before its blocks have been queued this long.
@@ -57,6 +58,9 @@ class HedgePolicy {
   // Records how long a request that lost to a hedge had waited. Without such samples the latencies
   // would hide a common long tail. A node counts once, so a paused one cannot delay its own hedges.
   void RecordStall(LatencyClass latency_class, const Hop& hop, Duration stall, TimePoint now);
+  // Records that a stalled node stayed silent until a failover was due. The hedge then added no
+  // load, and the stall was no latency, so both are removed from the accounts.
+  void RecordFailure(LatencyClass latency_class, const Hop& hop, uint64_t hedged_bytes);
 
   [[nodiscard]] StallDeadlines GetDeadlines(const FetchProgress& fetch) const;
 
@@ -78,6 +82,8 @@ class HedgePolicy {
   };
 
   void AddSample(LatencyClass latency_class, Sample sample);
+  void UpdateQuantile(LatencyWindow& window) const;
+  void RemoveStall(LatencyClass latency_class, const Hop& hop);
 
   HedgingMode mode_;
   double budget_fraction_;

@@ -19,9 +19,9 @@ TEST(HedgePolicyTest, DelayFollowsRecentLatenciesOfTheTier) {
   HedgePolicy policy(HedgingMode::kProgress, 0.05);
   const Duration regional_delay = GetHedgeDelay(policy, LatencyClass::kRegional);
   RecordLatencies(policy, 60ms, 0s);
-  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), 180ms);
+  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), 120ms);
   RecordLatencies(policy, 1ms, 10s);
-  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), 20ms);
+  EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kPeer), 10ms);
   EXPECT_EQ(GetHedgeDelay(policy, LatencyClass::kRegional), regional_delay);
 }
 

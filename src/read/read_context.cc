@@ -34,4 +34,19 @@ void ReadContext::SendHint(const Address& address, Method method, Buffer header)
   });
 }
 
+void ReadContext::RecordLostAttempt(LatencyClass latency_class, const Hop& hop, Duration stall,
+                                    uint64_t hedged_bytes) {
+  const TimePoint now = clock.Now();
+  hedge_policy.RecordStall(latency_class, hop, std::max(stall, kMinHedgeDelay), now);
+  if (stall < kMinHedgeDelay) return;
+  peer_health.Suspect(hop.address);
+  silence_checks.Spawn([=, this]() -> Task<> {
+    co_await clock.Sleep(kMinFailoverDelay);
+    if (peer_health.IsSuspected(hop.address) &&
+        rpc.GetProgress(hop.address).last_receive_time <= now - stall) {
+      hedge_policy.RecordFailure(latency_class, hop, hedged_bytes);
+    }
+  });
+}
+
 }  // namespace tidepool

@@ -20,6 +20,11 @@ struct ReadContext : ReadEngineDependencies {
   // Sends a request whose loss is harmless, without waiting for it.
   void SendHint(const Address& address, Method method, Buffer header);
 
+  // Records that a request to `hop` lost to another attempt after `stall`, and skips that node.
+  // `hedged_bytes` return to the budget if the node stays silent.
+  void RecordLostAttempt(LatencyClass latency_class, const Hop& hop, Duration stall,
+                         uint64_t hedged_bytes);
+
   Clock& clock;
   Random& random;
   const ReadEngineConfig config;
@@ -38,6 +43,7 @@ struct ReadContext : ReadEngineDependencies {
   FairQueue source_window;  // In bytes.
   TransferTable transfers;
   TaskGroup pending_hints;
+  TaskGroup silence_checks;
 };
 
 }  // namespace tidepool

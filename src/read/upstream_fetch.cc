@@ -147,18 +147,18 @@ void UpstreamFetch::StartSourceAttempt() {
 void UpstreamFetch::Finish(Status status) {
   tasks_.CancelAll();
   source_attempt_.CancelAll();
+  if (context_.clock.Now() < refund_deadline_) {
+    context_.hedge_policy.RefundBudget(std::exchange(hedged_bytes_, 0));
+  }
   for (Attempt& attempt : attempts_) {
     if (attempt.request && attempt.is_stalled) {
       attempt.request->SampleConnection();
-      const TimePoint now = context_.clock.Now();
-      const Duration stall = now - attempt.request->GetStallStartTime();
-      context_.hedge_policy.RecordStall(attempt.latency_class, attempt.hop,
-                                        std::max(stall, kMinHedgeDelay), now);
-      if (stall >= kMinHedgeDelay) context_.peer_health.Suspect(attempt.hop.address);
+      const Duration stall = context_.clock.Now() - attempt.request->GetStallStartTime();
+      context_.RecordLostAttempt(attempt.latency_class, attempt.hop, stall,
+                                 std::exchange(hedged_bytes_, 0));
     }
     attempt.request.reset();
   }
-  if (context_.clock.Now() < refund_deadline_) context_.hedge_policy.RefundBudget(hedged_bytes_);
   is_finished_ = true;
   status_ = std::move(status);
   transfer_->changed().NotifyAll();
