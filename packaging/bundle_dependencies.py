@@ -16,6 +16,7 @@ from pathlib import Path
 
 # glibc belongs to the target system, and a process must have only one unwinder (libgcc_s).
 SYSTEM_LIBRARY_PATTERN = re.compile(r"(ld-linux.*|lib(c|dl|gcc_s|m|pthread|resolv|rt|util))\.so.*")
+ETCD_PROGRAMS = ("etcd", "etcdctl")  # They depend only on glibc.
 # Packages that contribute headers or static code, and so own no bundled file.
 COMPILED_IN_PACKAGES = {
     "cli11",
@@ -109,10 +110,11 @@ def main() -> None:
     library_directory.mkdir(exist_ok=True)
     bundled_files = {Path(etcd).resolve()}
     for binary in list(filter(is_elf_file, prefix.rglob("*"))):
-        if binary.name != "etcd":  # It depends only on glibc.
+        if binary.name not in ETCD_PROGRAMS:
             bundled_files.update(path.resolve() for path in resolve_libraries(binary).values())
             relink_binary(binary, find_needed_libraries(binary), library_directory)
-    shutil.copy(etcd, prefix / "bin")
+    for name in ETCD_PROGRAMS:
+        shutil.copy(Path(etcd).with_name(name), prefix / "bin")
     copy_licenses(bundled_files, Path(etcd).resolve().parents[1], prefix / "share/licenses")
 
 

@@ -27,9 +27,8 @@ def run_command(*command, **options):
 
 def build_package(kind, output_directory):
     directories = ["--build-directory", BUILD_DIRECTORY, "--output-directory", output_directory]
-    return run_command(sys.executable, PACKAGE_SCRIPT, *directories, "--only", kind).splitlines()[
-        -1
-    ]
+    output = run_command(sys.executable, PACKAGE_SCRIPT, *directories, "--only", kind)
+    return output.splitlines()[-1]
 
 
 def run_user_script(prefix, script):
@@ -116,6 +115,7 @@ def test_tarball(prefix):
         prefix / "bin/tidepool", prefix / "lib/libtidepool.so"
     )
     assert (prefix / "share/licenses/openssl/SPDX").read_text() == "Apache-2.0\n"
+    run_command(prefix / "bin/etcdctl", "version")
     check_command_line_example(prefix)
     check_cpp_example(prefix)
 
