@@ -82,7 +82,10 @@ class ActivityMerger {
       peer.reporters.insert(reporter);
       peer.longest_duration = std::max(peer.longest_duration, duration);
       peer.age = std::min(peer.age, age);
-    } else if (duration > cluster_.longest_source_wait) {
+      return;
+    }
+    if (duration >= kNotableQueueAge) cluster_.source_waiters.insert(reporter);
+    if (duration > cluster_.longest_source_wait) {
       cluster_.longest_source_wait = duration;
       cluster_.longest_source_wait_age = age;
     }
@@ -139,14 +142,15 @@ ClusterActivity SummarizeActivity(const ClusterStatus& status) {
 std::vector<std::string> DiagnoseDelays(const ClusterActivity& activity) {
   std::vector<std::string> findings;
   if (activity.source_queue_age >= kNotableQueueAge) {
-    findings.push_back(
-        std::format("The source tier is saturated or unreachable: {} queued, the oldest for {}.",
-                    FormatCount(activity.source_queue_length, "read"),
-                    FormatDuration(activity.source_queue_age)));
+    findings.push_back(std::format(
+        "The source tier is saturated, or slow to reach from {}. {} queued, the oldest for {}.",
+        FormatNodes(activity.source_waiters), FormatCount(activity.source_queue_length, "read"),
+        FormatDuration(activity.source_queue_age)));
   } else if (activity.longest_source_wait >= kNotableQueueAge) {
-    findings.push_back(std::format("The source tier delayed a read for at least {}, {} ago.",
+    findings.push_back(std::format("The source tier delayed a read for at least {}, {} ago, on {}.",
                                    FormatDuration(activity.longest_source_wait),
-                                   FormatDuration(activity.longest_source_wait_age)));
+                                   FormatDuration(activity.longest_source_wait_age),
+                                   FormatNodes(activity.source_waiters)));
   }
   for (const StalledPeer& peer : activity.stalled_peers | std::views::take(kMaxNamedNodeCount)) {
     findings.push_back(DescribeStall(peer));

@@ -49,7 +49,8 @@ struct ClusterActivity {
   LatencyHistogram latency;
   uint64_t source_queue_length = 0;
   Duration source_queue_age{};
-  Duration longest_source_wait{};  // In the last minute.
+  std::set<std::string> source_waiters;  // Where a source read was slow in the last minute.
+  Duration longest_source_wait{};        // In the last minute.
   Duration longest_source_wait_age{};
   std::vector<HostActivity> hosts;         // Slowest first.
   std::vector<StalledPeer> stalled_peers;  // Most reported first.

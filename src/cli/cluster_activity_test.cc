@@ -37,7 +37,8 @@ TEST(ClusterActivityTest, NamesEachCauseOfDelay) {
   EXPECT_THAT(
       DiagnoseDelays(activity),
       testing::ElementsAre(
-          "The source tier is saturated or unreachable: 1 read queued, the oldest for 2.00 s.",
+          "The source tier is saturated, or slow to reach from 1 node: host-0. 1 read queued, the "
+          "oldest for 2.00 s.",
           "Peer host-9 stalled the reads of 2 nodes for up to 300 ms, 2.00 s ago.",
           "No heartbeat from 1 node: host-9.",
           "The slowest read took 350 ms on host-1, from the regional tier through regional, 3.00 s "
@@ -52,7 +53,8 @@ TEST(ClusterActivityTest, RemembersTheWaitOfACancelledSourceRead) {
   EXPECT_THAT(
       DiagnoseDelays(
           SummarizeActivity({.nodes = {MakeNode("host-0", recorder.Serialize(kStart + 9s))}})),
-      testing::ElementsAre("The source tier delayed a read for at least 3.00 s, 7.00 s ago."));
+      testing::ElementsAre(
+          "The source tier delayed a read for at least 3.00 s, 7.00 s ago, on 1 node: host-0."));
 }
 
 TEST(ClusterActivityTest, MergesClientsIntoTheirHostAndExpiresTheirRates) {

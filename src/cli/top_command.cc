@@ -25,15 +25,16 @@ struct TopArguments {
 };
 
 OutputJson DescribeActivity(const ClusterActivity& activity, size_t row_limit) {
-  OutputJson json = {
-      {"findings", DiagnoseDelays(activity)},
-      {"bytes_per_second", activity.bytes_per_second},
-      {"source_queue",
-       {{"length", activity.source_queue_length}, {"age_s", ToSeconds(activity.source_queue_age)}}},
-      {"bypassed_nodes", activity.bypassed_nodes},
-      {"silent_nodes", activity.silent_nodes},
-      {"stalled_peers", OutputJson::array()},
-      {"slowest_hosts", OutputJson::array()}};
+  OutputJson json = {{"findings", DiagnoseDelays(activity)},
+                     {"bytes_per_second", activity.bytes_per_second},
+                     {"source_queue",
+                      {{"length", activity.source_queue_length},
+                       {"age_s", ToSeconds(activity.source_queue_age)},
+                       {"slow_nodes", activity.source_waiters}}},
+                     {"bypassed_nodes", activity.bypassed_nodes},
+                     {"silent_nodes", activity.silent_nodes},
+                     {"stalled_peers", OutputJson::array()},
+                     {"slowest_hosts", OutputJson::array()}};
   for (const auto& [name, quantile] : kQuantiles)
     json["latency_s"][name] = ToSeconds(activity.EstimateLatency(quantile));
   for (const auto& [tier, totals] : std::views::zip(kTiers, activity.tiers)) {
