@@ -122,6 +122,8 @@ class Version {
 
   [[nodiscard]] Result<ObjectInfo> Stat(std::string_view key,
                                         const ReadOptions& options = {}) const;
+  // Like Stat, but never blocks. Returns nullopt unless the key is in a cached manifest page.
+  [[nodiscard]] std::optional<ObjectInfo> TryStat(std::string_view key) const;
   [[nodiscard]] Result<ListPage> List(const ListOptions& options = {}) const;
 
   // Fills `buffer` with verified bytes from `offset` and returns their count, which is smaller

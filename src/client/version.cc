@@ -61,6 +61,11 @@ class Version::Impl {
     });
   }
 
+  // Returns null if the version is closed, or this process has yet to pin it.
+  [[nodiscard]] const PinnedReader* FindReader() const {
+    return is_closed_.load(std::memory_order_relaxed) ? nullptr : pinned_.Find();
+  }
+
   // Runs the task of `make_task(reader)` on the I/O thread.
   auto Run(auto make_task) {
     return GetReader().and_then([&](PinnedReader* pinned) {
@@ -124,6 +129,11 @@ Result<ObjectInfo> Version::Stat(std::string_view key, const ReadOptions& option
     if (std::optional<ObjectInfo> info = pinned->reader->StatCached(key)) return *std::move(info);
     return pinned->thread.Run([&] { return pinned->reader->Stat(std::string(key), options); });
   });
+}
+
+std::optional<ObjectInfo> Version::TryStat(std::string_view key) const {
+  const PinnedReader* pinned = impl_->FindReader();
+  return pinned == nullptr ? std::nullopt : pinned->reader->StatCached(key);
 }
 
 Result<ListPage> Version::List(const ListOptions& options) const {

@@ -20,6 +20,13 @@ S3Result<ResolvedObject> StatObject(const S3Result<Version>& version, std::strin
   });
 }
 
+// Splits "VERSION/KEY". Without a slash, the key is empty.
+std::pair<std::string_view, std::string> SplitVersionedKey(std::string_view text) {
+  const size_t slash_index = text.find('/');
+  if (slash_index == std::string_view::npos) return {text, ""};
+  return {text.substr(0, slash_index), std::string(text.substr(slash_index + 1))};
+}
+
 }  // namespace
 
 S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
@@ -55,10 +62,8 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
 
 S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_key,
                                                    const HttpHeaders& headers) const {
-  const size_t slash_index = versioned_key.find('/');
-  const std::string_view segment = versioned_key.substr(0, slash_index);
-  const std::string key(versioned_key.substr(slash_index + 1));
-  if (slash_index == std::string_view::npos || !ValidateKey(key)) {
+  const auto [segment, key] = SplitVersionedKey(versioned_key);
+  if (!ValidateKey(key)) {
     return MakeS3Error(404, "NoSuchKey", "key {:?} does not have the form VERSION/KEY",
                        versioned_key);
   }
@@ -73,6 +78,16 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
   }();
   if (object) RecordLatestUse(object->version, key, key);
   return object;
+}
+
+std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view versioned_key) const {
+  const auto [segment, key] = SplitVersionedKey(versioned_key);
+  const auto number = ParseVersionNumber(segment);
+  const auto version =
+      number ? state_.versions.FindVersion(dataset_, *number, *leases_) : std::nullopt;
+  auto object = version ? version->TryStat(key) : std::nullopt;
+  if (!object) return std::nullopt;
+  return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
 }
 
 void BucketView::RecordLatestUse(const Version& version, const std::string& first_key,

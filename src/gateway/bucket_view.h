@@ -40,6 +40,11 @@ class BucketView {
   [[nodiscard]] S3Result<ResolvedObject> ResolveObject(std::string_view versioned_key,
                                                        const HttpHeaders& headers) const;
 
+  // Like ResolveObject, but never blocks. It succeeds for a version number whose manifest is
+  // cached.
+  [[nodiscard]] std::optional<ResolvedObject> TryResolveObject(
+      std::string_view versioned_key) const;
+
   // Records that the client has learned the sizes of these keys through "latest", and so may start
   // to download them.
   void RecordLatestUse(const Version& version, const std::string& first_key,

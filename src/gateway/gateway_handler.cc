@@ -87,12 +87,16 @@ class GatewayHandler {
     co_return co_await ListObjects(exchange, bucket, request);
   }
 
+  Task<S3Result<ResolvedObject>> ResolveObject(const BucketView& bucket, const std::string& key,
+                                               const HttpHeaders& headers) {
+    if (auto object = bucket.TryResolveObject(key)) co_return *std::move(object);
+    co_return co_await loop_.RunBlocking(
+        [bucket, key, headers] { return bucket.ResolveObject(key, headers); });
+  }
+
   Task<S3Status> GetObject(HttpExchange& exchange, const BucketView& bucket,
                            const std::string& key) {
-    const auto object =
-        co_await loop_.RunBlocking([bucket, key, headers = exchange.request().headers] {
-          return bucket.ResolveObject(key, headers);
-        });
+    const auto object = co_await ResolveObject(bucket, key, exchange.request().headers);
     if (!object) co_return std::unexpected(object.error());
     const auto range = StartObjectResponse(
         exchange, object->info,

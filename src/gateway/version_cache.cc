@@ -2,15 +2,18 @@
 
 namespace tidepool {
 
+std::optional<Version> VersionCache::FindVersion(const std::string& dataset, uint64_t number,
+                                                 IdleTimer::Leases& leases) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find({dataset, number});
+  if (entry == entries_.end()) return std::nullopt;
+  entry->second.idle_timer.AddLease(leases);
+  return entry->second.version;
+}
+
 Result<Version> VersionCache::OpenVersion(const std::string& dataset, uint64_t number,
                                           IdleTimer::Leases& leases) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (const auto entry = entries_.find({dataset, number}); entry != entries_.end()) {
-      entry->second.idle_timer.AddLease(leases);
-      return entry->second.version;
-    }
-  }
+  if (auto version = FindVersion(dataset, number, leases)) return *std::move(version);
   auto version = client_.Open(dataset, {.version = number});
   const std::scoped_lock lock(mutex_);
   if (version) {

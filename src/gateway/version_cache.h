@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -13,12 +14,15 @@
 
 namespace tidepool {
 
-// Keeps recently used versions open, and so pinned, between requests. Thread-safe; calls may block.
+// Keeps recently used versions open, and so pinned, between requests. Thread-safe.
 class VersionCache {
  public:
   explicit VersionCache(Client client) : client_(std::move(client)) {}
 
-  // `number` must not be kLatestVersion.
+  // Returns the version if it is open.
+  std::optional<Version> FindVersion(const std::string& dataset, uint64_t number,
+                                     IdleTimer::Leases& leases);
+  // Blocks. `number` must not be kLatestVersion.
   Result<Version> OpenVersion(const std::string& dataset, uint64_t number,
                               IdleTimer::Leases& leases);
   // Does not block, unlike the destruction of the result, which releases the pins.
