@@ -12,6 +12,8 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kMinSharedChunkCount = 4;
+// Hosts issue their first reads in different orders, so a batch keeps the union of their samples.
+constexpr size_t kMaxSampleSize = 4 * kCensusSampleSize;
 // An owner serves fewer hosts without a redirect.
 constexpr size_t kMinCohortSize = 3;
 constexpr Duration kGroupBatchTime = 20ms;
@@ -86,10 +88,10 @@ Task<Result<Message>> HerdCensus::HandleRequest(ServerCall& call) {
   auto request = Deserialize<wire::CensusRequestT>(call.request().header.span());
   if (!request) co_return std::unexpected(request.error());
   const size_t host_count = context_.router.host_count();
-  if (request->host_count != host_count || request->sample.size() != kCensusSampleSize) {
+  if (request->host_count != host_count || request->sample.size() > kMaxSampleSize) {
     co_return MakeError(ErrorCode::kConflict,
-                        "census request has {} hosts and {} chunks, expected {} and {}",
-                        request->host_count, request->sample.size(), host_count, kCensusSampleSize);
+                        "census request has {} hosts and {} chunks, expected {} and at most {}",
+                        request->host_count, request->sample.size(), host_count, kMaxSampleSize);
   }
   Report report{.sample = std::move(request->sample),
                 .hosts = DecodeHosts(request->hosts, host_count)};
@@ -105,10 +107,11 @@ Task<HerdCensus::HostSet> HerdCensus::MergeReport(Report report) {
     batch->report.hosts |= report.hosts;
     batch->grown.NotifyAll();
   } else {
-    batch = std::make_shared<Batch>(std::move(report));
-    for (const uint32_t chunk : batch->report.sample) open_batches_.try_emplace(chunk, batch);
+    batch = std::make_shared<Batch>(
+        Report{.shard_key = report.shard_key, .hosts = std::move(report.hosts)});
     tasks_.Spawn(RunBatch(batch));
   }
+  ExtendSample(batch, report.sample);
   batch->last_report_time = context_.clock.Now();
   co_await batch->finished.Wait();
   co_return batch->report.hosts;
@@ -126,6 +129,15 @@ HerdCensus::BatchPtr HerdCensus::FindBatch(const Report& report) const {
   return nullptr;
 }
 
+void HerdCensus::ExtendSample(const BatchPtr& batch, const std::vector<uint32_t>& sample) {
+  std::vector<uint32_t>& batch_sample = batch->report.sample;
+  for (const uint32_t chunk : sample) {
+    if (batch_sample.size() < kMaxSampleSize && open_batches_.try_emplace(chunk, batch).second) {
+      batch_sample.push_back(chunk);
+    }
+  }
+}
+
 Task<> HerdCensus::RunBatch(BatchPtr batch) {
   Report& report = batch->report;
   const std::optional<Hop> coordinator = context_.router.FindCoordinatorHop(report.shard_key);
@@ -134,10 +146,7 @@ Task<> HerdCensus::RunBatch(BatchPtr batch) {
   } else {
     co_await WaitForReports(*batch);
   }
-  for (const uint32_t chunk : report.sample) {
-    const auto entry = open_batches_.find(chunk);
-    if (entry != open_batches_.end() && entry->second == batch) open_batches_.erase(entry);
-  }
+  for (const uint32_t chunk : report.sample) open_batches_.erase(chunk);
   if (coordinator) {
     report.hosts = co_await SendReport(coordinator->address, report, kCoordinatorTimeout);
   }

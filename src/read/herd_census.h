@@ -57,6 +57,8 @@ class HerdCensus {
   Task<HostSet> SendReport(Address address, Report report, Duration timeout);
   Task<HostSet> MergeReport(Report report);
   [[nodiscard]] BatchPtr FindBatch(const Report& report) const;
+  // Makes later reports that share chunks with `sample` join `batch`.
+  void ExtendSample(const BatchPtr& batch, const std::vector<uint32_t>& sample);
   Task<> RunBatch(BatchPtr batch);
   Task<> WaitForReports(Batch& batch);
 

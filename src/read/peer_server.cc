@@ -76,6 +76,9 @@ std::optional<wire::FetchReplyT> PeerServer::AdmitRequest(const FetchRequest& re
     return std::nullopt;
   }
   if (request.fields.mode == wire::FetchMode::Locate) {
+    if (context_.herd_tracker.IsClusterHerd(*request.chunk, context_.clock.Now())) {
+      return MakeReply(wire::ReplyKind::Herd);
+    }
     return directory_.RouteRequest(request, context_.router.host_count(), context_.clock.Now())
         .value_or(MakeReply(wire::ReplyKind::Declined));
   }

@@ -39,12 +39,12 @@ Placement::RoleGroup Placement::BuildGroup(NodeRole role) const {
 
 // The lowest score -ln(1 - u) / weight wins, where u is the member's hash as a fraction. A score is
 // at least u / max_weight, so all but a few members cost one multiplication and one comparison.
-const Member* Placement::FindOwner(const ChunkKey& key, NodeRole role,
-                                   const Member* excluded) const {
+RankedMembers Placement::RankMembers(const ChunkKey& key, NodeRole role) const {
   const RoleGroup& group = role == NodeRole::kHost ? hosts_ : regional_nodes_;
   const uint64_t multiplier = MixBits(key.high + MixBits(key.low)) | 1;
-  const Member* owner = nullptr;
-  double best_score = std::numeric_limits<double>::infinity();
+  RankedMembers ranked;
+  double owner_score = std::numeric_limits<double>::infinity();
+  double alternate_score = owner_score;
   uint64_t max_hash = UINT64_MAX;
   for (const uint64_t& seed : group.seeds) {
     const uint64_t hash = seed * multiplier;
@@ -53,13 +53,17 @@ const Member* Placement::FindOwner(const ChunkKey& key, NodeRole role,
     const Member* member = group.members[&seed - group.seeds.data()];
     const double score =
         -std::log1p(-static_cast<double>(hash >> 11) * 0x1p-53) / GetWeight(*member);
-    if (score >= best_score || member == excluded) continue;
-    owner = member;
-    best_score = score;
-    const double max_fraction = score * group.max_weight;
+    if (score >= alternate_score) continue;
+    ranked.alternate = member;
+    alternate_score = score;
+    if (alternate_score < owner_score) {
+      std::swap(ranked.owner, ranked.alternate);
+      std::swap(owner_score, alternate_score);
+    }
+    const double max_fraction = alternate_score * group.max_weight;
     if (max_fraction < 1) max_hash = static_cast<uint64_t>(max_fraction * kHashRange);
   }
-  return owner;
+  return ranked;
 }
 
 const Member* Placement::FindMember(std::string_view name) const {

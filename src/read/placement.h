@@ -12,16 +12,23 @@
 
 namespace tidepool {
 
+// The two best-ranked members for a chunk. Each is null if there are too few members.
+struct RankedMembers {
+  const Member* owner = nullptr;
+  const Member* alternate = nullptr;
+};
+
 // Maps chunks to members by weighted rendezvous hashing. Immutable, so threads may share it.
 // Returned members live as long as the Placement.
 class Placement {
  public:
   explicit Placement(MemberListPtr members = std::make_shared<MemberList>());
 
-  // Returns the best-ranked member with `role` other than `excluded`, or null if there is none.
-  // Unavailable members keep their rank.
-  [[nodiscard]] const Member* FindOwner(const ChunkKey& key, NodeRole role,
-                                        const Member* excluded = nullptr) const;
+  // Ranks the members with `role`. Unavailable members keep their rank.
+  [[nodiscard]] RankedMembers RankMembers(const ChunkKey& key, NodeRole role) const;
+  [[nodiscard]] const Member* FindOwner(const ChunkKey& key, NodeRole role) const {
+    return RankMembers(key, role).owner;
+  }
   [[nodiscard]] const Member* FindMember(std::string_view name) const;
 
   // The hosts ordered by rack and name, which is their order in relay trees.

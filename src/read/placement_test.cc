@@ -41,7 +41,8 @@ TEST(PlacementTest, RemovedHostsKeysMoveToTheirAlternates) {
   const Placement after(std::make_shared<MemberList>(list));
   size_t moved_count = 0;
   for (uint64_t key = 0; key < kKeyCount; ++key) {
-    ASSERT_EQ(GetOwnerName(after, key), before.FindOwner({0, key}, NodeRole::kHost, removed)->name);
+    const auto [owner, alternate] = before.RankMembers({0, key}, NodeRole::kHost);
+    ASSERT_EQ(GetOwnerName(after, key), (owner == removed ? alternate : owner)->name);
     if (GetOwnerName(after, key) != GetOwnerName(before, key)) ++moved_count;
   }
   EXPECT_NEAR(moved_count, 0.01 * kKeyCount, 0.002 * kKeyCount);

@@ -169,7 +169,7 @@ Task<Status> ReadEngine::Fill(ChunkPtr chunk, Buffer bytes) {
 
 std::vector<RouteHop> ReadEngine::GetRoute(const Chunk& chunk) const {
   std::vector<RouteHop> route;
-  for (Hop& hop : components_->context.router.PlanRoute(chunk, kReaderLevel)) {
+  for (Hop& hop : components_->context.router.PlanRoute(chunk)) {
     route.push_back({GetHopTier(hop.kind), std::move(hop.node_name), std::move(hop.address)});
   }
   return route;

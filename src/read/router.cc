@@ -66,14 +66,19 @@ void Router::LocateHost() {
   rack_id_ = static_cast<uint32_t>(ComputeHash64(AsBytes(placement_->hosts()[*host_index_]->rack)));
 }
 
-std::vector<Hop> Router::PlanRoute(const Chunk& chunk, int max_level, const RelayPlan& plan) const {
+std::vector<Hop> Router::PlanPeerHops(const Chunk& chunk, int max_level,
+                                      const RelayPlan& plan) const {
   std::vector<Hop> route;
-  if (auto hop = FindHostNodeHop(chunk.key)) route.push_back(std::move(*hop));
-  if (node_role_ != NodeRole::kRegional) {
-    const Duration node_timeout = AppendCacheHops(route, chunk, max_level, plan);
-    for (Hop& hop : route) hop.progress_timeout = node_role_ ? node_timeout : kClientTimeout;
-  }
+  if (node_role_ == NodeRole::kRegional) return route;
+  const Duration node_timeout = AppendCacheHops(route, chunk, max_level, plan);
   std::erase_if(route, [&](const Hop& hop) { return hop.level >= max_level; });
+  for (Hop& hop : route) hop.progress_timeout = node_role_ ? node_timeout : kClientTimeout;
+  return route;
+}
+
+std::vector<Hop> Router::PlanRoute(const Chunk& chunk) const {
+  std::vector<Hop> route = PlanPeerHops(chunk, kReaderLevel, {});
+  if (auto hop = FindHostNodeHop(chunk.key)) route.insert(route.begin(), std::move(*hop));
   route.push_back({.kind = HopKind::kSource});
   return route;
 }
@@ -82,8 +87,8 @@ Duration Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, in
                                  const RelayPlan& plan) const {
   const ChunkKey& key = chunk.key;
   const Member* regional = placement_->FindOwner(key, NodeRole::kRegional);
-  const Member* owner =
-      max_level > kOwnerLevel ? placement_->FindOwner(key, NodeRole::kHost) : nullptr;
+  const auto [owner, alternate] =
+      max_level > kOwnerLevel ? placement_->RankMembers(key, NodeRole::kHost) : RankedMembers{};
   if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
     AppendHop(route, regional, key,
               {.kind = HopKind::kRegional,
@@ -107,7 +112,7 @@ Duration Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, in
       .kind = HopKind::kRegional, .level = kRegionalLevel, .accepts_redirect = accepts_redirect};
   AppendHop(route, regional, key, fallback);
   fallback.kind = HopKind::kAlternate;
-  AppendHop(route, placement_->FindOwner(key, NodeRole::kHost, owner), key, fallback);
+  AppendHop(route, alternate, key, fallback);
   return tree_depth.transform(GetTreeTimeout).value_or(kPeerTimeout);
 }
 
@@ -159,9 +164,8 @@ std::optional<Hop> Router::FindRedirectHop(const ChunkKey& key, HopKind server_k
 }
 
 std::optional<Hop> Router::FindAlternateHop(const ChunkKey& key) const {
-  const Member* owner = placement_->FindOwner(key, NodeRole::kHost);
   return ResolvePeerHop(
-      placement_->FindOwner(key, NodeRole::kHost, owner), key,
+      placement_->RankMembers(key, NodeRole::kHost).alternate, key,
       {.kind = HopKind::kAlternate, .level = kRegionalLevel, .progress_timeout = kOwnerTimeout});
 }
 
@@ -204,7 +208,8 @@ std::optional<Hop> Router::FindHostNodeHop(const ChunkKey& key) const {
   return Hop{.kind = HopKind::kHostNode,
              .level = kHostNodeLevel,
              .node_name = node_name_,
-             .address = SelectShardAddress(host_node_addresses_, key)};
+             .address = SelectShardAddress(host_node_addresses_, key),
+             .progress_timeout = kClientTimeout};
 }
 
 bool Router::IsOwner(const ChunkKey& key) const {

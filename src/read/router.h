@@ -87,9 +87,11 @@ class Router {
   void SetPlacement(PlacementPtr placement);
   void SetHostNode(std::string name, std::vector<Address> addresses);
 
-  // Returns the hops below `max_level` in the order in which to try them. The last is the source.
-  [[nodiscard]] std::vector<Hop> PlanRoute(const Chunk& chunk, int max_level,
-                                           const RelayPlan& plan = {}) const;
+  // Returns the hops to other machines' nodes below `max_level`, in the order in which to try them.
+  [[nodiscard]] std::vector<Hop> PlanPeerHops(const Chunk& chunk, int max_level,
+                                              const RelayPlan& plan) const;
+  // Returns every hop of a read that is not relayed, from the host's node to the source.
+  [[nodiscard]] std::vector<Hop> PlanRoute(const Chunk& chunk) const;
 
   // Each returns nothing if the node does not exist or is unavailable.
   [[nodiscard]] std::optional<Hop> FindOwnerHop(const ChunkKey& key, NodeRole role) const;

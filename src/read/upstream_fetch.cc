@@ -1,7 +1,6 @@
 #include "read/upstream_fetch.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/log.h"
@@ -20,7 +19,6 @@ constexpr Duration kMaxGracePeriod = 50ms;
 constexpr Duration kCacheRetryInterval = 2s;
 constexpr Duration kInterruptionLifetime = 2s;
 constexpr uint64_t kBulkBacklog = 12 << 20;
-constexpr size_t kMaxRedirectHopCount = 2;
 
 // Converts the tier that a server reports to the tier as seen from this host.
 Tier GetObservedTier(HopKind kind, Tier reported) {
@@ -50,13 +48,13 @@ UpstreamFetch::UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockRa
       blocks_(ToBlockMask(blocks)),
       max_level_(max_level),
       urgency_(urgency),
+      route_(context, transfer_->chunk(), CountMaskBytes(blocks_), max_level),
       start_time_(context.clock.Now()) {
   if ((blocks_ & ~transfer_->GetFlashBlocks()) == 0) {
     tasks_.Spawn(ReadFlash());
     return;
   }
   context_.hedge_policy.EarnBudget(CountMaskBytes(blocks_));
-  PlanRoute();
   StartNextAttempt();
   tasks_.Spawn(MonitorProgress());
 }
@@ -105,29 +103,14 @@ BlockMask UpstreamFetch::GetMissingBlocks() const {
   return blocks_ & ~transfer_->GetAvailableBlocks();
 }
 
-void UpstreamFetch::PlanRoute() {
-  const Chunk& chunk = transfer_->chunk();
-  if (!relay_plan_.uses_tree && max_level_ >= kFirstTreeLevel) {
-    relay_plan_ =
-        context_.herd_tracker.PlanFetch(chunk, CountMaskBytes(blocks_), context_.clock.Now());
-    context_.herd_census.SampleChunk(chunk, CountMaskBytes(blocks_), /*is_shared=*/false);
-  }
-  route_ = context_.router.PlanRoute(chunk, max_level_, relay_plan_);
-}
-
 void UpstreamFetch::StartNextAttempt() {
   if (GetMissingBlocks() == 0) {
     Finish({});
-    return;
-  }
-  // The source, which ends every route, is never suspected and never leaves the route.
-  while (context_.peer_health.IsSuspected(route_.front().address)) route_.erase(route_.begin());
-  if (route_.front().kind == HopKind::kSource) {
+  } else if (std::optional<Hop> hop = route_.PopHop()) {
+    StartNodeAttempt(std::move(*hop));
+  } else {
     StartSourceAttempt();
-    return;
   }
-  StartNodeAttempt(std::move(route_.front()));
-  route_.erase(route_.begin());
 }
 
 void UpstreamFetch::StartNodeAttempt(Hop hop) {
@@ -188,29 +171,10 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   const Chunk& chunk = transfer_->chunk();
   wire::FetchRequestT request =
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
-  request.level = static_cast<uint8_t>(hop.level);
-  if (hop.kind == HopKind::kTreeParent) request.mode = wire::FetchMode::Relay;
-  if (hop.kind == HopKind::kDirectory) request.mode = wire::FetchMode::Locate;
-  if (hop.kind == HopKind::kRedirectParent) request.mode = wire::FetchMode::Join;
+  route_.SetRoutingFields(hop, request);
   if (hop.kind == HopKind::kHostNode && context_.read_shared &&
       transfer_->accepts_shared_memory()) {
     request.mode = wire::FetchMode::ReadShared;
-  }
-  request.knows_herd = relay_plan_.uses_tree;
-  request.is_cohort = relay_plan_.cohort != nullptr;
-  request.is_hot = context_.herd_tracker.IsHot(chunk, attempt.start_time);
-  if (hop.accepts_bypass) {
-    request.accepts_bypass = true;
-    request.is_hot |= context_.herd_tracker.IsServingRestore(chunk, attempt.start_time);
-    request.knows_herd = context_.herd_tracker.IsClusterHerd(chunk, attempt.start_time);
-  }
-  if (hop.accepts_redirect) {
-    request.accepts_redirect = true;
-    if (context_.cache != nullptr) request.relay_name = context_.node_name;
-    request.preferred_relay = context_.herd_tracker.latest_relay();
-    request.upload_backlog = context_.upload_backlog;
-    request.rack_id = context_.router.rack_id();
-    request.is_tree_root = hop.is_tree_root;
   }
   auto allocate_payload = [&chunk, buffer = ReceiveBuffer(*transfer_, request.blocks)](
                               ByteView header, size_t) mutable {
@@ -231,7 +195,7 @@ Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
     context_.stats.failover_bytes.Add(CountMaskBytes(GetMissingBlocks()));
     if (IsSourceError(status.error())) {
       // Only the source itself can fail a read.
-      route_.erase(route_.begin(), route_.end() - 1);
+      route_.SkipToSource();
     } else {
       context_.peer_health.Suspect(attempt.hop.address);
     }
@@ -264,7 +228,7 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
       transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
     } else if (fields.kind == wire::ReplyKind::Redirect || fields.kind == wire::ReplyKind::Herd) {
-      if (max_level_ >= kFirstTreeLevel) FollowRedirect(hop, fields);
+      route_.FollowRedirect(hop, fields);
       co_return Status{};
     }
     HandleProgress(fields);
@@ -275,25 +239,6 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     context_.herd_tracker.RenewHerd(transfer_->chunk(), context_.clock.Now());
   }
   co_return Status{};
-}
-
-void UpstreamFetch::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
-  const Chunk& chunk = transfer_->chunk();
-  if (reply.kind == wire::ReplyKind::Herd) {
-    context_.herd_tracker.RecordHerd(chunk, nullptr, context_.clock.Now());
-    if (!std::exchange(relay_plan_, {.uses_tree = true}).uses_tree) PlanRoute();
-    return;
-  }
-  if (!std::exchange(server.accepts_redirect, false)) return;
-  const HopKind server_kind = server.kind;
-  if (server_kind != HopKind::kDirectory) route_.insert(route_.begin(), std::move(server));
-  for (const auto& relay :
-       reply.relays | std::views::take(kMaxRedirectHopCount) | std::views::reverse) {
-    auto hop = context_.router.FindRedirectHop(chunk.key, server_kind, relay->name, relay->depth);
-    if (hop) route_.insert(route_.begin(), std::move(*hop));
-  }
-  context_.herd_tracker.RecordRedirect(chunk, route_.front().node_name, context_.clock.Now());
-  context_.herd_census.SampleChunk(chunk, CountMaskBytes(blocks_), /*is_shared=*/true);
 }
 
 void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
@@ -390,7 +335,7 @@ TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
   if (now < retry_time) return retry_time;
   if (!HasNodeAttempt()) {
     attempts_.clear();
-    PlanRoute();
+    route_.Restart();
     StartNextAttempt();
   }
   // A fetch that depends on no other host holds up all readers of the chunk, and the alternate may

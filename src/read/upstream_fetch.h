@@ -2,9 +2,9 @@
 
 #include <list>
 #include <optional>
-#include <vector>
 
 #include "base/task_group.h"
+#include "read/fetch_route.h"
 #include "read/node_request.h"
 #include "read/read_context.h"
 
@@ -44,7 +44,6 @@ class UpstreamFetch {
   [[nodiscard]] BlockMask GetMissingBlocks() const;
   [[nodiscard]] bool HasNodeAttempt() const;
   [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
-  void PlanRoute();
   void StartNextAttempt();
   void StartNodeAttempt(Hop hop);
   void StartSourceAttempt();
@@ -55,7 +54,6 @@ class UpstreamFetch {
   void SendRequest(Attempt& attempt);
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
-  void FollowRedirect(Hop server, const wire::FetchReplyT& reply);
   void HandleProgress(const wire::FetchReplyT& reply);
 
   void SampleProgress();
@@ -73,8 +71,7 @@ class UpstreamFetch {
   Urgency urgency_;
   Event demanded_;
 
-  std::vector<Hop> route_;  // The hops not yet tried.
-  RelayPlan relay_plan_;
+  FetchRoute route_;
   std::list<Attempt> attempts_;  // On nodes, in the order of their start.
 
   TimePoint start_time_;
