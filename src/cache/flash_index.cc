@@ -84,7 +84,7 @@ void FlashIndex::LoadSlots(ByteView bytes) {
     } else {
       slots_.emplace_back();
       free_slots_.push_back(slot);
-      if (record) dirty_sectors_.insert(slot / kSlotsPerSector);
+      if (record) MarkSectorDirty(slot / kSlotsPerSector);
     }
   }
 }
@@ -108,9 +108,18 @@ std::optional<FlashIndex::SectorWrite> FlashIndex::TakeDirtySectors() {
   return SectorWrite{first_sector * kSectorSize, std::move(bytes)};
 }
 
+void FlashIndex::MarkSectorDirty(uint64_t sector) {
+  dirty_sectors_.insert(sector);
+  sector_dirtied_.NotifyAll();
+}
+
+Task<> FlashIndex::WaitUntilDirty() {
+  while (dirty_sectors_.empty()) co_await sector_dirtied_.Wait();
+}
+
 void FlashIndex::MarkDirty(const SectorWrite& failed_write) {
   for (size_t offset = 0; offset < failed_write.bytes.size(); offset += kSectorSize) {
-    dirty_sectors_.insert((failed_write.offset + offset) / kSectorSize);
+    MarkSectorDirty((failed_write.offset + offset) / kSectorSize);
   }
 }
 
@@ -139,7 +148,7 @@ void FlashIndex::Insert(const FlashRecord& record) {
   free_slots_.pop_back();
   slots_[slot] = record;
   slots_by_key_[record.extent.key].push_back(slot);
-  dirty_sectors_.insert(slot / kSlotsPerSector);
+  MarkSectorDirty(slot / kSlotsPerSector);
 }
 
 void FlashIndex::Erase(const ChunkKey& key, BlockMask blocks) {
@@ -152,7 +161,7 @@ void FlashIndex::Erase(const ChunkKey& key, BlockMask blocks) {
     }
     allocator_.Free(std::exchange(slots_[slot], {}).pages());
     free_slots_.push_back(slot);
-    dirty_sectors_.insert(slot / kSlotsPerSector);
+    MarkSectorDirty(slot / kSlotsPerSector);
   }
   if (found->second.empty()) slots_by_key_.erase(found);
 }

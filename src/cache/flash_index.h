@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "base/sync.h"
 #include "cache/block_mask.h"
 #include "cache/cache_extent.h"
 #include "cache/page_allocator.h"
@@ -46,6 +47,7 @@ class FlashIndex {
   // Returns the next changed sectors, and marks them clean.
   std::optional<SectorWrite> TakeDirtySectors();
   void MarkDirty(const SectorWrite& failed_write);
+  Task<> WaitUntilDirty();
 
   [[nodiscard]] bool HasSpace(uint32_t page_count) const;
   // Reserves pages for a prefix of `extent`. Pass the result to Insert or CancelReservation.
@@ -69,6 +71,7 @@ class FlashIndex {
   [[nodiscard]] uint64_t max_file_size() const { return max_slot_count_ * kSlotSize; }
 
  private:
+  void MarkSectorDirty(uint64_t sector);
   static constexpr size_t kSlotsPerSector = kSectorSize / kSlotSize;
 
   [[nodiscard]] bool OverlapsStoredBlocks(const CacheExtent& extent) const;
@@ -82,6 +85,7 @@ class FlashIndex {
                             std::hash<ChunkKey>>
       slots_by_key_;
   std::set<uint64_t> dirty_sectors_;
+  Signal sector_dirtied_;
 };
 
 }  // namespace tidepool

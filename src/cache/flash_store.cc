@@ -50,7 +50,7 @@ Task<Result<std::unique_ptr<FlashStore>>> FlashStore::Open(Runtime& runtime, Cac
     co_await RemoveUnusedShards(runtime.disk(), config.flash_directory, shard_count);
   }
   co_await store->LoadIndex();
-  store->tasks_.Spawn(store->SaveIndexPeriodically());
+  store->tasks_.Spawn(store->SaveIndexAfterChanges());
   co_return store;
 }
 
@@ -101,8 +101,9 @@ Task<Status> FlashStore::SaveIndex() {
   co_return {};
 }
 
-Task<> FlashStore::SaveIndexPeriodically() {
+Task<> FlashStore::SaveIndexAfterChanges() {
   for (;;) {
+    co_await index_.WaitUntilDirty();
     co_await runtime_.clock().SleepUntil(
         std::max(runtime_.clock().Now() + kIndexSaveInterval, write_resume_time_));
     std::ignore = co_await SaveIndex();

@@ -39,7 +39,7 @@ class FlashStore {
   // Stores `pages`, the aligned whole pages of `extent`. After an error only a prefix is stored.
   Task<Status> Write(CacheExtent extent, Buffer pages);
 
-  // Writes the changed part of the index. The store also does so periodically.
+  // Writes the changed part of the index. The store also does so 500 ms after a change.
   Task<Status> SaveIndex();
 
   [[nodiscard]] bool IsReadable() const;
@@ -51,7 +51,7 @@ class FlashStore {
 
   Task<Status> OpenFiles(std::string path_prefix);
   Task<> LoadIndex();
-  Task<> SaveIndexPeriodically();
+  Task<> SaveIndexAfterChanges();
   Task<Result<Buffer>> ReadQueued(ChunkKey key, BlockRange blocks,
                                   std::function<Buffer()> allocate);
   Task<> WaitForBandwidth(size_t size, Duration latency);
