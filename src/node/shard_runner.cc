@@ -10,7 +10,7 @@ namespace tidepool {
 
 std::unique_ptr<EventLoop> CreateShardEventLoop() {
   // The remaining workers keep a directory source and the state files usable when flash hangs.
-  return EventLoop::Create({.worker_count = kFlashReadConcurrency + kFlashWriteConcurrency +
+  return EventLoop::Create({.worker_count = kSmallFlashReadConcurrency + kFlashWriteConcurrency +
                                             EventLoopOptions().worker_count});
 }
 
