@@ -20,11 +20,6 @@ class TokenBucket {
     return std::max(empty_time_, now);
   }
 
-  // Returns the time, not before `now`, at which all earlier reservations are available.
-  [[nodiscard]] TimePoint GetAvailableTime(TimePoint now) const {
-    return std::max(empty_time_, now);
-  }
-
   void set_rate(double rate) { rate_ = rate; }
   [[nodiscard]] double rate() const { return rate_; }
 

@@ -34,8 +34,6 @@ class HttpExchange {
 
   [[nodiscard]] const HttpRequest& request() const { return request_; }
   [[nodiscard]] const PeerIdentity& peer() const;
-  // Whether part of the final response has been sent.
-  [[nodiscard]] bool has_responded() const { return has_responded_; }
 
   // Returns the byte count, which is less than `destination.size()` only at the end of the body.
   Task<Result<size_t>> ReadBody(MutableByteView destination);

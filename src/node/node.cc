@@ -176,10 +176,6 @@ Task<> Node::Drain() {
 
 const ReadStats& Node::read_stats() const { return context_->read_stats; }
 
-const CacheStats& Node::GetCacheStats(size_t shard_index) const {
-  return shards_.at(shard_index)->shard().cache_stats();
-}
-
 void Node::WriteMetrics(MetricsWriter& writer) const {
   WriteReadMetrics(writer, context_->read_stats);
   writer.AddGauge("tidepool_node_members", "Available members in this node's list.",

@@ -43,7 +43,6 @@ class Node {
 
   [[nodiscard]] const Member& member() const { return member_; }
   [[nodiscard]] const ReadStats& read_stats() const;
-  [[nodiscard]] const CacheStats& GetCacheStats(size_t shard_index) const;
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:

@@ -41,7 +41,6 @@ class NodeShard {
 
   [[nodiscard]] RpcServer& local_server() { return local_server_; }
   [[nodiscard]] const Address& advertised_address() const { return advertised_address_; }
-  [[nodiscard]] const CacheStats& cache_stats() const { return cache_.stats(); }
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
