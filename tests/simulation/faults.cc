@@ -129,6 +129,22 @@ struct Fault {
     if (!snapshot.entries.empty() && DrawBoolean(random)) snapshot.StartNewLog();
     cluster.catalog.Restart(std::move(snapshot));
   }
+
+  // Loses the catalog's last few writes, of which no metadata node knows: the target is paused
+  // meanwhile, and the others crash.
+  Task<> LoseUnobservedWrites() {
+    CatalogData snapshot = cluster.catalog.data;
+    target.SetPaused(true);
+    co_await cluster.simulator.clock().Sleep(duration / 20);
+    for (Program* node : cluster.metadata_nodes) {
+      if (node == &target) continue;
+      node->Kill();
+      node->Start();
+    }
+    cluster.catalog.Restart(std::move(snapshot));
+    if (DrawBoolean(random)) co_await cluster.simulator.clock().Sleep(duration / 20);
+    target.SetPaused(false);
+  }
 };
 
 // Which programs a fault can target, and whether reads must stay within their time bound.
@@ -168,6 +184,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"degrade_catalog", Scope::kMetadataNode, &Fault::DegradeCatalog},
     {"restart_catalog", Scope::kMetadataNode, &Fault::RestartCatalog},
     {"lose_catalog", Scope::kMetadataNode, &Fault::LoseCatalog},
+    {"lose_unobserved_writes", Scope::kMetadataNode, &Fault::LoseUnobservedWrites},
     {"cut_source_power", Scope::kSource, &Fault::CutPower},
     {"kill_source", Scope::kSource, &Fault::KillProcess},
     {"pause_source", Scope::kSource, &Fault::PauseProcess},
