@@ -52,18 +52,18 @@ class Benchmark:
             for role, role_pids in pids.items()
         }
 
-    def run_command(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> int:
-        """Kills `victim_pids` 100 ms after the start, and returns the number of operations."""
+    def run_command(self, label: str, command: str, killed_pids: tuple[int, ...] = ()) -> int:
+        """Kills `killed_pids` 100 ms after the start, and returns the number of operations."""
         workers = (
             self.workers[:1] if command in ("open-one", "release-one", "commit") else self.workers
         )
         time.sleep(SETTLE_TIME_S)
-        counters = {} if victim_pids else self.get_counters()
+        counters = {} if killed_pids else self.get_counters()
         start_ns = time.monotonic_ns() + int(START_DELAY_S * 1e9)
         for worker in workers:
             print(command, start_ns, file=worker.stdin, flush=True)
         time.sleep(START_DELAY_S + 0.1)
-        for pid in victim_pids:
+        for pid in killed_pids:
             os.kill(pid, signal.SIGKILL)
         end_times: list[float] = []
         received_bytes = 0
@@ -80,8 +80,8 @@ class Benchmark:
         print(f"{label}: {max(end_times):.3f} s", *costs, flush=True)
         return len(end_times)
 
-    def measure_opens(self, label: str, command: str, victim_pids: tuple[int, ...] = ()) -> None:
-        open_count = self.run_command(label, command, victim_pids)
+    def measure_opens(self, label: str, command: str, killed_pids: tuple[int, ...] = ()) -> None:
+        open_count = self.run_command(label, command, killed_pids)
         pins = self.cluster.run_json("pin", "list")
         pin_count = sum(not pin["is_named"] for pin in pins)
         if pin_count != open_count:
@@ -92,11 +92,11 @@ class Benchmark:
         self.measure_opens("open", "open")
         self.measure_opens("open, creating a named pin", "open-named")
         self.cluster.run("pin", "release", DATASET, "job")
-        victims = [self.cluster.processes["meta-0"], find_leader(self.cluster)]
-        victim_pids = tuple(victim.get_pid() for victim in victims)
-        self.measure_opens("open, metadata node and etcd leader killed", "open", victim_pids)
-        for victim in reversed(victims):
-            victim.start()
+        killed_processes = [self.cluster.processes["meta-0"], find_leader(self.cluster)]
+        killed_pids = tuple(process.get_pid() for process in killed_processes)
+        self.measure_opens("open, metadata node and etcd leader killed", "open", killed_pids)
+        for process in reversed(killed_processes):
+            process.start()
         self.run_command("graceful stop", "leave")
         self.run_command("start after the graceful stop", "join")
         self.run_command("clients update the member list", "connect")
@@ -155,7 +155,7 @@ def start_workers(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=4096)
-    parser.add_argument("--processes", type=int, default=16)
+    parser.add_argument("--processes", type=int, default=24)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--publish", action="store_true", help="measure commits instead of opens")
     arguments = parser.parse_args()

@@ -47,14 +47,14 @@ class SystemProcessTable final : public ProcessTable {
 
   [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override {
     return ReadProcessStat(std::to_string(pid)).transform([&](const ProcessStat& stat) {
-      return ProcessIdentity{boot_id_, GetPidNamespace(), pid, stat.start_time};
+      return ProcessIdentity{boot_id_, pid_namespace_, pid, stat.start_time};
     });
   }
 
   [[nodiscard]] bool HasExited(const ProcessIdentity& process) const override {
     if (process.boot_id.empty() || boot_id_.empty() || process.pid <= 0) return false;
     if (process.boot_id != boot_id_) return true;
-    if (process.pid_namespace != GetPidNamespace()) return false;
+    if (process.pid_namespace != pid_namespace_) return false;
     if (const auto stat = ReadProcessStat(std::to_string(process.pid))) {
       return stat->is_zombie || stat->start_time != process.start_time;
     }
@@ -69,6 +69,8 @@ class SystemProcessTable final : public ProcessTable {
   }
 
   std::string boot_id_;
+  // Of the node, which never forks. A client's child can be in another one.
+  uint64_t pid_namespace_ = GetPidNamespace();
 };
 
 }  // namespace

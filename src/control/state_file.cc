@@ -54,7 +54,8 @@ Task<Status> StateFile::WriteContent(Buffer bytes) {
       co_await disk_.Open(temporary_path, {.create = true, .mode = 0600});
   if (!file) co_return std::unexpected(file.error());
   Status status = co_await (*file)->WriteAt(0, bytes);
-  if (status) status = co_await (*file)->Resize(bytes.size());
+  // Only an earlier process or a failed write leaves a temporary file behind.
+  if (status && saved_trailer_.empty()) status = co_await (*file)->Resize(bytes.size());
   if (status && is_durable_) status = co_await (*file)->Sync();
   if (status) status = co_await disk_.Rename(temporary_path, path_, RenameMode::kReplace);
   if (status && is_durable_) status = co_await disk_.SyncDirectory(directory_);

@@ -25,7 +25,7 @@ class StateFile {
     co_return Deserialize<Object>(content.span()).value_or(Object{});
   }
 
-  // Concurrent calls share one write.  An unchanged value is not written.
+  // Concurrent calls share one write. An unchanged value is not written.
   Task<Status> Save() { return writes_.Submit({}, {}); }
 
  private:
