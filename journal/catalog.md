@@ -80,6 +80,19 @@ invisible. It now completes those changes first. Reading it again showed that on
 a collected draft from coming back and committing without its blobs, and a delayed write can lower
 the watermark. Such drafts now have a record.
 
+That version passed 3,400 seeds and was still wrong in three ways. Each was found by reasoning about
+what a metadata node has cached, and confirmed by a test that failed.
+
+| Bug | Fix |
+|---|---|
+| A rollback reuses revisions, so a cached dataset passed its transaction's condition and a deleted version opened | The head holds a hash of the dataset's history, and the condition compares it |
+| A node that had cached the pending state pinned the old version before the check completed the commit. The withheld reply was then delivered | Reads are repeated after the check, and a cached state with pending changes is read again before a write |
+| A node without its state file synchronized before the pin round below had started, and then vouched for pins that it did not know | The catalog counts as complete only after the processes of the current generation were checked |
+
+Records are permanent, and requests now wait for their listing. It therefore skips the versions that
+the catalog has collected. Skipping the whole check while a majority of etcd keeps running would make
+failovers independent of the source, but one member on an old disk can also decide an election.
+
 ### A lost pin whose holder cannot report
 
 A power loss with old disks and one with current disks look the same, unless the holder left evidence

@@ -78,8 +78,8 @@ struct ClusterStatus {
   std::string cluster_id;
   std::string source;
   bool needs_recovery = false;  // The catalog does not match the source.
-  // Hosts that have not reported their pins since a recovery. Until they do, or an operator
-  // releases them, versions from before the recovery are not collected.
+  // Hosts that have not reported their pins since a recovery, or a restart of a majority of etcd.
+  // Until they do, or an operator releases them, older versions are not collected.
   std::vector<std::string> awaited_hosts;
   std::vector<NodeInfo> nodes;
   std::vector<ClientInfo> clients;  // At most the 4,096 most recent reports.

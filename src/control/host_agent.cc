@@ -5,9 +5,8 @@
 #include <ranges>
 #include <utility>
 
-#include "base/log.h"
 #include "control/activity_reports.h"
-#include "control/member_cache.h"
+#include "control/member_session.h"
 #include "control/pin_session.h"
 #include "control/state_file.h"
 
@@ -16,46 +15,33 @@ namespace {
 
 // Shorter than a client's retry timeout, which continues with the metadata service directly.
 constexpr Duration kRetryTimeout = 10s;
-constexpr Duration kHeartbeatTimeout = 3 * kHeartbeatInterval;
-constexpr Duration kMinHeartbeatInterval = 100ms;
-constexpr Duration kHeartbeatRetryDelay = 250ms;
-constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
-constexpr Duration kMaxHeartbeatRetryDelay = 2s;
-constexpr Duration kMemberFetchTimeout = 10s;
-constexpr Duration kSaveDelayPerMember = 1ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kPinSynchronizationInterval = 10s;
 constexpr Duration kSaveTimeout = 1s;
-constexpr Duration kLeaveTimeout = 2s;
 
 class HostAgentImpl final : public HostAgent {
  public:
   HostAgentImpl(Runtime& runtime, RpcClient& rpc, HostAgentOptions options)
       : clock_(runtime.clock()),
-        random_(runtime.random()),
-        rpc_(rpc),
         options_(std::move(options)),
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
+        activity_sender_(rpc, options_.metadata),
         pins_(runtime, service_, {.host = options_.member.name, .boot_ids = {boot_id_}}),
         boot_file_(
             runtime.disk(), options_.state_directory, "boots.state",
             [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),
         pin_file_(runtime.disk(), options_.state_directory, "pins.state",
                   [this] { return Serialize(pins_.ExportState()); }),
-        member_file_(runtime.disk(), options_.state_directory, "members.state",
-                     [this] { return members_.GetSerializedUpdate({}); }) {}
+        membership_(runtime, rpc, options_, [this](uint64_t round_id) {
+          if (round_id != pins_.round_id()) round_changed_.NotifyAll();
+        }) {}
 
   Task<> LoadAndStart() {
     const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
     pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history);
-    StartSave(boot_file_);
-    members_.ApplyUpdate(co_await member_file_.Load<wire::MemberUpdateT>());
-    tasks_.Spawn([this]() -> Task<> {
-      if (members_.list()->number != 0) NotifyMembersChanged();
-      co_return;
-    });
-    for (const Address& address : options_.metadata) heartbeats_.Spawn(SendHeartbeats(address));
+    boot_file_.StartSave();
+    co_await membership_.LoadAndStart();
     tasks_.Spawn(MonitorHolders());
     tasks_.Spawn(SynchronizePins());
   }
@@ -73,44 +59,20 @@ class HostAgentImpl final : public HostAgent {
     RegisterControlMethod(
         server, kGetMembers,
         [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
-          co_return members_.GetSerializedUpdate(request);
+          co_return membership_.cache().GetSerializedUpdate(request);
         });
   }
 
-  Task<> WaitUntilJoined() override {
-    while (!IsListed()) co_await members_fetched_.Wait();
-  }
-
-  Task<> Leave() override {
-    options_.member.is_available = false;
-    heartbeats_.CancelAll();
-    for (const Address& address : options_.metadata) heartbeats_.Spawn(SendHeartbeats(address));
-    const TimePoint deadline = clock_.Now() + kLeaveTimeout;
-    while (!IsListed() && !options_.metadata.empty()) {
-      if (!co_await WaitUntil(clock_, deadline, members_fetched_)) break;
-    }
-  }
-
-  [[nodiscard]] MemberListPtr GetMembers() const override { return members_.list(); }
+  Task<> WaitUntilJoined() override { return membership_.WaitUntilJoined(); }
+  Task<> Leave() override { return membership_.Leave(); }
+  [[nodiscard]] MemberListPtr GetMembers() const override { return membership_.list(); }
 
  private:
   using CreationBatcher = Batcher<wire::NamedPinRequestT, wire::PinListT>;
 
-  [[nodiscard]] bool IsListed() const {
-    return has_fetched_members_ && std::ranges::contains(members_.list()->members, options_.member);
-  }
-
-  void NotifyMembersChanged() const {
-    if (options_.on_members_changed) options_.on_members_changed(members_.list());
-  }
-
   Task<Status> SavePins() {
     if (Status saved = co_await boot_file_.Save(); !saved) co_return saved;
     co_return co_await pin_file_.Save();
-  }
-
-  void StartSave(StateFile& file) {
-    tasks_.Spawn([&file]() -> Task<> { std::ignore = co_await file.Save(); });
   }
 
   Task<Result<wire::LocalOpenReplyT>> HandleOpen(wire::PinGroupT request,
@@ -133,7 +95,7 @@ class HostAgentImpl final : public HostAgent {
 
     Result<PinnedVersion> opened = co_await pins_.Open(request);
     if (!opened) co_return std::unexpected(opened.error());
-    // After a restart, the node could not report an unsaved pin to a recovery. The client then
+    // After a restart, the node could not report an unsaved pin in a pin round. The client then
     // opens without the node.
     if (const Status saved = co_await WithTimeout(clock_, kSaveTimeout, SavePins()); !saved) {
       std::ignore = co_await pins_.Release(request.dataset, opened->pin);
@@ -142,7 +104,7 @@ class HostAgentImpl final : public HostAgent {
     }
     co_return wire::LocalOpenReplyT{.version = SerializeToString(opened->version),
                                     .pin = std::move(opened->pin),
-                                    .member_list_number = members_.list()->number};
+                                    .member_list_number = membership_.list()->number};
   }
 
   Task<Result<wire::EmptyT>> HandleRelease(wire::ReleaseRequestT request,
@@ -153,7 +115,7 @@ class HostAgentImpl final : public HostAgent {
         co_return MakeError(ErrorCode::kUnavailable, "this node does not hold pin '{}'", pin);
       }
       Status status = CheckPinOwner(peer, holder->owner, pin);
-      StartSave(pin_file_);
+      pin_file_.StartSave();
       if (status) status = co_await pins_.Release(request.dataset, pin);
       if (!status) co_return std::unexpected(status.error());
     }
@@ -190,7 +152,7 @@ class HostAgentImpl final : public HostAgent {
           std::ranges::contains(abandoned_opens_, std::pair(holder.owner, holder.open_id));
       if (!is_abandoned && !options_.processes->HasExited(DecodeHolder(holder))) continue;
       pins_.StartRelease(group, holder);
-      StartSave(pin_file_);
+      pin_file_.StartSave();
     }
   }
 
@@ -202,92 +164,23 @@ class HostAgentImpl final : public HostAgent {
   }
 
   Task<> SynchronizePins() {
-    co_await members_fetched_.Wait();
+    co_await membership_.members_fetched().Wait();
     while (true) {
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
         for (const wire::PinGroupT& group : *direct_groups) ReleaseUnheldPins(group);
-        StartSave(pin_file_);
+        pin_file_.StartSave();
       }
       const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
       co_await WaitUntil(clock_, clock_.Now() + delay, round_changed_);
     }
   }
 
-  Task<> SendHeartbeats(Address address) {
-    uint64_t list_number = 0;
-    for (bool was_failing = false;;) {
-      const TimePoint start = clock_.Now();
-      const Result<uint64_t> result = co_await SendHeartbeat(address, list_number);
-      if (!std::exchange(was_failing, !result) && !result) {
-        LogWarning("heartbeat failed", {{"address", address}, {"error", result.error().message}});
-      }
-      if (!result && result.error().code == ErrorCode::kDeadlineExceeded &&
-          rpc_.GetProgress(address).last_receive_time < clock_.Now() - kRetryTimeout) {
-        rpc_.Disconnect(address);
-      }
-      list_number = result.value_or(0);
-      co_await clock_.SleepUntil(result ? start + kMinHeartbeatInterval
-                                        : clock_.Now() + DrawRetryDelay());
-    }
-  }
-
-  // Every node reconnects to a failed metadata node, so the delay grows with their number.
-  Duration DrawRetryDelay() {
-    const Duration delay =
-        std::clamp<Duration>(kHeartbeatRetryDelayPerMember * members_.list()->members.size(),
-                             kHeartbeatRetryDelay, kMaxHeartbeatRetryDelay);
-    return Backoff(delay, delay).GetNextDelay(random_);
-  }
-
-  // `list_number` and the result are the numbers of the member list at `address`.
-  Task<Result<uint64_t>> SendHeartbeat(const Address& address, uint64_t list_number) {
-    wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(options_.member)),
-                               .boot_id = boot_id_,
-                               .metrics_address = options_.metrics_address,
-                               .member_list_number = list_number};
-    if (options_.get_activity) heartbeat.activity = options_.get_activity();
-    const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
-        address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
-    if (!reply) co_return std::unexpected(reply.error());
-    if (reply->round_id != pins_.round_id()) round_changed_.NotifyAll();
-    // The first request also replaces a saved list of another cluster.
-    if (member_fetch_.empty() && (list_number == 0 || !has_fetched_members_ ||
-                                  reply->member_list_number > members_.list()->number)) {
-      member_fetch_.Spawn(FetchMembers(address));
-    }
-    co_return reply->member_list_number;
-  }
-
-  Task<> FetchMembers(Address address) {
-    auto update = DecodeReply<wire::MemberUpdateT>(co_await rpc_.CallUnary(
-        address, kGetMembers.GetId(), {.header = Serialize(members_.MakeRequest())},
-        kMemberFetchTimeout));
-    if (!update) co_return;
-    if (members_.ApplyUpdate(std::move(*update))) {
-      NotifyMembersChanged();
-      if (member_save_.empty()) member_save_.Spawn(SaveMembersAfterDelay());
-    }
-    has_fetched_members_ = true;
-    members_fetched_.NotifyAll();
-  }
-
-  // One write covers a burst of changes.
-  Task<> SaveMembersAfterDelay() {
-    co_await clock_.Sleep(kSaveDelayPerMember * members_.list()->members.size());
-    StartSave(member_file_);
-  }
-
   Clock& clock_;
-  Random& random_;
-  RpcClient& rpc_;
   HostAgentOptions options_;
-  ActivitySender activity_sender_{rpc_, options_.metadata};
   std::string boot_id_;
   MetaChannel service_;
-  MemberCache members_;
-  bool has_fetched_members_ = false;
-  Signal members_fetched_;
+  ActivitySender activity_sender_;
   Signal round_changed_;
   PinSession pins_;
   std::deque<std::pair<std::string, uint64_t>> abandoned_opens_;  // Owner and open id.
@@ -295,11 +188,8 @@ class HostAgentImpl final : public HostAgent {
       {}, [this](const auto&, const auto& batch) { return ForwardCreations(batch); }};
   StateFile boot_file_;
   StateFile pin_file_;
-  StateFile member_file_;
+  MemberSession membership_;
   TaskGroup tasks_;
-  TaskGroup member_fetch_;
-  TaskGroup member_save_;
-  TaskGroup heartbeats_;
 };
 
 }  // namespace

@@ -27,6 +27,10 @@ class StateFile {
 
   // Concurrent calls share one write. An unchanged value is not written.
   Task<Status> Save() { return writes_.Submit({}, {}); }
+  // Runs Save() in the background.
+  void StartSave() {
+    tasks_.Spawn([this]() -> Task<> { std::ignore = co_await Save(); });
+  }
 
  private:
   Task<Result<Buffer>> ReadContent();
@@ -40,6 +44,7 @@ class StateFile {
   std::function<Buffer()> serialize_;
   bool is_durable_;
   Batcher<std::monostate, void> writes_;
+  TaskGroup tasks_;
 };
 
 }  // namespace tidepool

@@ -5,6 +5,7 @@
 
 #include "meta/collector.h"
 #include "meta/draft_service.h"
+#include "meta/host_pin_service.h"
 #include "meta/named_pin_service.h"
 #include "meta/process_pin_service.h"
 #include "meta/version_service.h"
@@ -33,7 +34,8 @@ class EpochServices {
   RestartMonitor restarts{context};
   DraftService drafts{context};
   VersionService versions{context};
-  ProcessPinService process_pins{context, hosts, restarts};
+  ProcessPinService process_pins{context, hosts};
+  HostPinService host_pins{context, hosts, restarts, process_pins};
   NamedPinService named_pins{context, membership};
   Collector collector{context, restarts};
 

@@ -109,9 +109,8 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kOpenVersion, &Services::process_pins, &ProcessPinService::OpenVersion);
   RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
                       &ProcessPinService::ReleasePins);
-  RegisterEpochMethod(kSynchronizePins, &Services::process_pins,
-                      &ProcessPinService::SynchronizePins);
-  RegisterEpochMethod(kReleaseHost, &Services::process_pins, &ProcessPinService::ReleaseHost);
+  RegisterEpochMethod(kSynchronizePins, &Services::host_pins, &HostPinService::SynchronizePins);
+  RegisterEpochMethod(kReleaseHost, &Services::host_pins, &HostPinService::ReleaseHost);
   RegisterEpochMethod(kCreateNamedPin, &Services::named_pins, &NamedPinService::CreatePin);
   RegisterEpochMethod(kReleaseNamedPin, &Services::named_pins, &NamedPinService::ReleasePin);
   RegisterEpochMethod(kListPins, &Services::named_pins, &NamedPinService::ListPins);
@@ -213,6 +212,8 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                     services_->membership.CountMembers(is_available),
                     {{"state", is_available ? "available" : "unavailable"}});
   }
+  writer.AddGauge("tidepool_meta_awaited_hosts", "Hosts whose pins collection waits for.",
+                  services_->restarts.awaited_host_count());
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",
                   services_->context.epoch_catalog.latest_revision());
   writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",

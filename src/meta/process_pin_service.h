@@ -1,14 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
-#include <string>
-#include <utility>
-#include <variant>
-#include <vector>
+#include <string_view>
 
 #include "meta/host_registry.h"
-#include "meta/restart_monitor.h"
 
 namespace tidepool {
 
@@ -21,38 +16,19 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
 // commit and deletion. See control/protocol.h for the operations.
 class ProcessPinService {
  public:
-  ProcessPinService(ServiceContext& context, HostRegistry& hosts, RestartMonitor& restarts);
+  ProcessPinService(ServiceContext& context, HostRegistry& hosts)
+      : context_(context), hosts_(hosts) {}
 
   Task<Result<wire::VersionT>> OpenVersion(wire::PinGroupT group, const PeerIdentity& peer);
   Task<Status> ReleasePins(wire::ReleaseRequestT request, const PeerIdentity& peer);
-  Task<Result<wire::HostPinsT>> SynchronizePins(wire::HostPinsT request, const PeerIdentity& peer);
-  Task<Status> ReleaseHost(wire::HostRequestT request);
+  // Registers `group` again, if its version predates the current pin round and still exists.
+  Task<Status> RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer);
 
  private:
-  // One scan of the catalog, which answers the synchronization requests of all hosts.
-  struct PinIndex {
-    Revision revision = 0;
-    Generation generation = 0;
-    // By boot id and node name. The name is empty for direct pins.
-    std::map<std::pair<std::string, std::string>, std::vector<wire::PinGroupT>> groups;
-    AwaitedHosts awaited_hosts;
-    uint64_t round_id = 0;
-    Revision round_revision = 0;
-  };
-
   Task<Status> AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer);
-  Task<Status> RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer);
-  Task<Status> RefreshIndex();
-  // Stops awaiting `host`, which has registered all of its pins in the round `round_id`.
-  Task<Status> AcceptReport(const std::string& host, uint64_t round_id);
-  Task<Status> StopAwaitingHost(const std::string& host, std::vector<CatalogCondition> conditions);
 
   ServiceContext& context_;
   HostRegistry& hosts_;
-  RestartMonitor& restarts_;
-  PinIndex index_;
-  TimePoint next_scan_time_;
-  Batcher<std::monostate, void> index_refreshes_;
 };
 
 }  // namespace tidepool

@@ -48,8 +48,7 @@ Task<> RestartMonitor::FollowProcesses() {
   Clock& clock = context_.runtime.clock();
   while (true) {
     co_await clock.Sleep(kPollInterval);
-    if (clock.Now() >= next_check_time_ ||
-        checked_generation_ < context_.catalog.verified_generation()) {
+    if (clock.Now() >= next_check_time_ || !IsCurrentRound(round_id_)) {
       std::ignore = co_await checks_.Submit({}, {});
     }
   }
@@ -57,12 +56,14 @@ Task<> RestartMonitor::FollowProcesses() {
 
 Task<Status> RestartMonitor::UpdateRound() {
   while (true) {
-    const auto reply = co_await context_.catalog.Execute({.reads = {{.begin = kPinRoundKey}}});
+    const auto reply = co_await context_.catalog.Execute(
+        {.reads = {{.begin = kPinRoundKey}, MakePrefixRange(GetAwaitedHostKey())}});
     if (!reply) co_return std::unexpected(reply.error());
     const Result<bool> is_current = co_await ReconcileRound(reply->GetEntry(0));
     if (!is_current) co_return std::unexpected(is_current.error());
     if (!*is_current) continue;
     checked_generation_ = reply->generation;
+    awaited_host_count_ = reply->reads[1].size();
     co_return {};
   }
 }

@@ -30,9 +30,14 @@ class RestartMonitor {
   // Checks until it is cancelled, often enough that a rolling restart of etcd starts no round.
   Task<> FollowProcesses();
 
+  // Returns whether a check in etcd's current generation has found `round_id`.
+  [[nodiscard]] bool IsCurrentRound(uint64_t round_id) const {
+    return round_id == round_id_ && checked_generation_ >= context_.catalog.verified_generation();
+  }
   // The id of the round at the last check, and when this node first saw it.
   [[nodiscard]] uint64_t round_id() const { return round_id_; }
   [[nodiscard]] TimePoint round_start_time() const { return round_start_time_; }
+  [[nodiscard]] size_t awaited_host_count() const { return awaited_host_count_; }
 
  private:
   Task<Status> UpdateRound();
@@ -45,6 +50,7 @@ class RestartMonitor {
   ServiceContext& context_;
   uint64_t round_id_ = 0;
   TimePoint round_start_time_;
+  size_t awaited_host_count_ = 0;
   Generation checked_generation_ = 0;
   TimePoint next_check_time_;
   Batcher<std::monostate, void> checks_;

@@ -150,6 +150,20 @@ TEST_F(RollbackTest, LostPinOfAPartitionedClientWithoutANodeKeepsItsVersion) {
   EXPECT_EQ(Collect().version_count, 1);
 }
 
+TEST_F(RollbackTest, NodeThatAlsoLostItsStateStaysAwaited) {
+  CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  // Only the pin is lost, as if other writes had restored the revision.
+  snapshot.revision = etcd.data.revision;
+  etcd.Restart(snapshot);
+  host.RemoveStateFile("pins");
+  StartNode(host);
+  simulator.RunFor(15s);
+  Delete(1);
+  ExpectVersionToSurviveCollection(plan);
+  EXPECT_THAT(ListAwaitedHosts(), ElementsAre("host"));
+}
+
 TEST_F(RollbackTest, SecondRollbackToTheSameDisksLosesNoPin) {
   const CatalogData snapshot = etcd.data;
   const ReadPlan plan = Require(reader.Open({kDataset}));

@@ -1,0 +1,130 @@
+#include "control/member_session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "control/protocol.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 3 * kHeartbeatInterval;
+constexpr Duration kMinHeartbeatInterval = 100ms;
+constexpr Duration kHeartbeatRetryDelay = 250ms;
+constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
+constexpr Duration kMaxHeartbeatRetryDelay = 2s;
+constexpr Duration kMemberFetchTimeout = 10s;
+constexpr Duration kSaveDelayPerMember = 1ms;
+constexpr Duration kLeaveTimeout = 2s;
+constexpr Duration kSilenceBeforeReconnect = 10s;
+
+}  // namespace
+
+MemberSession::MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options,
+                             std::function<void(uint64_t)> on_reply)
+    : clock_(runtime.clock()),
+      random_(runtime.random()),
+      rpc_(rpc),
+      options_(std::move(options)),
+      on_reply_(std::move(on_reply)),
+      boot_id_(options_.processes->GetOwnIdentity().boot_id),
+      member_file_(runtime.disk(), options_.state_directory, "members.state",
+                   [this] { return members_.GetSerializedUpdate({}); }) {}
+
+Task<> MemberSession::LoadAndStart() {
+  members_.ApplyUpdate(co_await member_file_.Load<wire::MemberUpdateT>());
+  tasks_.Spawn([this]() -> Task<> {
+    if (members_.list()->number != 0) NotifyMembersChanged();
+    co_return;
+  });
+  for (const Address& address : options_.metadata) heartbeats_.Spawn(SendHeartbeats(address));
+}
+
+Task<> MemberSession::WaitUntilJoined() {
+  while (!IsListed()) co_await members_fetched_.Wait();
+}
+
+Task<> MemberSession::Leave() {
+  options_.member.is_available = false;
+  heartbeats_.CancelAll();
+  for (const Address& address : options_.metadata) heartbeats_.Spawn(SendHeartbeats(address));
+  const TimePoint deadline = clock_.Now() + kLeaveTimeout;
+  while (!IsListed() && !options_.metadata.empty()) {
+    if (!co_await WaitUntil(clock_, deadline, members_fetched_)) break;
+  }
+}
+
+bool MemberSession::IsListed() const {
+  return has_fetched_members_ && std::ranges::contains(members_.list()->members, options_.member);
+}
+
+void MemberSession::NotifyMembersChanged() const {
+  if (options_.on_members_changed) options_.on_members_changed(members_.list());
+}
+
+Task<> MemberSession::SendHeartbeats(Address address) {
+  uint64_t list_number = 0;
+  for (bool was_failing = false;;) {
+    const TimePoint start = clock_.Now();
+    const Result<uint64_t> result = co_await SendHeartbeat(address, list_number);
+    if (!std::exchange(was_failing, !result) && !result) {
+      LogWarning("heartbeat failed", {{"address", address}, {"error", result.error().message}});
+    }
+    if (!result && result.error().code == ErrorCode::kDeadlineExceeded &&
+        rpc_.GetProgress(address).last_receive_time < clock_.Now() - kSilenceBeforeReconnect) {
+      rpc_.Disconnect(address);
+    }
+    list_number = result.value_or(0);
+    co_await clock_.SleepUntil(result ? start + kMinHeartbeatInterval
+                                      : clock_.Now() + DrawRetryDelay());
+  }
+}
+
+// Every node reconnects to a failed metadata node, so the delay grows with their number.
+Duration MemberSession::DrawRetryDelay() {
+  const Duration delay =
+      std::clamp<Duration>(kHeartbeatRetryDelayPerMember * members_.list()->members.size(),
+                           kHeartbeatRetryDelay, kMaxHeartbeatRetryDelay);
+  return Backoff(delay, delay).GetNextDelay(random_);
+}
+
+// `list_number` and the result are the numbers of the member list at `address`.
+Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint64_t list_number) {
+  wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(options_.member)),
+                             .boot_id = boot_id_,
+                             .metrics_address = options_.metrics_address,
+                             .member_list_number = list_number};
+  if (options_.get_activity) heartbeat.activity = options_.get_activity();
+  const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
+      address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
+  if (!reply) co_return std::unexpected(reply.error());
+  on_reply_(reply->round_id);
+  // The first request also replaces a saved list of another cluster.
+  if (member_fetch_.empty() && (list_number == 0 || !has_fetched_members_ ||
+                                reply->member_list_number > members_.list()->number)) {
+    member_fetch_.Spawn(FetchMembers(address));
+  }
+  co_return reply->member_list_number;
+}
+
+Task<> MemberSession::FetchMembers(Address address) {
+  auto update = DecodeReply<wire::MemberUpdateT>(
+      co_await rpc_.CallUnary(address, kGetMembers.GetId(),
+                              {.header = Serialize(members_.MakeRequest())}, kMemberFetchTimeout));
+  if (!update) co_return;
+  if (members_.ApplyUpdate(std::move(*update))) {
+    NotifyMembersChanged();
+    if (member_save_.empty()) member_save_.Spawn(SaveMembersAfterDelay());
+  }
+  has_fetched_members_ = true;
+  members_fetched_.NotifyAll();
+}
+
+// One write covers a burst of changes.
+Task<> MemberSession::SaveMembersAfterDelay() {
+  co_await clock_.Sleep(kSaveDelayPerMember * members_.list()->members.size());
+  member_file_.StartSave();
+}
+
+}  // namespace tidepool

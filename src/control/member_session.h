@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "control/host_agent.h"
+#include "control/member_cache.h"
+#include "control/state_file.h"
+
+namespace tidepool {
+
+// A node's membership. It sends heartbeats to every metadata node, follows the member list, and
+// keeps the list across restarts. Not thread-safe; `runtime` and `rpc` must outlive it.
+class MemberSession {
+ public:
+  // `on_reply` receives the pin round that each heartbeat's reply names.
+  MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options,
+                std::function<void(uint64_t round_id)> on_reply);
+
+  Task<> LoadAndStart();
+  // See HostAgent for both.
+  Task<> WaitUntilJoined();
+  Task<> Leave();
+
+  MemberCache& cache() { return members_; }
+  [[nodiscard]] const MemberListPtr& list() const { return members_.list(); }
+  // Notified by each reply to a request for the list.
+  Signal& members_fetched() { return members_fetched_; }
+
+ private:
+  [[nodiscard]] bool IsListed() const;
+  void NotifyMembersChanged() const;
+  Task<> SendHeartbeats(Address address);
+  Duration DrawRetryDelay();
+  Task<Result<uint64_t>> SendHeartbeat(const Address& address, uint64_t list_number);
+  Task<> FetchMembers(Address address);
+  Task<> SaveMembersAfterDelay();
+
+  Clock& clock_;
+  Random& random_;
+  RpcClient& rpc_;
+  HostAgentOptions options_;
+  std::function<void(uint64_t)> on_reply_;
+  std::string boot_id_;
+  MemberCache members_;
+  bool has_fetched_members_ = false;
+  Signal members_fetched_;
+  StateFile member_file_;
+  TaskGroup tasks_;
+  TaskGroup member_fetch_;
+  TaskGroup member_save_;
+  TaskGroup heartbeats_;
+};
+
+}  // namespace tidepool
