@@ -60,7 +60,7 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   const Result<Member> member =
       Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
-  if (const Status status = membership.RecordHeartbeat(*member, heartbeat); !status)
+  if (const Status status = membership.RecordHeartbeat(*member, std::move(heartbeat)); !status)
     co_return std::unexpected(status.error());
   if (member->role == NodeRole::kHost) hosts.RecordHostInBackground(member->name);
   const uint64_t list_number = co_await membership.WaitForChange(heartbeat.member_list_number);

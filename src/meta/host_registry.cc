@@ -84,7 +84,7 @@ Task<Status> HostRegistry::WriteBatch(const HostBatcher::Batch& batch) {
   const Result<CatalogReply> reply = co_await context_.catalog.Execute(
       {.puts = {{kRecordedHostsPrefix + id, EncodeRecord(record)}}});
   if (!reply) co_return std::unexpected(reply.error());
-  recorded_hosts_.merge(hosts);
+  recorded_hosts_.insert_range(hosts);
   co_return {};
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <unordered_set>
 
 #include "control/control_generated.h"
 #include "meta/service_context.h"
@@ -43,7 +44,7 @@ class HostRegistry {
   Task<Status> WriteBatch(const HostBatcher::Batch& batch);
 
   ServiceContext& context_;
-  std::set<std::string> recorded_hosts_;
+  std::unordered_set<std::string> recorded_hosts_;
   Revision read_revision_ = 0;
   std::set<std::string> background_hosts_;
   HostBatcher writes_;

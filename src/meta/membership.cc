@@ -32,14 +32,10 @@ MemberRecord MakeNextRecord(MemberRecord previous, Member member, uint64_t list_
   return {std::move(member), list_number, description_number};
 }
 
-Status ValidateHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
+Status ValidateMember(const Member& member) {
   if (!IsListed(member) || member.addresses.size() > kMaxAddressCount) {
     return MakeError(ErrorCode::kInvalidArgument, "a node has 1 to {} addresses, not {}",
                      kMaxAddressCount, member.addresses.size());
-  }
-  if (heartbeat.activity.size() > kMaxActivitySize) {
-    return MakeError(ErrorCode::kInvalidArgument, "a heartbeat's activity exceeds {} bytes",
-                     kMaxActivitySize);
   }
   Status status = ValidateLabel("node name", member.name);
   if (status && !member.rack.empty()) status = ValidateLabel("rack", member.rack);
@@ -181,18 +177,25 @@ Task<Result<bool>> Membership::WriteChanges() {
   co_return (co_await ReadChanges()).transform([&] { return has_more; });
 }
 
-Status Membership::RecordHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat) {
-  if (Status valid = ValidateHeartbeat(member, heartbeat); !valid) return valid;
+Status Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT heartbeat) {
+  if (heartbeat.activity.size() > kMaxActivitySize) {
+    return MakeError(ErrorCode::kInvalidArgument, "a heartbeat's activity exceeds {} bytes",
+                     kMaxActivitySize);
+  }
+  const auto known = nodes_.find(member.name);
+  const bool is_unchanged =
+      known != nodes_.end() && IsListed(member) && member == known->second.listed.member;
+  if (Status valid = is_unchanged ? Status() : ValidateMember(member); !valid) return valid;
   if (observed_time_ - last_heartbeat_time_ > 2 * kHeartbeatInterval) {
     // A partition of this metadata node has ended, and the other nodes need time to reconnect.
     for (Node& node : nodes_ | std::views::values) node.evidence_time = observed_time_;
   }
-  Node& node = nodes_[member.name];
-  node.unlisted_report = member == node.listed.member ? std::nullopt : std::optional(member);
-  node.heartbeat = heartbeat;
+  Node& node = is_unchanged ? known->second : nodes_[member.name];
+  node.unlisted_report = is_unchanged ? std::nullopt : std::optional(member);
+  node.heartbeat = std::move(heartbeat);
   node.heartbeat_time = node.evidence_time = last_heartbeat_time_ = observed_time_;
   node.contradiction_count = 0;
-  heartbeat_times_by_boot_id_[heartbeat.boot_id] = observed_time_;
+  heartbeat_times_by_boot_id_[node.heartbeat.boot_id] = observed_time_;
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "control/control_generated.h"
@@ -26,7 +27,7 @@ class Membership {
   // Writes this node's observations and follows the catalog until it is cancelled.
   Task<> MaintainList();
 
-  Status RecordHeartbeat(const Member& member, const wire::HeartbeatT& heartbeat);
+  Status RecordHeartbeat(const Member& member, wire::HeartbeatT heartbeat);
   // Returns the list's number once it differs from `number`, or after one heartbeat interval.
   Task<uint64_t> WaitForChange(uint64_t number);
 
@@ -65,7 +66,7 @@ class Membership {
 
   ServiceContext& context_;
   std::map<std::string, Node> nodes_;
-  std::map<std::string, Duration> heartbeat_times_by_boot_id_;
+  std::unordered_map<std::string, Duration> heartbeat_times_by_boot_id_;
   std::map<uint64_t, Buffer> updates_by_base_;
   MemberHead head_;
   uint64_t announced_number_ = 0;  // In heartbeat replies. It changes once per update interval.
