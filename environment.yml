@@ -16,6 +16,7 @@ dependencies:
   - flatbuffers>=24
   - xxhash=0.8.*
   - isa-l=2.*
+  - zstd=1.*
   - liburing=2.*
   - libfuse3=3.17.* # The build of 3.18.2 never answers statx requests.
   - spdlog>=1.10

@@ -85,7 +85,8 @@ Task<Result<std::optional<StoredObject>>> DraftWriter::FindBaseObject(std::strin
   StoredObject object{.key = std::move(key), .size = size};
   uint64_t offset = 0;
   while (true) {
-    const Result<ResolvedExtent> resolved = co_await base_->FindExtent(object.key, offset);
+    const Result<ResolvedExtent> resolved =
+        co_await base_->FindExtentWithSegment(object.key, offset);
     if (!resolved && resolved.error().code != ErrorCode::kNotFound) {
       co_return std::unexpected(resolved.error());
     }

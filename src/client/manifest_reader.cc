@@ -18,6 +18,13 @@ size_t EstimateMemorySize(const SegmentChunks& chunks) {
   return size;
 }
 
+Status ResolveSegmentLink(ResolvedExtent& resolved, ManifestPagePtr table) {
+  return table->GetLinkedSegment(resolved.extent).transform([&](const Segment* segment) {
+    resolved.extent.segment = segment;
+    resolved.segment_table = std::move(table);
+  });
+}
+
 }  // namespace
 
 ChunkSlice ResolvedExtent::GetSlice(uint64_t begin, uint64_t end) const {
@@ -69,8 +76,18 @@ Task<Result<ResolvedExtent>> ManifestReader::FindExtent(std::string_view key, ui
                       key.substr(0, kMaxKeyLength), name_);
 }
 
-Task<Result<ResolvedExtent>> ManifestReader::LoadExtent(std::string_view key, uint64_t offset) {
+Task<Result<ResolvedExtent>> ManifestReader::FindExtentWithSegment(std::string_view key,
+                                                                   uint64_t offset) {
   Result<ResolvedExtent> resolved = co_await FindExtent(key, offset);
+  if (!resolved || resolved->extent.link.table == nullptr || resolved->segment_table)
+    co_return resolved;
+  co_return (co_await LoadPage(*resolved->extent.link.table))
+      .and_then(std::bind_front(ResolveSegmentLink, std::ref(*resolved)))
+      .transform([&] { return *std::move(resolved); });
+}
+
+Task<Result<ResolvedExtent>> ManifestReader::LoadExtent(std::string_view key, uint64_t offset) {
+  Result<ResolvedExtent> resolved = co_await FindExtentWithSegment(key, offset);
   if (!resolved) co_return resolved;
   if (!resolved->Contains(offset)) {
     co_return MakeError(ErrorCode::kMalformedData, "key {:?} in {} has no extent at offset {}", key,
@@ -176,8 +193,14 @@ std::optional<ResolvedExtent> ManifestReader::ResolveInLeaf(ManifestPagePtr leaf
   const std::optional<Extent> extent = leaf->FindExtent(position);
   if (!extent) return std::nullopt;
   ResolvedExtent resolved{.leaf = std::move(leaf), .extent = *extent};
-  if (resolved.Contains(position.second)) {
-    resolved.chunks = cache_.segments.Find(GetSegmentCacheId(*extent->segment));
+  if (const PageReference* reference = extent->link.table) {
+    // FindExtentWithSegment() reports an invalid link.
+    if (ManifestPagePtr table = cache_.pages.Find(reference->GetId())) {
+      std::ignore = ResolveSegmentLink(resolved, std::move(table));
+    }
+  }
+  if (resolved.extent.segment != nullptr && resolved.Contains(position.second)) {
+    resolved.chunks = cache_.segments.Find(GetSegmentCacheId(*resolved.extent.segment));
   }
   return resolved;
 }

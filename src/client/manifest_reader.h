@@ -26,10 +26,11 @@ struct ChunkSlice {
   }
 };
 
-// An extent together with the page that owns its segment.
+// An extent together with the pages that it points into.
 struct ResolvedExtent {
   ManifestPagePtr leaf;
-  Extent extent;
+  ManifestPagePtr segment_table;
+  Extent extent;  // With a link, its segment is null until `segment_table` is loaded.
   std::shared_ptr<const SegmentChunks> chunks;  // Null until the checksum table is loaded.
 
   [[nodiscard]] bool Contains(uint64_t offset) const {
@@ -42,6 +43,7 @@ struct ResolvedExtent {
   [[nodiscard]] ResolvedExtent GetWholeSegment() const {
     const uint32_t size = extent.segment->length;
     return {.leaf = leaf,
+            .segment_table = segment_table,
             .extent = {.object_size = size, .length = size, .segment = extent.segment},
             .chunks = chunks};
   }
@@ -68,6 +70,8 @@ class ManifestReader {
                                                                uint64_t offset) const;
   // Like FindCachedExtent, but loads pages. An absent key is kNotFound.
   Task<Result<ResolvedExtent>> FindExtent(std::string_view key, uint64_t offset);
+  // Like FindExtent, but also loads the segment table that the extent links to.
+  Task<Result<ResolvedExtent>> FindExtentWithSegment(std::string_view key, uint64_t offset);
   // Returns the extent that contains `offset`, which must be inside the object, with its chunks.
   Task<Result<ResolvedExtent>> LoadExtent(std::string_view key, uint64_t offset);
 

@@ -10,8 +10,12 @@ namespace {
 class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
  protected:
   ManifestReader OpenReader(const Changes& objects, ManifestCache& cache) {
+    return OpenManifest(WriteFragment(objects), cache);
+  }
+
+  ManifestReader OpenManifest(const ManifestRoot& root, ManifestCache& cache) {
     return {{.dataset = "tokens", .version = 1},
-            ManifestPage::ParseRoot(WriteFragment(objects)).value(),
+            ManifestPage::ParseRoot(root).value(),
             cache,
             std::bind_front(&MemoryBlobStore::ReadChunk, this)};
   }
@@ -75,6 +79,21 @@ TEST_F(ManifestReaderTest, LookupReadsOnlyItsPathAndCachesIt) {
   EXPECT_TRUE(simulator.Run(reader.LoadExtent("31415", 0)));
   EXPECT_EQ(read_count, reader.root()->summary().height);
   EXPECT_TRUE(reader.FindCachedExtent("31415", 0).value().chunks);
+}
+
+TEST_F(ManifestReaderTest, ReadsObjectsThroughSegmentTablesAlsoInRewrittenLeaves) {
+  const ManifestRoot change = WriteFragment({{"150000+", "new"}});
+  const ManifestRoot root = Merge({{.root = change}}, WriteCompactManifest()).value().root;
+  ManifestCache empty_cache(0);
+  for (ManifestCache* cache : {&empty_cache, &cache_}) {
+    ManifestReader reader = OpenManifest(root, *cache);
+    EXPECT_TRUE(simulator.Run(reader.FindExtent("150000", 0)).value().extent.link.table);
+    for (int number = 149'500; number < 150'500; number += 7) {
+      ASSERT_EQ(ReadRange(reader, std::to_string(number), 0, kToEnd), std::to_string(number));
+    }
+    EXPECT_EQ(ReadRange(reader, "150000+", 0, kToEnd), "new");
+  }
+  EXPECT_TRUE(OpenManifest(root, cache_).FindCachedExtent("149500", 0).value().chunks);
 }
 
 TEST(ClockCacheTest, EvictsUnreferencedEntriesFirst) {

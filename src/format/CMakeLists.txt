@@ -1,1 +1,4 @@
-tidepool_add_module(format DEPENDS tidepool_base tidepool_io TEST_DEPENDS tidepool_sim)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
+
+tidepool_add_module(format DEPENDS tidepool_base tidepool_io PkgConfig::zstd
+                    TEST_DEPENDS tidepool_sim)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/manifest_encoding.h"
+#include "format/page_compression.h"
 
 namespace tidepool {
 
@@ -19,16 +20,25 @@ class LeafEncoder::Page {
     summary_.last_offset = extent.object_offset;
     summary_.totals.AddExtent(key, extent);
     keys_.push_back(builder_.CreateString(key));
+    const bool is_linked = extent.link.table != nullptr;
     extents_.emplace_back(extent.object_size, extent.object_checksum, extent.object_offset,
-                          extent.length, extent.length == 0 ? 0 : AddSegment(*extent.segment),
-                          extent.segment_offset, extent.is_removal);
+                          extent.length, is_linked ? extent.link.index : AddSegment(extent.segment),
+                          extent.segment_offset, extent.is_removal,
+                          is_linked ? AddSegmentTable(*extent.link.table) : 0);
   }
 
   // Appends the leaf to `output` and starts an empty one.
-  void MoveTo(EncodedLeaves& output) {
-    builder_.Finish(wire::CreateManifestPageDirect(builder_, kManifestFormatVersion, 0, &keys_,
-                                                   &extents_, &segments_));
-    const ByteView page = std::as_bytes(std::span(builder_.GetBufferPointer(), builder_.GetSize()));
+  void MoveTo(EncodedLeaves& output, LeafCompression compression) {
+    const bool is_plain = tables_.empty();
+    builder_.Finish(wire::CreateManifestPageDirect(
+        builder_, is_plain ? kPlainManifestFormatVersion : kCompactManifestFormatVersion, 0, &keys_,
+        &extents_, &segments_, nullptr, is_plain ? nullptr : &tables_));
+    ByteView page = std::as_bytes(std::span(builder_.GetBufferPointer(), builder_.GetSize()));
+    Buffer compressed;
+    if (compression == LeafCompression::kZstandard) {
+      compressed = CompressPage(page);
+      page = compressed.span();
+    }
     output.leaves.push_back({.summary = std::exchange(summary_, {}),
                              .reference = PageReference::FromBytes({}, output.bytes.size(), page)});
     output.bytes += AsString(page);
@@ -37,18 +47,27 @@ class LeafEncoder::Page {
     extents_.clear();
     segments_.clear();
     segment_indexes_.clear();
+    tables_.clear();
+    table_numbers_.clear();
   }
 
   [[nodiscard]] size_t EstimateSize() const {
     return builder_.GetSize() + (extents_.size() * sizeof(wire::Extent)) +
-           ((keys_.size() + segments_.size()) * sizeof(flatbuffers::uoffset_t));
+           ((keys_.size() + segments_.size() + tables_.size()) * sizeof(flatbuffers::uoffset_t));
   }
   [[nodiscard]] bool empty() const { return keys_.empty(); }
 
  private:
-  uint32_t AddSegment(const Segment& segment) {
-    const auto [entry, is_new] = segment_indexes_.try_emplace(segment.GetId(), segments_.size());
-    if (is_new) segments_.push_back(EncodeSegment(builder_, segment));
+  uint32_t AddSegment(const Segment* segment) {
+    if (segment == nullptr) return 0;
+    const auto [entry, is_new] = segment_indexes_.try_emplace(segment->GetId(), segments_.size());
+    if (is_new) segments_.push_back(EncodeSegment(builder_, *segment));
+    return entry->second;
+  }
+
+  uint16_t AddSegmentTable(const PageReference& table) {
+    const auto [entry, is_new] = table_numbers_.try_emplace(table.GetId(), tables_.size() + 1);
+    if (is_new) tables_.push_back(EncodeReference(builder_, table));
     return entry->second;
   }
 
@@ -57,10 +76,13 @@ class LeafEncoder::Page {
   std::vector<wire::Extent> extents_;
   std::vector<flatbuffers::Offset<wire::Segment>> segments_;
   boost::unordered_flat_map<Hash128, uint32_t, std::hash<Hash128>> segment_indexes_;
+  std::vector<flatbuffers::Offset<wire::PageReference>> tables_;
+  boost::unordered_flat_map<Hash128, uint16_t, std::hash<Hash128>> table_numbers_;
   PageSummary summary_;
 };
 
-LeafEncoder::LeafEncoder() : page_(std::make_unique<Page>()) {}
+LeafEncoder::LeafEncoder(LeafCompression compression)
+    : compression_(compression), page_(std::make_unique<Page>()) {}
 
 LeafEncoder::~LeafEncoder() = default;
 
@@ -76,12 +98,12 @@ EncodedLeaves LeafEncoder::Finish() {
 
 ManifestRoot LeafEncoder::EncodeEmptyRoot() {
   EncodedLeaves output;
-  Page().MoveTo(output);
+  Page().MoveTo(output, LeafCompression::kNone);
   return std::move(output.bytes);
 }
 
 void LeafEncoder::FlushPage() {
-  if (!page_->empty()) page_->MoveTo(output_);
+  if (!page_->empty()) page_->MoveTo(output_, compression_);
 }
 
 }  // namespace tidepool

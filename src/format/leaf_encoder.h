@@ -16,12 +16,15 @@ struct EncodedLeaves {
   std::vector<ChildPage> leaves;
 };
 
+enum class LeafCompression : uint8_t { kNone, kZstandard };
+
 // Encodes and hashes the leaves of ascending extents. It does no I/O, so any thread may use one.
 class LeafEncoder {
  public:
-  LeafEncoder();
+  explicit LeafEncoder(LeafCompression compression = LeafCompression::kNone);
   ~LeafEncoder();
 
+  // If `extent` has a link, the leaf stores that instead of its segment.
   void AddExtent(std::string_view key, const Extent& extent);
   EncodedLeaves Finish();
 
@@ -32,6 +35,7 @@ class LeafEncoder {
 
   void FlushPage();
 
+  LeafCompression compression_;
   std::unique_ptr<Page> page_;
   EncodedLeaves output_;
 };

@@ -22,7 +22,7 @@ Buffer EncodeIndex(std::span<const ChildPage> children) {
   flatbuffers::FlatBufferBuilder builder;
   std::vector<flatbuffers::Offset<wire::ChildPage>> encoded;
   for (const ChildPage& child : children) encoded.push_back(EncodeChildPage(builder, child));
-  builder.Finish(wire::CreateManifestPageDirect(builder, kManifestFormatVersion,
+  builder.Finish(wire::CreateManifestPageDirect(builder, kPlainManifestFormatVersion,
                                                 children.front().summary.height + 1, nullptr,
                                                 nullptr, nullptr, &encoded));
   return ReleaseBuffer(builder);
@@ -42,7 +42,8 @@ void ManifestBuilder::AddStoredLeaf(ChildPage leaf) {
 }
 
 ManifestRoot ManifestBuilder::Finish() {
-  if (levels_.empty() && unstored_.bytes.size() <= kMaxManifestRootSize) {
+  if (levels_.empty() && unstored_.leaves.size() <= 1 &&
+      unstored_.bytes.size() <= kMaxManifestRootSize) {
     return unstored_.bytes.empty() ? LeafEncoder::EncodeEmptyRoot() : unstored_.bytes;
   }
   StoreLeaves();

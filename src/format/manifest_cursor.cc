@@ -5,20 +5,6 @@
 #include <utility>
 
 namespace tidepool {
-namespace {
-
-constexpr size_t kWalkReadAhead = 32;
-
-void VisitSegmentBlobs(const Segment& segment,
-                       const std::function<void(const std::string&)>& visit_blob) {
-  if (segment.checksum_table) visit_blob(segment.checksum_table->blob);
-  if (!segment.blob.store.empty()) return;
-  for (uint32_t index = 0; index < segment.CountParts(); ++index) {
-    visit_blob(segment.GetPartName(index));
-  }
-}
-
-}  // namespace
 
 ManifestCursor::ManifestCursor(const PageLoader& loader, ManifestPagePtr root,
                                size_t max_read_ahead)
@@ -92,25 +78,6 @@ void ManifestCursor::StartLoad(PendingPage& page) {
   page.load->task.Spawn([&loader = loader_, &load = *page.load, child = page.child]() -> Task<> {
     load.result = co_await loader(child->reference);
   });
-}
-
-Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root,
-                               std::function<void(const std::string&)> visit_blob) {
-  Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
-  if (!root_page) co_return std::unexpected(root_page.error());
-  ManifestCursor cursor(loader, *std::move(root_page), kWalkReadAhead);
-  while (!cursor.IsAtEnd()) {
-    if (const ChildPage* page = cursor.PeekPage()) {
-      visit_blob(page->reference.blob);
-      if (Status status = co_await cursor.EnterPage(); !status) co_return status;
-    } else {
-      for (const Segment& segment : cursor.leaf()->segments()) {
-        VisitSegmentBlobs(segment, visit_blob);
-      }
-      cursor.SkipLeaf();
-    }
-  }
-  co_return {};
 }
 
 }  // namespace tidepool

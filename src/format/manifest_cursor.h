@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -61,11 +60,5 @@ class ManifestCursor {
   size_t extent_index_ = 0;
   std::vector<PendingPage> pending_;  // The next page is last.
 };
-
-// Calls `visit_blob` at least once with the name of each blob of the cluster's own source that the
-// manifest needs: data, checksum tables and pages. Imported objects are omitted. Memory use is
-// independent of the manifest's size.
-Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root,
-                               std::function<void(const std::string&)> visit_blob);
 
 }  // namespace tidepool

@@ -18,6 +18,17 @@ flatbuffers::Offset<flatbuffers::String> EncodeOptionalString(FlatBufferBuilder&
   return text.empty() ? 0 : builder.CreateSharedString(text);
 }
 
+bool AreChecksumsValid(const flatbuffers::Vector<uint64_t>* checksums, uint32_t byte_count) {
+  return checksums != nullptr && checksums->size() == CountBlocks(byte_count) &&
+         checksums->size() <= kMaxInlineChecksumCount && HasAlignedElements(*checksums);
+}
+
+}  // namespace
+
+std::unexpected<Error> MakeMalformedPageError(std::string_view reason) {
+  return MakeError(ErrorCode::kMalformedData, "malformed manifest page: {}", reason);
+}
+
 flatbuffers::Offset<wire::PageReference> EncodeReference(FlatBufferBuilder& builder,
                                                          const PageReference& reference) {
   const auto blob = builder.CreateSharedString(reference.blob);
@@ -27,28 +38,6 @@ flatbuffers::Offset<wire::PageReference> EncodeReference(FlatBufferBuilder& buil
   return wire::CreatePageReference(builder, blob, reference.offset, reference.length, checksums,
                                    digest);
 }
-
-bool AreChecksumsValid(const flatbuffers::Vector<uint64_t>* checksums, uint32_t byte_count) {
-  return checksums != nullptr && checksums->size() == CountBlocks(byte_count) &&
-         checksums->size() <= kMaxInlineChecksumCount && HasAlignedElements(*checksums);
-}
-
-std::optional<PageReference> DecodeReference(const wire::PageReference& table) {
-  if (table.blob()->size() > kMaxLocationLength || table.offset() > INT64_MAX / 2 ||
-      table.length() == 0 || table.length() > kMaxPageSize ||
-      !AreChecksumsValid(table.checksums(), table.length()) ||
-      table.sha256()->size() != sizeof(Sha256Digest)) {
-    return std::nullopt;
-  }
-  PageReference reference{.blob = table.blob()->str(),
-                          .offset = table.offset(),
-                          .length = table.length(),
-                          .checksums = {table.checksums()->begin(), table.checksums()->end()}};
-  std::memcpy(reference.digest.data(), table.sha256()->data(), reference.digest.size());
-  return reference;
-}
-
-}  // namespace
 
 flatbuffers::Offset<wire::Segment> EncodeSegment(FlatBufferBuilder& builder,
                                                  const Segment& segment) {
@@ -73,6 +62,21 @@ flatbuffers::Offset<wire::ChildPage> EncodeChildPage(FlatBufferBuilder& builder,
                                     summary.totals.removal_count, summary.totals.content_hash);
   return wire::CreateChildPage(builder, first_key, summary.first_offset, last_key,
                                summary.last_offset, &totals, reference);
+}
+
+std::optional<PageReference> DecodeReference(const wire::PageReference& table) {
+  if (table.blob()->size() > kMaxLocationLength || table.offset() > INT64_MAX / 2 ||
+      table.length() == 0 || table.length() > kMaxPageSize ||
+      !AreChecksumsValid(table.checksums(), table.length()) ||
+      table.sha256()->size() != sizeof(Sha256Digest)) {
+    return std::nullopt;
+  }
+  PageReference reference{.blob = table.blob()->str(),
+                          .offset = table.offset(),
+                          .length = table.length(),
+                          .checksums = {table.checksums()->begin(), table.checksums()->end()}};
+  std::memcpy(reference.digest.data(), table.sha256()->data(), reference.digest.size());
+  return reference;
 }
 
 std::optional<Segment> DecodeSegment(const wire::Segment& table) {

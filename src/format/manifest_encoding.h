@@ -12,12 +12,17 @@ namespace tidepool {
 // A page is closed when it reaches this size, which normally keeps it within two blocks.
 inline constexpr size_t kTargetPageSize = (2 * kBlockSize) - 1024;
 
+std::unexpected<Error> MakeMalformedPageError(std::string_view reason);
+
+flatbuffers::Offset<wire::PageReference> EncodeReference(flatbuffers::FlatBufferBuilder& builder,
+                                                         const PageReference& reference);
 flatbuffers::Offset<wire::Segment> EncodeSegment(flatbuffers::FlatBufferBuilder& builder,
                                                  const Segment& segment);
 flatbuffers::Offset<wire::ChildPage> EncodeChildPage(flatbuffers::FlatBufferBuilder& builder,
                                                      const ChildPage& child);
 
-// Both take a verified table, and return nullopt if its values are inconsistent or out of range.
+// All take a verified table, and return nullopt if its values are inconsistent or out of range.
+std::optional<PageReference> DecodeReference(const wire::PageReference& table);
 std::optional<Segment> DecodeSegment(const wire::Segment& table);
 std::optional<ChildPage> DecodeChildPage(const wire::ChildPage& table, uint32_t height);
 

@@ -23,6 +23,8 @@ constexpr size_t kPagesPerRewrite = 512;
 constexpr size_t kMaxPendingRangeCount = 12;
 // Fewer slices are split faster than they are handed to a worker.
 constexpr size_t kMinWorkerSplitSliceCount = 64;
+// A commit that rewrites more extents writes compact leaves. See journal/manifest-merge.md.
+constexpr size_t kMaxPlainExtentCount = 100'000;
 
 // Calls `function` on a worker thread of `runtime`, or on this thread if `runtime` is null.
 template <typename Function>
@@ -71,17 +73,19 @@ class LoadedExtents {
 // Merges key ranges concurrently, and builds the manifest from them and shared leaves in order.
 class MergeOutput {
  public:
-  // Without a `runtime`, ranges are merged on the calling thread.
+  // Without a `runtime`, ranges are merged on the calling thread, into plain leaves.
   MergeOutput(Runtime* runtime, BlobUploader& uploader, MergeRules rules)
       : runtime_(runtime),
         uploader_(uploader),
         rules_(std::make_shared<const MergeRules>(std::move(rules))),
+        segment_tables_(uploader),
         builder_(uploader) {}
 
   [[nodiscard]] const MergeRules& rules() const { return *rules_; }
 
   Task<Status> RewriteSlices(LeafSlices slices) {
     if (slices.empty()) co_return {};
+    const auto format = std::make_shared<const LeafFormat>(co_await ChooseLeafFormat(slices));
     const bool is_small = slices.size() < kMinWorkerSplitSliceCount;
     auto split_slices = [slices = std::move(slices)] { return SplitIntoRanges(slices); };
     std::vector<LeafSlices> ranges =
@@ -90,7 +94,7 @@ class MergeOutput {
       if (Status status = co_await StoreRanges(kMaxPendingRangeCount - 1); !status)
         co_return status;
       PendingRange& pending = pending_.emplace_back();
-      pending.task.Spawn(RewriteRange(std::move(range), pending));
+      pending.task.Spawn(RewriteRange(std::move(range), format, pending));
     }
     co_return {};
   }
@@ -118,9 +122,20 @@ class MergeOutput {
     TaskGroup task;
   };
 
-  Task<> RewriteRange(LeafSlices slices, PendingRange& range) {
-    auto merge_range = [slices = std::move(slices), rules = rules_] {
-      return MergeRange(slices, *rules);
+  // Also stores the segment tables that the format links to.
+  Task<LeafFormat> ChooseLeafFormat(const LeafSlices& slices) {
+    for (const LeafSlice& slice : slices) rewritten_extent_count_ += slice.size();
+    if (runtime_ == nullptr || rewritten_extent_count_ <= kMaxPlainExtentCount) co_return {};
+    auto find_segments = [slices] { return FindRepeatedSegments(slices); };
+    const auto segments = co_await runtime_->RunBlocking(std::move(find_segments));
+    co_return LeafFormat{.compression = LeafCompression::kZstandard,
+                         .linked_segments = segment_tables_.StoreSegments(segments)};
+  }
+
+  Task<> RewriteRange(LeafSlices slices, std::shared_ptr<const LeafFormat> format,
+                      PendingRange& range) {
+    auto merge_range = [slices = std::move(slices), rules = rules_, format = std::move(format)] {
+      return MergeRange(slices, *rules, *format);
     };
     range.result = co_await RunComputation(runtime_, std::move(merge_range));
   }
@@ -142,6 +157,8 @@ class MergeOutput {
   Runtime* runtime_;
   BlobUploader& uploader_;
   std::shared_ptr<const MergeRules> rules_;  // Workers may outlive a cancelled merge.
+  size_t rewritten_extent_count_ = 0;
+  SegmentTableWriter segment_tables_;
   ManifestBuilder builder_;
   std::deque<PendingRange> pending_;
 };

@@ -7,10 +7,13 @@
 
 #include "format/manifest_cursor.h"
 #include "format/manifest_testing.h"
+#include "format/manifest_walk.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
 namespace {
+
+bool IsDataBlob(const std::string& name) { return name.contains('.'); }
 
 class ManifestMergeTest : public testing::Test, public MemoryBlobStore {
  protected:
@@ -164,6 +167,29 @@ TEST_F(ManifestMergeTest, WalkVisitsPagesTablesAndEveryPart) {
   const ManifestRoot root =
       Merge({{.root = large}, {.root = WriteNumberedKeys(0, 2000)}}).value().root;
   EXPECT_EQ(WalkBlobs(root), blobs | std::views::keys | std::ranges::to<std::set>());
+}
+
+TEST_F(ManifestMergeTest, InterleavedWritersGiveAManifestOfUnder32BytesPerKey) {
+  size_t page_bytes = 0;
+  for (const std::string& name : WalkBlobs(WriteCompactManifest())) {
+    if (!IsDataBlob(name)) page_bytes += blobs.at(name).size();
+  }
+  EXPECT_LT(page_bytes, 32 * 128'000);
+}
+
+TEST_F(ManifestMergeTest, WalkVisitsOnlyTheLinkedSegmentsThatAreStillUsed) {
+  const ManifestRoot base = WriteCompactManifest();
+  EXPECT_EQ(std::ranges::count_if(WalkBlobs(base), IsDataBlob), kCompactWriterCount);
+  Changes removals;
+  for (size_t number = 100'000; number < 228'000; number += kCompactWriterCount) {
+    removals.emplace_back(std::to_string(number), std::nullopt);
+  }
+  const ManifestRoot root = Merge({{.root = WriteFragment(removals)}}, base).value().root;
+  const std::set<std::string> names = WalkBlobs(root);
+  EXPECT_EQ(std::ranges::count_if(names, IsDataBlob), kCompactWriterCount - 1);
+
+  std::erase_if(blobs, [&](const auto& blob) { return !names.contains(blob.first); });
+  EXPECT_EQ(WalkBlobs(root), names);
 }
 
 TEST_F(ManifestMergeTest, WalkOmitsImportedObjectsButNotTheirTables) {

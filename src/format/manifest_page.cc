@@ -5,6 +5,7 @@
 
 #include "base/serialization.h"
 #include "format/manifest_encoding.h"
+#include "format/page_compression.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -13,18 +14,24 @@ namespace {
 // Even with keys of the maximum length, a tree of this height holds 2^60 extents.
 constexpr uint32_t kMaxHeight = 16;
 
-std::unexpected<Error> MakeMalformedError(std::string_view reason) {
-  return MakeError(ErrorCode::kMalformedData, "malformed manifest page: {}", reason);
+// A leaf has at most one segment or table per extent. The limit bounds the memory of a page whose
+// arrays repeat one element.
+constexpr size_t kMaxSegmentCount = kMaxPageSize / sizeof(wire::Extent);
+
+bool IsInsideSegment(std::span<const Segment> segments, uint32_t index, uint32_t offset,
+                     uint32_t length) {
+  return index < segments.size() && uint64_t{offset} + length <= segments[index].length;
 }
 
-bool IsValidExtent(const wire::Extent& extent, std::span<const Segment> segments) {
+bool IsValidExtent(const wire::Extent& extent, const ManifestPage& leaf) {
   if (extent.length() == 0) return extent.object_size() == 0 && extent.object_offset() == 0;
-  return !extent.is_removal() && extent.object_size() <= INT64_MAX &&
+  const bool has_segment = extent.segment_table_number() == 0
+                               ? IsInsideSegment(leaf.segments(), extent.segment_index(),
+                                                 extent.segment_offset(), extent.length())
+                               : extent.segment_table_number() <= leaf.segment_tables().size();
+  return has_segment && !extent.is_removal() && extent.object_size() <= INT64_MAX &&
          extent.length() <= extent.object_size() &&
-         extent.object_offset() <= extent.object_size() - extent.length() &&
-         extent.segment_index() < segments.size() &&
-         uint64_t{extent.segment_offset()} + extent.length() <=
-             segments[extent.segment_index()].length;
+         extent.object_offset() <= extent.object_size() - extent.length();
 }
 
 // Returns the first index in [0, count] for which `is_before` is false.
@@ -62,18 +69,14 @@ PageSummary SummarizeChildren(std::span<const ChildPage> children) {
 }
 
 Result<ManifestPagePtr> ManifestPage::ParseRoot(std::string_view root) {
-  if (root.empty() || root.size() > kMaxPageSize) return MakeMalformedError("invalid size");
+  if (root.empty() || root.size() > kMaxPageSize) return MakeMalformedPageError("invalid size");
   auto page = std::make_shared<ManifestPage>();
-  page->bytes_ = Buffer::Copy(AsBytes(root));
-  const auto table = VerifyTable<wire::ManifestPage>(page->bytes_.span());
-  if (!table) return MakeMalformedError("invalid encoding");
-  page->table_ = *table;
-  if (page->table_->format_version() != kManifestFormatVersion) {
-    return MakeError(ErrorCode::kMalformedData,
-                     "manifest format version {} is not supported: this release reads version {}",
-                     page->table_->format_version(), kManifestFormatVersion);
+  Status status = page->SetBytes(Buffer::Copy(AsBytes(root)));
+  if (const auto* frame = status ? page->table_->compressed_page() : nullptr) {
+    status = DecompressPage(std::as_bytes(std::span(frame->data(), frame->size())))
+                 .and_then([&](Buffer bytes) { return page->SetBytes(std::move(bytes)); });
   }
-  const Status status = page->table_->height() == 0 ? page->ParseLeaf() : page->ParseChildren();
+  if (status) status = page->table_->height() == 0 ? page->ParseLeaf() : page->ParseChildren();
   return status.transform([&] { return ManifestPagePtr(std::move(page)); });
 }
 
@@ -81,26 +84,54 @@ Result<ManifestPagePtr> ManifestPage::Parse(const PageReference& reference, Byte
   return reference.VerifyBytes(bytes).and_then([&] { return ParseRoot(AsString(bytes)); });
 }
 
-Status ManifestPage::ParseLeaf() {
-  const auto* extents = table_->extents();
-  if (table_->keys() == nullptr || extents == nullptr || table_->segments() == nullptr ||
-      table_->keys()->size() != extents->size() || table_->segments()->size() > extents->size() ||
-      !HasAlignedElements(*extents)) {
-    return MakeMalformedError("inconsistent arrays");
+Status ManifestPage::SetBytes(Buffer bytes) {
+  bytes_ = std::move(bytes);
+  const auto table = VerifyTable<wire::ManifestPage>(bytes_.span());
+  if (!table) return MakeMalformedPageError("invalid encoding");
+  table_ = *table;
+  const uint32_t version = table_->format_version();
+  if (version != kPlainManifestFormatVersion && version != kCompactManifestFormatVersion) {
+    return MakeError(ErrorCode::kMalformedData,
+                     "manifest format version {} is not supported: this release reads {} and {}",
+                     version, kPlainManifestFormatVersion, kCompactManifestFormatVersion);
+  }
+  return {};
+}
+
+Status ManifestPage::ParseSegments() {
+  const size_t table_count = flatbuffers::VectorLength(table_->segment_tables());
+  if (table_->segments() == nullptr ||
+      table_->segments()->size() + table_count > kMaxSegmentCount) {
+    return MakeMalformedPageError("invalid segment count");
   }
   segments_.reserve(table_->segments()->size());
   for (const wire::Segment* encoded : *table_->segments()) {
     std::optional<Segment> segment = DecodeSegment(*encoded);
-    if (!segment) return MakeMalformedError("invalid segment");
+    if (!segment) return MakeMalformedPageError("invalid segment");
     segments_.push_back(*std::move(segment));
   }
-  extent_count_ = extents->size();
+  for (size_t index = 0; index < table_count; ++index) {
+    std::optional<PageReference> reference = DecodeReference(*table_->segment_tables()->Get(index));
+    if (!reference) return MakeMalformedPageError("invalid reference to a segment table");
+    segment_tables_.push_back(*std::move(reference));
+  }
+  return {};
+}
+
+Status ManifestPage::ParseLeaf() {
+  if (Status status = ParseSegments(); !status) return status;
+  const auto* extents = table_->extents();
+  extent_count_ = flatbuffers::VectorLength(extents);
+  if (flatbuffers::VectorLength(table_->keys()) != extent_count_ ||
+      (extent_count_ > 0 && !HasAlignedElements(*extents))) {
+    return MakeMalformedPageError("inconsistent arrays");
+  }
   for (size_t index = 0; index < extent_count_; ++index) {
-    if (!ValidateKey(GetKey(index))) return MakeMalformedError("invalid key");
-    if (!IsValidExtent(*extents->Get(index), segments_))
-      return MakeMalformedError("invalid extent");
+    if (!ValidateKey(GetKey(index))) return MakeMalformedPageError("invalid key");
+    if (!IsValidExtent(*extents->Get(index), *this))
+      return MakeMalformedPageError("invalid extent");
     if (index > 0 && GetPosition(index - 1) >= GetPosition(index)) {
-      return MakeMalformedError("unsorted extents");
+      return MakeMalformedPageError("unsorted extents");
     }
     summary_.totals.AddExtent(GetKey(index), GetExtent(index));
   }
@@ -114,14 +145,14 @@ Status ManifestPage::ParseLeaf() {
 Status ManifestPage::ParseChildren() {
   if (table_->height() > kMaxHeight || table_->children() == nullptr ||
       table_->children()->empty()) {
-    return MakeMalformedError("invalid height or child count");
+    return MakeMalformedPageError("invalid height or child count");
   }
   for (const wire::ChildPage* encoded : *table_->children()) {
     std::optional<ChildPage> child = DecodeChildPage(*encoded, table_->height() - 1);
-    if (!child) return MakeMalformedError("invalid child");
+    if (!child) return MakeMalformedPageError("invalid child");
     // Disjoint ranges also prevent a page from being reachable along several paths.
     if (!children_.empty() && children_.back().summary.last() >= child->summary.first()) {
-      return MakeMalformedError("unsorted children");
+      return MakeMalformedPageError("unsorted children");
     }
     children_.push_back(*std::move(child));
   }
@@ -130,13 +161,14 @@ Status ManifestPage::ParseChildren() {
 }
 
 size_t ManifestPage::GetMemorySize() const {
-  // Each decoded segment and child also copies its strings and checksums.
+  // Each decoded element also copies its strings and checksums.
   constexpr size_t kDecodedSize = 512;
-  return sizeof(*this) + bytes_.size() + ((segments_.size() + children_.size()) * kDecodedSize);
+  const size_t decoded_count = segments_.size() + segment_tables_.size() + children_.size();
+  return sizeof(*this) + bytes_.size() + (decoded_count * kDecodedSize);
 }
 
 Status ManifestPage::VerifySummary(const ChildPage& child) const {
-  if (summary_ != child.summary) return MakeMalformedError("it contradicts its parent");
+  if (summary_ != child.summary) return MakeMalformedPageError("it contradicts its parent");
   return {};
 }
 
@@ -156,14 +188,27 @@ ManifestPosition ManifestPage::GetPosition(size_t index) const {
 }
 
 Extent ManifestPage::GetExtent(size_t index) const {
-  const wire::Extent& extent = *table_->extents()->Get(index);
-  return {.object_size = extent.object_size(),
-          .object_checksum = extent.object_checksum(),
-          .object_offset = extent.object_offset(),
-          .length = extent.length(),
-          .segment_offset = extent.segment_offset(),
-          .segment = extent.length() == 0 ? nullptr : &segments_[extent.segment_index()],
-          .is_removal = extent.is_removal()};
+  const wire::Extent& encoded = *table_->extents()->Get(index);
+  Extent extent{.object_size = encoded.object_size(),
+                .object_checksum = encoded.object_checksum(),
+                .object_offset = encoded.object_offset(),
+                .length = encoded.length(),
+                .segment_offset = encoded.segment_offset(),
+                .is_removal = encoded.is_removal()};
+  if (extent.length == 0) return extent;
+  if (const size_t number = encoded.segment_table_number(); number > 0) {
+    extent.link = {.table = &segment_tables_[number - 1], .index = encoded.segment_index()};
+  } else {
+    extent.segment = &segments_[encoded.segment_index()];
+  }
+  return extent;
+}
+
+Result<const Segment*> ManifestPage::GetLinkedSegment(const Extent& extent) const {
+  if (!IsInsideSegment(segments_, extent.link.index, extent.segment_offset, extent.length)) {
+    return MakeMalformedPageError("an extent contradicts its segment table");
+  }
+  return &segments_[extent.link.index];
 }
 
 size_t ManifestPage::FindLowerBound(std::string_view key) const {

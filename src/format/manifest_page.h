@@ -22,7 +22,9 @@ namespace wire {
 struct ManifestPage;
 }  // namespace wire
 
-inline constexpr uint32_t kManifestFormatVersion = 1;
+inline constexpr uint32_t kPlainManifestFormatVersion = 1;
+// Adds compression and segment tables. Only the pages that use them have this version.
+inline constexpr uint32_t kCompactManifestFormatVersion = 2;
 
 // The root page is stored in the catalog and travels in read plans, rather than in a blob.
 using ManifestRoot = std::string;
@@ -31,8 +33,14 @@ inline constexpr size_t kMaxManifestRootSize = 4096;
 // A key and an offset in its object.
 using ManifestPosition = std::pair<std::string_view, uint64_t>;
 
+// The position of a segment in a segment table: a page of segments that many leaves share.
+struct SegmentLink {
+  const PageReference* table = nullptr;  // Not owned.
+  uint32_t index = 0;
+};
+
 // Maps a range of an object to a range of a segment. An empty object or a removal has one extent
-// of length 0, without a segment.
+// of length 0, without a segment. In a leaf, any other extent has either `segment` or `link`.
 struct Extent {
   uint64_t object_size = 0;
   uint64_t object_checksum = 0;
@@ -40,6 +48,7 @@ struct Extent {
   uint32_t length = 0;
   uint32_t segment_offset = 0;
   const Segment* segment = nullptr;  // Not owned.
+  SegmentLink link;
   bool is_removal = false;
 };
 
@@ -101,6 +110,7 @@ class ManifestPage {
 
   [[nodiscard]] size_t extent_count() const { return extent_count_; }
   [[nodiscard]] std::span<const Segment> segments() const { return segments_; }
+  [[nodiscard]] std::span<const PageReference> segment_tables() const { return segment_tables_; }
   [[nodiscard]] std::string_view GetKey(size_t index) const;
   [[nodiscard]] Extent GetExtent(size_t index) const;
   // Returns the index of the first extent whose key is not less than `key`.
@@ -108,8 +118,13 @@ class ManifestPage {
   // Returns the key's last extent that starts at or before the offset.
   [[nodiscard]] std::optional<Extent> FindExtent(ManifestPosition position) const;
 
+  // Returns the segment of `extent`, which links to this segment table.
+  [[nodiscard]] Result<const Segment*> GetLinkedSegment(const Extent& extent) const;
+
  private:
   [[nodiscard]] ManifestPosition GetPosition(size_t index) const;
+  Status SetBytes(Buffer bytes);
+  Status ParseSegments();
   Status ParseLeaf();
   Status ParseChildren();
 
@@ -118,6 +133,7 @@ class ManifestPage {
   PageSummary summary_;
   size_t extent_count_ = 0;
   std::vector<Segment> segments_;
+  std::vector<PageReference> segment_tables_;
   std::vector<ChildPage> children_;
 };
 

@@ -2,13 +2,31 @@
 
 #include <gmock/gmock.h>
 
+#include "base/base64.h"
 #include "base/serialization.h"
-#include "format/manifest_cursor.h"
 #include "format/manifest_generated.h"
 #include "format/manifest_testing.h"
+#include "format/manifest_walk.h"
+#include "format/page_compression.h"
 
 namespace tidepool {
 namespace {
+
+// Pages written before format version 2 existed: a leaf, and a root that references it in the blob
+// "leaf".
+constexpr std::string_view kVersion1LeafBase64 =
+    "BAAAANb+//8BAAAAmAAAABQAAAAEAAAAAgAAAPwAAACoAAAAAwAAAAAAAAAAAAAAwpTTOAWABi0AAAAAAAAAAAAAAAAA"
+    "AAAAAAAAAAAAAAAAAFAAAAAAAKIekD9C0bEcAAAAAAAAAAAAAFAAAAAAAAAAAAAAAAAABwAAAAAAAABkqs9qGrPyVQAA"
+    "AAAAAAAABwAAAAEAAAAAAAAAAAAAAAAAAAADAAAA/AAAAOwAAABIAAAAAAASABQAAAAEAAAAAAAIAAwAEAASAAAAIAAA"
+    "AAcAAAAAAAABBAAAAAEAAABhTFAlX10VlgAAAAAGAAAAYmxvYi0yAAAFAAAAc21hbGwAAAAUABYAAAAEAAAAAAAIAAwA"
+    "AAAQABQAAABwAAAAAABQAAAAAAEUAAAAAAAOABQABAAAAAgADAAQAA4AAABAAAAAAAoAACwAAAAEAAAAIAAAAEkz9Ml5"
+    "Qpv6ItuXraPBHIRZ47JaSNPRHzVQEbRW0p8/AQAAAGOWFMegeyw8BgAAAGJsb2ItMQAABgAAAGJsb2ItMAAABQAAAGxh"
+    "cmdlAAAABQAAAGVtcHR5AAAA";
+constexpr std::string_view kVersion1RootBase64 =
+    "FAAAABAAEAAEAAgAAAAAAAAADAAQAAAAAQAAAAEAAAAEAAAAAQAAABQAAAAQADIABAAAAAgAAAAMACwAEAAAAJwAAACM"
+    "AAAAAwAAAAAAAAAHAFAAAAAAAAAAAAAAAAAArBD2vQRtBRMUAAAAAAAOABQABAAAAAgADAAQAA4AAABEAAAAsAEAACwA"
+    "AAAEAAAAIAAAAEq2AyOGzADR7jg1OAFO0fSErEw8uoW0i2oJJKZmIiBMAQAAANzFZ4V17gnSAAAAAAQAAABsZWFmAAAA"
+    "AAUAAABzbWFsbAAAAAUAAABlbXB0eQAAAA==";
 
 using PageEdit = std::function<void(wire::ManifestPageT&)>;
 
@@ -40,18 +58,45 @@ class ManifestPageTest : public testing::Test, public MemoryBlobStore {
   }
 };
 
+TEST_F(ManifestPageTest, ReadsAndExtendsAStoredVersion1Manifest) {
+  blobs["leaf"] = DecodeBase64(kVersion1LeafBase64);
+  const ManifestRoot root = DecodeBase64(kVersion1RootBase64);
+  const ManifestPagePtr index = ManifestPage::ParseRoot(root).value();
+  const ManifestPagePtr leaf = simulator.Run(LoadPage(index->children()[0].reference)).value();
+  EXPECT_EQ(leaf->FindExtent({"empty", 0}).value().segment, nullptr);
+  const Extent large = leaf->FindExtent({"large", 0}).value();
+  EXPECT_EQ(large.object_size, 5 << 20);
+  EXPECT_EQ(large.segment->checksum_table.value().blob, "blob-1");
+  const Extent small = leaf->FindExtent({"small", 0}).value();
+  EXPECT_EQ(small.segment->GetPartName(0), "blob-2.0");
+  EXPECT_THAT(small.segment->checksums, testing::ElementsAre(ComputeChecksum(AsBytes("content"))));
+  EXPECT_EQ(Merge({{.root = WriteFragment({{"new", "x"}})}}, root).value().totals.object_count, 4);
+}
+
+TEST_F(ManifestPageTest, RejectsCompressedPagesThatAreOversizedOrNested) {
+  auto compress = [](const std::string& page) {
+    return std::string(AsString(CompressPage(AsBytes(page)).span()));
+  };
+  const ManifestRoot leaf = WriteLeaf();
+  EXPECT_EQ(ManifestPage::ParseRoot(compress(leaf)).value()->extent_count(), 3);
+  for (const std::string& page : {compress(leaf), leaf + std::string(kMaxPageSize, '\0')}) {
+    EXPECT_EQ(GetErrorCode(ManifestPage::ParseRoot(compress(page))), ErrorCode::kMalformedData);
+  }
+}
+
 TEST_F(ManifestPageTest, RejectsInconsistentLeaves) {
   ExpectMalformed(
       WriteLeaf(),
-      {[](auto& page) { page.format_version = 2; }, [](auto& page) { page.height = 1; },
+      {[](auto& page) { page.format_version = 3; }, [](auto& page) { page.height = 1; },
        [](auto& page) { page.keys.pop_back(); }, [](auto& page) { page.keys[1] = "a"; },
        [](auto& page) { page.keys[0] = ""; }, [](auto& page) { page.segments.pop_back(); },
        [](auto& page) { page.segments[0]->length = 6; },
        [](auto& page) { page.segments[0]->part_size = 1; },
        [](auto& page) { page.segments[0]->checksums.push_back(0); },
        [](auto& page) { page.segments[1]->checksum_table->length -= 8; },
-       [](auto& page) { page.extents[0] = {7, 0, UINT64_MAX, 7, 0, 0, false}; },
-       [](auto& page) { page.extents[0] = {7, 0, 0, 7, 0, UINT32_MAX, false}; }});
+       [](auto& page) { page.extents[0] = {7, 0, UINT64_MAX, 7, 0, 0, false, 0}; },
+       [](auto& page) { page.extents[0] = {7, 0, 0, 7, 0, UINT32_MAX, false, 0}; },
+       [](auto& page) { page.extents[0] = {7, 0, 0, 7, 0, 0, false, 1}; }});
 }
 
 TEST_F(ManifestPageTest, RejectsInconsistentIndexes) {

@@ -15,6 +15,7 @@ namespace tidepool {
 // Blobs in memory, each access to which takes one simulated round trip.
 struct MemoryBlobStore {
   static constexpr Duration kRoundTrip = 10ms;
+  static constexpr size_t kCompactWriterCount = 400;
   // An absent value stands for a removal.
   using Changes = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
@@ -51,6 +52,20 @@ struct MemoryBlobStore {
       }
     }
     return simulator.Run(writer.Finish(loader)).value();
+  }
+
+  // Returns a version with enough interleaved writers and keys to have compact leaves. The keys are
+  // the numbers in [100000, 228000), and each object's content is its key.
+  ManifestRoot WriteCompactManifest() {
+    std::vector<WriterFragment> fragments(kCompactWriterCount);
+    for (size_t writer = 0; writer < fragments.size(); ++writer) {
+      Changes changes;
+      for (size_t number = 100'000 + writer; number < 228'000; number += fragments.size()) {
+        changes.emplace_back(std::to_string(number), std::to_string(number));
+      }
+      fragments[writer].root = WriteFragment(changes);
+    }
+    return Merge(fragments).value().root;
   }
 
   Result<MergedManifest> Merge(std::vector<WriterFragment> fragments,

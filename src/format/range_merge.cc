@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstring>
 #include <deque>
+#include <numeric>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -13,6 +15,9 @@ namespace {
 
 constexpr size_t kExtentsPerSample = 512;
 constexpr size_t kSamplesPerRange = 32;
+// Below either limit, a segment table saves too little for the page read that it adds.
+constexpr size_t kMinInterleavedSliceCount = 32;
+constexpr size_t kMinExtentsPerSegment = 4;
 
 struct Entry {
   std::string_view key;
@@ -50,11 +55,25 @@ std::vector<std::string_view> ChooseBoundaries(const LeafSlices& slices) {
          std::ranges::to<std::vector>();
 }
 
-std::deque<Entry> CollectEntries(const LeafSlices& slices) {
+// Returns the number of slices that overlap the middle of the longest one.
+size_t CountInterleavedSlices(const LeafSlices& slices) {
+  const LeafSlice& longest = *std::ranges::max_element(slices, {}, &LeafSlice::size);
+  const std::string_view key = longest.leaf->GetKey(std::midpoint(longest.begin, longest.end));
+  return std::ranges::count_if(slices, [&](const LeafSlice& slice) {
+    return slice.GetFirstKey() <= key && key <= slice.leaf->GetKey(slice.end - 1);
+  });
+}
+
+std::deque<Entry> CollectEntries(const LeafSlices& slices, const SegmentTableEntries& linked) {
   std::deque<Entry> entries;
   for (const auto& [leaf, input, begin, end] : slices) {
     for (size_t index = begin; index < end; ++index) {
-      entries.emplace_back(leaf->GetKey(index), input, leaf->GetExtent(index));
+      Extent extent = leaf->GetExtent(index);
+      if (const auto found = linked.find(extent.segment); found != linked.end()) {
+        extent.link = {.table = found->second.table.get(), .index = found->second.index};
+        extent.segment = nullptr;
+      }
+      entries.emplace_back(leaf->GetKey(index), input, extent);
     }
   }
   return entries;
@@ -106,6 +125,21 @@ LeafSlice LeafSlice::TakeBelow(std::string_view key) {
   return taken;
 }
 
+std::vector<const Segment*> FindRepeatedSegments(const LeafSlices& slices) {
+  if (slices.empty() || CountInterleavedSlices(slices) < kMinInterleavedSliceCount) return {};
+  std::vector<std::pair<std::string_view, const Segment*>> first_uses;
+  boost::unordered_flat_set<const Segment*> found = {nullptr};
+  for (const auto& [leaf, input, begin, end] : slices) {
+    if (leaf->extent_count() < kMinExtentsPerSegment * leaf->segments().size()) continue;
+    for (size_t index = begin; index < end; ++index) {
+      const Segment* segment = leaf->GetExtent(index).segment;
+      if (found.insert(segment).second) first_uses.emplace_back(leaf->GetKey(index), segment);
+    }
+  }
+  std::ranges::stable_sort(first_uses, {}, [](const auto& use) { return use.first; });
+  return first_uses | std::views::values | std::ranges::to<std::vector>();
+}
+
 std::vector<LeafSlices> SplitIntoRanges(const LeafSlices& slices) {
   const std::vector<std::string_view> boundaries = ChooseBoundaries(slices);
   std::vector<LeafSlices> ranges(boundaries.size() + 1);
@@ -119,11 +153,12 @@ std::vector<LeafSlices> SplitIntoRanges(const LeafSlices& slices) {
   return ranges;
 }
 
-Result<EncodedLeaves> MergeRange(const LeafSlices& slices, const MergeRules& rules) {
+Result<EncodedLeaves> MergeRange(const LeafSlices& slices, const MergeRules& rules,
+                                 const LeafFormat& format) {
   const std::vector<std::string>& writers = rules.exclusive_writers;
-  const std::deque<Entry> entries = CollectEntries(slices);
+  const std::deque<Entry> entries = CollectEntries(slices, format.linked_segments);
   const std::vector<SortItem> items = SortEntries(entries);
-  LeafEncoder encoder;
+  LeafEncoder encoder(format.compression);
   const Entry* winner = nullptr;  // The first entry of the current key.
   for (size_t index = 0; index < items.size(); ++index) {
     PrefetchEntries(std::span(items).subspan(index));

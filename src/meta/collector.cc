@@ -6,7 +6,7 @@
 #include "base/base64.h"
 #include "control/protocol.h"
 #include "format/blob_name.h"
-#include "format/manifest_cursor.h"
+#include "format/manifest_walk.h"
 #include "meta/draft_service.h"
 #include "meta/process_pin_service.h"
 #include "meta/source_records.h"
