@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <fstream>
+#include <iostream>
 #include <print>
 #include <thread>
 
@@ -21,6 +22,7 @@ struct ScaleOptions {
   size_t object_count = 1'000'000;
   size_t writer_count = 4096;
   bool is_interleaved = false;
+  bool pauses_before_commit = false;
 };
 
 std::string GetKey(size_t index) { return std::format("shards/{:010}.bin", index); }
@@ -71,6 +73,10 @@ void PublishVersion(const ScaleOptions& options) {
                  std::array<std::jthread, 8> threads;
                  for (std::jthread& thread : threads) thread = std::jthread(run_writers);
                }));
+  if (options.pauses_before_commit) {
+    std::println(stderr, "press Enter to commit");
+    std::cin.ignore();
+  }
   std::println("commit: {:.2f} s", MeasureSeconds([&] { Unwrap(draft.Commit(writers)); }));
 }
 
@@ -133,6 +139,8 @@ int main(int argc, char** argv) try {
   publish->add_option("--writers", options.writer_count);
   publish->add_flag("--interleaved", options.is_interleaved,
                     "Assign keys round-robin, not in ranges");
+  publish->add_flag("--pause", options.pauses_before_commit,
+                    "Wait for input before the commit, so that a profiler can be attached");
   app.add_subcommand("read")->callback([&] { tidepool::ReadVersion(options.dataset); });
   const std::jthread memory_monitor(tidepool::ReportPeakPrivateMemory);
   CLI11_PARSE(app, argc, argv);

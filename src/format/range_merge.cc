@@ -14,7 +14,8 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kExtentsPerSample = 512;
-constexpr size_t kSamplesPerRange = 32;
+constexpr size_t kSamplesPerRange = 64;
+constexpr size_t kMaxScannedKeyCount = 16;
 // Below either limit, a segment table saves too little for the page read that it adds.
 constexpr size_t kMinInterleavedSliceCount = 32;
 constexpr size_t kMinExtentsPerSegment = 4;
@@ -121,7 +122,11 @@ void PrefetchEntries(std::span<const SortItem> upcoming) {
 
 LeafSlice LeafSlice::TakeBelow(std::string_view key) {
   LeafSlice taken = *this;
-  taken.end = begin = std::min(end, leaf->FindLowerBound(key));
+  // Most splits take a few adjacent keys, for which a binary search has more cache misses.
+  const size_t scan_end = std::min(end, begin + kMaxScannedKeyCount);
+  while (begin < scan_end && GetFirstKey() < key) ++begin;
+  if (begin == scan_end) begin = std::min(end, leaf->FindLowerBound(key));
+  taken.end = begin;
   return taken;
 }
 
