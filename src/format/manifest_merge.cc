@@ -20,7 +20,10 @@ constexpr size_t kTotalReadAhead = 512;
 constexpr size_t kMaxInputReadAhead = 32;
 // Each rewrite searches every loaded leaf, so it waits for this many newly read pages.
 constexpr size_t kPagesPerRewrite = 512;
-constexpr size_t kMaxPendingRangeCount = 12;
+// Interleaved inputs complete a leaf each at the same time. Their ranges wait for a worker while the
+// next leaves are read.
+constexpr size_t kMaxPendingRangeCount = 96;
+constexpr size_t kMaxRunningRangeCount = 8;
 // Fewer slices are split faster than they are handed to a worker.
 constexpr size_t kMinWorkerSplitSliceCount = 64;
 // A commit that rewrites more extents writes compact leaves. See journal/manifest-merge.md.
@@ -137,6 +140,7 @@ class MergeOutput {
     auto merge_range = [slices = std::move(slices), rules = rules_, format = std::move(format)] {
       return MergeRange(slices, *rules, *format);
     };
+    const Permit permit = co_await running_ranges_.Acquire();
     range.result = co_await RunComputation(runtime_, std::move(merge_range));
   }
 
@@ -160,6 +164,7 @@ class MergeOutput {
   size_t rewritten_extent_count_ = 0;
   SegmentTableWriter segment_tables_;
   ManifestBuilder builder_;
+  Semaphore running_ranges_{kMaxRunningRangeCount};
   std::deque<PendingRange> pending_;
 };
 

@@ -14,7 +14,7 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kExtentsPerSample = 512;
-constexpr size_t kSamplesPerRange = 64;
+constexpr size_t kSamplesPerRange = 32;
 constexpr size_t kMaxScannedKeyCount = 16;
 // Below either limit, a segment table saves too little for the page read that it adds.
 constexpr size_t kMinInterleavedSliceCount = 32;
@@ -99,9 +99,10 @@ std::vector<SortItem> SortEntries(const std::deque<Entry>& entries) {
 
 // Consecutive entries may come from thousands of leaves, so each pointer leads to a cache miss.
 void PrefetchEntries(std::span<const SortItem> upcoming) {
-  constexpr size_t kDistance = 4;
+  constexpr size_t kDistance = 8;
   if (upcoming.size() <= 3 * kDistance) return;
   __builtin_prefetch(upcoming[3 * kDistance].entry);
+  __builtin_prefetch(&upcoming[3 * kDistance].entry->extent.segment);
   __builtin_prefetch(&upcoming[3 * kDistance].entry->extent.is_removal);
   const Entry& entry = *upcoming[2 * kDistance].entry;
   __builtin_prefetch(entry.key.data());
