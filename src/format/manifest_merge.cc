@@ -20,8 +20,8 @@ constexpr size_t kTotalReadAhead = 512;
 constexpr size_t kMaxInputReadAhead = 32;
 // Each rewrite searches every loaded leaf, so it waits for this many newly read pages.
 constexpr size_t kPagesPerRewrite = 512;
-// Interleaved inputs complete a leaf each at the same time. Their ranges wait for a worker while the
-// next leaves are read.
+// Interleaved inputs complete a leaf each at the same time. Their ranges wait for a worker while
+// the next leaves are read.
 constexpr size_t kMaxPendingRangeCount = 96;
 constexpr size_t kMaxRunningRangeCount = 8;
 // Fewer slices are split faster than they are handed to a worker.
@@ -137,8 +137,10 @@ class MergeOutput {
 
   Task<> RewriteRange(LeafSlices slices, std::shared_ptr<const LeafFormat> format,
                       PendingRange& range) {
-    auto merge_range = [slices = std::move(slices), rules = rules_, format = std::move(format)] {
-      return MergeRange(slices, *rules, *format);
+    // The worker also frees the leaves.
+    auto merge_range = [slices = std::move(slices), rules = rules_,
+                        format = std::move(format)] mutable {
+      return MergeRange(std::exchange(slices, {}), *rules, *format);
     };
     const Permit permit = co_await running_ranges_.Acquire();
     range.result = co_await RunComputation(runtime_, std::move(merge_range));

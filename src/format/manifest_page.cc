@@ -121,24 +121,26 @@ Status ManifestPage::ParseSegments() {
 Status ManifestPage::ParseLeaf() {
   if (Status status = ParseSegments(); !status) return status;
   const auto* extents = table_->extents();
-  extent_count_ = flatbuffers::VectorLength(extents);
-  if (flatbuffers::VectorLength(table_->keys()) != extent_count_ ||
-      (extent_count_ > 0 && !HasAlignedElements(*extents))) {
+  const size_t count = flatbuffers::VectorLength(extents);
+  if (flatbuffers::VectorLength(table_->keys()) != count ||
+      (count > 0 && !HasAlignedElements(*extents))) {
     return MakeMalformedPageError("inconsistent arrays");
   }
-  for (size_t index = 0; index < extent_count_; ++index) {
-    if (!ValidateKey(GetKey(index))) return MakeMalformedPageError("invalid key");
-    if (!IsValidExtent(*extents->Get(index), *this))
-      return MakeMalformedPageError("invalid extent");
+  if (count == 0) return {};
+  extents_ = extents->Get(0);
+  keys_.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    const std::string_view key = table_->keys()->Get(index)->string_view();
+    if (!ValidateKey(key)) return MakeMalformedPageError("invalid key");
+    keys_.emplace_back(AsBytes(key).data() - bytes_.data(), key.size());
+    if (!IsValidExtent(extents_[index], *this)) return MakeMalformedPageError("invalid extent");
     if (index > 0 && GetPosition(index - 1) >= GetPosition(index)) {
       return MakeMalformedPageError("unsorted extents");
     }
     summary_.totals.AddExtent(GetKey(index), GetExtent(index));
   }
-  if (extent_count_ > 0) {
-    std::tie(summary_.first_key, summary_.first_offset) = GetPosition(0);
-    std::tie(summary_.last_key, summary_.last_offset) = GetPosition(extent_count_ - 1);
-  }
+  std::tie(summary_.first_key, summary_.first_offset) = GetPosition(0);
+  std::tie(summary_.last_key, summary_.last_offset) = GetPosition(count - 1);
   return {};
 }
 
@@ -179,16 +181,17 @@ const ChildPage* ManifestPage::FindChild(ManifestPosition position) const {
   return &children_[end - 1];
 }
 
-std::string_view ManifestPage::GetKey(size_t index) const {
-  return table_->keys()->Get(index)->string_view();
+void ManifestPage::PrefetchExtent(size_t index) const {
+  __builtin_prefetch(&keys_[index]);
+  __builtin_prefetch(&extents_[index]);
 }
 
 ManifestPosition ManifestPage::GetPosition(size_t index) const {
-  return {GetKey(index), table_->extents()->Get(index)->object_offset()};
+  return {GetKey(index), extents_[index].object_offset()};
 }
 
 Extent ManifestPage::GetExtent(size_t index) const {
-  const wire::Extent& encoded = *table_->extents()->Get(index);
+  const wire::Extent& encoded = extents_[index];
   Extent extent{.object_size = encoded.object_size(),
                 .object_checksum = encoded.object_checksum(),
                 .object_offset = encoded.object_offset(),
@@ -212,12 +215,12 @@ Result<const Segment*> ManifestPage::GetLinkedSegment(const Extent& extent) cons
 }
 
 size_t ManifestPage::FindLowerBound(std::string_view key) const {
-  return FindPartitionPoint(extent_count_, [&](size_t index) { return GetKey(index) < key; });
+  return FindPartitionPoint(extent_count(), [&](size_t index) { return GetKey(index) < key; });
 }
 
 std::optional<Extent> ManifestPage::FindExtent(ManifestPosition position) const {
   const size_t end = FindPartitionPoint(
-      extent_count_, [&](size_t index) { return GetPosition(index) <= position; });
+      extent_count(), [&](size_t index) { return GetPosition(index) <= position; });
   if (end == 0 || GetKey(end - 1) != position.first) return std::nullopt;
   return GetExtent(end - 1);
 }

@@ -19,6 +19,7 @@
 
 namespace tidepool {
 namespace wire {
+struct Extent;
 struct ManifestPage;
 }  // namespace wire
 
@@ -108,11 +109,15 @@ class ManifestPage {
   // Returns the child that FindExtent(position) must descend into, or null if the key is absent.
   [[nodiscard]] const ChildPage* FindChild(ManifestPosition position) const;
 
-  [[nodiscard]] size_t extent_count() const { return extent_count_; }
+  [[nodiscard]] size_t extent_count() const { return keys_.size(); }
   [[nodiscard]] std::span<const Segment> segments() const { return segments_; }
   [[nodiscard]] std::span<const PageReference> segment_tables() const { return segment_tables_; }
-  [[nodiscard]] std::string_view GetKey(size_t index) const;
+  [[nodiscard]] std::string_view GetKey(size_t index) const {
+    return AsString(bytes_.span().subspan(keys_[index].offset, keys_[index].length));
+  }
   [[nodiscard]] Extent GetExtent(size_t index) const;
+  // Starts to load the extent and the location of its key into the processor cache.
+  void PrefetchExtent(size_t index) const;
   // Returns the index of the first extent whose key is not less than `key`.
   [[nodiscard]] size_t FindLowerBound(std::string_view key) const;
   // Returns the key's last extent that starts at or before the offset.
@@ -122,6 +127,13 @@ class ManifestPage {
   [[nodiscard]] Result<const Segment*> GetLinkedSegment(const Extent& extent) const;
 
  private:
+  // Locates a key in `bytes_` without the dependent loads of a FlatBuffers lookup.
+  struct KeyLocation {
+    uint16_t offset;
+    uint16_t length;
+  };
+  static_assert(kMaxPageSize <= UINT16_MAX + 1);
+
   [[nodiscard]] ManifestPosition GetPosition(size_t index) const;
   Status SetBytes(Buffer bytes);
   Status ParseSegments();
@@ -129,10 +141,11 @@ class ManifestPage {
   Status ParseChildren();
 
   Buffer bytes_;
+  std::vector<KeyLocation> keys_;
+  const wire::Extent* extents_ = nullptr;
+  std::vector<Segment> segments_;
   const wire::ManifestPage* table_ = nullptr;
   PageSummary summary_;
-  size_t extent_count_ = 0;
-  std::vector<Segment> segments_;
   std::vector<PageReference> segment_tables_;
   std::vector<ChildPage> children_;
 };

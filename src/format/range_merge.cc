@@ -65,9 +65,27 @@ size_t CountInterleavedSlices(const LeafSlices& slices) {
   });
 }
 
+// Each slice may be a few extents of another leaf, which take three dependent loads to reach.
+void PrefetchSlices(std::span<const LeafSlice> upcoming) {
+  constexpr size_t kDistance = 2;
+  if (upcoming.size() <= 3 * kDistance) return;
+  __builtin_prefetch(upcoming[3 * kDistance].leaf.get());
+  __builtin_prefetch(&upcoming[3 * kDistance].leaf->summary());
+  const LeafSlice& later = upcoming[2 * kDistance];
+  for (size_t index = later.begin; index < std::min(later.end, later.begin + kMaxScannedKeyCount);
+       ++index) {
+    later.leaf->PrefetchExtent(index);
+  }
+  const LeafSlice& next = upcoming[kDistance];
+  __builtin_prefetch(next.GetFirstKey().data());
+  __builtin_prefetch(next.leaf->GetKey(next.end - 1).data());
+}
+
 std::deque<Entry> CollectEntries(const LeafSlices& slices, const SegmentTableEntries& linked) {
   std::deque<Entry> entries;
-  for (const auto& [leaf, input, begin, end] : slices) {
+  for (std::span upcoming(slices); !upcoming.empty(); upcoming = upcoming.subspan(1)) {
+    PrefetchSlices(upcoming);
+    const auto& [leaf, input, begin, end] = upcoming.front();
     for (size_t index = begin; index < end; ++index) {
       Extent extent = leaf->GetExtent(index);
       if (const auto found = linked.find(extent.segment); found != linked.end()) {

@@ -2,6 +2,7 @@
 #include <cassert>
 
 #include "format/manifest_testing.h"
+#include "format/page_compression.h"
 #include "fuzz_target.h"
 
 namespace tidepool {
@@ -12,7 +13,11 @@ std::vector<std::string> MakeSeedInputs() {
       {"empty", ""}, {"large", GenerateContent(3 << 20, 1)}, {"removed", {}}, {"small", "text"}};
   const ManifestRoot leaf = store.WriteFragment(changes);
   for (int index = 0; index < 3000; ++index) changes.emplace_back(std::to_string(index), "x");
-  return {leaf, store.WriteFragment(changes)};
+  const PageReference table = store.uploader.AddPage(AsBytes(leaf));
+  LeafEncoder linked;
+  linked.AddExtent("linked", {.object_size = 4, .length = 4, .link = {.table = &table}});
+  return {leaf, store.WriteFragment(changes), linked.Finish().bytes,
+          std::string(AsString(CompressPage(AsBytes(leaf)).span()))};
 }
 
 void RunInput(MutableByteView input) {
@@ -29,7 +34,9 @@ void RunInput(MutableByteView input) {
     if (extent.length == 0) continue;
     assert(extent.object_offset < extent.object_size);
     assert(extent.length <= extent.object_size - extent.object_offset);
-    assert(uint64_t{extent.segment_offset} + extent.length <= extent.segment->length);
+    const auto segment =
+        extent.link.table != nullptr ? page.GetLinkedSegment(extent) : extent.segment;
+    assert(!segment || uint64_t{extent.segment_offset} + extent.length <= (*segment)->length);
   }
   for (const Segment& segment : page.segments()) {
     const std::string table(segment.checksum_table ? segment.checksum_table->length : 0, 'x');
