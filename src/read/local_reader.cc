@@ -98,7 +98,7 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
   }
   const Status status = co_await subscription.WaitForBlocks();
-  if (slot) window_.RecordCompletion(*slot);
+  if (slot && status) window_.RecordCompletion(*slot, subscription.GetSlowestTier());
   co_return status;
 }
 

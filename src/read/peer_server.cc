@@ -44,6 +44,7 @@ Task<> PeerServer::ProbeNeighborsPeriodically() {
 
 Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
                                Subscription& subscription) {
+  deferral_.RecordRequest(request.urgency.job_id, context_.clock.Now());
   if (const auto refusal = AdmitRequest(request, subscription)) {
     call.SetLastReply({Serialize(*refusal)}, kNoDeadline);
     co_return Status{};
@@ -151,6 +152,7 @@ PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
 Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
                                       Subscription& subscription,
                                       StatusReporter::Registration& registration) {
+  const TimePoint arrival_time = context_.clock.Now();
   // A small reply is joined with the end of the call. A large one keeps its permit until it is
   // sent.
   const bool is_small = CountSetBlocks(subscription.blocks()) <= kMaxReplyBlocks;
@@ -171,6 +173,10 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
       continue;
     }
     registration.RecordSend();
+    if (request.fields.level == kOwnerLevel && unsent == subscription.blocks()) {
+      const TimePoint time = deferral_.GetSendTime(request.urgency.job_id, arrival_time, now);
+      if (time > now) co_await context_.clock.SleepUntil(time);
+    }
     BlockRun run = subscription.PopRun(
         available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : kMaxReplyBlocks);
     unsent &= ~ToBlockMask(run.blocks);

@@ -5,6 +5,7 @@
 #include "base/token_bucket.h"
 #include "read/local_reader.h"
 #include "read/redirector.h"
+#include "read/reply_deferral.h"
 #include "read/status_reporter.h"
 
 namespace tidepool {
@@ -49,6 +50,7 @@ class PeerServer {
   Redirector directory_;
   TokenBucket upload_limit_;
   StatusReporter unqueued_status_;
+  ReplyDeferral deferral_;
   // Separate, so that a saturated source does not delay flash hits.
   LoadQueue flash_queue_;
   LoadQueue miss_queue_;

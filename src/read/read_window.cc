@@ -8,6 +8,19 @@ namespace {
 // A window grows by the size of each faster fetch, and shrinks by that of each slower one.
 constexpr Duration kGrowthLatency = 200ms;
 constexpr Duration kShrinkLatency = 400ms;
+// The upper limit keeps an outage of the source from slowing the job after it has ended.
+constexpr Duration kMinPacedSourceWait = 200ms;
+constexpr Duration kMaxPacedSourceWait = 1500ms;
+// A paced job may fetch this many times as fast as its window and the source allow on average.
+constexpr uint64_t kPacingGain = 2;
+// A job counts as a user of the link for this long after a request.
+constexpr Duration kJobIdleTimeout = 5s;
+
+// Returns `duration` times `part` / `whole`, and at most `duration`.
+Duration ScaleDuration(Duration duration, uint64_t part, uint64_t whole) {
+  const double fraction = static_cast<double>(part) / static_cast<double>(std::max(part, whole));
+  return FromSeconds(fraction * ToSeconds(duration));
+}
 
 }  // namespace
 
@@ -22,18 +35,34 @@ Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_co
   Slot slot{.job = GetJobWindow(urgency.job_id), .byte_count = byte_count};
   FairQueue& queue = urgency.priority == Priority::kDemand ? slot.job->reads : slot.job->prefetches;
   slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded);
+  const TimePoint paced_time = ReserveStartTime(*slot.job, urgency.job_id, byte_count);
+  if (paced_time > clock_.Now()) co_await clock_.SleepUntil(paced_time);
   slot.total_permit = co_await total_.Acquire(urgency, byte_count, &demanded);
   slot.start_time = clock_.Now();
   co_return slot;
 }
 
-void ReadWindow::RecordCompletion(const Slot& slot) {
+void ReadWindow::RecordCompletion(const Slot& slot, Tier tier) {
   JobWindow& job = *slot.job;
   const Duration latency = clock_.Now() - slot.start_time;
+  const Duration source_wait = tier == Tier::kSource ? std::min(latency, kMaxPacedSourceWait) : 0ns;
+  job.mean_source_wait +=
+      ScaleDuration(source_wait - job.mean_source_wait, slot.byte_count, job.size);
   if (latency < kGrowthLatency) job.size = std::min(job.size + slot.byte_count, max_job_size_);
   if (latency > kShrinkLatency) job.size -= std::min(slot.byte_count, job.size - min_job_size_);
   job.reads.SetCapacity(job.size);
   job.prefetches.SetCapacity(job.size / 2);
+}
+
+TimePoint ReadWindow::ReserveStartTime(JobWindow& job, uint64_t job_id, uint64_t byte_count) {
+  const TimePoint now = clock_.Now();
+  recent_jobs_.RecordRequest(job_id, now);
+  const bool is_link_shared = now < recent_jobs_.GetOtherJobTime(job_id) + kJobIdleTimeout;
+  if (!is_link_shared || job.mean_source_wait < kMinPacedSourceWait) return now;
+  const TimePoint start_time = std::max(now, job.next_start_time);
+  job.next_start_time =
+      start_time + ScaleDuration(job.mean_source_wait, byte_count, kPacingGain * job.size);
+  return start_time;
 }
 
 std::shared_ptr<ReadWindow::JobWindow> ReadWindow::GetJobWindow(uint64_t job_id) {

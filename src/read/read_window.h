@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "read/recent_jobs.h"
+#include "read/tier.h"
 #include "source/fair_queue.h"
 
 namespace tidepool {
@@ -13,6 +15,10 @@ namespace tidepool {
 //
 // A job's window follows the latency of its fetches. On a saturated link a larger window adds only
 // queueing, in which TCP, not the deadline, decides what arrives first.
+//
+// A saturated source answers requests that were sent together in one burst, which queues on this
+// host's link. While another job uses the link, a job that waits for the source is therefore paced.
+// See journal/job-isolation.md.
 class ReadWindow {
  private:
   struct JobWindow {
@@ -22,6 +28,8 @@ class ReadWindow {
     uint64_t size;
     FairQueue reads;
     FairQueue prefetches;  // Half as large, and separate so that demand reads never wait for them.
+    Duration mean_source_wait{};  // Over about the last `size` bytes. A cache hit counts as 0.
+    TimePoint next_start_time;
   };
 
  public:
@@ -37,15 +45,18 @@ class ReadWindow {
 
   // Setting `demanded` raises a waiting request to Priority::kDemand.
   Task<Slot> AcquireSlot(Urgency urgency, uint64_t byte_count, Event& demanded);
-  void RecordCompletion(const Slot& slot);
+  void RecordCompletion(const Slot& slot, Tier tier);
 
  private:
   std::shared_ptr<JobWindow> GetJobWindow(uint64_t job_id);
+  // Returns when a fetch of `byte_count` bytes may start.
+  TimePoint ReserveStartTime(JobWindow& job, uint64_t job_id, uint64_t byte_count);
 
   Clock& clock_;
   uint64_t max_job_size_;
   uint64_t min_job_size_;
   FairQueue total_;
+  RecentJobs recent_jobs_;
   std::map<uint64_t, std::shared_ptr<JobWindow>> jobs_;
 };
 
