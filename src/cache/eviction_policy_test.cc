@@ -66,6 +66,15 @@ TEST_F(EvictionPolicyTest, HotChunksDoNotDisturbAScanOfTheirDataset) {
   EXPECT_GT(Replay(trace, kRateRanked, 2).hit_ratio, 0.63);
 }
 
+TEST_F(EvictionPolicyTest, JobsHitWhatTheJobAheadOfThemHasRead) {
+  EXPECT_GT(Replay(StaggerTrace(MakeScan(0, 3), 3, kChunkCount / 20), kRateRanked).hit_ratio, 0.64);
+}
+
+TEST_F(EvictionPolicyTest, JobsThatAreTooFarApartForTheCacheDoNotThrashIt) {
+  EXPECT_GT(Replay(StaggerTrace(MakeScan(0, 4), 3, kChunkCount / 4), kRateRanked, 3).hit_ratio,
+            0.29);
+}
+
 TEST_F(EvictionPolicyTest, MatchesS3FifoOnZipfTraffic) {
   const Trace scan = MakeScan(0, 5);
   const Trace zipf = MakeZipfTrace(1, kChunkCount, scan.size(), 0.9, random_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numbers>
 
 namespace tidepool {
 namespace {
@@ -12,6 +13,7 @@ constexpr double kCountHalfLife = 12;
 constexpr double kActivityHalfLife = 0.5;
 constexpr double kAveragingTime = 0.5;
 constexpr double kMinIdleTime = 1.0 / 32;
+constexpr double kTickTime = 1.0 / 1024;
 
 // The activity of a dataset whose reads have stopped, relative to its decayed read rate.
 constexpr double kIdleActivityFactor = 1.0 / 32;
@@ -24,6 +26,8 @@ constexpr double kRankSpread = 1;
 // Above this Dataset::skew, extents rank by their own counts. A scan has a skew of 0 or less.
 constexpr double kMinSkew = 0.005;
 constexpr size_t kSkewSampleAttemptCount = 8;
+// A reuse window must beat the hit rate of a fixed subset by this factor.
+constexpr double kMinReuseAdvantage = 1.5;
 constexpr size_t kSampleCount = 64;  // Residents that one eviction compares.
 constexpr size_t kHistoryEntriesPerResident = 8;
 constexpr double kMaxCountWeight = 2;  // All counts are rescaled at this weight.
@@ -47,30 +51,33 @@ void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
   AdvanceTime(byte_count);
   Resident& resident = residents_[resident_indexes_.at(extent.id())];
   resident.extent = extent;
-  UpdateSkew(CountRead(extent, byte_count, resident.read_count), resident, byte_count);
-  resident.read_count += static_cast<float>(fraction * count_weight_);
+  UpdateSkew(CountRead(extent, byte_count, resident.reads), resident, byte_count);
+  resident.reads = {resident.reads.count + static_cast<float>(fraction * count_weight_), GetTick()};
 }
 
 void RateRankedPolicy::RecordMiss(const CacheExtent& extent) {
   const auto byte_count = static_cast<double>(extent.size());
   AdvanceTime(byte_count);
-  const float read_count = history_.GetCount(extent.id());
+  const ExtentReads reads = history_.GetReads(extent.id());
+  Dataset& dataset = CountRead(extent, byte_count, reads);
   // Without this decay, a scan that is ranked by count would get no hit that could correct that.
-  CountRead(extent, byte_count, read_count).skew.Add(0, GetSampleWeight(byte_count));
+  dataset.skew.Add(0, GetSampleWeight(byte_count));
+  const double read_rate = GetActivity(dataset) * GetTypicalCount(dataset) / GetScorePerReadRate();
+  dataset.reuse_window = dataset.reuse_times.FindBestWindow(kMinReuseAdvantage * read_rate);
   history_.Reserve(kHistoryEntriesPerResident * residents_.size());
-  history_.SetCount(extent.id(), read_count + static_cast<float>(count_weight_));
+  history_.SetReads(extent.id(), {reads.count + static_cast<float>(count_weight_), GetTick()});
 }
 
 std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate) {
   if (candidate != nullptr && IsRetainedDownstream(*candidate)) return std::nullopt;
   double lowest_score = candidate == nullptr
                             ? std::numeric_limits<double>::infinity()
-                            : ComputeScore(*candidate, history_.GetCount(candidate->id()));
+                            : ComputeScore(*candidate, history_.GetReads(candidate->id()));
   const Resident* victim = nullptr;
   const bool is_exhaustive = residents_.size() <= kSampleCount;
   for (size_t index = 0; index < std::min(kSampleCount, residents_.size()); ++index) {
     const Resident& resident = residents_[is_exhaustive ? index : random_() % residents_.size()];
-    const double score = ComputeScore(resident.extent, resident.read_count);
+    const double score = ComputeScore(resident.extent, resident.reads);
     if (score < lowest_score) {
       lowest_score = score;
       victim = &resident;
@@ -81,8 +88,8 @@ std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate)
 
 void RateRankedPolicy::Insert(const CacheExtent& extent) {
   resident_indexes_[extent.id()] = static_cast<uint32_t>(residents_.size());
-  residents_.push_back({extent, history_.GetCount(extent.id())});
-  history_.SetCount(extent.id(), 0);
+  residents_.push_back({extent, history_.GetReads(extent.id())});
+  history_.SetReads(extent.id(), {});
 }
 
 std::optional<CacheExtent> RateRankedPolicy::Remove(uint64_t id) {
@@ -93,12 +100,12 @@ std::optional<CacheExtent> RateRankedPolicy::Remove(uint64_t id) {
   resident_indexes_.at(residents_[index].extent.id()) = index;
   residents_.pop_back();
   resident_indexes_.erase(found);
-  history_.SetCount(id, removed.read_count);
+  history_.SetReads(id, removed.reads);
   return removed.extent;
 }
 
 RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent, double byte_count,
-                                                       float prior_read_count) {
+                                                       ExtentReads prior_reads) {
   Dataset& dataset =
       datasets_.try_emplace(extent.dataset_tag, Dataset{.last_read_time = time_}).first->second;
   dataset.size = extent.dataset_size;
@@ -106,9 +113,11 @@ RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent
   dataset.recent_read_bytes += byte_count * recent_weight_;
   const double gap = time_ - std::exchange(dataset.last_read_time, time_);
   dataset.longest_read_gap = std::max(dataset.longest_read_gap, gap * count_weight_);
-  if (!IsOutlier(dataset, prior_read_count)) {
+  if (!IsOutlier(dataset, prior_reads.count)) {
     dataset.ordinary_read_bytes += byte_count * count_weight_;
-    dataset.prior_count.Add(prior_read_count / count_weight_, GetSampleWeight(byte_count));
+    dataset.prior_count.Add(prior_reads.count / count_weight_, GetSampleWeight(byte_count));
+    dataset.reuse_times.AddSample(GetAge(prior_reads),
+                                  byte_count / static_cast<double>(options_.capacity));
   }
   return dataset;
 }
@@ -116,14 +125,14 @@ RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent
 // Compares the extent that was hit with a random one of its dataset. The spread of the counts
 // would be no evidence: interrupted epochs also leave unequal counts, which predict nothing.
 void RateRankedPolicy::UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count) {
-  if (IsOutlier(dataset, hit.read_count)) return;
+  if (IsOutlier(dataset, hit.reads.count)) return;
   for (size_t attempt = 0; attempt < kSkewSampleAttemptCount; ++attempt) {
     const Resident& other = residents_[random_() % residents_.size()];
     if (other.extent.dataset_tag != hit.extent.dataset_tag ||
-        IsOutlier(dataset, other.read_count)) {
+        IsOutlier(dataset, other.reads.count)) {
       continue;
     }
-    const double difference = (hit.read_count - other.read_count) / count_weight_;
+    const double difference = (hit.reads.count - other.reads.count) / count_weight_;
     dataset.skew.Add(std::clamp(difference, -1.0, 1.0), GetSampleWeight(byte_count));
     return;
   }
@@ -152,7 +161,7 @@ void RateRankedPolicy::AdvanceTime(double byte_count) {
 
   // Rescale, so that the weights cannot overflow.
   const auto count_factor = static_cast<float>(1 / count_weight_);
-  for (Resident& resident : residents_) resident.read_count *= count_factor;
+  for (Resident& resident : residents_) resident.reads.count *= count_factor;
   history_.ScaleCounts(count_factor);
   erase_if(datasets_,
            [&](const auto& entry) { return time_ - entry.second.last_read_time > kCountHalfLife; });
@@ -165,11 +174,36 @@ void RateRankedPolicy::AdvanceTime(double byte_count) {
   count_weight_ = recent_weight_ = 1;
 }
 
+uint32_t RateRankedPolicy::GetTick() const {
+  return static_cast<uint32_t>(static_cast<uint64_t>(time_ / kTickTime));
+}
+
+double RateRankedPolicy::GetAge(ExtentReads reads) const {
+  if (reads.count == 0) return std::numeric_limits<double>::infinity();
+  return (GetTick() - reads.last_tick) * kTickTime;
+}
+
 // Returns the ratio of the dataset's recent read rate to its long-term rate, up to a common factor.
 double RateRankedPolicy::GetActivity(const Dataset& dataset) const {
   const double idle_threshold = kMinIdleTime + (2 * dataset.longest_read_gap / count_weight_);
   const bool is_idle = time_ - dataset.last_read_time > idle_threshold;
   return (is_idle ? kIdleActivityFactor : 1) * dataset.recent_read_bytes / dataset.read_bytes;
+}
+
+double RateRankedPolicy::GetMeanCount(const Dataset& dataset) const {
+  const double owned_size =
+      std::max<double>(static_cast<double>(dataset.size) * share_.owned_fraction, kBlockSize);
+  return dataset.ordinary_read_bytes / count_weight_ / owned_size;
+}
+
+// The mean of prior counts is the higher one if the reads cover only part of the dataset.
+double RateRankedPolicy::GetTypicalCount(const Dataset& dataset) const {
+  return std::max(GetMeanCount(dataset), dataset.prior_count.value);
+}
+
+// Returns the product of activity and count for an extent that is read once per unit of time.
+double RateRankedPolicy::GetScorePerReadRate() const {
+  return recent_weight_ / count_weight_ * kActivityHalfLife / std::numbers::ln2;
 }
 
 // Predicts from its rank that the downstream tier keeps a missed extent, until a second miss shows
@@ -179,24 +213,24 @@ bool RateRankedPolicy::IsRetainedDownstream(const CacheExtent& extent) const {
       GetRankFraction(extent.key, options_.reverse_rank) * static_cast<double>(extent.dataset_size);
   return better_ranked_size <
              kDownstreamRetainedFraction * static_cast<double>(share_.downstream_capacity) &&
-         history_.GetCount(extent.id()) <= static_cast<float>(count_weight_);
+         history_.GetReads(extent.id()).count <= static_cast<float>(count_weight_);
 }
 
-double RateRankedPolicy::ComputeScore(const CacheExtent& extent, float read_count) const {
+double RateRankedPolicy::ComputeScore(const CacheExtent& extent, ExtentReads reads) const {
   const double rank = GetRankFraction(extent.key, options_.reverse_rank);
   const auto found = datasets_.find(extent.dataset_tag);
   if (found == datasets_.end()) return rank - 1;
   const Dataset& dataset = found->second;
-  const double count = read_count / count_weight_;
+  const double count = reads.count / count_weight_;
   if (dataset.skew.value > kMinSkew) return GetActivity(dataset) * count * (1 + (kRankSpread / 2));
 
-  const double owned_size =
-      std::max<double>(static_cast<double>(dataset.size) * share_.owned_fraction, kBlockSize);
-  const double mean_count = dataset.ordinary_read_bytes / count_weight_ / owned_size;
-  // The mean of prior counts is the higher one if the reads cover only part of the dataset.
-  const double typical_count = std::max(mean_count, dataset.prior_count.value);
-  const double expected_count = std::clamp(typical_count, count - 2, count + 2);
-  const bool is_first_pass = dataset.prior_count.value < kMaxFirstPassPriorCount && mean_count < 1;
+  if (GetAge(reads) < dataset.reuse_window.length) {
+    return dataset.reuse_window.hit_rate * GetScorePerReadRate() * (1 + kRankSpread + rank);
+  }
+
+  const double expected_count = std::clamp(GetTypicalCount(dataset), count - 2, count + 2);
+  const bool is_first_pass =
+      dataset.prior_count.value < kMaxFirstPassPriorCount && GetMeanCount(dataset) < 1;
   return GetActivity(dataset) * expected_count * (is_first_pass ? kFirstPassFactor : 1) *
          (1 + (kRankSpread * rank));
 }

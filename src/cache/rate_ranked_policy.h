@@ -7,6 +7,7 @@
 
 #include "cache/eviction_policy.h"
 #include "cache/read_history.h"
+#include "cache/reuse_histogram.h"
 
 namespace tidepool {
 
@@ -14,7 +15,8 @@ namespace tidepool {
 //
 // The extents of a scanned dataset all have the dataset's recent reads per byte as their rate, and
 // GetStableRank breaks the tie, so the retained subset is fixed and spread evenly. In a dataset
-// with skewed reads, an extent's own read count decides. Time is measured in bytes read, so an idle
+// with skewed reads, an extent's own read count decides. If jobs follow each other through a
+// dataset, the extents that were just read rank higher. Time is measured in bytes read, so an idle
 // cache forgets nothing.
 class RateRankedPolicy final : public EvictionPolicy {
  public:
@@ -32,7 +34,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   // with time, and a stored value divided by that weight is the decayed count.
   struct Resident {
     CacheExtent extent;
-    float read_count = 0;  // Weighted by `count_weight_`.
+    ExtentReads reads;  // The count is weighted by `count_weight_`.
   };
 
   // An exponential average over the latest samples whose weights sum to about 1.
@@ -53,16 +55,23 @@ class RateRankedPolicy final : public EvictionPolicy {
     double longest_read_gap = 0;
     MovingAverage prior_count;  // The count that an extent has before a read.
     MovingAverage skew;         // Positive if extents with higher counts are hit more often.
+    ReuseHistogram reuse_times;
+    ReuseWindow reuse_window;
   };
 
-  Dataset& CountRead(const CacheExtent& extent, double byte_count, float prior_read_count);
+  Dataset& CountRead(const CacheExtent& extent, double byte_count, ExtentReads prior_reads);
   void UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count);
   [[nodiscard]] bool IsOutlier(const Dataset& dataset, float read_count) const;
   [[nodiscard]] double GetSampleWeight(double byte_count) const;
   void AdvanceTime(double byte_count);
+  [[nodiscard]] uint32_t GetTick() const;
+  [[nodiscard]] double GetAge(ExtentReads reads) const;
   [[nodiscard]] double GetActivity(const Dataset& dataset) const;
+  [[nodiscard]] double GetMeanCount(const Dataset& dataset) const;
+  [[nodiscard]] double GetTypicalCount(const Dataset& dataset) const;
+  [[nodiscard]] double GetScorePerReadRate() const;
   [[nodiscard]] bool IsRetainedDownstream(const CacheExtent& extent) const;
-  [[nodiscard]] double ComputeScore(const CacheExtent& extent, float read_count) const;
+  [[nodiscard]] double ComputeScore(const CacheExtent& extent, ExtentReads reads) const;
 
   PolicyOptions options_;
   std::minstd_rand random_;

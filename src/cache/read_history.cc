@@ -7,26 +7,27 @@
 
 namespace tidepool {
 
-float ReadHistory::GetCount(uint64_t id) const {
+ExtentReads ReadHistory::GetReads(uint64_t id) const {
   const auto tag = static_cast<uint32_t>(id);
   const Bucket& bucket = buckets_[tag % buckets_.size()];
   const auto* entry = std::ranges::find(bucket, tag, &Entry::tag);
-  return entry == bucket.end() ? 0 : entry->count;
+  return entry == bucket.end() ? ExtentReads() : entry->reads;
 }
 
-void ReadHistory::SetCount(uint64_t id, float count) {
+void ReadHistory::SetReads(uint64_t id, ExtentReads reads) {
   const auto tag = static_cast<uint32_t>(id);
   Bucket& bucket = buckets_[tag % buckets_.size()];
   auto* entry = std::ranges::find(bucket, tag, &Entry::tag);
   if (entry == bucket.end()) {
-    if (count == 0) return;
-    entry = std::ranges::min_element(bucket, {}, &Entry::count);
+    if (reads.count == 0) return;
+    entry =
+        std::ranges::min_element(bucket, {}, [](const Entry& other) { return other.reads.count; });
   }
-  *entry = {tag, count};
+  *entry = {tag, reads};
 }
 
 void ReadHistory::ScaleCounts(float factor) {
-  for (Entry& entry : buckets_ | std::views::join) entry.count *= factor;
+  for (Entry& entry : buckets_ | std::views::join) entry.reads.count *= factor;
 }
 
 void ReadHistory::Reserve(size_t entry_count) {
@@ -34,7 +35,7 @@ void ReadHistory::Reserve(size_t entry_count) {
   if (bucket_count <= buckets_.size()) return;
   const std::vector<Bucket> old_buckets =
       std::exchange(buckets_, std::vector<Bucket>(bucket_count));
-  for (const Entry& entry : old_buckets | std::views::join) SetCount(entry.tag, entry.count);
+  for (const Entry& entry : old_buckets | std::views::join) SetReads(entry.tag, entry.reads);
 }
 
 }  // namespace tidepool

@@ -59,6 +59,17 @@ inline Trace InterleaveTraces(const Trace& first, const Trace& second, size_t bu
   return trace;
 }
 
+// Returns the reads of `job_count` jobs that each follow `trace`, `lag` reads behind the previous.
+inline Trace StaggerTrace(const Trace& trace, size_t job_count, size_t lag) {
+  Trace staggered;
+  for (size_t index = 0; index < trace.size(); ++index) {
+    for (size_t job = 0; job < job_count && job * lag <= index; ++job) {
+      staggered.push_back(trace[index - (job * lag)]);
+    }
+  }
+  return staggered;
+}
+
 struct ReplayOptions {
   uint32_t dataset_chunk_count = 0;
   uint32_t cache_chunk_count = 0;
