@@ -14,8 +14,8 @@ All three need cancellation that is immediate and that no component can forget t
 | Own `Task` with `std::stop_token` | Standard vocabulary | The same cooperative model, plus a parameter on every function |
 | **Own `Task`, cancelled by destruction** | Immediate. Scoped permits and buffers unwind by themselves. A crash is `reset()` | About 400 lines of our own. The kernel must never hold the buffer of a suspended task |
 
-This was decided by reasoning; only the last option was built. Asio remains the reactor, resolver and
-worker queue, and only four files in `src/io` compile it.
+This was decided by reasoning; only the last option was built. Asio remains the resolver and the worker
+queue. It was also the reactor at first; see [io-model.md](io-model.md).
 
 ## Consequences
 
@@ -32,6 +32,13 @@ worker queue, and only four files in `src/io` compile it.
   the connection then skips the rest of the payload and stays usable.
 - An RPC handler can vanish at any suspension point when its client disconnects. Work that must
   finish, such as a coalesced fetch, belongs to the service's `TaskGroup`.
+
+## Frame allocation
+
+Each `co_await` of a `Task` allocates a frame, and glibc caches only seven free blocks of each size. Frames
+now come from per-thread free lists of at most 512 KiB. By itself, that cut the CPU time of
+`slow_peer --hosts 16` from 2.30 to 2.15 s in the nodes and from 1.38 to 1.28 s in the clients (one
+run of both variants at the same time). AddressSanitizer builds bypass the lists.
 
 ## TLS
 

@@ -32,6 +32,19 @@ At first each huge page was allocated on first use, to keep small test clusters 
 virtual machines that took 63% of a node's CPU time during a restore, on the event loop. The node now
 populates its arena before it joins.
 
+## Copying a hit
+
+A client copies a block, prefetches the next and verifies the copy. In a stand-alone loop over 512 MiB
+(GB/s of CPU time, two runs each), nothing else was better:
+
+| Method | Into 1 MiB | Into 128 MiB |
+|---|--:|--:|
+| `memcpy` without verification | 11.4, 11.9 | 6.1, 5.3 |
+| Copy and verify | 7.3, 7.8 | 5.5, 5.0 |
+| **With the source prefetched** | 9.0, 9.3 | 5.3, 5.3 |
+| With the destination prefetched too | 7.7, 7.9 | 5.0, 5.2 |
+| Verify in a staging block, then non-temporal stores | 7.5, 7.2 | 5.1, 5.0 |
+
 ## The shared index
 
 Clients verify every block, so the index needs no sequence locks or generations, and may even lose

@@ -23,26 +23,84 @@ stays, for containers that forbid io_uring, and for writes, which no reader wait
 For a while cache hits beat my "roofline" twofold on 1 MiB reads. The raw reads went into 4 KiB
 pages and the arena has huge pages. With huge pages for both, the two are equal.
 
-A 16 KiB hit remains at 74% of the raw rate (55% on an idle machine), bound by one core. The largest
-item in its profile (17%) is the notification of the virtual disk. Submitting several reads per
-system call would reduce that, and is untried.
+## Flash: small reads
+
+With 12 reads in flight and one system call each, a 16 KiB hit reached 55% of the raw rate on an idle
+machine, and 17% of its profile was the notification of the virtual disk.
+
+- Submitting all queued reads at once made it worse: 355 and 392 MiB/s, against 581 and 625. The 12
+  reads moved in lockstep, and the disk idled while the shard verified them.
+- A depth of 48 for small reads, by itself, gave 711 to 805 MiB/s, against 473 to 587, in three
+  alternating runs. The raw rate rose too, from 0.7 to 1.0 GiB/s.
+- Batches of 4, 8 or 16 at that depth did not change the rate beyond the noise. They cut the median CPU
+  time from 18.7 µs a read to about 18. Eight whole chunks in a batch lowered 1 MiB hits to 80% of
+  the raw rate, so a batch ends at 128 KiB.
+- `IORING_SETUP_COOP_TASKRUN` gave 684 to 866 MiB/s against 604 to 776, with overlapping ranges in
+  four runs. It needs Linux 5.19 and is not used.
+
+One shard is now bound by its core: 51% kernel, 10% checksums, and no function of the cache above
+3%. The raw benchmark rereads into the same 768 KiB. Rotating it through 32 MiB, as a cache must,
+lowered it from about 1,015 to 870 MiB/s.
 
 ## Sockets: readiness, not completion
 
 Sockets use epoll and synchronous transfers, so a cancelled task never leaves its buffer with the
-kernel. I did not build an io_uring variant: in a profile of `peer_hit`, set-up included, 80% of the
-time is in the kernel, mostly copying and allocating pages, and 8% is in Tidepool's code. Fewer
-system calls would change little with replies of 256 KiB.
+kernel. I did not build an io_uring variant.
 
-`sendfile` from the arena would save the sender's copy (12% of that profile). It is not used because
-the kernel keeps referring to the pages after the call returns. The node would have to pin them
-until the peer acknowledges, or accept checksum failures whenever a page is reused. That copy and
-the verification are costs that nginx does not have, and CPU per GiB only equals nginx's.
+Asio's reactor cost 8 `epoll_ctl` and 4.6 `timerfd_settime` calls for each 128 KiB peer read, and woke
+the thread for timeouts that had been cancelled. The loop now registers each socket once,
+edge-triggered, and passes the earliest timer to `epoll_wait`. Timers therefore round up to
+milliseconds, which the token buckets' bursts absorb.
+
+I expected much more from this than it gave. Such a read costs a node about 0.6 ms of CPU time, of
+which copies are 4%. The profile is flat, which fits code that runs with cold caches after each sleep
+(the machine has no hardware counters to confirm it). A system call that follows another is cheap.
+
+To compare variants on a busy machine, I ran them at the same time, where two copies of one binary
+differed by 2%. Cells are the nodes' CPU seconds in one such run.
+
+| Variant | `slow_peer`, 16 hosts, 40 steps | `peer_hits`, 4 hosts, 100 steps | Kept |
+|---|--:|--:|---|
+| Asio, then epoll | 2.26, 2.18 | 2.79, 2.72 | Yes |
+| Epoll, the reference below | 2.30 | 2.72 | |
+| Pooled coroutine frames | 2.15 | | Yes |
+| `SO_RCVLOWAT` for payloads | 2.26 | 2.82 | No |
+| Delayed acknowledgements (`TCP_QUICKACK` off) | 2.23 | | No |
+| A receive buffer of 1 MiB from the start | 2.27 | | No |
+| `TCP_NOTSENT_LOWAT` of 1 or 2 MiB | 2.24 | 2.87 | No |
+| Replies of 1 MiB | | 2.69 | No |
+| `sendfile` from the arena | 2.31 | 2.40 | No |
+| Frames, both low-water marks, 1 MiB and `sendfile` | | 2.15 | No |
+
+The `sendfile` prototype ignored page reuse. The kernel refers to the pages until the receiver has
+read them, which on one machine is later than TCP's acknowledgement. A safe version needs an
+acknowledgement message, whose two wake-ups I estimate to cost more than the 0.1 ms that a chunk saves,
+or receivers that excuse checksum failures. It also does nothing with TLS, which every cluster beyond
+loopback has unless it is `--insecure`. A gain of 12% of a node's time did not justify that. Large
+replies and low-water marks delay the status frames on which failover depends.
+
+Half of nginx's CPU time is out of reach this way. In `peer_hits`, `tcp_sendmsg` and `tcp_recvmsg`
+with the link shaping are 70% of a node's samples, or 1.0 s/GiB, and the client's copy and checksum
+are 0.2 s/GiB. That alone is half of nginx's 2.4 s/GiB.
 
 ## TLS
 
-In the profile with TLS, AES-GCM takes 9% and user-space copies 17%: OpenSSL copies each record
-before encrypting and after decrypting, and the session collects records into batches. I guessed
-that allocating each batch buffer was significant and shared one per thread. Three alternating runs
-gave 4.4, 4.5 and 4.6 CPU seconds before, and 4.2, 4.6 and 4.7 after, so I dropped the change.
-Kernel TLS would remove the copies, and is untried.
+AES-GCM took 15% of the profile and user-space copies 18%. I first guessed that allocating each batch
+buffer was significant and shared one per thread. Three alternating runs gave 4.4, 4.5 and 4.6 CPU
+seconds before, and 4.2, 4.6 and 4.7 after.
+
+The receiver was the bottleneck. It returned to the frame reader after each 16 KiB record, and used
+OpenSSL's read-ahead, which moves the buffered bytes to the front of its buffer for each record. The
+session now reads up to 288 KiB into a buffer of its own, decrypts until the destination is full, and
+sends a frame's prefix and header as one record. Together with the epoll loop, one stream went from 1.01
+to 1.40 GiB/s and four from 3.66 to 5.19 (one run); the parts were not measured separately. Two copies
+a side remain, which only kernel TLS would remove. This machine lacks it.
+
+The large buffers come from a pool of 16 for each thread. A session without one transfers single
+records, so a blocked connection holds 16 KiB instead of 256 KiB.
+
+## Memory of blocked connections
+
+`connection_cost` showed 42 KiB for a blocked plaintext connection after 3 s, and 75 KiB with TLS. Each
+waiting call queued a status every 100 ms, up to 32,768 a connection. A status now replaces the call's
+queued one, which gives 15 and 58 KiB.

@@ -37,6 +37,11 @@ In `DeadConnectionTest`, a dead connection delays a read by less than 500 ms. A 
 queues requests for 5 s gets no extra request, and one with a lognormal latency (median 0.5 s, p99 4 s)
 gets 66 among 1,969.
 
+**One worker round trip for a GET.** The server ran `stat`, `open`, `fstat` and `read` as four worker jobs.
+It now opens and describes the file in one, and first tries the read on its own thread with
+`RWF_NOWAIT`. One connection reading 16 KiB went from 1,970 to 3,940 requests/s (medians of three
+alternating runs). With a read rate limit, it still reopens the file after each wait.
+
 ## Check with real processes
 
 40 readers of 4 MiB each on 4 hosts, `read_rate = "2 MiB/s"`, `max_pending_requests = 16`, one run:

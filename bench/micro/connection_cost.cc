@@ -6,6 +6,7 @@
 // open files must exceed the number of connections.
 
 #include <benchmark/benchmark.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -37,6 +38,7 @@ class NodeProcess {
     if (pipe(pipe_ends.data()) != 0) throw std::runtime_error("cannot create a pipe");
     const FileDescriptor input(pipe_ends[0]);
     FileDescriptor output(pipe_ends[1]);
+    malloc_trim(0);  // The child would reuse resident free memory without growing.
     pid_ = fork();
     if (pid_ == 0) ServeUntilKilled(config, output.get());
     output.reset();
