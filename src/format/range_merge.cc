@@ -120,7 +120,7 @@ void PrefetchEntries(std::span<const SortItem> upcoming) {
   constexpr size_t kDistance = 8;
   if (upcoming.size() <= 3 * kDistance) return;
   __builtin_prefetch(upcoming[3 * kDistance].entry);
-  __builtin_prefetch(&upcoming[3 * kDistance].entry->extent.segment);
+  __builtin_prefetch(&upcoming[3 * kDistance].entry->extent.segment_offset);
   __builtin_prefetch(&upcoming[3 * kDistance].entry->extent.is_removal);
   const Entry& entry = *upcoming[2 * kDistance].entry;
   __builtin_prefetch(entry.key.data());

@@ -1,6 +1,7 @@
 // Parses a manifest page and follows everything that a reader takes from it.
 #include <cassert>
 
+#include "format/leaf_encoder.h"
 #include "format/manifest_testing.h"
 #include "format/page_compression.h"
 #include "fuzz_target.h"
