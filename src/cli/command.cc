@@ -141,6 +141,10 @@ CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::st
       ->check(MakeValidator(ValidateDatasetName));
 }
 
+CLI::Option* AddPinOption(CLI::App& command, std::string& pin) {
+  return command.add_option("--pin", pin, "Use the version of this named pin")->type_name("NAME");
+}
+
 bool IsInterrupted() { return is_interrupted; }
 
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
@@ -198,7 +202,7 @@ CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string desc
       std::move(options));
   command.add_option("PATH", *path, "DATASET[@VERSION][/KEY]; VERSION is a number or 'latest'")
       ->required();
-  command.add_option("--pin", *pin, "Use the version of this named pin")->type_name("NAME");
+  AddPinOption(command, *pin);
   return command;
 }
 

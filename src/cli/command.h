@@ -32,6 +32,9 @@ CLI::Validator MakeValidator(Parser parse) {
 // Adds the positional argument DATASET. A trailing slash, as shell completion adds, is dropped.
 CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::string description);
 
+// Adds --pin, the `pin` of RunWithVersion.
+CLI::Option* AddPinOption(CLI::App& command, std::string& pin);
+
 // Returns whether a client command has received SIGINT or SIGTERM.
 bool IsInterrupted();
 

@@ -21,7 +21,10 @@ void AddMountCommand(CLI::App& app);
 void AddPinCommands(CLI::App& app);
 void AddPlanCommand(CLI::App& app);
 void AddPublishCommand(CLI::App& app);
-void AddReadCommands(CLI::App& app);    // cat, get, verify, warm
+void AddCatCommand(CLI::App& app);
+void AddGetCommand(CLI::App& app);
+void AddVerifyCommand(CLI::App& app);
+void AddWarmCommand(CLI::App& app);
 void AddServerCommands(CLI::App& app);  // node, meta, source
 void AddStatusCommand(CLI::App& app);
 void AddTopCommand(CLI::App& app);

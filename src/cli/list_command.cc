@@ -93,9 +93,7 @@ void AddListCommand(CLI::App& app) {
       .add_option("--delimiter", arguments->delimiter,
                   "Group keys by this text; '/' lists one directory level")
       ->needs(path);
-  command.add_option("--pin", arguments->pin, "Use the version of this named pin")
-      ->type_name("NAME")
-      ->needs(path);
+  AddPinOption(command, arguments->pin)->needs(path);
   command.group(kDataGroup)
       ->footer(
           "Examples:\n"

@@ -17,7 +17,10 @@ int main(int argc, char** argv) {
   tidepool::AddPublishCommand(app);
   tidepool::AddImportCommand(app);
   tidepool::AddListCommand(app);
-  tidepool::AddReadCommands(app);
+  tidepool::AddCatCommand(app);
+  tidepool::AddGetCommand(app);
+  tidepool::AddVerifyCommand(app);
+  tidepool::AddWarmCommand(app);
   tidepool::AddPlanCommand(app);
   tidepool::AddMountCommand(app);
   tidepool::AddPinCommands(app);

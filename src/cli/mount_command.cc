@@ -53,8 +53,7 @@ void AddMountCommand(CLI::App& app) {
   command.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
   command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")
       ->required();
-  command.add_option("--pin", arguments->pin, "Use the version of this named pin")
-      ->type_name("NAME");
+  AddPinOption(command, arguments->pin);
   command.add_flag("--allow-other", arguments->options.allow_other_users,
                    "Let other users read the mount");
   command.footer(

@@ -20,11 +20,11 @@ void PrintNodes(const std::vector<NodeInfo>& nodes) {
 }
 
 void PrintStatus(const ClusterStatus& status) {
-  PrintLine("Cluster:  {}", EscapeText(status.cluster_id));
+  if (!status.needs_recovery) PrintLine("Cluster:  {}", EscapeText(status.cluster_id));
   PrintLine("Source:   {}", EscapeText(status.source));
-  PrintLine("Catalog:  {}", status.needs_recovery
-                                ? "does not match the source; run 'tidepool recover'"
-                                : "healthy");
+  if (status.needs_recovery)
+    return PrintLine("Catalog:  does not match the source; run 'tidepool recover'");
+  PrintLine("Catalog:  healthy");
   if (!status.awaited_hosts.empty()) {
     PrintLine(
         "Awaited:  {::?}\n          Collection waits for their pins; see 'tidepool pin release "
