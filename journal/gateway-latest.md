@@ -57,3 +57,22 @@ served only if all versions agree on the object, and the 412 names the numbered 
 The cost: pyarrow and rclone need a version number for ranges of a changed object, and of any object
 once the dataset has a deleted version or more than 256. `--allow-ambiguous-latest` restores the
 second design for clients that cannot use version numbers and never produce the second history.
+
+## The pin timeout counted from the wrong end
+
+A test with a 100 ms timeout failed under load, and its timeout was raised to 1 s. The cause was in
+the gateway: it stamped a version as used when a request began. One part that took longer than the
+timeout, as it can behind a saturated source, unbound the rest of its download, which then got 412.
+Requests now hold leases, and idle time starts when the last one ends.
+
+## Resolving keys on the event loop
+
+Every request went to a worker thread to resolve its key, although a cached manifest page answers
+without blocking. The two wake-ups were half the cost of a warm read. Median (worst) of three
+alternating runs on ten cores, against one cluster:
+
+| 16 KiB reads/s | Worker thread | Event loop | MinIO |
+|---|--:|--:|--:|
+| Cold, 1 connection | 225 (196) | 295 (230) | 253 (238) |
+| Warm, 1 connection | 2,096 (1,857) | 4,316 (3,990) | 328 (303) |
+| Warm, 64 connections | 88,353 (74,498) | 159,140 (129,806) | 5,888 (5,852) |

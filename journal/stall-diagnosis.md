@@ -22,4 +22,29 @@ Three gaps in the first design:
   well-prefetched job looked idle. Clients now report those bytes in batches.
 - In 1 of 18 runs on an overloaded machine, a client hedged past its own node during a source pause.
   The node's read was cancelled, so afterwards `top` showed nothing. Nodes now remember the longest
-  source wait that a heartbeat saw. Such a read is still missing from the host table.
+  source wait that a heartbeat saw. A test stopped asserting the host's name then, which hid the gap
+  that the next section closes.
+
+## Reads that bypass the node
+
+A node cannot report its own pause, nor the reads that skipped it. The host whose node was paused
+therefore vanished from `top`, just when an operator would look for it.
+
+| Option | Assessment |
+|---|---|
+| Clients hand their records to the node later | Nothing shows during the pause, after a short-lived client has exited, or without a node |
+| Every client reports to the metadata service | 32,768 more connections for the target job, with nothing to say |
+| **Clients report only what the node did not serve: through the node if it answers, else directly** | No traffic while nodes work |
+
+Only the last was built. It was checked on five hosts in network namespaces, each reading ten random
+1 MiB ranges a second:
+
+| Fault on host-2 | First line of `top` |
+|---|---|
+| Node paused for 2 s, or still paused | Peer host-2 stalled the reads of 5 nodes; host-2 stays in the table at its full rate |
+| Uplink of 24 Mbit/s, or `peer_bandwidth` of 2 MiB/s | Peer host-2 stalled the reads of 4 nodes |
+| None, but the source is limited to 2 MiB/s | The source tier is saturated |
+| Downlink of 16 Mbit/s | The source tier is saturated: **wrong** |
+
+In the last case only host-2's own source reads were old. One node's view cannot separate its link
+from the source, so the line now lists the nodes that wait, and names both causes.

@@ -47,28 +47,28 @@ def build_wheel(build_directory: Path, output_directory: Path) -> Path:
     return next(output_directory.glob(f"{get_package_name(build_directory)}-*.whl"))
 
 
+def reset_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+    """Otherwise root would unpack files that the builder's user id can modify."""
+    return entry.replace(uid=0, gid=0, uname="root", gname="root")
+
+
 def build_tarball(build_directory: Path, output_directory: Path, components: list[str]) -> Path:
     prefix = output_directory / f"{get_package_name(build_directory)}-linux-{platform.machine()}"
     if prefix.exists():
         shutil.rmtree(prefix)
+    command: list[str | Path] = [
+        "cmake",
+        "--install",
+        build_directory,
+        "--strip",
+        "--prefix",
+        prefix,
+    ]
     for component in [*components, "dependencies"]:
-        subprocess.run(
-            [
-                "cmake",
-                "--install",
-                build_directory,
-                "--strip",
-                "--prefix",
-                prefix,
-                "--component",
-                component,
-            ],
-            check=True,
-            stdout=subprocess.DEVNULL,
-        )
+        subprocess.run([*command, "--component", component], check=True, stdout=subprocess.DEVNULL)
     tarball = output_directory / f"{prefix.name}.tar.gz"
     with tarfile.open(tarball, "w:gz", compresslevel=6) as archive:
-        archive.add(prefix, prefix.name)
+        archive.add(prefix, prefix.name, filter=reset_owner)
     return tarball
 
 

@@ -8,9 +8,8 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --uid 7400 --user-group tidepool
 
-RUN --mount=type=bind,target=/dist \
-    mkdir /opt/tidepool \
-    && tar --extract --file /dist/tidepool-*.tar.gz --directory /opt/tidepool --strip-components 1
+ADD tidepool-*.tar.gz /opt/
+RUN ln --symbolic /opt/tidepool-* /opt/tidepool
 
 ENV PATH=/opt/tidepool/bin:$PATH SSL_CERT_FILE=/etc/ssl/certs/ca-certificates.crt
 USER 7400:7400

@@ -16,3 +16,5 @@ scrape_configs:
         targets: ["regional-0.example.com:7590"]
       - labels: {role: host}
         targets: ["host-0.example.com:7590", "host-1.example.com:7590"]
+      - labels: {role: source} # Only with source servers.
+        targets: ["source-0.example.com:7490"]

@@ -92,10 +92,17 @@ def test_dashboard_and_alerts_use_metrics_that_prometheus_scrapes(start_cluster,
     )
 
     with run_prometheus(cluster, tmp_path / "prometheus") as run_query:
+
+        def read_and_query_rate():
+            cluster.publish("tokens", {"key": b"value"})
+            cluster.run("cat", "tokens/key")
+            return run_query("rate(tidepool_read_latency_seconds_count[5m]) > 0")
+
+        wait_until(read_and_query_rate)
         for expression in expressions:
-            assert run_query(
-                expression.replace("$instance", ".*").replace("$__rate_interval", "1m")
-            )
+            query = expression.replace("$instance", ".*").replace("$__rate_interval", "5m")
+            values = [series["value"][1] for series in run_query(query)]
+            assert values and "NaN" not in values, query
 
 
 def test_top_names_the_peer_that_stalled_reads_after_it_has_resumed(start_cluster):
