@@ -49,7 +49,7 @@ def build_wheel(build_directory: Path, output_directory: Path) -> Path:
 
 def reset_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
     """Otherwise root would unpack files that the builder's user id can modify."""
-    return entry.replace(uid=0, gid=0, uname="root", gname="root")
+    return entry.replace(uid=0, gid=0, uname="root", gname="root", deep=False)
 
 
 def build_tarball(build_directory: Path, output_directory: Path, components: list[str]) -> Path:
