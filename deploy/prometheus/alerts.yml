@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: >-
             The catalog does not match the source tier. Run tidepool recover.
+      - alert: TidepoolCollectionAwaitsHosts
+        expr: max(tidepool_meta_awaited_hosts) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Garbage collection waits for the pins of {{ $value }} hosts. tidepool status lists them.
       - alert: TidepoolServerDown
         expr: up{job="tidepool", role!="host"} == 0
         for: 2m

@@ -1,5 +1,5 @@
 # promtool test rules alerts_test.yml
-# Every series is healthy for 20 minutes and faulty for the next 20.
+# A host is awaited throughout. Every other series is healthy for 20 minutes, and then faulty.
 rule_files: [alerts.yml]
 tests:
   - interval: 1m
@@ -9,6 +9,7 @@ tests:
       - {series: 'up{job="tidepool", role="host", instance="host-1"}', values: 0+0x40}
       - {series: tidepool_meta_catalog_available, values: 1+0x20 0+0x20}
       - {series: tidepool_meta_needs_recovery, values: 0+0x20 1+0x20}
+      - {series: tidepool_meta_awaited_hosts, values: 1+0x40}
       - {series: 'tidepool_meta_members{state="available"}', values: 99+0x20 90+0x20}
       - {series: 'tidepool_meta_members{state="unavailable"}', values: 1+0x20 10+0x20}
       - {series: 'tidepool_read_latency_seconds_bucket{le="1"}', values: 0+100x20 2090+90x20}
@@ -27,6 +28,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidepoolMetadataUnavailable"}', value: 1}
           - {labels: '{alertname="TidepoolCatalogNeedsRecovery"}', value: 1}
+          - {labels: '{alertname="TidepoolCollectionAwaitsHosts"}', value: 1}
           - {labels: '{alertname="TidepoolServerDown"}', value: 1}
           - {labels: '{alertname="TidepoolManyNodesAbsent"}', value: 1}
           - {labels: '{alertname="TidepoolReadTailSlow"}', value: 1}
