@@ -3,11 +3,15 @@
 Each host runs two instances. The proxy splits reads into slices and routes each over a
 consistent-hash ring. The cache stores the slices that the ring assigns to it, coalesces misses and
 fills from the regional tier. Cache faults stop only the cache, so the host's reader continues.
+
+nginx evicts in LRU order, which a scan larger than the cache defeats. For such a dataset the proxy
+assigns each slice by hash to one tier: the hosts, the regional cache or, uncached, the source.
 """
 
 import math
 import subprocess
 from dataclasses import dataclass
+from itertools import starmap
 from typing import Any
 
 from bench.harness.decoding import decode_value
@@ -18,11 +22,14 @@ from bench.harness.settings import select_section
 from bench.harness.testbed import Service, find_program
 from bench.systems.references import DirectSystem
 
-_MAX_SLICE_KIB = 4096
+_MIN_SPLIT_SLICE_KIB = 1024
+_MAX_SLICE_KIB = 8192
 _RESTORE_SLICE_KIB = 256
 _MIN_PEER_TIMEOUT_MS = 25
 _SILENT_FAULT_KINDS = ("pause_cache", "limit_peer_link", "partition", "restart_job")
 _UNLIMITED_TIMEOUT_MS = 3_600_000
+_SLICE_KEY = "$uri$http_range"
+_PASS_TO_SOURCE = "proxy_pass http://source$source_index;"
 
 
 @dataclass
@@ -32,6 +39,15 @@ class Tuning:
     slice_kib: int
     # After this long without a byte, the proxy tries the next member of the ring.
     peer_timeout_ms: int
+    # Whether each cache tier admits only a fixed subset of the slices, sized to its capacity.
+    has_static_admission: bool = False
+    # Capacity that the subset leaves free, in standard deviations of a cache's slice count.
+    headroom_sigmas: float = 1.0
+
+
+def _sum_streamed_mib(scenario: Scenario) -> float:
+    names = {stream.dataset for job in scenario.jobs for stream in job.streams}
+    return sum(part.total_mib for name in names for part in scenario.get_dataset(name).parts)
 
 
 def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
@@ -44,15 +60,29 @@ def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
     ]
     if not uses:  # In a restore, a slow peer is a busy one, and a retry only adds load.
         return Tuning(_RESTORE_SLICE_KIB, _UNLIMITED_TIMEOUT_MS)
+    capacity_mib = sum(host.memory_mib + host.flash_mib for host in scenario.list_hosts())
+    is_scanned = all(stream.order != "zipf" for _, stream in uses)
+    has_static_admission = is_scanned and _sum_streamed_mib(scenario) > capacity_mib
     # Slices are fetched whole and one at a time, so they should be as large as the smallest read.
-    slice_kib = min(_MAX_SLICE_KIB, *(stream.range_kib or _MAX_SLICE_KIB for _, stream in uses))
+    slice_kib = min(stream.range_kib or math.inf for _, stream in uses)
+    if has_static_admission:  # Smaller slices spread the misses more evenly over the steps.
+        slice_kib = min(slice_kib, max(_MIN_SPLIT_SLICE_KIB, slice_kib / 4))
     prefetch_ms = min(job.prefetch_steps * job.compute_ms for job, _ in uses)
-    timeout_ms = max(_MIN_PEER_TIMEOUT_MS, scenario.source.latency_p99_ms, prefetch_ms / 4)
-    # Timeouts also fire while the source is saturated, so they are off if prefetch is sufficient.
+    return Tuning(
+        math.ceil(min(slice_kib, _MAX_SLICE_KIB)),
+        _choose_peer_timeout_ms(scenario, dataset_name, prefetch_ms),
+        has_static_admission,
+    )
+
+
+def _choose_peer_timeout_ms(scenario: Scenario, dataset_name: str, prefetch_ms: float) -> int:
+    # Timeouts also fire on saturated links, so they are off if prefetch is sufficient.
     silent_faults = [fault for fault in scenario.faults if fault.kind in _SILENT_FAULT_KINDS]
     if all(0 < fault.duration_s * 1000 < prefetch_ms for fault in silent_faults):
-        timeout_ms = _UNLIMITED_TIMEOUT_MS
-    return Tuning(math.ceil(slice_kib), round(timeout_ms))
+        return _UNLIMITED_TIMEOUT_MS
+    is_warm = dataset_name in scenario.warm_datasets
+    miss_latency_ms = 0 if is_warm else scenario.source.latency_p99_ms
+    return round(max(_MIN_PEER_TIMEOUT_MS, miss_latency_ms, prefetch_ms / 4))
 
 
 class NginxSystem(DirectSystem):
@@ -130,7 +160,7 @@ class NginxSystem(DirectSystem):
         ]
         return self.testbed.add_service(name, endpoint, port, command)
 
-    def _format_ring(self, endpoints: list[Endpoint], port: int, key: str) -> str:
+    def _format_ring(self, name: str, endpoints: list[Endpoint], port: int, key: str) -> str:
         members = [endpoint for endpoint in endpoints if self.get_capacity_mib(endpoint)]
         largest_mib = max(map(self.get_capacity_mib, members))
         # Each unit of weight adds 160 points to the ring. More points balance the shares better.
@@ -140,60 +170,107 @@ class NginxSystem(DirectSystem):
             for member in members
         )
         return f"""
-            upstream ring {{
+            upstream {name} {{
                 hash {key} consistent;
                 {servers}
                 keepalive 1024;
                 keepalive_requests 1000000000;
             }}"""
 
-    def _format_proxy(self, host: Endpoint) -> str:
-        return f"""
-            {self._format_ring(self.testbed.layout.hosts, Port.PEER, "$uri$slice_range")}
-            {self._format_proxy_server(host, Port.PROXY)}
-            {self._format_proxy_server(host, Port.WARM_UP_PROXY)}"""
-
-    def _format_proxy_server(self, host: Endpoint, port: int) -> str:
-        scenario = self.testbed.scenario
-        overrides = select_section(self.testbed.settings, "nginx")
-        if port == Port.WARM_UP_PROXY:
-            overrides["peer_timeout_ms"] = _UNLIMITED_TIMEOUT_MS
-        locations = ""
-        for dataset in scenario.datasets:
-            fields = vars(choose_tuning(scenario, dataset.name)) | overrides
-            tuning = decode_value(Tuning, fields, "nginx")
-            locations += f"""
-                location ~ ^/bench/[0-9]+/{dataset.name}/ {{
-                    slice {tuning.slice_kib}k;
-                    proxy_connect_timeout {min(tuning.peer_timeout_ms, 5000)}ms;
-                    proxy_read_timeout {tuning.peer_timeout_ms}ms;
-                    proxy_pass http://ring;
-                }}"""
-        return f"""
-            server {{
-                listen {host.format_listen_address(port)};
-                # A slice that times out midway shortens the reply. The reader learns of that
-                # only when the connection closes.
-                keepalive_timeout 100ms;
-                proxy_buffering off;
-                proxy_set_header Connection "";
-                proxy_set_header Range $slice_range;
-                {locations}
-            }}"""
-
-    def _format_cache(self, endpoint: Endpoint, port: int) -> str:
+    def _format_lower_tiers(self) -> str:
         layout = self.testbed.layout
         upstreams = "".join(
             f"upstream source{source.index} {{ server {source.ip}:{Port.SOURCE}; keepalive 64; }}\n"
             for source in layout.sources
         )
-        fill_from_source = fill = "proxy_pass http://source$source_index;"
-        if endpoint.role == "host" and layout.regionals:
-            upstreams += self._format_ring(layout.regionals, Port.REGIONAL, "$uri$http_range")
-            fill = "proxy_pass http://ring; error_page 502 504 = @source;"
+        if layout.regionals:
+            upstreams += self._format_ring("regional", layout.regionals, Port.REGIONAL, _SLICE_KEY)
+        return upstreams
+
+    def _format_proxy(self, host: Endpoint) -> str:
+        scenario, hosts = self.testbed.scenario, self.testbed.layout.hosts
+        overrides = select_section(self.testbed.settings, "nginx")
+        tunings = {
+            dataset.name: decode_value(
+                Tuning, vars(choose_tuning(scenario, dataset.name)) | overrides, "nginx"
+            )
+            for dataset in scenario.datasets
+        }
+        directives = self._format_ring("ring", hosts, Port.PEER, "$uri$slice_range")
+        if any(tuning.has_static_admission for tuning in tunings.values()):
+            directives += self._format_ring("hosts", hosts, Port.PEER, _SLICE_KEY)
+            directives += self._format_lower_tiers()
+            directives += "".join(starmap(self._format_admission, enumerate(tunings.values())))
+        for port in (Port.PROXY, Port.WARM_UP_PROXY):
+            directives += self._format_proxy_servers(host, port, tunings)
+        return directives
+
+    def _format_admission(self, dataset_index: int, tuning: Tuning) -> str:
+        """Defines $tier{dataset_index}, the name of the tier that serves a slice."""
+        layout, slice_mib = self.testbed.layout, tuning.slice_kib / 1024
+        shares, remaining_basis_points = "", 10_000
+        for name, endpoints in (("hosts", layout.hosts), ("regional", layout.regionals)):
+            admitted_mib = sum(
+                max(0, capacity_mib - tuning.headroom_sigmas * math.sqrt(capacity_mib * slice_mib))
+                for capacity_mib in map(self.get_capacity_mib, endpoints)
+            )
+            fraction = admitted_mib / max(1, _sum_streamed_mib(self.testbed.scenario))
+            if basis_points := min(int(fraction * 10_000), remaining_basis_points):
+                shares += f"{basis_points / 100:.2f}% {name}; "
+                remaining_basis_points -= basis_points
+        return f"split_clients {_SLICE_KEY} $tier{dataset_index} {{ {shares} * source; }}\n"
+
+    def _format_proxy_servers(self, host: Endpoint, port: int, tunings: dict[str, Tuning]) -> str:
+        """Formats the server that slices reads, and the one that applies static admission.
+
+        They are separate because nginx evaluates split_clients once for all slices of a request.
+        """
+        slicer_locations = router_locations = ""
+        for index, (name, tuning) in enumerate(tunings.items()):
+            timeout_ms = tuning.peer_timeout_ms if port == Port.PROXY else _UNLIMITED_TIMEOUT_MS
+            timeouts = f"""
+                proxy_connect_timeout {min(timeout_ms, 5000)}ms;
+                proxy_read_timeout {timeout_ms}ms;"""
+            location = f"location ~ ^/bench/(?<source_index>[0-9]+)/{name}/"
+            forwarding = f"{timeouts} proxy_pass http://ring;"
+            if tuning.has_static_admission:
+                forwarding = f"proxy_pass http://router{port};"
+                router_locations += f"""
+                    {location} {{
+                        {timeouts}
+                        error_page 502 504 = @source;
+                        if ($tier{index} = source) {{ return 502; }}
+                        proxy_pass http://$tier{index};
+                    }}"""
+            slicer_locations += f"{location} {{ slice {tuning.slice_kib}k; {forwarding} }}\n"
+        common_directives = f"""
+            listen {host.format_listen_address(port)};
+            # A slice that times out midway shortens the reply. The reader learns of that only when
+            # the connection closes.
+            keepalive_timeout 100ms;
+            proxy_buffering off;
+            proxy_set_header Connection "";"""
+        return f"""
+            upstream router{port} {{ server {host.ip}:{port}; keepalive 64; }}
+            server {{
+                {common_directives}
+                proxy_set_header Range $slice_range;
+                {slicer_locations}
+            }}
+            server {{
+                {common_directives}
+                server_name router{port};
+                {router_locations}
+                location @source {{ {_PASS_TO_SOURCE} }}
+            }}"""
+
+    def _format_cache(self, endpoint: Endpoint, port: int) -> str:
+        fill = _PASS_TO_SOURCE
+        if endpoint.role == "host" and self.testbed.layout.regionals:
+            fill = "proxy_pass http://regional; error_page 502 504 = @source;"
         capacity_mib = self.get_capacity_mib(endpoint)
         return f"""
-            {upstreams}
+            {self._format_lower_tiers()}
             proxy_cache_path flash levels=1 use_temp_path=off inactive=30d
                 keys_zone=slices:{math.ceil(8 + capacity_mib / 100)}m
                 max_size={round(capacity_mib * 1024)}k;
@@ -205,7 +282,7 @@ class NginxSystem(DirectSystem):
             server {{
                 listen {endpoint.format_listen_address(port)} reuseport backlog=4096;
                 proxy_cache slices;
-                proxy_cache_key $uri$http_range;
+                proxy_cache_key {_SLICE_KEY};
                 proxy_cache_valid 206 30d;
                 proxy_cache_lock on;
                 proxy_cache_lock_age 1h;
@@ -215,5 +292,5 @@ class NginxSystem(DirectSystem):
                 proxy_hide_header X-Tier;
                 add_header X-Tier $tier;
                 location ~ ^/bench/(?<source_index>[0-9]+)/ {{ {fill} }}
-                location @source {{ {fill_from_source} }}
+                location @source {{ {_PASS_TO_SOURCE} }}
             }}"""
