@@ -96,6 +96,22 @@ def test_wrong_bytes_from_a_cache_without_checksums_fail_the_run(run_harness):
     assert result["tier_mib"]["peer"] > 0
 
 
+@requires_nginx
+def test_nginx_caches_a_fixed_subset_of_a_scan_larger_than_its_capacity(run_harness):
+    stream = '{dataset="tokens", order="sequential", range_kib=256}'
+    overrides = [
+        "hosts=[{count=4, flash_mib=4}]",
+        "regional.capacity_mib=6",
+        'jobs=[{name="train", hosts=[[0, 3]], step_count=64, reads_per_step=1}]',
+        f"jobs.0.streams=[{stream}]",
+    ]
+    result = run_harness(SMOKE, "--loopback", "--system=nginx", overrides=overrides)
+    assert result["delivered_mib"] == 64
+    assert 20 < result["source_read_mib"] < 52
+    assert result["tier_mib"]["peer"] > 0
+    assert result["tier_mib"]["regional"] > 0
+
+
 @requires_namespaces
 @requires_libtorrent
 def test_libtorrent_reads_the_checkpoint_from_the_source_once(run_harness):
