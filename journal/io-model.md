@@ -97,10 +97,12 @@ to 1.40 GiB/s and four from 3.66 to 5.19 (one run); the parts were not measured 
 a side remain, which only kernel TLS would remove. This machine lacks it.
 
 The large buffers come from a pool of 16 for each thread. A session without one transfers single
-records, so a blocked connection holds 16 KiB instead of 256 KiB.
+records, so a blocked connection holds one record instead of 256 KiB.
 
 ## Memory of blocked connections
 
 `connection_cost` showed 42 KiB for a blocked plaintext connection after 3 s, and 75 KiB with TLS. Each
 waiting call queued a status every 100 ms, up to 32,768 a connection. A status now replaces the call's
-queued one, which gives 15 and 58 KiB.
+queued one, which gives 15 and 58 KiB. Those TLS figures were too low: the benchmark's forked node reused free
+memory of its parent. The correct one was 65.5 KiB, above the limit of 64, so records without a pooled
+buffer are now 8 KiB.

@@ -18,11 +18,13 @@ namespace {
 
 constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kMaxEncryptedRecordSize = kRecordSize + SSL3_RT_MAX_ENCRYPTED_OVERHEAD;
+// Without a pooled buffer, this is all the data that a blocked session holds.
+constexpr size_t kUnpooledRecordSize = 8 << 10;
 // Consecutive parts share a record if they fit in this size.
 constexpr size_t kGatherSize = 4096;
 
 // Removes the plaintext of one record from `parts`. Small parts are copied into `scratch`.
-ByteView TakeRecordBytes(std::span<ByteView>& parts, MutableByteView scratch) {
+ByteView TakeRecordBytes(std::span<ByteView>& parts, size_t max_size, MutableByteView scratch) {
   size_t gathered_size = 0;
   while (!parts.empty() && parts.front().size() <= scratch.size() - gathered_size) {
     std::ranges::copy(parts.front(), scratch.data() + gathered_size);
@@ -31,7 +33,7 @@ ByteView TakeRecordBytes(std::span<ByteView>& parts, MutableByteView scratch) {
   }
   if (gathered_size > 0 || parts.empty()) return scratch.first(gathered_size);
   ByteView& part = parts.front();
-  const ByteView bytes = part.first(std::min(part.size(), kRecordSize));
+  const ByteView bytes = part.first(std::min(part.size(), max_size));
   part = part.subspan(bytes.size());
   if (part.empty()) parts = parts.subspan(1);
   return bytes;
@@ -190,13 +192,14 @@ Task<Status> TlsSession::WriteParts(std::span<const ByteView> parts) {
     const RecordBufferPool::Lease buffer = buffers_.TryAcquire();
     std::string single_record;
     std::string& batch = buffer ? *buffer : single_record;
-    status = EncryptBatch(rest, batch);
+    status = EncryptBatch(rest, buffer ? kRecordSize : kUnpooledRecordSize, batch);
     if (status) status = co_await SendRecords(batch);
   }
   co_return status;
 }
 
-Status TlsSession::EncryptBatch(std::span<ByteView>& parts, std::string& batch) {
+Status TlsSession::EncryptBatch(std::span<ByteView>& parts, size_t record_size,
+                                std::string& batch) {
   // Reads can leave records behind, such as the response to a key update.
   batch += std::exchange(pending_records_, {});
   pending_records_.swap(batch);
@@ -204,7 +207,7 @@ Status TlsSession::EncryptBatch(std::span<ByteView>& parts, std::string& batch) 
   std::array<std::byte, kGatherSize> scratch;
   ERR_clear_error();
   do {
-    const ByteView bytes = TakeRecordBytes(parts, scratch);
+    const ByteView bytes = TakeRecordBytes(parts, record_size, scratch);
     size_t size = 0;
     if (!bytes.empty() && SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &size) != 1) {
       return MakeTlsError(SSL_get_error(ssl_.get(), 0));

@@ -47,7 +47,7 @@ class TlsSession {
   ssize_t ReceiveRecords(MutableByteView output);
   // Moves bytes from `parts` into records in `batch`: one record, and more while its capacity
   // lasts.
-  Status EncryptBatch(std::span<ByteView>& parts, std::string& batch);
+  Status EncryptBatch(std::span<ByteView>& parts, size_t record_size, std::string& batch);
   Task<Status> SendRecords(const std::string& records);
   std::unexpected<Error> MakeTlsError(int ssl_error);
 
