@@ -172,6 +172,13 @@ void AddNetworkOptions(CLI::App& app, SimNetworkOptions& network) {
                         "Time for which a first contact occupies each of the two machines");
   AddMillisecondsOption(app, "--setup-delay-ms", network.path_setup_delay,
                         "Median further delay of a first contact");
+  app.add_option("--segment-size", network.segment_size, "Larger segments simulate faster")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->check(CLI::PositiveNumber);
+  app.add_option_function<double>(
+         "--path-mib-s", [&network](double rate) { network.path_rate = rate * kMiB; },
+         "Median rate limit between two machines")
+      ->check(CLI::NonNegativeNumber);
 }
 
 void AddHerdOptions(CLI::App& app, Arguments& arguments) {

@@ -46,7 +46,21 @@ void FetchRoute::PlanHops() {
   }
   hops_ = context_.router.PlanPeerHops(chunk_, max_level_, relay_plan_);
   std::ranges::reverse(hops_);
+  AvoidCongestedEdge();
   stage_ = Stage::kPlanned;
+}
+
+// The substitute is asked like a redirect parent, so it declines instead of fetching the chunk.
+void FetchRoute::AvoidCongestedEdge() {
+  if (hops_.size() < 2 || hops_.back().kind != HopKind::kTreeParent ||
+      !context_.tree_edges.IsCongested(hops_.back().node_name, context_.download_backlog)) {
+    return;
+  }
+  Hop substitute = hops_[hops_.size() - 2];
+  if (substitute.level < kOwnerLevel) return;
+  substitute.kind = HopKind::kRedirectParent;
+  substitute.accepts_redirect = false;
+  hops_.push_back(std::move(substitute));
 }
 
 void FetchRoute::SkipToSource() {

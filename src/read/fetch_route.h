@@ -30,6 +30,8 @@ class FetchRoute {
   enum class Stage : uint8_t { kBeforeHostNode, kUnplanned, kPlanned };
 
   void PlanHops();
+  // If the next hop is a congested tree edge, first asks the backup, or the owner if there is none.
+  void AvoidCongestedEdge();
 
   ReadContext& context_;
   const Chunk& chunk_;

@@ -109,6 +109,20 @@ TEST_P(HerdTest, RackLabelsKeepRedirectsInsideRacks) {
   EXPECT_LT(count_cross_rack_bytes(true), count_cross_rack_bytes(false) * 2 / 3);
 }
 
+TEST_P(HerdTest, ChildrenOfASlowRelayUseOtherHosts) {
+  StartCluster(64 * kMiB, {.host_count = 13, .memory_size = 128 * kMiB});
+  ClusterMachine& relay = cluster_->hosts()[5];  // It has two children.
+  ScheduleFault(300ms, [&] {
+    for (const size_t child_index : {4, 6}) {
+      SimLink& link = cluster_->hosts()[child_index].machine.link();
+      link.paths.at(relay.member.name).receive_limit.set_rate(8 * kMiB);
+    }
+  });
+  // The rest of its half of the checkpoint would take 3 s.
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.start_spread = 0ms})), 2s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 64 * kMiB);
+}
+
 TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
   StartHerd(RelayMode::kTree);
   ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.

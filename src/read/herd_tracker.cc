@@ -20,6 +20,7 @@ constexpr uint64_t kMinBulkBytes = kChunkSize / 4;
 constexpr size_t kInitialFetchCount = 32;
 // Hosts that meet only at a hot object form a useless cohort. This bounds how often they do.
 constexpr size_t kMaxCensusCount = 3;
+constexpr size_t kMaxExcessDeclineCount = 32;
 
 }  // namespace
 
@@ -47,12 +48,15 @@ void HerdTracker::RenewHerd(const Chunk& chunk, TimePoint now) {
 
 void HerdTracker::ExtendHerd(VersionState& version, TimePoint now) {
   ForgetEndedHerds(now);
+  if (version.excess_decline_count > 0) --version.excess_decline_count;
   latest_herd_expiry_ = version.herd_expiry = now + kHerdLifetime;
 }
 
-void HerdTracker::LeaveCohort(const Chunk& chunk) {
-  const auto entry = versions_.find({chunk.dataset_id, chunk.version});
-  if (entry != versions_.end() && entry->second.cohort) entry->second.herd_expiry = {};
+void HerdTracker::RecordDecline(const Chunk& chunk, TimePoint now) {
+  VersionState& version = UseVersion(chunk, now);
+  if (!version.cohort || ++version.excess_decline_count < kMaxExcessDeclineCount) return;
+  version.excess_decline_count = 0;
+  version.herd_expiry = now;
 }
 
 bool HerdTracker::IsClusterHerd(const Chunk& chunk, TimePoint now) const {

@@ -37,8 +37,9 @@ class HerdTracker {
   // herd expires unless it is renewed.
   void RecordHerd(const Chunk& chunk, CohortPtr cohort, TimePoint now);
   void RenewHerd(const Chunk& chunk, TimePoint now);
-  // Stops using the trees of a cohort, whose members no longer read what this host reads.
-  void LeaveCohort(const Chunk& chunk);
+  // Records that a tree parent declined `chunk`. The host leaves a cohort whose members decline
+  // most of its requests, since they no longer read what it reads.
+  void RecordDecline(const Chunk& chunk, TimePoint now);
   [[nodiscard]] bool IsClusterHerd(const Chunk& chunk, TimePoint now) const;
 
   // Records that a request for `chunk` was redirected to the host named `relay`.
@@ -80,6 +81,7 @@ class HerdTracker {
     TimePoint census_expiry;
     TimePoint herd_expiry;
     CohortPtr cohort;
+    size_t excess_decline_count = 0;  // Each renewal cancels one.
   };
 
   VersionState& UseVersion(const Chunk& chunk, TimePoint now);

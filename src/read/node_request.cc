@@ -29,6 +29,10 @@ NodeRequest::NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& ho
       activity_bytes_(context.rpc.GetProgress(hop.address).received_bytes),
       progress_bytes_(activity_bytes_) {
   context_.download_backlog += requested_bytes_;
+  if (hop.kind != HopKind::kTreeParent) return;
+  tree_request_.parent_name = hop.node_name;
+  tree_request_.byte_count = requested_bytes_;
+  context_.tree_edges.AddRequest(tree_request_);
 }
 
 NodeRequest::~NodeRequest() { context_.download_backlog -= requested_bytes_; }
@@ -64,6 +68,7 @@ void NodeRequest::RecordReply(const wire::FetchReplyT& reply) {
   const TimePoint now = context_.clock.Now();
   const bool was_waiting =
       std::exchange(is_server_waiting_, reply.kind == wire::ReplyKind::Waiting);
+  tree_request_.is_parent_waiting = is_server_waiting_;
   if (reply.kind == wire::ReplyKind::Sending && !was_waiting) return;
   activity_time_ = now;
   activity_bytes_ = progress_bytes_ = context_.rpc.GetProgress(hop_.address).received_bytes;

@@ -45,6 +45,7 @@ class NodeRequest {
   uint64_t requested_bytes_;
   bool accepts_shared_blocks_;
   ClientCall call_;
+  TreeEdges::Request tree_request_;
   bool is_server_waiting_ = false;
   TimePoint activity_time_;
   TimePoint progress_time_ = kNever;

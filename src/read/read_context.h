@@ -8,6 +8,7 @@
 #include "read/peer_health.h"
 #include "read/read_engine.h"
 #include "read/router.h"
+#include "read/tree_edges.h"
 #include "source/fair_queue.h"
 
 namespace tidepool {
@@ -39,6 +40,7 @@ struct ReadContext : ReadEngineDependencies {
   HedgePolicy hedge_policy;
   HerdTracker herd_tracker;
   HerdCensus herd_census{*this};
+  TreeEdges tree_edges;
   PeerHealth peer_health;
   FairQueue source_window;  // In bytes.
   TransferTable transfers;

@@ -220,7 +220,9 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     if (!reply) co_return Status{};
     const wire::FetchReplyT& fields = reply->fields;
     if (fields.kind == wire::ReplyKind::Declined) {
-      if (hop.kind == HopKind::kTreeParent) context_.herd_tracker.LeaveCohort(transfer_->chunk());
+      if (hop.kind == HopKind::kTreeParent) {
+        context_.herd_tracker.RecordDecline(transfer_->chunk(), context_.clock.Now());
+      }
       co_return Status{};
     }
     if (is_first && !measures_last_reply) record_latency();

@@ -9,6 +9,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kLocalLatency = 5us;
+constexpr double kPathRateSigma = 0.34;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 
 using ListenerKey = std::pair<std::string, std::string>;
@@ -160,7 +161,13 @@ Task<> SimNetwork::WaitForPath(SimLink& from, SimLink& to) {
       ready_time += FromSeconds(ToSeconds(options_.path_setup_delay) *
                                 std::lognormal_distribution()(random_));
     }
-    to.paths.try_emplace(from.name, ready_time);
+    const auto reverse_path = to.paths.try_emplace(from.name, ready_time).first;
+    if (options_.path_rate > 0) {
+      for (SimPath* end : {&path->second, &reverse_path->second}) {
+        end->receive_limit.set_rate(options_.path_rate *
+                                    std::lognormal_distribution(0.0, kPathRateSigma)(random_));
+      }
+    }
   }
   if (ready_time > now) co_await clock_.SleepUntil(ready_time);
 }
@@ -190,10 +197,12 @@ Task<> SimNetwork::DeliverSegments(std::shared_ptr<SimPipe> pipe) {
     if (arrival_time > clock_.Now()) co_await clock_.SleepUntil(arrival_time);
     while (IsBlocked(*pipe->from, to)) co_await unblocked_.Wait();
     if (pipe->from != &to) {
-      const TimePoint end = to.downlink.Reserve(static_cast<double>(bytes.size()), clock_.Now());
+      if (pipe->path == nullptr) pipe->path = &to.paths.at(pipe->from->name);
+      const auto size = static_cast<double>(bytes.size());
+      const TimePoint end = std::max(to.downlink.Reserve(size, clock_.Now()),
+                                     pipe->path->receive_limit.Reserve(size, clock_.Now()));
       if (end > clock_.Now()) co_await clock_.SleepUntil(end);
       to.received_bytes += bytes.size();
-      if (pipe->path == nullptr) pipe->path = &to.paths.at(pipe->from->name);
       pipe->path->received_bytes += bytes.size();
     }
     trace_hash_ = MixBits(trace_hash_ + clock_.Now().time_since_epoch().count()) + bytes.size();

@@ -29,6 +29,9 @@ struct SimNetworkOptions {
   // it.
   Duration path_setup_cost{};
   Duration path_setup_delay{};
+  // The median limit on each direction of a path, as packet loss sets it; 0 is unlimited. The
+  // limits are lognormal, and 2% are below half of the median.
+  double path_rate = 0;
 };
 
 // One machine's end of its path to another machine.
@@ -36,6 +39,7 @@ struct SimPath {
   TimePoint ready_time;
   bool is_initiator = false;  // This machine opened the first connection.
   uint64_t received_bytes = 0;
+  TokenBucket receive_limit{0, 0ns};
 };
 
 // A machine's connection to the network. Tests may change its fields at any time.
