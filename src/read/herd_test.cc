@@ -110,17 +110,11 @@ TEST_P(HerdTest, RackLabelsKeepRedirectsInsideRacks) {
 }
 
 TEST_P(HerdTest, ChildrenOfASlowRelayUseOtherHosts) {
-  StartCluster(64 * kMiB, {.host_count = 13, .memory_size = 128 * kMiB});
-  ClusterMachine& relay = cluster_->hosts()[5];  // It has two children.
-  ScheduleFault(300ms, [&] {
-    for (const size_t child_index : {4, 6}) {
-      SimLink& link = cluster_->hosts()[child_index].machine.link();
-      link.paths.at(relay.member.name).receive_limit.set_rate(8 * kMiB);
-    }
-  });
-  // The rest of its half of the checkpoint would take 3 s.
-  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.start_spread = 0ms})), 2s);
-  EXPECT_EQ(cluster_->GetSourceBytes(), 64 * kMiB);
+  StartCluster(96 * kMiB, {.memory_size = 64 * kMiB});
+  // This host needs 4.8 s to send half of the checkpoint to each of its two children.
+  cluster_->hosts()[5].machine.link().uplink.set_rate(20 * kMiB);
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.start_spread = 0ms})), 4s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 96 * kMiB);
 }
 
 TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
@@ -128,46 +122,6 @@ TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
   ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.
   faults_.Spawn(PauseNode(*cluster_, cluster_->hosts()[2], 900ms, 1h));
   EXPECT_LT(RestoreCheckpoint(), 1.25);
-}
-
-// The owner and the first `isolated_count` of the 7 ancestors of host 0 cannot reach the source.
-TEST_P(HerdTest, AncestorsCutOffFromTheSourceDoNotExtendTheFailoverBound) {
-  constexpr size_t kHostCount = 128;
-  for (const size_t isolated_count : {0, 7}) {
-    SCOPED_TRACE(isolated_count);
-    // With these windows, one chunk is a bulk transfer for nodes and clients.
-    StartCluster(25 * kMiB, {.host_count = kHostCount,
-                             .link_rates = {kGiB},
-                             .memory_size = 8 * kMiB,
-                             .regional_count = 0,
-                             .source_limits = {.latency_median = 10ms},
-                             .engine = {.max_inflight_bytes = 2 * kMiB}});
-    const ChunkPtr& last_chunk = chunks_.back();
-    for (const ChunkPtr& chunk : std::span(chunks_).first(24)) {
-      ExpectSuccess(ForEachConcurrently(kHostCount, kHostCount, [&](size_t index) {
-        return cluster_->Read(cluster_->hosts()[index], chunk, 0, kChunkSize / 4);
-      }));
-    }
-
-    const std::string& owner_name = cluster_->GetOwner(*last_chunk).member.name;
-    std::set<std::string> isolated_names = {owner_name};
-    for (size_t depth = 0; depth < isolated_count; ++depth) {
-      isolated_names.insert(cluster_->hosts()[(kHostCount >> depth) - 1].member.name);
-    }
-    for (const std::string& name : isolated_names) network().Block("source", name);
-    const uint64_t earlier_bytes = cluster_->GetSourceBytes();
-    const auto read_last_chunk = [&](size_t index) -> Task<Status> {
-      ClusterMachine& host = cluster_->hosts()[index];
-      if (isolated_names.contains(host.member.name)) co_return Status{};
-      co_return co_await cluster_->Read(host, last_chunk);
-    };
-    EXPECT_LT(MeasureDuration(ForEachConcurrently(kHostCount, kHostCount, read_last_chunk)), 1s);
-    // Each subtree below an isolated host needs one copy. Hosts with an odd index have two
-    // children.
-    const size_t owner_child_count = 2 * ((owner_name.back() - '0') % 2);
-    EXPECT_LE(cluster_->GetSourceBytes() - earlier_bytes,
-              (isolated_count + 1 + owner_child_count) * kMiB);
-  }
 }
 
 TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {
@@ -181,6 +135,66 @@ TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {
     host.node->engine.SetPlacement(std::make_shared<Placement>(view));
   }
   EXPECT_LT(RestoreCheckpoint(), 1.5);
+}
+
+// Herds on 128 hosts, in which some hosts cannot reach the source.
+class IsolatedRelayTest : public ReadFixture {
+ protected:
+  static constexpr size_t kHostCount = 128;
+
+  // With these windows, one chunk is a bulk transfer for nodes and clients.
+  void StartHerd(size_t chunk_count) {
+    StartCluster(chunk_count * kMiB, {.host_count = kHostCount,
+                                      .link_rates = {kGiB},
+                                      .memory_size = 8 * kMiB,
+                                      .regional_count = 0,
+                                      .engine = {.max_inflight_bytes = 2 * kMiB}});
+  }
+
+  // Isolates the last chunk's owner and the first `ancestor_count` of the 7 ancestors of host 0.
+  // The other hosts then read that chunk. Returns the bytes that this reads from the source.
+  uint64_t ReadLastChunk(size_t ancestor_count) {
+    std::set<std::string> isolated_names = {cluster_->GetOwner(*chunks_.back()).member.name};
+    for (size_t depth = 0; depth < ancestor_count; ++depth) {
+      isolated_names.insert(cluster_->hosts()[(kHostCount >> depth) - 1].member.name);
+    }
+    for (const std::string& name : isolated_names) network().Block("source", name);
+    const uint64_t earlier_bytes = cluster_->GetSourceBytes();
+    const auto read_last_chunk = [&](size_t index) -> Task<Status> {
+      ClusterMachine& host = cluster_->hosts()[index];
+      if (isolated_names.contains(host.member.name)) co_return Status{};
+      co_return co_await cluster_->Read(host, chunks_.back());
+    };
+    EXPECT_LT(MeasureDuration(ForEachConcurrently(kHostCount, kHostCount, read_last_chunk)), 1s);
+    return cluster_->GetSourceBytes() - earlier_bytes;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, IsolatedRelayTest, testing::Values(1, 2));
+
+TEST_P(IsolatedRelayTest, MeetsTheFailoverBoundAtTheStartOfAHerd) {
+  for (const size_t ancestor_count : {0, 7}) {
+    SCOPED_TRACE(ancestor_count);
+    StartHerd(5);
+    ExpectSuccess(RunRestore(*cluster_, std::span(chunks_).first(4),
+                             {.concurrency = 1, .start_spread = 0ms}));
+    EXPECT_LE(ReadLastChunk(ancestor_count), (ancestor_count + 2) * kMiB);
+  }
+}
+
+TEST_P(IsolatedRelayTest, MeetsTheFailoverBoundInADeepTree) {
+  for (const size_t ancestor_count : {0, 7}) {
+    SCOPED_TRACE(ancestor_count);
+    StartHerd(25);
+    for (const ChunkPtr& chunk : std::span(chunks_).first(24)) {
+      ExpectSuccess(ForEachConcurrently(kHostCount, kHostCount, [&](size_t index) {
+        return cluster_->Read(cluster_->hosts()[index], chunk, 0, kChunkSize / 4);
+      }));
+    }
+    // Each subtree below an isolated host needs one copy. An odd host has two children.
+    const char last_digit = cluster_->GetOwner(*chunks_.back()).member.name.back();
+    const size_t owner_child_count = (last_digit - '0') % 2 == 1 ? 2 : 0;
+    EXPECT_LE(ReadLastChunk(ancestor_count), (ancestor_count + 1 + owner_child_count) * kMiB);
+  }
 }
 
 }  // namespace

@@ -15,7 +15,9 @@ static_assert(kFirstTreeLevel + kMaxTreeDepth < kHostNodeLevel);
 // progress to those behind it before they time out, and the last one still meets the 1 s bound.
 constexpr Duration kOwnerTimeout = 560ms;
 constexpr Duration kTreeRootTimeout = 620ms;
-constexpr Duration kPeerTimeout = 820ms;
+constexpr Duration kPeerTimeout = 740ms;
+constexpr Duration kRedirectTimeout = 800ms;
+constexpr Duration kGroupRedirectTimeout = 840ms;
 constexpr Duration kRedirectTimeoutStep = 10ms;
 constexpr Duration kLeafTimeout = 900ms;
 constexpr Duration kClientTimeout = 960ms;
@@ -154,13 +156,16 @@ std::optional<Hop> Router::FindOwnerHop(const ChunkKey& key, NodeRole role) cons
 
 std::optional<Hop> Router::FindRedirectHop(const ChunkKey& key, HopKind server_kind,
                                            std::string_view name, int depth) const {
-  const int first_level =
-      server_kind == HopKind::kDirectory ? kFirstGroupRedirectLevel : kFirstRedirectLevel;
+  const bool is_in_group = server_kind == HopKind::kDirectory;
+  const int first_level = is_in_group ? kFirstGroupRedirectLevel : kFirstRedirectLevel;
+  const Duration depth_time = depth * kRedirectTimeoutStep;
+  const Duration timeout = is_in_group ? std::min(kGroupRedirectTimeout + depth_time, kLeafTimeout)
+                                       : std::min(kRedirectTimeout + depth_time,
+                                                  kGroupRedirectTimeout - kRedirectTimeoutStep);
   return ResolveHop(placement_->FindMember(name), key,
                     {.kind = HopKind::kRedirectParent,
                      .level = first_level + std::min(depth, kMaxRedirectDepth),
-                     .progress_timeout = std::min(
-                         kPeerTimeout + ((depth + 1) * kRedirectTimeoutStep), kLeafTimeout)});
+                     .progress_timeout = timeout});
 }
 
 std::optional<Hop> Router::FindAlternateHop(const ChunkKey& key) const {
