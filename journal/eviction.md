@@ -70,3 +70,50 @@ window to 250 ms of the reader's rate.
 
 Remembering the peak for 2 to 4 s instead of 10 to 20 s gave 1.084 against 1.089 on one seed, and
 returns memory sooner after a restore, at twice the admissions. I kept the shorter time.
+
+## What a restart costs the dataset
+
+In `warm_restart`, the dataset's misses rise by about 1,100 MiB in the epoch after an 800 MiB checkpoint is
+published and restored. I expected an error in the policy. One run with each node's retained size and buffer
+peak logged showed none:
+
+| Epoch | Source MiB | Cause of the difference |
+|---|--:|---|
+| Before the publish | 2,872 | |
+| After the restore | 3,947 | The checkpoint, and the restore's buffers |
+| The next one | 3,476 | The checkpoint |
+
+The cache is full, so one copy of the checkpoint must displace 800 MiB for as long as it stays. The regional
+tier kept no second copy. The 470 MiB between the last two rows are 15 MiB a host: the four hosts that I
+inspected had buffer peaks of 17 to 30 MiB during the restore, and of about 11 MiB in a steady epoch. The first
+row also follows a burst, that of the warm-up, which is why the last row is only 600 MiB above it.
+
+A chunk gets a hit only if it stays for a whole epoch, so no policy can do better than the smallest capacity in
+that time. Two ways to avoid the 470 MiB were rejected on paper. A smaller window would leave fewer than the 16
+chunks in flight that the relay trees need. Taking the buffers from checkpoint chunks that were already restored
+would make a second restart cold. The cost does not grow with the cache or the checkpoint: it is 8% of these
+192 MiB hosts and 0.001% of a host with 2 TiB.
+
+## Jobs that follow each other
+
+Two scenarios were written after the policy was tuned. Source MiB, one run each:
+
+| Scenario | LRU | S3-FIFO | Rate-ranked | With reuse windows |
+|---|--:|--:|--:|--:|
+| `curriculum` | 10,537 | 10,059 | 9,218 | 9,409 |
+| The same with another seed | | | 9,210 | 9,176 |
+| `staggered_scans` | 5,659 | 9,126 | 9,477 | 5,886 |
+
+In `staggered_scans`, three jobs read one dataset in the same order, 5 s apart. The policy assumed that a chunk
+of a scan that was just read has the most distant next read, and here it has the nearest. The source was
+saturated and the jobs stalled 9 to 12%, against 0.1% with LRU.
+
+Each dataset now has a histogram of the time between two reads of an extent. It gives the hits per byte and
+time of retaining every extent for a window after each read. If some window beats a fixed subset by half, the
+extents inside it score that rate. A lone scan never qualifies, and independent orders of one dataset at best
+tie, so the other traces did not change.
+
+Switching a whole dataset to LRU was rejected on paper. The residents are then a biased sample, so the policy
+could not tell when to switch back, and LRU has no hits once the lag exceeds the cache. Inside a window the stable
+rank still breaks ties: three jobs that are too far apart get 29% on a trace, and 7% with LRU. The price is 4
+more bytes for each entry of the read history, and flash writes for all data that passes through a window.
