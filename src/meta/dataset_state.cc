@@ -36,6 +36,12 @@ bool DatasetState::HasPendingChanges() const {
          std::ranges::any_of(GetRecords<NamedPinRecord>(), &NamedPinRecord::IsPending);
 }
 
+bool DatasetState::IsApplyingRetention() const {
+  return std::ranges::any_of(GetRecords<VersionRecord>(), [](const VersionRecord& version) {
+    return version.state == VersionState::kDeleting && version.delete_request_id.empty();
+  });
+}
+
 const VersionRecord* DatasetState::FindVersion(uint64_t number) const {
   return FindRecord<VersionRecord>(FormatSequenceNumber(number));
 }

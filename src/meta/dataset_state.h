@@ -63,6 +63,8 @@ class DatasetState {
   // Fails with kNotFound if no version was ever committed.
   [[nodiscard]] Status CheckExists() const;
   [[nodiscard]] bool HasPendingChanges() const;
+  // Returns whether a deletion that the retention has started is pending.
+  [[nodiscard]] bool IsApplyingRetention() const;
   [[nodiscard]] const VersionRecord* FindVersion(uint64_t number) const;
   // Returns the visible version `number`, or the newest one for kLatestVersion.
   [[nodiscard]] Result<const VersionRecord*> ResolveVersion(uint64_t number) const;

@@ -172,6 +172,7 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "a commit must name one or more writers, each once");
   }
+  bool is_rolled_forward = false;
   // The state is read again after a failed creation, since a duplicate request may have succeeded.
   for (Status creation;;) {
     const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
@@ -187,10 +188,12 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
                           "draft '{}' was already committed with different writers",
                           version->draft);
     }
-    if (version->state != VersionState::kCommitting)
+    if (version->state != VersionState::kCommitting &&
+        (is_rolled_forward || !(*state)->IsApplyingRetention()))
       co_return EncodeVersion(request.dataset, *version);
     const Status status = co_await context_.records.RollForward(request.dataset);
     if (!status) co_return std::unexpected(status.error());
+    is_rolled_forward = true;
   }
 }
 

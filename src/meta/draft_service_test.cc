@@ -116,6 +116,23 @@ TEST(CommitFaultTest, RetryAfterACrashAtEveryStepPublishesOnce) {
   }
 }
 
+TEST(CommitFaultTest, DuplicateAtEveryStepReturnsOnlyAfterTheRetention) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("expired");
+    cluster.Require(cluster.second.SetRetention(kDataset, 1));
+    const DraftInfo draft = cluster.PrepareDraft("step");
+    const auto commit_again = [&] {
+      cluster.Require(cluster.second.Commit(kDataset, draft.attempt, {"main"}));
+      EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(2)) << "step " << step;
+    };
+    if (!cluster.InterleaveAtStep(step, cluster.first.Commit(kDataset, draft.attempt, {"main"}),
+                                  commit_again)) {
+      break;
+    }
+  }
+}
+
 TEST(CommitFaultTest, DuplicateOnAnotherNodeAtEveryStepPublishesOnce) {
   for (size_t step = 0;; ++step) {
     SCOPED_TRACE(step);

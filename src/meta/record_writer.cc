@@ -41,10 +41,9 @@ bool FinalizeRecord(DatasetTransaction& transaction, const Record& record) {
   return true;
 }
 
-// Returns whether it started a deletion.
-bool ApplyRetention(DatasetTransaction& transaction) {
+void ApplyRetention(DatasetTransaction& transaction) {
   const RetentionRecord& retention = transaction.state().head.retention;
-  if (retention.is_pending || retention.retain_count == 0) return false;
+  if (retention.is_pending || retention.retain_count == 0) return;
   std::vector<VersionRecord> expired;
   uint64_t live_count = 0;
   for (const auto& version :
@@ -55,7 +54,6 @@ bool ApplyRetention(DatasetTransaction& transaction) {
   }
   for (const VersionRecord& version : expired)
     transaction.SetRecordState(version, VersionState::kDeleting);
-  return !expired.empty();
 }
 
 template <typename Record>
@@ -100,7 +98,9 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
           changes.retention->sequence == transaction.state().head.retention.sequence) {
         transaction.MutateHead().retention = *changes.retention;
       }
-      return ApplyRetention(transaction);
+      ApplyRetention(transaction);
+      // Another node may have finalized the changes first, and started the deletions.
+      return transaction.state().IsApplyingRetention();
     };
     const Result<bool> has_new_changes =
         co_await datasets_.UpdateRecords(dataset, kMaxKeysPerTransaction, finalize_changes);
