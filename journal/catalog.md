@@ -70,7 +70,7 @@ more. Two wrong results remained, in about 1 of 10,000 seeds.
 | Compare Raft terms | Old disks have an old term, and the next election can reach the same number again |
 | **Identify the etcd process behind each new connection** | Chosen. It costs one `/metrics` request (146 KB, 10 to 29 ms) when the connection pool grows |
 
-No connection survives a restart, so the rule needs no clock. A change of term and a failed request
+No connection survives a restart, so the rule needs no clock. A change of term and an outage of 5 s
 count too. The check withholds catalog replies rather than client replies, because a commit would
 otherwise write its record to the source on the strength of an outdated catalog.
 
@@ -88,6 +88,12 @@ what a metadata node has cached, and confirmed by a test that failed.
 | A rollback reuses revisions, so a cached dataset passed its transaction's condition and a deleted version opened | The head holds a hash of the dataset's history, and the condition compares it |
 | A node that had cached the pending state pinned the old version before the check completed the commit. The withheld reply was then delivered | Reads are repeated after the check, and a cached state with pending changes is read again before a write |
 | A node without its state file synchronized before the pin round below had started, and then vouched for pins that it did not know | The catalog counts as complete only after the processes of the current generation were checked |
+
+At first every timed-out attempt started a check too. In a chaos run with TLS at a load average near
+200, the service then stalled for 90 s without a fault. The logs show only cancelled requests, so the
+cause is inferred: each timeout closed a connection, whose replacement cost a handshake, an
+identification and a check, and one fast reply reset the timeout to its minimum. Timed-out requests
+now keep their connection and start no check, and the timeout decays with a half-life of 2 s.
 
 Records are permanent, and requests now wait for their listing. It therefore skips the versions that
 the catalog has collected. Skipping the whole check while a majority of etcd keeps running would make

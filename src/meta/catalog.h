@@ -24,7 +24,7 @@ inline constexpr size_t kCatalogPageSize = 384;
 using Revision = int64_t;
 
 // Numbers, from 1, the periods in which one client knows that etcd has lost no write. A new one
-// starts with each new etcd process, each election and each failed request.
+// starts with each new etcd process, each election and each request that fails despite retries.
 using Generation = uint64_t;
 
 struct CatalogEntry {

@@ -1,6 +1,7 @@
 #include "meta/etcd_catalog.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <ranges>
 #include <utility>
@@ -12,9 +13,10 @@ namespace tidepool {
 namespace {
 
 // etcd holds a request that it forwarded to a dead leader for 7 s, so attempts time out sooner.
-// The timeout follows the observed latency, which lets a slow cluster make progress.
+// The timeout follows the highest recent latency, which lets a slow cluster make progress.
 constexpr Duration kMinAttemptTimeout = 400ms;
 constexpr Duration kMaxAttemptTimeout = 8s;
+constexpr Duration kAttemptTimeoutHalfLife = 2s;
 constexpr Duration kRetryTimeout = 5s;
 constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kTermPollInterval = 100ms;
@@ -65,7 +67,7 @@ class EtcdCatalog final : public CatalogClient {
     TaskGroup probes;
     for (EtcdMember& member : members_) {
       probes.Spawn([&]() -> Task<> {
-        if (co_await WithTimeout(clock_, kProbeTimeout + attempt_timeout_, member.Send(read)))
+        if (co_await WithTimeout(clock_, kProbeTimeout + GetAttemptTimeout(), member.Send(read)))
           processes.ids.push_back(member.process_id());
       });
     }
@@ -102,29 +104,43 @@ class EtcdCatalog final : public CatalogClient {
   Task<Result<std::string>> PostWithRetries(std::string path, std::string body) {
     const HttpRequest request = MakePost(std::move(path), std::move(body));
     const TimePoint deadline = clock_.Now() + kRetryTimeout;
-    Duration timeout = attempt_timeout_;
+    Duration timeout = GetAttemptTimeout();
     while (true) {
       const size_t index = member_index_;
       const TimePoint start = clock_.Now();
       Result<std::string> reply =
           co_await WhenAny(members_[index].Send(request), MonitorAttempt(start + timeout));
       if (reply) {
-        attempt_timeout_ =
-            std::clamp(3 * (clock_.Now() - start), kMinAttemptTimeout, kMaxAttemptTimeout);
+        RaiseAttemptTimeout(3 * (clock_.Now() - start));
         co_return reply;
       }
-      ++generation_;
       if (reply.error().code == ErrorCode::kDeadlineExceeded) {
-        attempt_timeout_ = timeout = std::min(timeout * 3 / 2, kMaxAttemptTimeout);
+        timeout = timeout * 3 / 2;
+        RaiseAttemptTimeout(timeout);
       }
       if (member_index_ == index) member_index_ = (index + 1) % members_.size();
       if (!reply.error().IsRetryable() || clock_.Now() >= deadline) {
+        // A mere timeout starts no generation, since verifications would add to an overload.
+        ++generation_;
         // Always retryable for the caller, because an earlier attempt may have been applied.
         co_return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}", members_[index].address(),
                             reply.error().message);
       }
       co_await clock_.Sleep(kRetryDelay);
     }
+  }
+
+  [[nodiscard]] Duration GetAttemptTimeout() const {
+    const double half_life_count =
+        ToSeconds(clock_.Now() - peak_time_) / ToSeconds(kAttemptTimeoutHalfLife);
+    return std::max(kMinAttemptTimeout, std::chrono::duration_cast<Duration>(
+                                            peak_timeout_ * std::exp2(-half_life_count)));
+  }
+
+  void RaiseAttemptTimeout(Duration timeout) {
+    if (timeout <= GetAttemptTimeout()) return;
+    peak_timeout_ = std::min(timeout, kMaxAttemptTimeout);
+    peak_time_ = clock_.Now();
   }
 
   // Ends an attempt at `deadline`, or earlier after an election, which drops forwarded requests.
@@ -157,7 +173,8 @@ class EtcdCatalog final : public CatalogClient {
   uint64_t raft_term_ = 0;
   std::deque<EtcdMember> members_;
   size_t member_index_ = 0;
-  Duration attempt_timeout_ = kMinAttemptTimeout;
+  Duration peak_timeout_{};
+  TimePoint peak_time_;
   TaskGroup term_probe_;
 };
 

@@ -39,11 +39,21 @@ EtcdMember::EtcdMember(Runtime& runtime, Address address, Security security,
       }) {}
 
 Task<Result<std::string>> EtcdMember::Send(HttpRequest request) {
-  Result<std::string> body = GetBody(co_await client_.Send(std::move(request)));
+  Result<std::string> body = GetBody(co_await SendDetached(std::move(request)));
   const uint64_t connection_count = client_.opened_connection_count();
   if (!body || connection_count == identified_connection_count_) co_return body;
   const Status status = co_await identifications_.Submit({}, connection_count);
   co_return status.and_then([&] { return std::move(body); });
+}
+
+Task<Result<HttpResponse>> EtcdMember::SendDetached(HttpRequest request) {
+  const auto outcome = std::make_shared<std::pair<Result<HttpResponse>, Event>>();
+  requests_.Spawn([this, outcome, request = std::move(request)]() -> Task<> {
+    outcome->first = co_await client_.Send(request);
+    outcome->second.Set();
+  });
+  co_await outcome->second.Wait();
+  co_return std::move(outcome->first);
 }
 
 Task<Status> EtcdMember::IdentifyProcess() {

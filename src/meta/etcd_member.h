@@ -26,6 +26,9 @@ class EtcdMember {
   [[nodiscard]] const Address& address() const { return client_.options().address; }
 
  private:
+  // The request outlives a cancelled caller, because a new connection would cost a slow member a
+  // handshake and an identification.
+  Task<Result<HttpResponse>> SendDetached(HttpRequest request);
   Task<Status> IdentifyProcess();
 
   Runtime& runtime_;
@@ -35,6 +38,7 @@ class EtcdMember {
   std::string process_id_;
   uint64_t identified_connection_count_ = 0;
   Batcher<uint64_t, void> identifications_;  // A request is a count of opened connections.
+  TaskGroup requests_;
 };
 
 }  // namespace tidepool
