@@ -18,8 +18,8 @@ shared machine at a load average of 60 to 150, in single runs.
 
 A radix tree balances only over as many chunks as there are hosts. Two binary trees with disjoint
 interiors balance over two chunks and need four connections a host. Fixed trees would make hosts relay
-slices that they do not read, so the default redirects first and switches to the trees when an owner sees
-more than half of the hosts.
+slices that they do not read, so the default redirects first. It then builds trees over the hosts that
+turn out to read the same bytes: see [herd-cohorts.md](herd-cohorts.md).
 
 ## Changes, each by itself
 
@@ -58,6 +58,34 @@ Simulated, 64 hosts and 128 MiB. A child costs C levels of depth.
 - **Diverting requests from a slow tree edge** to the backup. With 8% of uplinks at a third of the rate
   it gave 2.17 instead of 2.81, but equal hosts went from 1.10 to 1.24: when every link is saturated, some
   edge always looks slow.
+
+## Slow edges
+
+On 54 one-core hosts the trees took 7.3 to 12.9 s, redirects 5.8 and 6.3 s, and raw TCP 4.7 s. Socket
+statistics showed single connections at 14 MiB/s, against 25 to 40 for most, with idle CPU at both ends.
+Each throttled its subtree. `--path-mib-s` models that with a lognormal limit on each pair of hosts.
+
+The earlier attempt at diverting requests, above, slowed equal hosts. The signal that works is where the
+read window collects. Reads need both trees equally, so equal edges hold half of it each, and a slow edge
+holds nearly all. A child diverts new requests while more than two thirds of its bytes in flight are ready
+at one parent. Requests for which the parent is itself waiting do not count, so the subtree stays put.
+
+| Simulated, one seed | Without | With |
+|---|--:|--:|
+| 54 hosts, 256 MiB, `--link-mib-s 60 --rate-spread 2 --path-mib-s 32` | 8.28 s | 7.07 s |
+| 64 hosts, 128 MiB, 8% of uplinks at a third of the rate | 2.57 | 1.92 |
+| 64 equal hosts | 1.15 | 1.14 |
+
+Requests that are already queued stay on the slow edge, so each such edge still adds about a window's
+transfer time. Other thresholds were not tried.
+
+## Bypassing the regional node
+
+With a killed and a paused relay, 4 of 20 seeds of a 13-host herd read one chunk twice from the source.
+The guess was that failed owners make this unavoidable. Logging every source read showed otherwise: the
+regional node had sent the owner to the source because its backlog was 4 MiB, and the owner then paused
+with the only copy. That backlog was due to the owners' busy downlinks, not to the regional node. A herd of
+the whole cluster now bypasses it only at 10 MiB, and all 20 seeds stayed within 1.02.
 
 ## Open
 

@@ -19,7 +19,7 @@ enum class HedgingMode : uint8_t {
 };
 
 // How a chunk that many hosts read at once is distributed. On equal hosts the modes other than
-// kTree are slower. Turn on kRedirect if some hosts have very slow uplinks; the others exist to
+// kTree are slower. Turn on kRedirect if one connection cannot fill half a link; the others exist to
 // reproduce the comparison in journal/restart-herd.md.
 enum class RelayMode : uint8_t {
   kTree,      // Redirects; then a double binary tree of the hosts that read the same bytes.
