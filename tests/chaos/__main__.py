@@ -19,6 +19,7 @@ from tests.chaos.history import load_history
 from tests.chaos.local_run import record_local_run
 from tests.chaos.machine import request_read_back, run_machine
 from tests.chaos.report import print_report
+from tests.chaos.sources import SOURCE_KINDS
 
 
 def parse_path(text):
@@ -33,7 +34,9 @@ def create_parser():
     add = parser.add_argument
     add("--seed", type=int, default=1, help="selects the faults and the requests (default: 1)")
     add("--duration", help="draw overlapping faults for this long (default: each once)", **seconds)
-    add("--hosts", type=int, default=4, choices=range(4, 33), metavar="4..32", help="(default: 4)")
+    add("--hosts", type=int, default=4, choices=range(4, 97), metavar="4..96", help="(default: 4)")
+    add("--source", choices=SOURCE_KINDS, default="tidepool", help="(default: tidepool)")
+    add("--tls", action="store_true", help="use mutual TLS on every link but MinIO's")
     add("--fault-duration", default=4, help="the maximum for one fault (default: 4)", **seconds)
     add("--isolation-duration", default=6, help="of isolate_pinned_reader (default: 6)", **seconds)
     add(

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import http.client
 import os
 import random
 import signal
@@ -13,11 +14,11 @@ from bench.harness.errors import RunError
 from bench.harness.layout import Port
 from bench.harness.links import drop_traffic
 from bench.harness.processes import run_command
-from bench.harness.settings import format_toml
-from bench.harness.testbed import find_program, send_http_request
+from bench.harness.testbed import find_program
 from tests.chaos.clients.recorded_client import RecordedClient
 from tests.chaos.deployment import Deployment, list_roles
 from tests.chaos.history import Recorder
+from tests.support.cluster import send_http_request
 
 # docs/source.md: after a failure, a client backs off from the source for up to 1 s.
 SOURCE_BACKOFF_S = 1
@@ -40,6 +41,7 @@ class HostClient:
             cluster.write_client_config(host, name, settings or {}),
             Recorder(cluster.directories.history, self.worker),
         ).result()
+        self.library = self._client.library
 
     def start_call(self, function, *arguments, **options):
         """Starts a blocking call on the host, and returns its future."""
@@ -66,7 +68,10 @@ class LocalCluster(Deployment):
             directories,
             options.seed,
             lambda message: self.recorder.record_event("crash", message=message),
+            source_kind=options.source,
+            uses_tls=options.tls,
         )
+        self._tls_context = self.credentials.create_tls_context()
         self.options = options
         self.random = random.Random(options.seed)
         self.programs = {}  # By endpoint and name.
@@ -102,13 +107,25 @@ class LocalCluster(Deployment):
             await program.start_process()
         if {"source", "meta", "node"}.intersection(names):
             for endpoint in endpoints:
-                await wait_until(functools.partial(self.is_serving, endpoint, "/healthz"))
+                await wait_until(functools.partial(self._is_healthy, endpoint))
 
-    async def is_serving(self, endpoint, path):
-        with contextlib.suppress(RunError):
-            await send_http_request(endpoint, Port.METRICS, "GET", path)
+    async def send_request(self, endpoint, port, path, **options):
+        options = {"tls": self._tls_context} | options
+        address = endpoint.format_address(port)
+        status, body = await asyncio.to_thread(send_http_request, address, path, **options)
+        if not http.HTTPStatus(status).is_success:
+            raise RunError(f"{path} on {endpoint.name} returned {status}: {body!r}")
+
+    async def is_serving(self, endpoint, path, port=Port.METRICS, **options):
+        with contextlib.suppress(RunError, OSError, http.client.HTTPException):
+            await self.send_request(endpoint, port, path, **options)
             return True
         return False
+
+    async def _is_healthy(self, endpoint):
+        if endpoint == self.source:
+            return await self.source_tier.is_healthy(self)
+        return await self.is_serving(endpoint, "/healthz")
 
     def list_blobs(self, dataset=""):
         directory = self.get_directory(self.source) / "tidepool/datasets" / dataset
@@ -161,13 +178,9 @@ class LocalCluster(Deployment):
 
     @contextlib.asynccontextmanager
     async def limit_source(self, **limits):
-        set_limits = functools.partial(
-            send_http_request, self.source, Port.SOURCE, "PUT", "/_admin/limits"
-        )
         with self.record_outage(self.hosts):
-            await set_limits(format_toml(limits))
-            yield
-            await set_limits("\n")
+            async with self.source_tier.apply_limits(self, limits):
+                yield
 
     def _record_action(self, action, endpoints, **details):
         targets = [endpoint.name for endpoint in endpoints]

@@ -7,10 +7,15 @@ from pathlib import Path
 from bench.harness.layout import Port
 from bench.harness.processes import Program
 from bench.harness.settings import format_toml
+from tests.chaos.credentials import NoCredentials, TlsCredentials
+from tests.chaos.sources import SOURCE_KINDS
 
 SERVICE_ROLES = [("source", 0), ("metadata", 0), ("metadata", 1), ("metadata", 2), ("regional", 0)]
 CONTINUOUS_WORKLOADS = ("reader", "writer", "interfaces")
 DRAFT_TIMEOUT_S = 6
+# Further hosts take part only in directed scenarios, which bounds the linearizability search.
+_LOADED_HOST_COUNT = 8
+_READ_ONLY_WORKLOADS = ("reader", "interfaces", "paused_reader", "slice_reader")
 
 # Writers give up early, so that faults of a few seconds cause refusals and unknown outcomes.
 _WRITER_SETTINGS = {"metadata_timeout": "2s", "source.retry_timeout": "1s"}
@@ -29,7 +34,17 @@ def list_roles(host_count):
 class Deployment:
     """Creates programs without starting them. Logs and configuration files join the history."""
 
-    def __init__(self, network, endpoints, directories, seed, report_crash):
+    def __init__(
+        self,
+        network,
+        endpoints,
+        directories,
+        seed,
+        report_crash,
+        *,
+        source_kind="tidepool",
+        uses_tls=False,
+    ):
         self.network = network
         self.endpoints = endpoints
         self.directories = directories
@@ -37,6 +52,12 @@ class Deployment:
         self.metadata = self._select_role("metadata")
         self.hosts = self._select_role("host")
         self.caches = self.hosts + self._select_role("regional")
+        self.source_tier = SOURCE_KINDS[source_kind](self.source)
+        self.credentials = (
+            TlsCredentials(directories.data / "credentials", endpoints)
+            if uses_tls
+            else NoCredentials()
+        )
         self._seed = seed
         self._report_crash = report_crash
 
@@ -47,11 +68,11 @@ class Deployment:
 
     def create_servers(self, endpoint, command_prefix=()):
         """Returns programs by name. `command_prefix` precedes each `tidepool` command."""
-        servers = {}
         if endpoint.role == "source":
-            settings = {"directory": self.get_directory(endpoint), "thread_count": 1}
-            role, path = "source", self._write_server_config(endpoint, Port.SOURCE, settings)
-        elif endpoint.role == "metadata":
+            command = self.source_tier.create_command(self, command_prefix)
+            return {"source": self._create_program(endpoint, "source", command)}
+        servers = {}
+        if endpoint.role == "metadata":
             servers["etcd"] = self._create_etcd(endpoint)
             role, path = "meta", self._write_meta_config(endpoint)
         else:
@@ -61,7 +82,7 @@ class Deployment:
 
     def create_workers(self, endpoint):
         """Returns the programs of the background load by name."""
-        if endpoint.role != "host":
+        if endpoint.role != "host" or endpoint.index >= _LOADED_HOST_COUNT:
             return {}
         workloads = ["reader", "writer"]
         workloads += ["interfaces"] if endpoint.index % 2 else []
@@ -84,10 +105,14 @@ class Deployment:
             "metadata": self._list_metadata_addresses(Port.METADATA),
             "node_socket": self.get_directory(host) / "socket",
             "node_name": host.name,
+            **self.source_tier.get_client_settings(),
+            **self.credentials.get_settings("reader" if name in _READ_ONLY_WORKLOADS else "admin"),
         }
         return self._write_config(f"{host.name}.{name}", settings | overrides)
 
-    def write_node_config(self, endpoint, memory_size="8 MiB", flash_size="16 MiB"):
+    def write_node_config(self, endpoint, memory_size=None, flash_size="16 MiB"):
+        # In a cluster with relay trees, a node needs memory for the chunks that it relays.
+        memory_size = memory_size or ("8 MiB" if len(self.hosts) < 8 else "64 MiB")
         directory = self.get_directory(endpoint)
         settings = {
             "name": endpoint.name,
@@ -96,27 +121,28 @@ class Deployment:
             "metadata": self._list_metadata_addresses(Port.METADATA),
             "socket": directory / "socket",
             "state_directory": directory,
-            "source.endpoints": [self.source.format_address(Port.SOURCE)],
+            **self.source_tier.get_server_settings(),
             "cache.memory_size": memory_size,
             "cache.flash_size": flash_size,
             "cache.flash_directory": directory / "flash",
         }
-        return self._write_server_config(endpoint, Port.PEER, settings)
+        return self.write_server_config(endpoint, "node", Port.PEER, settings)
 
     def _write_meta_config(self, endpoint):
         settings = {
             "etcd.endpoints": self._list_metadata_addresses(Port.ETCD_CLIENT),
-            "source.endpoints": [self.source.format_address(Port.SOURCE)],
+            **self.source_tier.get_server_settings(),
+            **self.credentials.get_etcd_client_settings(),
             "gc_interval": "3s",
             "draft_timeout": f"{DRAFT_TIMEOUT_S}s",
         }
-        return self._write_server_config(endpoint, Port.METADATA, settings)
+        return self.write_server_config(endpoint, "meta", Port.METADATA, settings)
 
-    def _write_server_config(self, endpoint, port, settings):
+    def write_server_config(self, endpoint, identity, port, settings):
         listeners = {
             "listen": endpoint.format_listen_address(port),
             "metrics_listen": endpoint.format_listen_address(Port.METRICS),
-            "security.insecure": True,
+            **self.credentials.get_settings(identity),
         }
         return self._write_config(endpoint.name, listeners | settings)
 
@@ -126,17 +152,19 @@ class Deployment:
         return path
 
     def _create_etcd(self, endpoint):
-        members = (f"{each.name}=http://{each.ip}:{Port.ETCD_PEER}" for each in self.metadata)
+        scheme = self.credentials.scheme
+        members = (f"{each.name}={scheme}://{each.ip}:{Port.ETCD_PEER}" for each in self.metadata)
         command = [
             "etcd",
             "--log-level=error",
             f"--name={endpoint.name}",
             f"--data-dir={self.get_directory(endpoint)}/etcd",
-            f"--listen-client-urls=http://{endpoint.format_listen_address(Port.ETCD_CLIENT)}",
-            f"--advertise-client-urls=http://{endpoint.ip}:{Port.ETCD_CLIENT}",
-            f"--listen-peer-urls=http://{endpoint.format_listen_address(Port.ETCD_PEER)}",
-            f"--initial-advertise-peer-urls=http://{endpoint.ip}:{Port.ETCD_PEER}",
+            f"--listen-client-urls={scheme}://{endpoint.format_listen_address(Port.ETCD_CLIENT)}",
+            f"--advertise-client-urls={scheme}://{endpoint.ip}:{Port.ETCD_CLIENT}",
+            f"--listen-peer-urls={scheme}://{endpoint.format_listen_address(Port.ETCD_PEER)}",
+            f"--initial-advertise-peer-urls={scheme}://{endpoint.ip}:{Port.ETCD_PEER}",
             f"--initial-cluster={','.join(members)}",
+            *self.credentials.list_etcd_options(),
         ]
         return self._create_program(endpoint, "etcd", command)
 

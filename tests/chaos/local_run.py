@@ -84,6 +84,6 @@ def _get_timed_process_ids(cluster):
     """Returns the readers and the source, whose scheduling delays prolong a read."""
     process_ids = {client.worker: os.getpid() for client in cluster.clients}
     for (endpoint, name), program in cluster.programs.items():
-        if name in ("reader", "writer", "source") and program.is_running:
+        if name in ("reader", "slice_reader", "writer", "source") and program.is_running:
             process_ids[f"{endpoint.name}.{name}"] = program.list_process_ids()[0]
     return process_ids

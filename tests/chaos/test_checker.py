@@ -186,6 +186,27 @@ def test_lost_version(history):
     assert history.find_violated_promises() == {Promise.LINEARIZABILITY}
 
 
+@pytest.mark.parametrize(
+    ("drafts", "expected"),
+    [
+        ([(2, "second")], set()),
+        ([(1, "first"), (2, "second")], {Promise.LINEARIZABILITY}),
+        ([(1, "first")], {Promise.LINEARIZABILITY}),
+        ([], {Promise.LINEARIZABILITY}),
+    ],
+)
+def test_retention_keeps_exactly_the_newest_versions(history, drafts, expected):
+    history.add_call("set_retention", retain_count=1).start = -1
+    history.add_call("list_versions", {"drafts": drafts})
+    assert history.find_violated_promises() == expected
+
+
+def test_pinned_read_that_fails_after_retention(history):
+    history.add_call("set_retention", retain_count=1).start = -1
+    history.add_read(error="not_found")
+    assert history.find_violated_promises() == {Promise.PIN_ISOLATION}
+
+
 def test_latest_that_moves_back_during_a_commit(history):
     history.add_draft("third")
     history.add_commit("third", 3, duration_s=100)

@@ -32,6 +32,15 @@ def test_promises_hold_under_each_fault(run_chaos, groups):
     run_chaos(*(f"--fault={group}" for group in groups.split()))
 
 
+def test_promises_hold_under_catalog_faults_with_tls(run_chaos):
+    run_chaos("--tls", "--fault=catalog")
+
+
+def test_promises_hold_with_an_s3_source(run_chaos):
+    faults = ["drop_source_connections", "stop_source", "corrupt_source_blob", "herds"]
+    run_chaos("--source=minio", *(f"--fault={fault}" for fault in faults))
+
+
 def test_promises_hold_under_random_faults(run_chaos):
     history = run_chaos("--seed=1", "--duration=10")
     interfaces = {read.arguments["interface"] for read in history.select_successes("read")}

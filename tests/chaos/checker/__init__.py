@@ -15,7 +15,7 @@ def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
         *content.check_source_copies(history, versions),
         *content.check_released_buffers(history),
         *linearizability.check_datasets(history, versions, clock_tolerance_s),
-        *availability.check_errors(history, clock_tolerance_s),
+        *availability.check_errors(history, versions, clock_tolerance_s),
         *availability.check_completion(history),
         *(latency.check_failover_bound(history) if checks_latency else ()),
     ]

@@ -22,16 +22,17 @@ _DOCUMENTED_ERRORS = {
 }
 
 
-def check_errors(history, clock_tolerance_s):
-    deletion_times = {}
+def check_errors(history, versions, clock_tolerance_s):
+    deletion_times = versions.get_expiry_times()
     for delete in history.select_operations("delete"):
-        deletion_times.setdefault(_get_version(delete), delete.start - clock_tolerance_s)
+        deletion_times.setdefault(_get_version(delete), delete.start)
 
     for operation in history.operations:
         if not operation.error:
             continue
         if operation.kind in ("read", "list_objects"):
-            is_deleted = deletion_times.get(_get_version(operation), math.inf) < operation.end
+            deletion_time = deletion_times.get(_get_version(operation), math.inf)
+            is_deleted = deletion_time - clock_tolerance_s < operation.end
             yield from _check_read_error(history, operation, is_deleted)
         elif operation.error not in RETRYABLE_ERRORS.union(
             _DOCUMENTED_ERRORS.get(operation.kind, ())

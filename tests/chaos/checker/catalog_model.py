@@ -20,6 +20,15 @@ def commit_version(state, number):
     return DatasetState(number, state.visible_numbers | {number}, state.named_pins), "ok"
 
 
+def apply_retention(state, number, retain_count):
+    """The second step of the commit of version `number`."""
+    if number > state.highest_number:
+        return state, "a committed version"
+    candidates = sorted(each for each in state.visible_numbers if each <= number)
+    expired = frozenset(candidates[:-retain_count])
+    return state._replace(visible_numbers=state.visible_numbers - expired), "ok"
+
+
 def delete_version(state, number):
     if number not in state.visible_numbers:
         return state, "not_found"

@@ -15,6 +15,8 @@ def check_datasets(history, versions, clock_tolerance_s):
     calls_by_dataset = defaultdict(list)
     for (dataset, number), attempt in versions.attempts_by_version.items():
         calls_by_dataset[dataset].append(_convert_commits(attempt.commits, number))
+    for dataset, retain_count in versions.retain_counts.items():
+        calls_by_dataset[dataset] += _list_retention_calls(calls_by_dataset[dataset], retain_count)
     for operation in history.operations:
         if call := _convert_operation(operation):
             calls_by_dataset[operation.arguments["dataset"]].append(call)
@@ -31,6 +33,22 @@ def _convert_commits(commits, number):
     """A commit and its retries are one call, which ends with the first acknowledgement."""
     end = min((commit.end for commit in commits if commit.has_succeeded), default=math.inf)
     return Call(model.commit_version, (number,), "ok", commits[0].start, end, evidence=commits[-1])
+
+
+def _list_retention_calls(commits, retain_count):
+    """A commit deletes old versions before it, or any later commit, is acknowledged."""
+    return [
+        replace(
+            commit,
+            transition=model.apply_retention,
+            arguments=(*commit.arguments, retain_count),
+            end=max(
+                commit.start,
+                min(each.end for each in commits if each.arguments >= commit.arguments),
+            ),
+        )
+        for commit in commits
+    ]
 
 
 def _convert_operation(operation):

@@ -30,6 +30,11 @@ class PublishedVersions:
     def __init__(self, history):
         self.violations = []
         self.attempts_by_version = {}
+        # A run sets a dataset's retention once, before it has too many versions.
+        self.retain_counts = {
+            setting.arguments["dataset"]: setting.arguments["retain_count"]
+            for setting in history.select_successes("set_retention")
+        }
         self._objects_by_version = {}
         self._attempts_by_draft = defaultdict(list)
 
@@ -57,6 +62,15 @@ class PublishedVersions:
     def get_objects(self, dataset, number):
         """Returns the ExpectedObject of each key. A version that nobody published has none."""
         return self._objects_by_version.get((dataset, number), {})
+
+    def get_expiry_times(self):
+        """Returns the earliest time at which retention may delete each version."""
+        times = {}
+        for dataset, retain_count in self.retain_counts.items():
+            versions = sorted(each for each in self.attempts_by_version if each[0] == dataset)
+            for version, successor in zip(versions, versions[retain_count:], strict=False):
+                times[version] = self.attempts_by_version[successor].commits[0].start
+        return times
 
     def _is_fenced(self, attempt):
         """Whether the draft name was reused between the attempt's begin and its first commit."""

@@ -26,10 +26,12 @@ WORKLOADS = {
     "interfaces": [reading.read_through_gateway, reading.read_through_mount],
     "writer": [
         publishing.publish_versions,
+        publishing.publish_checkpoints,
         publishing.delete_versions,
         publishing.change_named_pins,
     ],
     "paused_reader": [interrupted.read_after_pause],
+    "slice_reader": [interrupted.read_slice_after_pause],
     "interrupted_writer": [interrupted.publish_with_signal],
     "read_back": [lambda context: reading.read_back_versions(context.client)],
 }

@@ -10,22 +10,31 @@ from urllib.parse import quote
 from xml.etree import ElementTree
 
 from tests.chaos.clients.recorded_client import RecordedVersion, parse_command_output
-from tidepool.errors import create_error
+from tidepool.errors import ConflictError, create_error
 
-_ERROR_CODES = {HTTPStatus.NOT_FOUND: "not_found", HTTPStatus.SERVICE_UNAVAILABLE: "unavailable"}
+_ERROR_CODES = {
+    HTTPStatus.NOT_FOUND: "not_found",
+    HTTPStatus.SERVICE_UNAVAILABLE: "unavailable",
+    HTTPStatus.PRECONDITION_FAILED: "conflict",
+}
 
 
 class GatewayVersion(RecordedVersion):
-    """Resolves `latest` with a request for `probe_key`, and then reads that version by number."""
+    """Resolves `latest` with a request for `probe_key`, and then reads that version.
+
+    It reads `probe_key` through `latest` with If-Match until that fails, and all else by number.
+    """
 
     def __init__(self, client, gateway, dataset, probe_key):
         self._gateway = gateway
         self._dataset = dataset
+        self._etags = {}
         number = _record_open(client, dataset, lambda: self._resolve_latest(probe_key))
         super().__init__(client.recorder, "s3", dataset, number)
 
     def _resolve_latest(self, key):
         response = self._send_request("HEAD", f"/latest/{key}")
+        self._etags[key] = response.getheader("ETag")
         return int(response.getheader("x-amz-meta-tidepool-version"))
 
     def _fetch_sizes(self):
@@ -41,6 +50,10 @@ class GatewayVersion(RecordedVersion):
 
     def _fetch_range(self, key, offset, length):
         headers = {"Range": f"bytes={offset}-{offset + length - 1}"}
+        if key in self._etags:
+            with contextlib.suppress(ConflictError):
+                condition = {"If-Match": self._etags[key]}
+                return self._send_request("GET", f"/latest/{key}", headers | condition).body
         return self._send_request("GET", f"/{self.number}/{quote(key)}", headers).body
 
     def _send_request(self, method, path, headers=None):

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import tidepool
 from tests.support.trees import KIB, MIB
@@ -16,6 +17,20 @@ def read_after_pause(context, dataset):
     with context.client.open_version(dataset) as version:
         signal.raise_signal(signal.SIGSTOP)
         version.read_all_objects()
+
+
+def read_slice_after_pause(context, dataset, offset, length):
+    """Stops until SIGCONT, and then reads a range of the only object for about 3 s."""
+    with context.client.open_version(dataset) as version:
+        signal.raise_signal(signal.SIGSTOP)
+        (key,) = version.list_objects()
+
+        def read_chunk(chunk_offset):
+            version.read_range(key, chunk_offset, MIB)
+            context.wait_interval(0.15)
+
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(read_chunk, range(int(offset), int(offset) + int(length), MIB)))
 
 
 def publish_with_signal(context, dataset, draft_name, signal_name, signal_step):

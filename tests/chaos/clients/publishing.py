@@ -8,6 +8,7 @@ from tests.support.trees import KIB, MIB
 
 SHARD_DATASET = "shards"
 CHANGING_DATASETS = ["model", "tokens"]
+CHECKPOINT_DATASET = "checkpoints"  # Only retention deletes its versions.
 COMMON_KEY = "index"  # Every version has this object.
 
 _OPTIONAL_KEYS = ["a.bin", "b.bin", "nested/c.bin", "nested/ü d", "e.bin"]
@@ -16,8 +17,27 @@ _RETAINED_VERSION_COUNT = 3
 
 def publish_shards(context):
     if not context.client.list_versions(SHARD_DATASET):
+        context.client.publish_objects(CHECKPOINT_DATASET, {COMMON_KEY: KIB})
+        context.client.set_retention(CHECKPOINT_DATASET, _RETAINED_VERSION_COUNT)
         sizes = {f"shard-{index:02d}": 8 * MIB + index for index in range(16)}
         context.client.publish_objects(SHARD_DATASET, sizes | {COMMON_KEY: KIB})
+
+
+def wait_for_shards(client):
+    while not client.list_versions(SHARD_DATASET):
+        time.sleep(0.5)
+
+
+def publish_checkpoints(context):
+    """Retention is set only once, before the shards, so it must survive every recovery."""
+    client = context.client
+    wait_for_shards(client)
+    while context.wait_interval(1.5):
+        sizes = _draw_sizes(context.random)
+        number = client.publish_objects(CHECKPOINT_DATASET, sizes, is_checkpoint=True)
+        client.list_versions(CHECKPOINT_DATASET)
+        with contextlib.suppress(tidepool.TidepoolError):
+            client.verify_version(CHECKPOINT_DATASET, number)
 
 
 def publish_versions(context):

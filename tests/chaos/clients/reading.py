@@ -7,12 +7,19 @@ import time
 
 import tidepool
 from tests.chaos.clients.interfaces import GatewayVersion, mount_latest_version
-from tests.chaos.clients.publishing import CHANGING_DATASETS, COMMON_KEY, SHARD_DATASET
+from tests.chaos.clients.publishing import (
+    CHANGING_DATASETS,
+    CHECKPOINT_DATASET,
+    COMMON_KEY,
+    SHARD_DATASET,
+    wait_for_shards,
+)
 from tests.chaos.clients.recorded_client import MAX_READ_LENGTH
 from tests.support.servers import run_server
 
 # About 10 s of reads, so that a buffer outlasts the pause of the peer that its read abandoned.
 _BUFFER_BATCH_SIZE = 100
+_ALL_DATASETS = [*CHANGING_DATASETS, CHECKPOINT_DATASET, SHARD_DATASET]
 
 
 def draw_range(generator, sizes):
@@ -31,8 +38,7 @@ def read_random_ranges(context, version, read_count):
 
 def scan_shards(context):
     """Reads a dataset larger than the caches, and checks that no reply arrives in an old buffer."""
-    while not context.client.list_versions(SHARD_DATASET):
-        time.sleep(0.5)
+    wait_for_shards(context.client)
     with context.client.open_version(SHARD_DATASET) as version:
         sizes = version.list_objects()
         buffers = []
@@ -73,7 +79,7 @@ def _inspect_buffers(context, buffers):
 def read_pinned_versions(context, mean_hold_s):
     """Holds a version before reading it, so that it may be deleted while no cache has it."""
     while context.wait_interval(0.1):
-        dataset = context.random.choice(CHANGING_DATASETS)
+        dataset = context.random.choice([*CHANGING_DATASETS, CHECKPOINT_DATASET])
         with (
             contextlib.suppress(tidepool.TidepoolError),
             context.client.open_version(dataset) as version,
@@ -86,7 +92,7 @@ def read_through_gateway(context):
     options = ["--config", context.client.config_path, "--threads", 1, "--pin-timeout", "3s"]
     with run_server("gateway", *options) as gateway:
         while context.wait_interval(0.2):
-            dataset = context.random.choice([*CHANGING_DATASETS, SHARD_DATASET])
+            dataset = context.random.choice(_ALL_DATASETS)
             with contextlib.suppress(tidepool.TidepoolError):
                 version = GatewayVersion(context.client, gateway, dataset, COMMON_KEY)
                 read_random_ranges(context, version, read_count=8)
@@ -94,7 +100,7 @@ def read_through_gateway(context):
 
 def read_through_mount(context):
     while os.access("/dev/fuse", os.W_OK) and context.wait_interval(0.2):
-        dataset = context.random.choice([*CHANGING_DATASETS, SHARD_DATASET])
+        dataset = context.random.choice(_ALL_DATASETS)
         with (
             contextlib.suppress(tidepool.TidepoolError),
             mount_latest_version(context.client, dataset) as version,
@@ -109,7 +115,7 @@ def read_back_versions(client):
         client.publish_objects("read-back", {COMMON_KEY: 1000})
         client.collect_garbage()
         listed = client.call_recorded("list_datasets", client.library.list_datasets)
-        for dataset in {SHARD_DATASET, *CHANGING_DATASETS, *(entry.name for entry in listed)}:
+        for dataset in {*_ALL_DATASETS, *(entry.name for entry in listed)}:
             # Another machine may still be deleting. The checker decides whether an error is valid.
             for number in client.list_versions(dataset):
                 with contextlib.suppress(tidepool.TidepoolError):

@@ -133,6 +133,14 @@ class RecordedClient:
             version=version,
         )
 
+    def set_retention(self, dataset, retain_count):
+        self.call_recorded(
+            "set_retention",
+            lambda: self.library.set_retention(dataset, retain_count),
+            dataset=dataset,
+            retain_count=retain_count,
+        )
+
     def verify_version(self, dataset, version="latest", pin=None):
         """Reads a whole version from the source tier, past every cache."""
         pin_option = ["--pin", pin] if pin else []

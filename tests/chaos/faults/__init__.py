@@ -1,6 +1,14 @@
 """Every fault and directed scenario, by name. Each is a coroutine function of a LocalCluster."""
 
-from tests.chaos.faults import basic, pin_scenarios, publish_scenarios, read_scenarios, violations
+from tests.chaos.faults import (
+    basic,
+    catalog_scenarios,
+    herd_scenarios,
+    pin_scenarios,
+    publish_scenarios,
+    read_scenarios,
+    violations,
+)
 
 # Faults of different groups can overlap, because they control different resources.
 OVERLAPPING_GROUPS = {
@@ -11,8 +19,10 @@ OVERLAPPING_GROUPS = {
 }
 TOLERATED_GROUPS = OVERLAPPING_GROUPS | {
     "reads": read_scenarios.SCENARIOS,
+    "herds": herd_scenarios.SCENARIOS,
     "publishes": publish_scenarios.SCENARIOS,
     "pins": pin_scenarios.SCENARIOS,
+    "catalog": catalog_scenarios.SCENARIOS,
 }
 GROUPS = TOLERATED_GROUPS | {"violations": violations.FAULTS}
 FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import os
+import re
 import shutil
 
+from bench.harness.layout import Port
 from bench.harness.links import limit_peer_traffic
 from bench.harness.processes import run_command
 from tests.support.trees import MIB
@@ -135,6 +137,31 @@ async def partition_node_from_source(cluster):
             await hold_fault(cluster)
 
 
+@contextlib.asynccontextmanager
+async def _drop_source_connections(cluster, endpoint, fraction):
+    """Drops the replies on `fraction` of the node's established connections to the source."""
+    (node,) = cluster.select_programs([endpoint], "node")
+    command = ["ss", "-Htnp", "state", "established", "dport", str(Port.SOURCE)]
+    sockets = await run_command(cluster.network.wrap_command(endpoint, command))
+    script = "add table ip dead\nadd chain ip dead input { type filter hook input priority 0; }\n"
+    for port, pid in re.findall(r":(\d+) .*pid=(\d+)", sockets):
+        if int(pid) in node.list_process_ids() and cluster.random.random() < fraction:
+            script += f"add rule ip dead input tcp sport {Port.SOURCE} tcp dport {port} drop\n"
+            cluster.recorder.record_event("dead_connection", node=endpoint.name)
+    await cluster.run_command(endpoint, ["nft", "-f", "-"], script)
+    yield
+    await cluster.run_command(endpoint, ["nft", "delete table ip dead"])
+
+
+async def drop_source_connections(cluster):
+    """Nodes silently lose connections, as behind a NAT. New ones work, so this is no outage."""
+    fraction = cluster.random.choice([0.3, 0.6, 1])
+    async with contextlib.AsyncExitStack() as stack:
+        for target in draw_subset(cluster, cluster.caches):
+            await stack.enter_async_context(_drop_source_connections(cluster, target, fraction))
+        await hold_fault(cluster)
+
+
 async def partition_metadata(cluster):
     targets = draw_subset(cluster, cluster.metadata)
     others = cluster.random.choice([cluster.endpoints, cluster.metadata, cluster.hosts])
@@ -156,7 +183,9 @@ async def pause_metadata(cluster):
 
 async def jump_clocks(cluster):
     for endpoint in cluster.endpoints:
-        cluster.set_clock_offset(endpoint, cluster.random.choice([-400, -1, 0, 1, 400]) * 86_400)
+        cluster.set_clock_offset(
+            endpoint, cluster.random.choice(cluster.source_tier.clock_offsets_s)
+        )
     await hold_fault(cluster)
     await cluster.clients[0].collect_garbage()
     for endpoint in cluster.endpoints:
@@ -209,6 +238,7 @@ NETWORK_FAULTS = [
     partition_nodes,
     partition_nodes_one_way,
     partition_node_from_source,
+    drop_source_connections,
     partition_metadata,
 ]
 SERVICE_FAULTS = [

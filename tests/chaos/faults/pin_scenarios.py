@@ -1,24 +1,19 @@
-"""Directed scenarios for pins, collection and recovery."""
+"""Directed scenarios for pins and collection."""
 
 import asyncio
 import contextlib
-import shutil
 
 import tidepool
 from bench.harness.layout import Port
-from bench.harness.processes import run_command
-from tests.chaos.checker.promises import Promise
 from tests.chaos.cluster import HostClient
-from tests.chaos.faults.basic import hold_fault, jump_clocks
+from tests.chaos.faults.basic import jump_clocks
 from tests.chaos.faults.steps import (
     KEY,
     delete_and_collect,
-    find_data_blob,
+    pause_pinned_reader,
     publish_temporary_dataset,
     read_and_close,
     read_version,
-    rebuild_catalog,
-    run_until_paused,
 )
 from tests.support.trees import KIB
 
@@ -26,25 +21,10 @@ from tests.support.trees import KIB
 _RECONNECT_S = 11
 
 
-@contextlib.asynccontextmanager
-async def _pause_pinned_reader(cluster, host):
-    """Yields a dataset whose version 1 a paused process has pinned. It reads on exit."""
-    async with (
-        publish_temporary_dataset(cluster) as dataset,
-        run_until_paused(cluster, host, "paused_reader", dataset),
-    ):
-        blob = find_data_blob(cluster, dataset)
-        yield dataset
-        await cluster.clients[0].collect_garbage()
-        cluster.recorder.record_assertion(
-            Promise.PIN_ISOLATION, "the pinned blob exists", blob.exists()
-        )
-
-
 async def isolate_pinned_reader(cluster):
     """A reader is paused and partitioned while its version is deleted and the clocks jump."""
     client, host = cluster.clients[0], cluster.hosts[2]
-    async with _pause_pinned_reader(cluster, host) as dataset:
+    async with pause_pinned_reader(cluster, host) as dataset:
         with cluster.record_outage([host], recovery_s=_RECONNECT_S):
             async with cluster.keep_partitioned([host], cluster.endpoints):
                 await delete_and_collect(client, dataset)
@@ -56,7 +36,7 @@ async def isolate_pinned_reader(cluster):
 async def restart_node_under_pin(cluster):
     """The reader's node restarts with its state directory, and then with an empty one."""
     host = cluster.random.choice(cluster.hosts)
-    async with _pause_pinned_reader(cluster, host) as dataset:
+    async with pause_pinned_reader(cluster, host) as dataset:
         async with cluster.keep_killed([host], "node"):
             await delete_and_collect(cluster.clients[0], dataset)
         await asyncio.sleep(1.5)  # The node reports its pins with a heartbeat, once a second.
@@ -81,33 +61,6 @@ async def fail_node_during_open(cluster):
                     await asyncio.sleep(0.2)
                     await stack.enter_async_context(keep_stopped(cluster.hosts, "node"))
                 await reads
-
-
-async def recover_under_pin(cluster):
-    """Every etcd disk is lost while a reader of a deleted version and its node are paused."""
-    client, host = cluster.clients[0], cluster.hosts[2]
-    async with _pause_pinned_reader(cluster, host) as dataset:
-        await client.delete_version(dataset, 1)
-        async with cluster.keep_paused([host], "node"):
-            await rebuild_catalog(cluster)
-            await client.collect_garbage()
-        await asyncio.sleep(1.5)
-
-
-async def restore_catalog_snapshot(cluster):
-    """Every etcd member restarts at once on an old disk, which lacks a pin and a deletion."""
-    directories = list(map(cluster.get_directory, cluster.metadata))
-    async with cluster.keep_killed(cluster.metadata, "etcd"):
-        for directory in directories:
-            await run_command(["cp", "--archive", directory / "etcd", directory / "snapshot"])
-    async with _pause_pinned_reader(cluster, cluster.hosts[2]) as dataset:
-        await cluster.clients[0].delete_version(dataset, 1)
-        async with cluster.keep_killed(cluster.metadata, "etcd"):
-            for directory in directories:
-                shutil.rmtree(directory / "etcd")
-                (directory / "snapshot").rename(directory / "etcd")
-        await hold_fault(cluster)
-        await cluster.clients[0].recover_catalog()
 
 
 async def race_pins_with_delete(cluster):
@@ -155,6 +108,4 @@ SCENARIOS = [
     fail_node_during_open,
     race_pins_with_delete,
     pause_collector,
-    recover_under_pin,
-    restore_catalog_snapshot,
 ]

@@ -124,14 +124,16 @@ async def recreate_cached_dataset(cluster):
 async def corrupt_source_blob(cluster):
     """Every host gets a checksum error, and the same handles succeed after the repair."""
     clients = cluster.clients
-    async with publish_temporary_dataset(cluster) as dataset:
+    async with publish_temporary_dataset(cluster, size=3 * MIB) as dataset:
         blob = find_data_blob(cluster, dataset)
-        original = blob.read_bytes()
-        damaged = bytearray(original)
-        damaged[cluster.random.randrange(len(damaged))] ^= 1
+        offset = cluster.random.randrange(3 * MIB)
+
+        def flip_bit(content):
+            return content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+
         versions = [await client.open_version(dataset) for client in clients]
         with cluster.recorder.record_operation("damage_source", dataset=dataset, version=1):
-            blob.write_bytes(damaged)
+            await cluster.source_tier.overwrite_blob(cluster, blob, flip_bit)
             for client, version in zip(clients, versions, strict=True):
                 read = client.start_call(version.read_all_objects)
                 await asyncio.wait([read])
@@ -139,7 +141,7 @@ async def corrupt_source_blob(cluster):
                 cluster.recorder.record_assertion(
                     Promise.EXACT_BYTES, "checksum error", is_detected
                 )
-            blob.write_bytes(original)
+            await cluster.source_tier.overwrite_blob(cluster, blob, flip_bit)
         await asyncio.gather(*map(read_and_close, clients, versions))
 
 

@@ -6,6 +6,7 @@ import signal
 import uuid
 from pathlib import Path
 
+from tests.chaos.checker.promises import Promise
 from tests.chaos.cluster import wait_until
 from tests.support.trees import MIB
 
@@ -64,16 +65,36 @@ async def collect_until_removed(cluster, blobs):
     await wait_until(are_blobs_removed, interval_s=0.2)
 
 
-@contextlib.asynccontextmanager
-async def run_until_paused(cluster, host, workload, *arguments):
-    """Enters when the worker has stopped itself. Resumes it on exit, and waits for its end."""
-    worker = cluster.create_worker(host, workload, *arguments)
+async def start_paused_worker(cluster, host, workload, *arguments):
+    """Returns the worker when it has stopped itself."""
+    worker = cluster.programs[host, workload] = cluster.create_worker(host, workload, *arguments)
     status_path = Path(f"/proc/{(await worker.start_process()).pid}/status")
 
     async def is_stopped():
         return "T (stopped)" in status_path.read_text()
 
     await wait_until(is_stopped)
+    return worker
+
+
+@contextlib.asynccontextmanager
+async def run_until_paused(cluster, host, workload, *arguments):
+    """Enters when the worker has stopped itself. Resumes it on exit, and waits for its end."""
+    worker = await start_paused_worker(cluster, host, workload, *arguments)
     yield
     worker.send_signal(signal.SIGCONT)
     await worker.wait_for_exit()
+
+
+@contextlib.asynccontextmanager
+async def pause_pinned_reader(cluster, host, dataset=None):
+    """Yields `dataset` or a new one, whose version 1 a paused process pins. It reads on exit."""
+    async with contextlib.AsyncExitStack() as stack:
+        dataset = dataset or await stack.enter_async_context(publish_temporary_dataset(cluster))
+        await stack.enter_async_context(run_until_paused(cluster, host, "paused_reader", dataset))
+        blob = find_data_blob(cluster, dataset)
+        yield dataset
+        await cluster.clients[0].collect_garbage()
+        cluster.recorder.record_assertion(
+            Promise.PIN_ISOLATION, "the pinned blob exists", blob.exists()
+        )

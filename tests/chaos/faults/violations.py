@@ -8,6 +8,7 @@ from tests.chaos.faults.steps import (
     delete_and_collect,
     find_data_blob,
     rebuild_catalog,
+    start_paused_worker,
 )
 from tests.support.trees import MIB
 
@@ -46,9 +47,7 @@ async def remove_deletion_record(cluster):
 async def leak_process_pin(cluster):
     """Leaves a paused reader behind, whose pin the final cleanup does not expect."""
     host, dataset = cluster.hosts[0], await _publish_dataset(cluster)
-    worker = cluster.create_worker(host, "paused_reader", dataset)
-    cluster.programs[host, "paused_reader"] = worker
-    await worker.start_process()
+    await start_paused_worker(cluster, host, "paused_reader", dataset)
 
 
 async def stall_reads(cluster):

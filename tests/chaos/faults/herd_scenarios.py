@@ -1,0 +1,62 @@
+"""Restores under faults. Relay trees need `--hosts 8`, and several directories over 32 hosts."""
+
+import asyncio
+import contextlib
+import signal
+
+from tests.chaos.faults.basic import record_partition_outage
+from tests.chaos.faults.steps import publish_temporary_dataset, start_paused_worker
+from tests.support.trees import MIB
+
+_SLICE_SIZE = 64 * MIB
+
+
+@contextlib.asynccontextmanager
+async def _partition_from_source(cluster, targets):
+    targets = targets + cluster.caches[len(cluster.hosts) :]  # Also the regional node.
+    with record_partition_outage(cluster, targets):
+        async with cluster.keep_partitioned(targets, [cluster.source]):
+            yield
+
+
+def _draw_fault(cluster):
+    """Half of the draws include the first host, which is a directory and the census coordinator."""
+    first_host, *other_hosts = cluster.hosts
+    targets = cluster.random.sample(other_hosts, cluster.random.randint(1, len(cluster.hosts) // 2))
+    targets += [first_host] if cluster.random.random() < 0.5 else []
+    faults = [
+        lambda: cluster.keep_killed(targets, "node"),
+        lambda: cluster.keep_paused(targets, "node"),
+        lambda: cluster.drop_packets(targets, cluster.caches),
+        lambda: _partition_from_source(cluster, targets),
+    ]
+    return cluster.random.choice(faults)()
+
+
+async def _restore_under_fault(cluster, slice_count):
+    """The fault begins before the first read, during the census or after the trees have formed."""
+    async with publish_temporary_dataset(cluster, size=slice_count * _SLICE_SIZE) as dataset:
+
+        def start_reader(host):
+            offset = host.index % slice_count * _SLICE_SIZE
+            arguments = (dataset, str(offset), str(_SLICE_SIZE))
+            return start_paused_worker(cluster, host, "slice_reader", *arguments)
+
+        workers = await asyncio.gather(*map(start_reader, cluster.hosts))
+        for worker in workers:
+            worker.send_signal(signal.SIGCONT)
+        await asyncio.sleep(cluster.random.choice([0, 0.7, 1.5]))
+        async with _draw_fault(cluster):
+            await asyncio.sleep(cluster.options.fault_duration)
+        await asyncio.gather(*(worker.wait_for_exit() for worker in workers))
+
+
+async def fail_nodes_during_restore(cluster):
+    await _restore_under_fault(cluster, slice_count=1)
+
+
+async def fail_nodes_during_sliced_restore(cluster):
+    await _restore_under_fault(cluster, slice_count=2 if len(cluster.hosts) < 24 else 3)
+
+
+SCENARIOS = [fail_nodes_during_restore, fail_nodes_during_sliced_restore]
