@@ -27,7 +27,7 @@ def run_chaos(tmp_path):
     return run_with_options
 
 
-@pytest.mark.parametrize("groups", ["nodes network clients reads", "services publishes pins"])
+@pytest.mark.parametrize("groups", ["nodes network clients reads", "services publishes", "pins"])
 def test_promises_hold_under_each_fault(run_chaos, groups):
     run_chaos(*(f"--fault={group}" for group in groups.split()))
 

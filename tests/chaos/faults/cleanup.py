@@ -16,7 +16,8 @@ async def remove_all_data(cluster):
         for number in await client.list_versions(entry["dataset"]):
             await client.delete_version(entry["dataset"], number)
     for host in (await client.run_command("status"))["awaited_hosts"]:
-        await client.run_command("pin", "release", "--host", host)
+        if host.startswith("direct:"):  # Every node is running, and must report by itself.
+            await client.run_command("pin", "release", "--host", host)
 
     leaked = []
 
