@@ -5,6 +5,7 @@
 
 #include "bindings.h"
 #include "tidepool/error.h"
+#include "tidepool/version.h"
 
 namespace tidepool {
 
@@ -18,6 +19,18 @@ class ScopedGilRelease {
 
  private:
   PyThreadState* thread_state_;
+};
+
+// The Version that a Python object owns. Its destruction waits for the release of the pin, and so
+// runs without the GIL. It must outlive its copies.
+class OwnedVersion : public Version {
+ public:
+  explicit OwnedVersion(Version version) : Version(std::move(version)) {}
+  OwnedVersion(OwnedVersion&&) = default;
+  ~OwnedVersion() {
+    const ScopedGilRelease release;
+    const Version last_copy(std::move(*this));
+  }
 };
 
 // Runs Python's pending signal handlers and returns whether one raised an exception, which stays

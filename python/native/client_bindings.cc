@@ -10,10 +10,11 @@ namespace {
 void BindHandleMethods(nb::class_<Client>& binding) {
   binding.def("open", [](const Client& client, std::string_view dataset, uint64_t version,
                          const std::string& pin) {
-    return CallBlocking([&] { return client.Open(dataset, {.version = version, .pin = pin}); });
+    return OwnedVersion(
+        CallBlocking([&] { return client.Open(dataset, {.version = version, .pin = pin}); }));
   });
   binding.def("open_handle", [](const Client& client, std::string_view handle) {
-    return CallBlocking([&] { return client.OpenHandle(handle); });
+    return OwnedVersion(CallBlocking([&] { return client.OpenHandle(handle); }));
   });
   binding.def("publish",
               [](const Client& client, std::string_view dataset, const PublishOptions& options) {

@@ -204,13 +204,14 @@ void BindVersion(nb::module_& module) {
       .def("read", RunRead<Length>, "key"_a, "offset"_a, "length"_a.none(), "timeout"_a.none())
       .def("read_into", RunRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a, "timeout"_a.none())
       .def("start_read", StartRead<Length>, "key"_a, "offset"_a, "length"_a.none(),
-           "timeout"_a.none())
+           "timeout"_a.none(), nb::keep_alive<0, 1>())
       .def("start_read_into", StartRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a,
-           "timeout"_a.none())
+           "timeout"_a.none(), nb::keep_alive<0, 1>())
       .def("prefetch", PrefetchRanges)
       .def("count_cached_bytes", CountCachedBytes)
       .def("warm", WarmObjects)
       .def("close", [](Version& version) { CallBlocking([&] { return version.Close(); }); });
+  const nb::class_<OwnedVersion, Version> owned_version(module, "OwnedVersion");
 }
 
 }  // namespace tidepool

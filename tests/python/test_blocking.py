@@ -1,8 +1,10 @@
 """Calls that cannot complete because the source tier or the metadata service is down."""
 
+import contextlib
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -46,6 +48,33 @@ def test_blocked_read_releases_the_gil(blocked_version, source):
             read.result(timeout=0.2)
         source.resume()
         assert read.result() == CONTENT
+
+
+@pytest.mark.parametrize("is_held_by_read", [False, True])
+def test_dropping_a_version_during_a_metadata_outage_releases_the_gil(
+    cluster, dataset, is_held_by_read
+):
+    cluster.publish(dataset, {"data": CONTENT})
+    holders = [tidepool.open(dataset, config=cluster.client_config)]
+    if is_held_by_read:
+        holders.append(holders.pop().start_read("data"))
+
+    def drop_version():
+        start_time = time.monotonic()
+        holders.clear()
+        return start_time, time.monotonic()
+
+    wake_times = []
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+        for process in cluster.get_processes("meta"):
+            process.pause()
+            stack.callback(process.resume)
+        drop = executor.submit(drop_version)
+        while not drop.done():
+            time.sleep(0.01)
+            wake_times.append(time.monotonic())
+    start_time, end_time = drop.result()
+    assert any(start_time + 0.2 < wake_time < end_time - 0.2 for wake_time in wake_times)
 
 
 @pytest.mark.parametrize("is_background", [False, True])
