@@ -16,6 +16,7 @@ class ActivityReporter {
   ActivityReporter(Runtime& runtime, RpcClient& rpc, const ClientConfig& config, std::string host);
 
   ActivityRecorder& recorder() { return recorder_; }
+  void set_host(std::string host) { report_.host = std::move(host); }
 
   // Sends a report if anything was recorded since the last one.
   Task<> SendChanges();

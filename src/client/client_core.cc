@@ -65,6 +65,11 @@ Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest reques
     co_return std::unexpected(context ? root.error() : context.error());
   }
   SetMembers(plan->members);
+  // In a container, the host name is not that of the node.
+  if (!plan->node_name.empty()) {
+    host_cache_.SetNodeName(plan->node_name);
+    activity_.set_host(plan->node_name);
+  }
   if (job.empty()) job = request.named_pin;
   if (job.empty()) job = std::format("{}@{}", request.dataset, plan->version.number);
   co_return std::make_shared<VersionReader>(*context, *plan, *root, ComputeHash64(AsBytes(job)));

@@ -30,6 +30,10 @@ void HostCache::SetEngine(ReadEngine& engine) {
   tasks_.Spawn(ReportPeriodically());
 }
 
+void HostCache::SetNodeName(const std::string& name) {
+  if (std::exchange(link_.name, name) != name) engine_->SetHostNode(link_);
+}
+
 size_t HostCache::Read(const ChunkSlice& slice, MutableByteView output) {
   const std::shared_ptr<const ArenaView> arena = arena_.load(std::memory_order_acquire);
   const size_t length = arena ? arena->Read(*slice.chunk, slice.offset, output) : 0;

@@ -28,6 +28,8 @@ class HostCache {
 
   // `engine` is then kept informed of the node. It must outlive this object's tasks.
   void SetEngine(ReadEngine& engine);
+  // Requires SetEngine.
+  void SetNodeName(const std::string& name);
 
   // Copies the verified prefix of `slice` that is cached, and returns its length. Thread-safe. It
   // makes no system call, except to wake an idle event loop for the first report of a burst.

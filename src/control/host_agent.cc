@@ -104,7 +104,8 @@ class HostAgentImpl final : public HostAgent {
     }
     co_return wire::LocalOpenReplyT{.version = SerializeToString(opened->version),
                                     .pin = std::move(opened->pin),
-                                    .member_list_number = membership_.list()->number};
+                                    .member_list_number = membership_.list()->number,
+                                    .node_name = options_.member.name};
   }
 
   Task<Result<wire::EmptyT>> HandleRelease(wire::ReleaseRequestT request,

@@ -162,7 +162,9 @@ Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
     std::ignore = co_await RefreshMembers(*node_);
   }
   node_open_ids_[reply->pin] = *open_id;
-  co_return MakePlan(*version, std::move(reply->pin), members_->list());
+  ReadPlan plan = MakePlan(*version, std::move(reply->pin), members_->list());
+  plan.node_name = std::move(reply->node_name);
+  co_return plan;
 }
 
 Task<Result<ReadPlan>> MetaClient::OpenDirectly(const wire::PinGroupT& request) {

@@ -48,6 +48,7 @@ struct ReadPlan {
   std::string source;         // The serialized source location.
   std::string pin;            // The process pin. Pass it to MetaClient::Close.
   MemberListPtr members;      // Never null.
+  std::string node_name;      // Of the host's node, if it served the open.
 };
 
 // See control.fbs for the fields.

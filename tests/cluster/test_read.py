@@ -158,6 +158,13 @@ def test_plan_covers_the_range_from_this_host_to_the_source(cluster, tokens):
     assert b"local host-0 -> " in cluster.run("plan", tokens).stdout
 
 
+def test_client_learns_the_name_of_its_node(cluster, tokens, tmp_path):
+    config = tmp_path / "client.toml"
+    config.write_text(cluster.client_config.read_text().replace("node_name", "# node_name"))
+    for part in cluster.run_json("plan", tokens, "--config", config):
+        assert [hop["tier"] for hop in part["hops"] if hop["node"] == "host-0"] == ["local"]
+
+
 def test_warm_data_is_read_without_the_source(start_cluster):
     cluster = start_cluster()
     cluster.publish("tokens", {"shard": SHARD})
