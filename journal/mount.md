@@ -1,7 +1,7 @@
 # Mount: page cache, read-ahead and libfuse
 
 The mount serves two patterns that conflict: large sequential reads (`tar`, safetensors) and random
-windows of a few KiB through `np.memmap`. All figures are from a warm 1 GiB object with the page
+windows of a few KiB through `np.memmap`. Unless stated otherwise, figures are from a warm 1 GiB object with the page
 cache dropped, on a machine at a load average above 100.
 
 ## Kernel read-ahead
@@ -30,6 +30,11 @@ The reader's own CPU time fell from 0.7 s to 0.03 s, so the cost is in the kerne
 The page cache stays the default. Without it each small read, such as an 8-byte index entry, is a
 round trip to the mount process. The price is 1.96 times rclone's rate on 64 MiB reads, against a
 target of 2. A program that reads large ranges can pass `O_DIRECT` itself.
+
+On ten reserved cores both mounts got faster, and the ratio stayed: 1,063 against 550 MB/s in three
+runs (1.93), and 1,364 against 504 in one earlier run. Two further options were considered and not
+built. Direct I/O for every large file would make each small read a round trip. Read-ahead that the
+mount requests on its own files would keep the mountpoint busy, and could block the process's exit.
 
 ## libfuse
 
