@@ -47,8 +47,7 @@ class HerdTracker {
   [[nodiscard]] const std::string& latest_relay() const { return latest_relay_; }
   // Returns whether the version of `chunk` has a herd or had a redirect recently.
   [[nodiscard]] bool IsHot(const Chunk& chunk, TimePoint now) const;
-  // A node that serves a request of a host for which the version is hot serves a restore for a
-  // while.
+  // A node counts as serving a restore for some time after each request with `is_hot`.
   void RecordHotRequest(const Chunk& chunk, TimePoint now);
   [[nodiscard]] bool IsServingRestore(const Chunk& chunk, TimePoint now) const;
 

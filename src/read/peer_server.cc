@@ -89,8 +89,9 @@ std::optional<wire::FetchReplyT> PeerServer::AdmitRequest(const FetchRequest& re
   }
   if (request.fields.level == kOwnerLevel || context_.role == NodeRole::kRegional) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
-    if (request.fields.is_hot)
+    if (request.fields.is_hot) {
       context_.herd_tracker.RecordHotRequest(*request.chunk, context_.clock.Now());
+    }
     if (ShouldBeBypassed(request, subscription)) return MakeReply(wire::ReplyKind::Declined);
   }
   auto redirect =

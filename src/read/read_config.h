@@ -19,8 +19,8 @@ enum class HedgingMode : uint8_t {
 };
 
 // How a chunk that many hosts read at once is distributed. On equal hosts the modes other than
-// kTree are slower. Turn on kRedirect if one connection cannot fill half a link; the others exist to
-// reproduce the comparison in journal/restart-herd.md.
+// kTree are slower. Turn on kRedirect if one connection cannot fill half a link; the others exist
+// to reproduce the comparison in journal/restart-herd.md.
 enum class RelayMode : uint8_t {
   kTree,      // Redirects; then a double binary tree of the hosts that read the same bytes.
   kRadix,     // Redirects; then radix-2 trees of those hosts, with striped roots.

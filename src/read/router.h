@@ -121,8 +121,7 @@ class Router {
   // Both ignore a `member` that is null, unavailable or this host's node.
   std::optional<Hop> ResolvePeerHop(const Member* member, const ChunkKey& key, Hop hop) const;
   void AppendHop(std::vector<Hop>& route, const Member* member, const ChunkKey& key, Hop hop) const;
-  // Returns this host's depth in the chunk's tree as a fraction of the height, if it is in the
-  // tree.
+  // Returns this host's depth in the chunk's tree as a fraction of the height, if it has one.
   std::optional<double> AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
                                        const Cohort* cohort) const;
   // Returns the progress timeout of a node with this route.

@@ -25,8 +25,7 @@ struct SimNetworkOptions {
   size_t window_size = 256 << 10;
   // The first connection between two machines sets up their path, as address resolution or a
   // tunnel does. That occupies each machine for `path_setup_cost`, one path at a time, and then
-  // takes a lognormal time with the median `path_setup_delay` and a 99th percentile of ten times
-  // it.
+  // takes a lognormal time whose median is `path_setup_delay` and whose p99 is ten times that.
   Duration path_setup_cost{};
   Duration path_setup_delay{};
   // The median limit on each direction of a path, as packet loss sets it; 0 is unlimited. The
