@@ -41,5 +41,35 @@ The changes were measured only together:
   counted in checks.
 - With one metadata node dead, hosts reconnected every 250 ms: up to 16,000 attempts a second. A
   release phase then took 64 s of host CPU time instead of 10 s. The delay now grows with the cluster
-  to 2 s. The machine was never quiet enough to measure that change, so the failover target remains
-  a miss.
+  to 2 s.
+
+## Second pass
+
+The benchmark first had to be repaired. Its named-pin phase failed, because it bypassed the client,
+which now creates the pin. With the real client, one run took 47 s: clients bypassed their starved
+nodes, and since all hosts shared one boot id, every node then received every direct pin. It also
+never restarted nodes slowly enough for them to become unavailable, which hid quadratic traffic.
+
+Before is ebfdd0f with the repaired benchmark. After is 95db2c7, or a few lines short of it in the quiet
+run, and includes the new event loop and the pool of coroutine frames.
+
+| Machine | Code | Join | Open | With a named pin | With two kills |
+|---|---|---|---|---|---|
+| Quiet | Before | 2.98 | 0.98 | 2.12 | 4.53 |
+| Quiet | After | 1.97 | 0.71 | 1.02 | 2.29 |
+| 22 of 32 cores busy | Before | 5.85 | 2.36 | 3.15 | 7.41 |
+| 22 of 32 cores busy | After, two runs | 4.35, 3.43 | 2.03, 1.32 | 2.40, 1.44 | 3.70, 2.39 |
+
+| Change | Its own effect |
+|---|---|
+| Updates carry availability as a bitmap instead of whole members | A start after a graceful stop: 662,509 B per host before, 1,158 to 1,718 B after |
+| The member list is polled once a second, and the watermark only after a write | etcd's idle CPU above that of Raft's own heartbeats: 0.09 cores before, under 0.01 after |
+| An open completes a named pin that is being created, instead of sending its client to create it too | Not isolated. It is the only change to that phase, whose extra host CPU fell from 12.6 s to 2.0 s |
+| A request to etcd is repeated as soon as a member reports a new term | Not isolated. In virtual time, under 0.3 s instead of the timeout of 0.4 s or more |
+| The silence before a ping doubles within a call | Not isolated. The surviving metadata node had used 7.0 s of CPU for a release phase, and 3.8 s in the next busy run |
+
+- I expected a batching delay behind the slow lone requests. There is none: a linearizable read through
+  etcd's JSON gateway takes 2.7 to 4.1 ms on this machine. Asking the leader instead of a follower saved
+  0.1 to 0.8 ms, and was not adopted. Answering without etcd needs leases, and so clocks.
+- Dropping the condition of each key would lower the CPU time of a 120-key transaction only from 37 ms
+  to 35 ms. Packing them into one key takes 21 ms, but releases would then conflict. Neither was built.

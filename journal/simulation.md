@@ -1,6 +1,6 @@
 # What the simulation and the fuzzers found
 
-Each seed enables a random subset of 27 fault kinds, and half of the faults are timed to fall inside a
+Each seed enables a random subset of 29 fault kinds, and half of the faults are timed to fall inside a
 commit or delete, which otherwise lasts too briefly to be hit. A seed costs about one CPU second.
 
 Reading pinned versions back is too weak a check, because caches keep serving a collected blob. The
@@ -18,6 +18,8 @@ violations below were visible only that way.
 | | | 8749 | An open 5 ms after a snapshot restore returned the previous version. Fixed as [catalog.md](catalog.md#an-open-between-the-rollback-and-the-check) describes |
 | 425e49c | 6,000 | 5266 | The same symptom, again after a snapshot restore |
 | | | 1281 | A read took 4.38 s with a slow cache disk and a trickling regional node. **Not diagnosed** |
+| ebfdd0f | 3,400 | None | Three rollback bugs remained, which targeted tests [found later](catalog.md#an-open-between-the-rollback-and-the-check) |
+| 9661089 | 2,000 | None | With a new fault that loses writes which no metadata node has seen |
 
 Every safety violation involved the loss or rollback of the whole catalog. None returned a wrong byte.
 
