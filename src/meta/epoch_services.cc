@@ -60,10 +60,11 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   const Result<Member> member =
       Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
+  const uint64_t known_number = heartbeat.member_list_number;
   if (const Status status = membership.RecordHeartbeat(*member, std::move(heartbeat)); !status)
     co_return std::unexpected(status.error());
   if (member->role == NodeRole::kHost) hosts.RecordHostInBackground(member->name);
-  const uint64_t list_number = co_await membership.WaitForChange(heartbeat.member_list_number);
+  const uint64_t list_number = co_await membership.WaitForChange(known_number);
   co_return wire::HeartbeatReplyT{.round_id = restarts.round_id(),
                                   .member_list_number = list_number};
 }

@@ -31,6 +31,9 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
       request.groups.size(), kMaxPinsPerRequest,
       [&](size_t index) { return pins_.RestoreGroup(std::move(request.groups[index]), peer); });
   if (status) status = co_await index_refreshes_.Submit({}, {});
+  // A new node can report in later rounds only once it has received a complete reply.
+  if (status && !request.is_complete && !restarts_.IsCurrentRound(index_.round_id))
+    status = co_await restarts_.CheckNewGeneration();
   const bool is_awaited = index_.awaited_hosts.contains(request.host);
   // A node that lost its state relies on this, so it must not precede the start of a round.
   reply.is_complete = !is_awaited && restarts_.IsCurrentRound(index_.round_id);

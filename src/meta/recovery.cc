@@ -84,7 +84,9 @@ class CatalogBuilder {
     entries_.push_back({GetKeyOfRecord(dataset, pin), EncodeRecord(pin)});
   }
 
-  void AddRecord(const std::string& dataset, const RetentionRecord& retention) {
+  void AddRecord(const std::string& dataset, RetentionRecord retention) {
+    // Its roll-forward starts the deletions that an interrupted commit still required.
+    retention.is_pending = true;
     if (retention.sequence > heads_[dataset].retention.sequence)
       heads_[dataset].retention = retention;
   }

@@ -188,6 +188,22 @@ TEST_F(RecoveryTest, AnotherClustersCatalogIsNeitherUsedNorChanged) {
   EXPECT_EQ(etcd.data.entries, foreign_catalog.entries);
 }
 
+TEST(RecoveryRaceTest, CommitRetriedAcrossARecoveryAppliesTheRetention) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("expired");
+    cluster.Require(cluster.second.SetRetention(kDataset, 1));
+    const DraftInfo draft = cluster.PrepareDraft("paused");
+    const auto version = cluster.InterleaveAtStep(
+        step, cluster.first.Commit(kDataset, draft.attempt, {"main"}), [&] {
+          cluster.etcd.Restart({});
+          cluster.Require(cluster.second.Recover());
+        });
+    if (!version) break;
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(*version ? 2 : 1)) << "step " << step;
+  }
+}
+
 TEST_F(RecoveryTest, OpenDraftsAreFencedAndCollected) {
   const DraftInfo draft = PrepareDraft("a");
   RestoreCatalog({});

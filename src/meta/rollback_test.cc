@@ -164,6 +164,15 @@ TEST_F(RollbackTest, NodeThatAlsoLostItsStateStaysAwaited) {
   EXPECT_THAT(ListAwaitedHosts(), ElementsAre("host"));
 }
 
+TEST_F(RollbackTest, NodeThatJoinsBetweenTwoFaultsOfEtcdCanReport) {
+  ++etcd.restart_counts[0];
+  AddHost("new");
+  simulator.RunFor(500ms);
+  etcd.Restart(etcd.data);
+  simulator.RunFor(15s);
+  EXPECT_THAT(ListAwaitedHosts(), IsEmpty());
+}
+
 TEST_F(RollbackTest, SecondRollbackToTheSameDisksLosesNoPin) {
   const CatalogData snapshot = etcd.data;
   const ReadPlan plan = Require(reader.Open({kDataset}));
