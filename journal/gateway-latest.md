@@ -76,3 +76,6 @@ alternating runs on ten cores, against one cluster:
 | Cold, 1 connection | 225 (196) | 295 (230) | 253 (238) |
 | Warm, 1 connection | 2,096 (1,857) | 4,316 (3,990) | 328 (303) |
 | Warm, 64 connections | 88,353 (74,498) | 159,140 (129,806) | 5,888 (5,852) |
+
+The cold gain is within the noise: later runs gave 1.6, 1.4 and, as the median of three, 1.0 times
+MinIO's rate.
