@@ -109,6 +109,27 @@ TEST_P(FailoverTest, PeersCutOffFromTheSourceDoNotHoldWaiters) {
   EXPECT_LT(MeasureDuration(ReadAllChunks(GetReader(), 8)), kFailoverBound);
 }
 
+// The node's window holds half of the reads, and another job's reads keep completing.
+TEST_P(FailoverTest, ReadsQueuedBehindStalledReadsMeetTheBound) {
+  StartCluster(32 * kMiB, {.host_count = 4, .memory_size = 8 * kMiB});
+  ClusterMachine& reader = GetReader();
+  std::erase_if(chunks_,
+                [&](const ChunkPtr& chunk) { return &cluster_->GetOwner(*chunk) == &reader; });
+  const ChunkPtr cached_chunk = chunks_.back();
+  chunks_.resize(4);
+  ExpectSuccess(reader.client->engine.Warm(cached_chunk));
+  ForEachMachine([&](ClusterMachine& machine) {
+    if (&machine != &reader) network().Block("source", machine.member.name);
+  });
+  faults_.Spawn([this, &reader, cached_chunk]() -> Task<> {
+    for (uint32_t offset = 0; offset < kChunkSize; offset += kBlockSize) {
+      std::ignore = co_await cluster_->Read(reader, cached_chunk, offset, 1, {.job_id = 2});
+      co_await cluster_->clock().Sleep(30ms);
+    }
+  });
+  EXPECT_LT(MeasureDuration(ReadAllChunks(reader, 4)), 1s);
+}
+
 TEST_P(FailoverTest, BoundsFailoverUnderRandomFaults) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     SCOPED_TRACE(seed);

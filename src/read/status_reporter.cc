@@ -1,6 +1,7 @@
 #include "read/status_reporter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/serialization.h"
 
@@ -37,6 +38,8 @@ void StatusReporter::Registration::RecordSend() {
   is_sending_ = true;
   reported_progress_time_.reset();
   reporter_.latest_progress_time_ = send_time_ = reporter_.clock_.Now();
+  const auto job = reporter_.progress_time_by_job_.find(job_id());
+  if (job != reporter_.progress_time_by_job_.end()) job->second = send_time_;
 }
 
 bool StatusReporter::Registration::HasStaleReport() const {
@@ -46,7 +49,7 @@ bool StatusReporter::Registration::HasStaleReport() const {
 
 TimePoint StatusReporter::Registration::GetProgressTime() const {
   return subscription_.has_fetches() ? subscription_.GetProgressTime()
-                                     : reporter_.latest_progress_time_;
+                                     : reporter_.GetQueueProgressTime(job_id());
 }
 
 void StatusReporter::Registration::SendStatus() {
@@ -62,11 +65,21 @@ void StatusReporter::Registration::SendStatus() {
   call_.NotifyStatus(Serialize(reply));
 }
 
+TimePoint StatusReporter::GetQueueProgressTime(uint64_t job_id) const {
+  const auto job = progress_time_by_job_.find(job_id);
+  return job != progress_time_by_job_.end() ? job->second : latest_progress_time_;
+}
+
 void StatusReporter::SampleLatestProgress() {
+  std::map<uint64_t, TimePoint> progress_time_by_job;
   for (const Registration& registration : registrations_) {
-    if (registration.is_sending_) continue;
-    latest_progress_time_ = std::max(latest_progress_time_, registration.GetProgressTime());
+    if (registration.is_sending_ || !registration.subscription_.has_fetches()) continue;
+    const uint64_t job_id = registration.job_id();
+    const auto job = progress_time_by_job.try_emplace(job_id, GetQueueProgressTime(job_id)).first;
+    job->second = std::max(job->second, registration.GetProgressTime());
+    latest_progress_time_ = std::max(latest_progress_time_, job->second);
   }
+  progress_time_by_job_ = std::move(progress_time_by_job);
 }
 
 Task<> StatusReporter::RefreshStaleReports(TimePoint end_time) {

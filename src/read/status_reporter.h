@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/task_group.h"
 #include "read/protocol.h"
 #include "read/subscription.h"
@@ -26,6 +28,7 @@ class StatusReporter {
 
    private:
     friend class StatusReporter;
+    [[nodiscard]] uint64_t job_id() const { return subscription_.urgency().job_id; }
     [[nodiscard]] TimePoint GetProgressTime() const;
     [[nodiscard]] bool HasStaleReport() const;
     void SendStatus();
@@ -42,6 +45,7 @@ class StatusReporter {
   explicit StatusReporter(Clock& clock) : clock_(clock) {}
 
  private:
+  [[nodiscard]] TimePoint GetQueueProgressTime(uint64_t job_id) const;
   void SampleLatestProgress();
   // Until `end_time`, forwards new progress to the requesters that have had none recently.
   Task<> RefreshStaleReports(TimePoint end_time);
@@ -51,6 +55,8 @@ class StatusReporter {
   IntrusiveList<Registration> registrations_;
   // Of any request. It stands for the progress of those that are queued behind the others.
   TimePoint latest_progress_time_ = kNever;
+  // Replaces it for the jobs that have running fetches, because each job has a window of its own.
+  std::map<uint64_t, TimePoint> progress_time_by_job_;
   TaskGroup timer_;
 };
 
