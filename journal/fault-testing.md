@@ -38,13 +38,38 @@ No run returned a wrong byte, failed a pinned read or lost an acknowledged versi
 | A released process pin returns after `recover` | Probably two: a node registers again a pin that its client released directly, and an old etcd disk still holds it | 4 of 20 runs |
 
 Commit ca5996d makes a recovery drop the old process pins, and reports a pin that was closed past a
-paused node to that node. Pins then leaked in 1 of 20 seeds instead of 4; seed 9 is not diagnosed.
+paused node to that node. Pins then leaked in 1 of 20 seeds instead of 4; that seed passed at 0391567,
+after the work on etcd restarts.
 
 The mixed campaign of 20 seeds showed no failover violation, although the bug was present. Drawing from
 only a few faults makes their overlaps frequent, so the campaign now includes such runs.
 
+## Wider coverage
+
+A comparison of the documented promises with the history showed what no run exercised: TLS, a plain S3
+source, retention, dead source connections, rollbacks that nobody observes, and relay trees, which need
+8 hosts. The old checks passed on 4 of 4 seeds at 0391567. The new ones found these:
+
+| Symptom | Cause | Frequency |
+|---|---|---|
+| Four versions were listed after a commit with a retention of three | Another request had made the version visible, so the reply preceded the deletion | Most runs |
+| The same after `recover`, until the next commit | The recovery restored the setting without applying it | 2 of 20 seeds |
+| With TLS, the metadata service stalled for 90 s without a fault | Inferred, not proven: each etcd timeout closed a connection and started a verification, which caused more timeouts. It has not recurred since 95db2c7, but we had not reproduced it before either | 1 run, at a load average of 200 |
+| Reads of 1.7 and 2.0 s from healthy caches | Another thread dropped a version whose pin could not be released. Its destructor waited with the GIL | 2 runs |
+| Collection waited forever for a running node | A pin round began within seconds of the node's first start, so it never counted its pins as complete | 1 of 20 seeds, twice |
+| 1 MiB reads took up to 1.24 s when every other node was cut off from the source | A request that was queued in the host's node reported the progress of other requests | 2 of 20 seeds |
+| `gc` fails with `permission_denied` on MinIO after a clock jump of a day | S3 refuses such signatures. This is now a documented limit, and clocks jump by 10 minutes with MinIO | 2 of 2 runs |
+
+Retention is modelled as a second step of each commit, which must precede the acknowledgement of that
+commit or a later one. A single atomic step would be wrong: the deletion has its own source record.
+
 ## Mistakes in the harness
 
+- **The cleanup released every awaited host**, which hid the running node that was awaited forever. It
+  now releases only `direct:` hosts.
+- **A machine-wide stall.** At a load average above 300, five concurrent runs recorded no scheduling
+  sample for 12 to 23 s, and three reported slow reads. The run-queue delay explained only 66 to 91% of
+  those reads. Conversely, a high load makes the subtraction generous and can hide a real violation.
 - **libfaketime.** A metadata node hung after a clock jump. The suspected cause was that the library also
   shifts absolute `timerfd` deadlines. The hang did not recur with a 25-line replacement that shifts only
   `CLOCK_REALTIME`.
