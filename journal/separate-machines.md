@@ -42,3 +42,32 @@ for each manifest page, every host contacts the same owner before it learns to u
 then see no progress for a second read the source, which would explain the 1.6 to 1.9 times source
 bytes. This was not confirmed from logs. The next step is to send first requests through the tree, or
 through a few hosts per rack, so that no node is contacted by every host at once.
+
+| 950 machines (858 hosts), commit bb05f90 | Result |
+|---|---|
+| `herd`: raw TCP; Tidepool | 5.4 s, 6.7 s and a timeout; 20.5 s, 30.3 s and a timeout |
+| `nginx`; `direct` | 89% and 71% delivered after 60 s |
+| `herd_sliced` | Timeout, with 1.9 times the source bytes |
+| `slow_peer` stall: `null`; raw TCP; Tidepool; `direct` | 0.26%; 5.3%; 19.2%; 18.1% |
+
+## Slow edges, on 64 machines
+
+The simulator reproduced the first-contact storm, and [group directories](restart-herd.md) removed it. On
+64 machines that version took 7.3 to 12.9 s in five runs, against 4.7 s for raw TCP, with a median host of
+5.8 s and almost no hedges. Sampling `ss -ti` on every machine showed why. One tree edge ran at 14 MiB/s for the whole
+restore, with a 100 ms round trip and a small congestion window, while typical edges ran at 25 to 40. Its
+subtree waited with idle CPUs. It never stalled, so nothing reacted. With children that move new
+chunks off a congested edge, three runs on another 64 machines took 6.6 to 7.0 s, against 4.9 to 5.4 s for
+raw TCP. Redirects alone remain faster there, at 6.0 to 6.2 s.
+
+## 288 and 500 machines
+
+On 288 machines the herd now takes 6.7 to 8.1 s without the periodic datagrams, where it took 7.8 to 8.3 s
+with them. On 500, source bytes stayed at 1.00 and 1.01 times the checkpoint, and the median host took as
+long as on 64.
+
+Single hosts still lost 25 to 45 s in four of the six runs on 500 machines. One of those runs was raw
+TCP, and one host was the slowest in two different scenarios. In that herd, at most 3 of 28,800 reads took
+over 2.3 s. The guess is that such a machine cannot open new tunnels for a while, so that every
+fallback, the source included, is unreachable. No logs were collected from it. If the guess is right, a
+fetch whose hops are all first contacts could ask a neighbor that is already connected.

@@ -17,7 +17,7 @@ violations below were visible only that way.
 | f912a05 | 10,000 | 5979 | A paused metadata node missed a recovery, the catalog was rolled back to its epoch, and it acknowledged a commit that the next recovery lost. Fixed in 425e49c |
 | | | 8749 | An open 5 ms after a snapshot restore returned the previous version. Fixed as [catalog.md](catalog.md#an-open-between-the-rollback-and-the-check) describes |
 | 425e49c | 6,000 | 5266 | The same symptom, again after a snapshot restore |
-| | | 1281 | A read took 4.38 s with a slow cache disk and a trickling regional node. **Not diagnosed** |
+| | | 1281 | A read took 4.38 s with a slow cache disk and a trickling regional node. It was queued on a slow connection, which [is now hedged](failover-timeouts.md) |
 | ebfdd0f | 3,400 | None | Three rollback bugs remained, which targeted tests [found later](catalog.md#an-open-between-the-rollback-and-the-check) |
 | 9661089 | 2,000 | None | With a new fault that loses writes which no metadata node has seen |
 
