@@ -23,6 +23,9 @@ receives requests from the next levels too, which are cancelled when progress ar
 - With group directories, redirected hosts could time out before the host that fetched for their group.
   One chunk was then read 10 times. A longer warm-up in the test had hidden this, and a review of the
   test change found it. Ordering the three timeouts brought it to 2.
+- A request that was queued in a node's read window reported the progress of any other request. Behind
+  stalled fetches, and beside a job whose reads succeeded, it therefore waited for two timeouts: 1.24 s in a
+  fault run and 1.39 s in the simulator. It now reports only the progress of its own job's fetches.
 
 ## A connection that is slow but never stalls
 

@@ -45,8 +45,18 @@ Simulated with the network above, one seed each. Rows with other sizes are not c
 The third row was a surprise. Fast replies on open connections had brought the hedge delay down to 20 ms,
 so every first contact was hedged with another first contact, which slowed all the others.
 
+With all changes, the command above takes 6.0 s and reads 1.02 times the checkpoint. With a start spread of
+2 s and 1% of hosts cut off for 2 s it reads 1.31 times, which is not diagnosed.
+
 On equal 25 MiB/s links, cohort trees took 128 simulated hosts from 1.51 to 1.31 times the floor with 4
 slices, and from 1.44 to 1.40 with 16. With 8 hosts a slice, the owners' copies are most of what remains.
+
+## The cost of large simulations
+
+The guess was that copying and verifying bytes dominates. At 1,024 hosts, copies, comparisons and checksums
+take 23% of the time, and the rest is spread over timers, allocation and coroutines for each segment. The
+one cost that grows with the cluster was the ranking of members, five times for each miss; it now runs
+twice. Larger segments save at most a third of the CPU time, and at 260 KiB they distort the result.
 
 ## What failed
 
