@@ -130,6 +130,24 @@ TEST_P(FailoverTest, ReadsQueuedBehindStalledReadsMeetTheBound) {
   EXPECT_LT(MeasureDuration(ReadAllChunks(reader, 4)), 1s);
 }
 
+// The reads ahead make progress, but the queued read's owner is cut off from the source.
+TEST_P(FailoverTest, TimeInTheQueueCountsTowardTheBound) {
+  StartCluster(32 * kMiB, {.host_count = 4,
+                           .memory_size = 8 * kMiB,
+                           .regional_count = 0,
+                           .source_limits = {.latency_median = 600ms}});
+  ClusterMachine& reader = GetReader();
+  for (ClusterMachine& host : cluster_->hosts()) {
+    if (&host != &reader) network().Block("source", host.member.name);
+  }
+  const ChunkPtr remote_chunk = chunks_.front();
+  std::erase_if(chunks_,
+                [&](const ChunkPtr& chunk) { return &cluster_->GetOwner(*chunk) != &reader; });
+  chunks_ = {chunks_.at(0), chunks_.at(1), remote_chunk};
+  ScheduleFault(100ms, [&] { cluster_->source_limiter().SetLimits({}); });
+  EXPECT_LT(MeasureDuration(ReadAllChunks(reader, 3)), 1s);
+}
+
 TEST_P(FailoverTest, BoundsFailoverUnderRandomFaults) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     SCOPED_TRACE(seed);

@@ -247,6 +247,14 @@ void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
   const TimePoint now = context_.clock.Now();
   if (reply.kind == wire::ReplyKind::Waiting) queue_start_time_ = now;
   SampleProgress();
+  // A queued request reports the progress of those ahead. If it has none of its own after it leaves
+  // the queue, it has made none since its start.
+  const TimePoint request_time = attempts_.front().start_time;
+  if (reply.kind == wire::ReplyKind::Waiting && !reply.progress_age_ms &&
+      progress_time_ > request_time && GetMissingBlocks() == blocks_ && !interruption_time_) {
+    interruption_time_ = request_time;
+    attempts_changed_.NotifyAll();
+  }
   // When the caches recover from a timeout, their waiters must not all keep reading the source.
   if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > now) {
     has_timed_out_ = false;
