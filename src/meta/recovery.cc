@@ -134,7 +134,10 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
   }
   const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
   if (!cluster) return std::unexpected(cluster.error());
-  if (stored.revision != 0 && cluster->epoch.cluster_id != source_epoch->cluster_id) {
+  // A catalog whose first epoch never became active has served nothing, whatever its cluster id.
+  const bool is_unused = stored.revision == 0 || (cluster->state == ClusterState::kActivating &&
+                                                  cluster->epoch.number == 1);
+  if (!is_unused && cluster->epoch.cluster_id != source_epoch->cluster_id) {
     return MakeError(ErrorCode::kConflict,
                      "the catalog belongs to cluster {} and the source to cluster {}: recover into "
                      "an empty etcd cluster",

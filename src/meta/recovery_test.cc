@@ -1,3 +1,4 @@
+#include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -186,6 +187,20 @@ TEST_F(RecoveryTest, AnotherClustersCatalogIsNeitherUsedNorChanged) {
   ExpectCollectionToBeRefused();
   EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
   EXPECT_EQ(etcd.data.entries, foreign_catalog.entries);
+}
+
+// A rollback during the first start lets two metadata nodes choose different cluster ids.
+TEST_F(RecoveryTest, ReplacesACatalogWhoseFirstEpochNeverBecameActive) {
+  Publish("a");
+  CatalogData catalog;
+  catalog.entries[kClusterKey] = etcd.data.entries.at(kClusterKey);
+  catalog.revision = etcd.data.revision;
+  catalog.entries[kClusterKey].value = EncodeRecord(
+      ClusterRecord{ClusterState::kActivating, {.cluster_id = "other", .number = 1, .id = "1"}});
+  RestoreCatalog(catalog);
+  ExpectCollectionToBeRefused();
+  EXPECT_THAT(Run(client.Recover()), IsOk());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
 }
 
 TEST(RecoveryRaceTest, CommitRetriedAcrossARecoveryAppliesTheRetention) {
