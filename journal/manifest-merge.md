@@ -32,7 +32,7 @@ The parts of each row were not timed separately. The wrong guess was that sortin
 the locality: the first parallel version still used 13.6 CPU seconds for 3 million objects, against 16.5. The
 copy probably failed because a range's entries alone exceed the L2 cache.
 
-## Result
+## Result of the parallel merge
 
 The same finished draft of 10 million objects, committed alternately by both versions:
 
@@ -45,13 +45,48 @@ The same finished draft of 10 million objects, committed alternately by both ver
 | Event loop runnable but waiting for a core, s | 5.0, 4.4, 2.9 | 18.5, 10.9, 6.4 |
 | Peak memory, MiB | 328, 338, 335 | 654, 648, 661 |
 
-The target is still missed, and memory doubled. Three other runs took 24.2, 27.4 and 32.6 s, the last with the
+The target was still missed, and memory doubled. Three other runs took 24.2, 27.4 and 32.6 s, the last with the
 source in memory, so on this machine the limit is the wait for a core. An idle machine was not measured. Two limits would remain there:
 
 - The output is about 2.1 GB, because almost every extent repeats its segment. The disk wrote 198 and 341 MB/s
   (`dd conv=fsync`, also under load), which is 6 to 11 s.
 - The event loop issues about 23,000 page reads and sends all of the output.
 
-The next step is a smaller leaf, through compression or a segment table that leaves share. That changes the
-stored format and was not built. It would also help readers: listing this version took 89 s in one run, against
-16 s with contiguous keys.
+Listing this version took 89 s in one run, against 16 s with contiguous keys.
+
+## Compact leaves
+
+Compression alone would leave the repeated segments, whose checksums do not compress: 24 bytes an extent here,
+and up to 512. A columnar leaf with varints was rejected on paper, because it needs a parser of our own for
+about the same size as Zstandard. So segments that interleaved leaves would repeat go into shared tables, and
+the leaves are compressed. The output fell from 2,098 MB to 163 MB. The two were not built separately; the
+writers' own leaves, which have neither repeats nor compression, take 726 MB.
+
+A table is filled in the order of each segment's first key. In the order of the input leaves, the segments of
+one merged leaf could be spread over hundreds of tables, and a reference to a table is as large as a segment.
+Only a commit that rewrites more than 100,000 extents uses the new format, so the clients of a running job
+still read their checkpoints after the metadata nodes are upgraded.
+
+I expected the CPU time to fall with the bytes. It fell by about a sixth: the profile was still led by cache
+misses, because a range takes four extents from each of 4,096 leaves. These changes were timed on 4 million
+extents in memory, six runs each, at a load average of 55 to 120. The runs of one variant differ by up to 80%.
+
+| Change | Median CPU seconds before | After | Kept |
+|---|---|---|---|
+| Split a slice by scanning its first keys instead of searching its leaf | 4.7 | 3.7 | Yes |
+| Collect the entries in one vector instead of a deque | 3.7 | 5.1 | No |
+| With that vector, ranges four times as large | 5.1 | 4.1 | No |
+| Index a page's keys when it is parsed, prefetch the next slices, free leaves on the workers | 4.1 | 4.2 | Yes |
+
+The last row shows no gain on one thread. With real processes, the commit took 21 CPU seconds in one run before
+it and 13 to 17 in seven runs after it, at different loads.
+
+A timeline of `perf` samples showed that reading and merging alternated: all writers finish a leaf at the same
+key, and the limit of 12 pending ranges stopped the reads until most of their 100 ranges were merged. With 96
+pending and 8 running, the two overlap for part of the time, for 40 MiB more. That run took 7.4 s at a load
+average of 119, against 7.2 s at 57 before, so the gain itself is not known.
+
+## What remains
+
+The event loop issues about 23,000 page reads, one request each. Reading a writer's adjacent leaves together
+would need 130 MiB for each further leaf, or compressed fragments, which older metadata nodes could not read.
