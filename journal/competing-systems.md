@@ -80,6 +80,10 @@ shares must be recomputed whenever the datasets or the capacities change.
 | 25 ms | **53 ms** | **6.9%** | 116 ms |
 | 40 ms (median of three, from an earlier measurement) | 70 ms | 7.9% | 142 ms |
 
+**Slice size for restores**, on full-size `restart_herd`: 57.5 s with 64 KiB, 47.5 s with 128 KiB, 50.5 s
+with 256 KiB (median of three) and 82.4 s with 1 MiB. The 128 KiB run came after the repeated
+measurements and was not tried on `training_job`, so the harness still uses 256 KiB.
+
 ## libtorrent
 
 24 hosts, 256 MiB, link floor 10.2 s, 1 MiB pieces, unlimited unchoke slots, TCP only:
