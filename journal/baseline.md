@@ -17,6 +17,10 @@ EPYC virtual machine, with up to three scenarios at a time. Repeated runs of thi
 | `whole_shards` | 0.02% | 3.1 s | 3,120 ms | 56,953 | 177 |
 | `cyclic_scan` | 0.27% | 1.0 s | 1,070 ms | 26,985, 1.10 × bound | 0.5 |
 
+Its results depend on the machine. In three later runs, with the three scans started together on a
+virtual machine whose host had other tenants, `whole_shards` stalled 2.1 to 3.3% and the first step of
+`training_job` took 11.8 to 12.6 s. Only runs that alternate on one machine are comparable.
+
 ## Gaps at this commit
 
 The other scenarios, in the same pass, missed these targets:
