@@ -88,5 +88,9 @@ average of 119, against 7.2 s at 57 before, so the gain itself is not known.
 
 ## What remains
 
-The event loop issues about 23,000 page reads, one request each. Reading a writer's adjacent leaves together
+On an idle machine, three alternating commits took 4.5, 4.7 and 4.2 s, against 6.8, 6.5 and 6.1 s with plain
+leaves. Most of the 20 s that started this work was therefore the load, not the format.
+
+The event loop is busy for 3.8 s of that time with about 23,000 page reads, one request each.
+Reading a writer's adjacent leaves together
 would need 130 MiB for each further leaf, or compressed fragments, which older metadata nodes could not read.
