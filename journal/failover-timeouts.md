@@ -26,6 +26,9 @@ receives requests from the next levels too, which are cancelled when progress ar
 - A request that was queued in a node's read window reported the progress of any other request. Behind
   stalled fetches, and beside a job whose reads succeeded, it therefore waited for two timeouts: 1.24 s in a
   fault run and 1.39 s in the simulator. It now reports only the progress of its own job's fetches.
+  That was half of the fix: fault runs still showed 1.32 s. When the reads ahead do make progress, the
+  timeout restarted as the request left the queue (1.20 s in the simulator). A status without progress,
+  after statuses with progress and before any block, now makes the timeout count from the request's start.
 
 ## A connection that is slow but never stalls
 

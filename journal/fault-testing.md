@@ -61,8 +61,8 @@ source, retention, dead source connections, rollbacks that nobody observes, and 
 | `gc` fails with `permission_denied` on MinIO after a clock jump of a day | S3 refuses such signatures. This is now a documented limit, and clocks jump by 10 minutes with MinIO | 2 of 2 runs |
 
 Commit 80b5f7a limits a queued request's progress to that of its own job, and the 20 mixed seeds then
-passed. Seven runs of only the restore scenarios still showed 1.12 and 1.32 s in one. This is open; the
-job's own successful fetches probably still postpone the timeout.
+passed. Seven runs of only the restore scenarios still showed 1.12 and 1.32 s in one, because a
+read's [timeout restarted](failover-timeouts.md) when it left the queue. Commit e249543 fixes that.
 
 Retention is modelled as a second step of each commit, which must precede the acknowledgement of that
 commit or a later one. A single atomic step would be wrong: the deletion has its own source record.
