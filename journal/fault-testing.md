@@ -62,7 +62,9 @@ source, retention, dead source connections, rollbacks that nobody observes, and 
 
 Commit 80b5f7a limits a queued request's progress to that of its own job, and the 20 mixed seeds then
 passed. Seven runs of only the restore scenarios still showed 1.12 and 1.32 s in one, because a
-read's [timeout restarted](failover-timeouts.md) when it left the queue. Commit e249543 fixes that.
+read's [timeout restarted](failover-timeouts.md) when it left the queue. After commit e249543, seven
+runs at a load average above 300 passed. Of eight more at 60 to 90, where less scheduling delay is
+subtracted, one had a read of 1.15 s. The partition ended 0.59 s into that read. This is open.
 
 Retention is modelled as a second step of each commit, which must precede the acknowledgement of that
 commit or a later one. A single atomic step would be wrong: the deletion has its own source record.
