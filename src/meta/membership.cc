@@ -61,11 +61,15 @@ Task<Status> Membership::Refresh() {
 }
 
 Task<Status> Membership::ReadChanges() {
-  for (Revision base_revision = head_revision_;; base_revision = 0) {
+  const Revision initial_revision = head_revision_;
+  for (Revision base_revision = initial_revision;; base_revision = 0) {
     const Result<CatalogReply> reply = co_await context_.epoch_catalog.Execute(
         {.reads = {{.begin = kMemberHeadKey}, MakePrefixRange(GetMemberKey(), base_revision + 1)}});
     if (!reply) co_return std::unexpected(reply.error());
     last_refresh_time_ = context_.runtime.clock().Now();
+    const Revision revision = reply->GetEntry(0).revision;
+    // A concurrent call has applied this list or a newer one.
+    if (head_revision_ != initial_revision && revision <= head_revision_) co_return {};
     const Result<MemberHead> head = DecodeRecord<MemberHead>(reply->GetEntry(0).value);
     if (!head) co_return std::unexpected(head.error());
     // An incremental read does not show deleted keys.
@@ -75,7 +79,7 @@ Task<Status> Membership::ReadChanges() {
     if (head_revision_ == 0) min_base_number_ = head->last_removal_number;
     head_ = *head;
     updates_by_base_.clear();
-    head_revision_ = reply->GetEntry(0).revision;
+    head_revision_ = revision;
     co_return {};
   }
 }

@@ -22,7 +22,7 @@ class Membership {
  public:
   explicit Membership(ServiceContext& context) : context_(context) {}
 
-  // Reads the changes to the list from the catalog.
+  // Reads the changes to the list from the catalog. Calls may overlap.
   Task<Status> Refresh();
   // Writes this node's observations and follows the catalog until it is cancelled.
   Task<> MaintainList();

@@ -50,6 +50,16 @@ TEST_F(MembershipTest, LeavingHostBecomesUnavailableAtOnce) {
   EXPECT_THAT(DescribeMembers(), ElementsAre("a", "(b)"));
 }
 
+TEST_F(MembershipTest, StatusIncludesAHostThatAnotherMetadataNodeJustListed) {
+  for (size_t count = 3; count < 8; ++count) {
+    const std::string name = std::format("host-{}", count);
+    simulator.network().Block(name, "meta-0");
+    const Host& host = AddHost(name);
+    while (host.agent->GetMembers()->members.size() < count) simulator.RunFor(10ms);
+    EXPECT_EQ(Require(first.GetClusterStatus()).nodes.size(), count);
+  }
+}
+
 TEST_F(MembershipTest, RemovalReachesAHostThroughRestartedMetadataNodes) {
   AddHost("c");
   other.StopNode();

@@ -149,6 +149,9 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   std::ignore = co_await services->restarts.CheckNewGeneration();
   const Result<AwaitedHosts> awaited_hosts = co_await ReadAwaitedHosts(services->context.catalog);
   if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
+  // Another metadata node may have listed a node, which then reports that it is ready.
+  if (Status refreshed = co_await services->membership.Refresh(); !refreshed)
+    co_return std::unexpected(refreshed.error());
   status.cluster_id = services->context.epoch().cluster_id;
   status.awaited_hosts.assign_range(*awaited_hosts | std::views::keys);
   status.nodes = services->membership.GetNodeStatuses();
