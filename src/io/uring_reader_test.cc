@@ -49,10 +49,12 @@ TEST_F(DirectReadTest, CancelledReadHoldsItsBufferUntilItEnds) {
   auto owner = std::make_shared<Buffer>(Buffer::AllocateAligned(kSectorSize));
   TaskGroup tasks;
   tasks.Spawn([&]() -> Task<> { std::ignore = co_await file_->ReadAt(0, {owner, owner->span()}); });
-  RunReadyTasks();
+  // Only the reading task runs, because the read can already end during its submission.
+  RunReadyTasks(1);
   tasks.CancelAll();
   file_.reset();
   EXPECT_GT(owner.use_count(), 1);
+  RunReadyTasks();
   loop_.reset();
   EXPECT_EQ(owner.use_count(), 1);
 }
