@@ -71,8 +71,7 @@ void ClusterLayout::AddProcess(ProcessRole role, std::string name) {
     process.metrics_address = process.address;
     process.daemon.command = {FindEtcd(executable), "--config-file", process.config_file};
   } else {
-    const std::string subcommand(role >= ProcessRole::kRegional ? "node"
-                                                                : GetProcessRoleName(role));
+    const std::string subcommand(process.IsNode() ? "node" : GetProcessRoleName(role));
     process.daemon.command = {executable, subcommand, "--config", process.config_file};
   }
   processes_.push_back(std::move(process));

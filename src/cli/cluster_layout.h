@@ -41,6 +41,8 @@ struct ClusterProcess {
   Address peer_address;  // Only etcd uses it.
   Address metrics_address;
   Daemon daemon;
+
+  [[nodiscard]] bool IsNode() const { return role >= ProcessRole::kRegional; }
 };
 
 // The processes and files of a cluster on one machine.

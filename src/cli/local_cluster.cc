@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <random>
 #include <ranges>
-#include <span>
 
 #include "cli/cluster_config_files.h"
 #include "cli/credentials.h"
@@ -78,12 +77,16 @@ Status WriteClusterFiles(const ClusterLayout& layout, const ConfigFiles& previou
   return layout.SaveDescription();
 }
 
-Status StartStage(const ClusterLayout& layout, std::span<const ClusterProcess> stage,
-                  Duration timeout) {
-  for (const ClusterProcess& process : stage) {
-    if (Status started = StartDaemon(process.daemon); !started) return started;
+Status StartStages(const ClusterLayout& layout, const std::vector<ClusterProcess>& processes,
+                   Duration timeout) {
+  for (const auto stage : GetStages(processes)) {
+    for (const ClusterProcess& process : stage) {
+      if (Status started = StartDaemon(process.daemon); !started) return started;
+    }
+    if (timeout == 0s) continue;
+    if (Status ready = WaitUntilReady(layout, stage, timeout); !ready) return ready;
   }
-  return timeout == 0s ? Status() : WaitUntilReady(layout, stage, timeout);
+  return timeout == 0s ? Status() : WaitForMemberLists(layout, processes, timeout);
 }
 
 }  // namespace
@@ -140,13 +143,9 @@ Result<std::vector<ClusterProcess>> SelectProcesses(const ClusterLayout& layout,
 Status StartProcesses(const ClusterLayout& layout, std::vector<ClusterProcess> processes,
                       Duration timeout) {
   std::erase_if(processes, IsRunning);
-  for (const auto stage : GetStages(processes)) {
-    if (Status started = StartStage(layout, stage, timeout); !started) {
-      (void)StopProcesses(processes);
-      return started;
-    }
-  }
-  return {};
+  Status started = StartStages(layout, processes, timeout);
+  if (!started) (void)StopProcesses(processes);
+  return started;
 }
 
 Result<size_t> StopProcesses(std::vector<ClusterProcess> processes) {

@@ -1,6 +1,7 @@
 #include "cli/readiness.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -32,25 +33,49 @@ Result<std::string> FetchEndpoint(EventLoop& loop, const ClusterProcess& process
                    response->body.substr(0, response->body.find('\n')));
 }
 
+// Returns the value of a sample, whose `name` includes its labels.
+Result<double> FetchMetric(EventLoop& loop, const ClusterProcess& process, const Security& security,
+                           std::string_view name) {
+  const Result<std::string> metrics = FetchEndpoint(loop, process, security, "/metrics");
+  if (!metrics) return std::unexpected(metrics.error());
+  const std::string prefix = std::format("\n{} ", name);
+  const size_t index = metrics->find(prefix);
+  if (index == std::string::npos) return MakeError(ErrorCode::kUnavailable, "no metric {}", name);
+  return std::strtod(metrics->c_str() + index + prefix.size(), nullptr);
+}
+
 bool CatalogNeedsRecovery(EventLoop& loop, const ClusterLayout& layout, const Security& security) {
   return std::ranges::any_of(
       layout.GetProcesses(ProcessRole::kMeta), [&](const ClusterProcess& meta) {
-        const auto metrics = FetchEndpoint(loop, meta, security, "/metrics");
-        return metrics && metrics->contains("\ntidepool_meta_needs_recovery 1");
+        return FetchMetric(loop, meta, security, "tidepool_meta_needs_recovery") == 1;
       });
 }
 
-Status ProbeProcess(EventLoop& loop, const ClusterLayout& layout, const ClusterProcess& process,
-                    const Security& security) {
+Status ProbeHealth(EventLoop& loop, const ClusterLayout& layout, const ClusterProcess& process,
+                   const Security& security) {
   const auto body = FetchEndpoint(loop, process, security,
                                   process.role == ProcessRole::kEtcd ? "/health" : "/readyz");
   if (body) return {};
   // A node cannot join such a catalog, and the recovery needs a running cluster.
-  if (process.role > ProcessRole::kMeta && CatalogNeedsRecovery(loop, layout, security)) {
+  if (process.IsNode() && CatalogNeedsRecovery(loop, layout, security)) {
     LogWarning("the node joins after 'tidepool recover'", {{"name", process.name}});
     return {};
   }
   return std::unexpected(body.error());
+}
+
+Status ProbeMemberList(EventLoop& loop, const ClusterLayout& layout, const ClusterProcess& process,
+                       const Security& security, size_t node_count) {
+  if (process.role < ProcessRole::kMeta) return {};
+  const Result<double> member_count = FetchMetric(
+      loop, process, security,
+      process.IsNode() ? "tidepool_node_members" : R"(tidepool_meta_members{state="available"})");
+  if (member_count.value_or(0) >= static_cast<double>(node_count) ||
+      CatalogNeedsRecovery(loop, layout, security))
+    return {};
+  if (!member_count) return std::unexpected(member_count.error());
+  return MakeError(ErrorCode::kUnavailable, "its member list has {} of {} nodes", *member_count,
+                   node_count);
 }
 
 Status MakeStartError(const ClusterProcess& process, std::string_view problem) {
@@ -58,17 +83,18 @@ Status MakeStartError(const ClusterProcess& process, std::string_view problem) {
                    process.daemon.log_file.string(), ReadLogTail(process.daemon));
 }
 
-}  // namespace
+using Probe =
+    std::function<Status(EventLoop&, const ClusterLayout&, const ClusterProcess&, const Security&)>;
 
-Status WaitUntilReady(const ClusterLayout& layout, std::span<const ClusterProcess> processes,
-                      Duration timeout) {
+Status PollProcesses(const ClusterLayout& layout, std::span<const ClusterProcess> processes,
+                     Duration timeout, const Probe& probe) {
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   const TimePoint deadline = loop->clock().Now() + timeout;
   for (const ClusterProcess& process : processes) {
     const Result<Security> security = LoadProbeSecurity(layout, process.role);
     if (!security) return std::unexpected(security.error());
     while (true) {
-      const Status readiness = ProbeProcess(*loop, layout, process, *security);
+      const Status readiness = probe(*loop, layout, process, *security);
       if (readiness) break;
       // Any exit ends the wait, because an etcd member cannot become ready without the others.
       for (const ClusterProcess& other : processes) {
@@ -83,6 +109,20 @@ Status WaitUntilReady(const ClusterLayout& layout, std::span<const ClusterProces
     }
   }
   return {};
+}
+
+}  // namespace
+
+Status WaitUntilReady(const ClusterLayout& layout, std::span<const ClusterProcess> processes,
+                      Duration timeout) {
+  return PollProcesses(layout, processes, timeout, ProbeHealth);
+}
+
+Status WaitForMemberLists(const ClusterLayout& layout, std::span<const ClusterProcess> processes,
+                          Duration timeout) {
+  const size_t node_count = std::ranges::count_if(processes, &ClusterProcess::IsNode);
+  if (node_count == 0) return {};
+  return PollProcesses(layout, processes, timeout, std::bind_back(ProbeMemberList, node_count));
 }
 
 }  // namespace tidepool

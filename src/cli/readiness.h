@@ -11,4 +11,9 @@ namespace tidepool {
 Status WaitUntilReady(const ClusterLayout& layout, std::span<const ClusterProcess> processes,
                       Duration timeout);
 
+// A ready node has only itself in its member list for certain. This waits until the nodes and
+// metadata nodes among `processes` list as many available nodes as `processes` contains.
+Status WaitForMemberLists(const ClusterLayout& layout, std::span<const ClusterProcess> processes,
+                          Duration timeout);
+
 }  // namespace tidepool

@@ -30,6 +30,14 @@ def test_up_starts_every_role_and_data_survives_down(start_cluster):
     assert cluster.run("cat", "tokens/key", host=1).stdout == b"value"
 
 
+def test_up_returns_once_every_member_list_is_complete(start_cluster):
+    cluster = start_cluster("--set=meta.absence_timeout=1h", host_count=7, memory="8MiB", flash="0")
+    for meta in cluster.get_processes("meta"):
+        assert meta.get_metric("tidepool_meta_members", state="available") == 8
+    for node in cluster.get_processes("regional", "host"):
+        assert node.get_metric("tidepool_node_members") == 8
+
+
 def test_commands_find_the_default_cluster_without_flags(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     monkeypatch.delenv("TIDEPOOL_CONFIG", raising=False)
@@ -44,10 +52,14 @@ def test_commands_find_the_default_cluster_without_flags(tmp_path, monkeypatch):
 def test_data_directory_may_be_long_and_contain_spaces(tmp_path):
     cluster = Cluster(tmp_path / ("données 'et' espaces " * 6))
     cluster.start("--hosts", "1", "--memory", "64 MiB", "--flash", "0")
+
+    def is_read_through_socket():
+        assert cluster.run("cat", "tokens/key").stdout == b"value"
+        return cluster.processes["host-0"].get_metric("tidepool_read_bytes_total") > 0
+
     try:
         cluster.publish("tokens", {"key": b"value"})
-        assert cluster.run("cat", "tokens/key").stdout == b"value"
-        assert cluster.processes["host-0"].get_metric("tidepool_read_bytes_total") > 0
+        wait_until(is_read_through_socket)
     finally:
         cluster.stop()
 
