@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <cstdio>
 #include <ranges>
 #include <thread>
 
@@ -125,6 +126,8 @@ Status RunTop(const CommandContext& context, const TopArguments& arguments) {
       PrintActivity(activity, arguments.row_limit);
     }
   } while (is_live && FlushOutput() && SleepUnlessInterrupted(*ParseDuration(arguments.interval)));
+  // The signal is the normal end of the display, even if it has interrupted a write.
+  if (is_live && IsInterrupted()) std::clearerr(stdout);
   return {};
 }
 

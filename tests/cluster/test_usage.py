@@ -5,6 +5,8 @@ import json
 import os
 import re
 import signal
+import termios
+import time
 from pathlib import Path
 
 import pytest
@@ -112,3 +114,17 @@ def test_top_refreshes_on_a_terminal_until_interrupted(cluster):
         read_until(rb"Throughput.*\x1b\[H.*Throughput")
         process.send_signal(signal.SIGINT)
         assert process.wait() == 0
+
+
+def test_top_succeeds_if_it_is_interrupted_during_a_write(cluster):
+    controller, terminal = os.openpty()
+    with cluster.spawn("top", "--interval", "100ms", stdout=terminal) as process:
+        os.read(controller, 1)
+        termios.tcflow(terminal, termios.TCOOFF)
+        time.sleep(0.5)  # The next refresh blocks in its write.
+        process.send_signal(signal.SIGINT)
+        time.sleep(0.1)
+        termios.tcflow(terminal, termios.TCOON)
+    os.close(controller)
+    os.close(terminal)
+    assert process.returncode == 0
