@@ -5,7 +5,7 @@ import itertools
 import json
 import shutil
 
-from tests.support.cluster import send_http_request, wait_until
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, send_http_request, wait_until
 from tests.support.etcd import find_leader, get_member_status, get_revision, run_etcdctl
 
 
@@ -17,6 +17,18 @@ def read_settings(member):
     return json.loads(member.config_file.read_text())
 
 
+def change_membership(members, expected_count, *arguments):
+    """Runs `etcdctl member ARGUMENTS` until each of `members` lists `expected_count` members."""
+
+    def is_applied():
+        # etcd refuses membership changes until its members have been connected for 5 s.
+        run_etcdctl(members, "member", *arguments, check=False)
+        listings = [run_etcdctl([member], "member", "list") for member in members]
+        return all(len(listing.splitlines()) == expected_count for listing in listings)
+
+    wait_until(is_applied)
+
+
 def replace_member(cluster, member):
     """Removes `member` and adds it again with an empty disk."""
     others = [other for other in cluster.get_processes("etcd") if other.name != member.name]
@@ -25,10 +37,8 @@ def replace_member(cluster, member):
     member.kill()
     shutil.rmtree(settings["data-dir"])
     peer_urls = f"--peer-urls={settings['initial-advertise-peer-urls']}"
-    # etcd refuses membership changes until its members have been connected for 5 s.
-    wait_until(lambda: find_leader(cluster))
-    wait_until(lambda: run_etcdctl(others, "member", "remove", f"{member_id:x}", check=False))
-    wait_until(lambda: run_etcdctl(others, "member", "add", member.name, peer_urls, check=False))
+    change_membership(others, len(others), "remove", f"{member_id:x}")
+    change_membership(others, len(others) + 1, "add", member.name, peer_urls)
     member.config_file.write_text(json.dumps(settings | {"initial-cluster-state": "existing"}))
     member.start()
 
@@ -96,7 +106,7 @@ def test_member_that_restarts_with_an_old_or_empty_disk_serves_no_old_version(
 
 
 def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
-    cluster = start_cluster(host_count=1)
+    cluster = start_cluster(WITHOUT_BACKGROUND_COLLECTION, host_count=1)
     members = cluster.get_processes("etcd")
     cluster.publish("tokens", {"key": b"old"})
     run_etcdctl(members[:1], "snapshot", "save", tmp_path / "snapshot")
@@ -160,10 +170,11 @@ def test_metadata_node_that_observes_no_outage_opens_no_old_version(start_cluste
 
 
 def test_only_a_restart_of_the_majority_awaits_a_stopped_host(start_cluster):
-    cluster = start_cluster(host_count=1)
+    cluster = start_cluster(WITHOUT_BACKGROUND_COLLECTION, host_count=1)
     (node,) = cluster.get_processes("host")
     cluster.publish("tokens", {"key": b"value"})
     cluster.run("cat", "tokens/key")
+    cluster.wait_for_pin_count("tokens", 0)
     cluster.run("delete", "tokens@1")
     node.kill()
     wait_until(lambda: find_leader(cluster)).kill()
@@ -184,7 +195,7 @@ def test_history_is_compacted(start_cluster):
 
     def is_compacted():
         address = cluster.processes["etcd-0"].address
-        _, reply, *_ = send_http_request(address, "/v3/kv/range", method="POST", body=body)
+        _, reply = send_http_request(address, "/v3/kv/range", method="POST", body=body)
         return "has been compacted" in str(reply)
 
     wait_until(is_compacted)
@@ -198,6 +209,12 @@ def test_dataset_whose_records_exceed_one_gateway_reply_is_loaded(start_cluster)
     member = cluster.processes["etcd-0"]
     prefix = "tidepool/records/tokens/versions/"
     record = json.loads(run_etcdctl([member], "get", "--prefix", "--print-value-only", prefix))
+
+    def apply_transaction(operations):
+        # etcd fails a transaction during an election.
+        request = {"method": "POST", "body": json.dumps({"success": operations})}
+        wait_until(lambda: send_http_request(member.address, "/v3/kv/txn", **request)[0] == 200)
+
     # Copies with the size of the largest manifest root stand for 1,000 publishes.
     for numbers in itertools.batched(range(2, 1002), 100):
         operations = []
@@ -205,9 +222,7 @@ def test_dataset_whose_records_exceed_one_gateway_reply_is_loaded(start_cluster)
             value = json.dumps(record | {"number": number}).ljust(6000)
             put = {"key": encode_base64(f"{prefix}{number:012}"), "value": encode_base64(value)}
             operations.append({"request_put": put})
-        body = json.dumps({"success": operations})
-        assert send_http_request(member.address, "/v3/kv/txn", method="POST", body=body)[0] == 200
+        apply_transaction(operations)
 
     cluster.start("--only", "meta")
-    versions = cluster.run_json("ls", "tokens", "--versions")
-    assert [version["version"] for version in versions] == list(range(1, 1002))
+    assert cluster.list_versions("tokens") == list(range(1, 1002))

@@ -4,19 +4,18 @@ import shutil
 
 import pytest
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, wait_until
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(2 * MIB)
 
 
-def get_source_size(cluster):
-    files = (cluster.processes["source"].directory / "data").rglob("*")
-    return sum(path.stat().st_size for path in files if path.is_file())
+def get_source_size(cluster, dataset):
+    return sum(path.stat().st_size for path in cluster.list_blobs(dataset))
 
 
 def test_named_pin_keeps_its_version_until_released(start_cluster):
-    cluster = start_cluster(host_count=1)
+    cluster = start_cluster(WITHOUT_BACKGROUND_COLLECTION, host_count=1)
     cluster.publish("model", {"weights": CONTENT})
     assert cluster.run_json("pin", "create", "model@latest", "run-42")["version"] == 1
     cluster.publish("model", {"weights": b"new"})
@@ -29,10 +28,11 @@ def test_named_pin_keeps_its_version_until_released(start_cluster):
     assert cluster.run("cat", "model/weights", "--pin", "run-42").stdout == CONTENT
 
     cluster.run("pin", "release", "model", "run-42")
+    cluster.wait_for_pin_count("model", 0)
     assert cluster.run_json("gc", "--dry-run")["freed_bytes"] >= len(CONTENT)
-    assert get_source_size(cluster) >= len(CONTENT)
+    assert get_source_size(cluster, "model") >= len(CONTENT)
     assert cluster.run_json("gc")["version_count"] == 1
-    assert get_source_size(cluster) < len(CONTENT)
+    assert get_source_size(cluster, "model") < len(CONTENT)
     assert cluster.run("cat", "model/weights").stdout == b"new"
 
 
@@ -57,7 +57,7 @@ def test_process_pin_ends_when_its_reader_is_killed(cluster, dataset):
     cluster.publish(dataset, {"weights": CONTENT})
     with cluster.spawn("cat", f"{dataset}/weights") as reader:
         reader.stdout.read(1)
-        (pin,) = cluster.run_json("pin", "list", dataset)
+        (pin,) = cluster.wait_for_pin_count(dataset, 1)
         assert str(reader.pid) in pin["holder"]
         reader.kill()
     wait_until(lambda: cluster.run_json("pin", "list", dataset) == [])
@@ -66,11 +66,19 @@ def test_process_pin_ends_when_its_reader_is_killed(cluster, dataset):
 def test_pin_of_a_lost_host_is_stale_until_an_operator_releases_it(start_cluster):
     cluster = start_cluster(host_count=2)
     cluster.publish("model", {"weights": CONTENT})
-    with cluster.spawn("cat", "model/weights", "--config", cluster.get_client_config(1)) as reader:
-        reader.stdout.read(1)
-        cluster.processes["host-1"].kill()
-        reader.kill()
+    config = cluster.get_client_config(1)
 
+    def kill_host_with_pin():
+        with cluster.spawn("cat", "model/weights", "--config", config) as reader:
+            reader.stdout.read(1)
+            (pin,) = cluster.wait_for_pin_count("model", 1)
+            if pin["holder"].startswith("direct:"):
+                return False  # The node was slow, so the reader opened the version without it.
+            cluster.processes["host-1"].kill()
+            reader.kill()
+        return True
+
+    wait_until(kill_host_with_pin)
     (pin,) = wait_until(lambda: cluster.run_json("pin", "list", "--stale"))
     assert pin["held_bytes"] == len(CONTENT)
     cluster.run("pin", "release", "--host", "host-1")

@@ -1,6 +1,7 @@
 """Metrics, health endpoints, logs, the dashboard's queries and `tidepool top`."""
 
 import contextlib
+import functools
 import json
 import re
 import shutil
@@ -19,6 +20,10 @@ SERVER_ROLES = ("source", "meta", "regional", "host")
 SHARD = make_bytes(32 * MIB)
 
 requires_prometheus = pytest.mark.skipif(not shutil.which("promtool"), reason="requires Prometheus")
+
+
+def wait_for_readiness_status(process, status):
+    wait_until(lambda: send_http_request(process.metrics_address, "/readyz")[0] == status)
 
 
 @contextlib.contextmanager
@@ -61,8 +66,8 @@ def test_every_role_serves_valid_metrics_health_and_structured_logs(cluster):
             text=True,
             check=True,
         )
-        for path in ("/healthz", "/readyz"):
-            assert send_http_request(process.metrics_address, path)[0] == 200
+        assert send_http_request(process.metrics_address, "/healthz")[0] == 200
+        wait_for_readiness_status(process, 200)
         assert re.fullmatch(r"(time=\S+Z level=\w+ message=.*\n)+", process.log_file.read_text())
 
 
@@ -70,7 +75,7 @@ def test_metadata_node_without_a_catalog_is_healthy_but_not_ready(start_cluster)
     cluster = start_cluster(host_count=0)
     meta = cluster.processes["meta-0"]
     cluster.stop("--only", "etcd")
-    wait_until(lambda: send_http_request(meta.metrics_address, "/readyz")[0] == 503)
+    wait_for_readiness_status(meta, 503)
     assert send_http_request(meta.metrics_address, "/healthz")[0] == 200
     assert meta.get_metric("tidepool_meta_catalog_available") == 0
 
@@ -101,18 +106,20 @@ def test_dashboard_and_alerts_use_metrics_that_prometheus_scrapes(start_cluster,
         wait_until(read_and_query_rate)
         for expression in expressions:
             query = expression.replace("$instance", ".*").replace("$__rate_interval", "5m")
-            values = [series["value"][1] for series in run_query(query)]
-            assert values and "NaN" not in values, query
+            # A scrape that times out hides its series until the next one.
+            results = wait_until(functools.partial(run_query, query))
+            assert "NaN" not in [series["value"][1] for series in results], query
 
 
 def test_top_names_the_peer_that_stalled_reads_after_it_has_resumed(start_cluster):
-    cluster = start_cluster("--set", "meta.absence_timeout=1h")
+    # `top` names up to three nodes, so incidental stalls of the other two cannot displace host 1.
+    cluster = start_cluster("--set", "meta.absence_timeout=1h", host_count=2)
     cluster.publish("tokens", {"shard": SHARD})
-    cluster.processes["host-2"].pause()
+    cluster.processes["host-1"].pause()
     assert cluster.run("cat", "tokens/shard").stdout == SHARD
-    cluster.processes["host-2"].resume()
+    cluster.processes["host-1"].resume()
 
-    wait_until(lambda: b"Peer host-2 stalled" in cluster.run("top").stdout)
+    wait_until(lambda: b"Peer host-1 stalled" in cluster.run("top").stdout)
     hosts = wait_until(lambda: cluster.run_json("top")["slowest_hosts"])
     assert [host["name"] for host in hosts] == ["host-0"]
 
@@ -138,16 +145,23 @@ def test_top_names_a_paused_local_node_and_counts_the_reads_past_it(start_cluste
     cluster = start_cluster(memory="16MiB")
     cluster.publish("tokens", {"shard": SHARD * 4})
     node = cluster.processes["host-0"]
+
+    def find_stall_report():
+        report = cluster.run_json("top")
+        stalled_peers = [peer["name"] for peer in report["stalled_peers"]]
+        return "host-0" in stalled_peers and report["bypassed_nodes"] and report
+
     with cluster.spawn("cat", "tokens/shard") as reader:
-        first_byte = reader.stdout.read(1)
+        content = reader.stdout.read(1)
         node.pause()
         try:
-            assert first_byte + reader.stdout.read() == SHARD * 4
-            report = wait_until(lambda: (top := cluster.run_json("top"))["bypassed_nodes"] and top)
+            # The unread rest keeps the reader running until it has sent a report.
+            content += reader.stdout.read(4 * len(SHARD) - MIB)
+            report = wait_until(find_stall_report)
+            assert content + reader.stdout.read() == SHARD * 4
         finally:
             node.resume()
     assert report["bypassed_nodes"] == ["host-0"]
-    assert "host-0" in [peer["name"] for peer in report["stalled_peers"]]
     assert [host["name"] for host in report["slowest_hosts"]] == ["host-0"]
 
 
@@ -164,6 +178,14 @@ def test_metrics_count_memory_hits_that_bypass_the_node(start_cluster, dataset):
     cluster = start_cluster(host_count=1)
     node = cluster.processes["host-0"]
     cluster.publish(dataset, {"shard": SHARD[: 4 * MIB]})
-    for _ in range(5):
+    totals = [0]
+
+    def is_read_counted():
+        """The metric omits the chunks that the client hedged past a slow node."""
         cluster.run("cat", f"{dataset}/shard")
-    wait_until(lambda: node.get_metric("tidepool_read_bytes_total") == 20 * MIB)
+        totals.append(node.get_metric("tidepool_read_bytes_total"))
+        return totals[-1] - totals[-2] == 4 * MIB
+
+    for _ in range(5):
+        wait_until(is_read_counted)
+    assert all(total <= read_count * 4 * MIB for read_count, total in enumerate(totals))

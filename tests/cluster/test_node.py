@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import random
 import stat
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import run_tidepool, wait_until
+from tests.support.trees import MIB, make_bytes
 
-MIB = 1 << 20
-CONTENT = random.Random(1).randbytes(40 * MIB + 123)
+CONTENT = make_bytes(40 * MIB + 123, seed=1)
 
 
 def check_read(cluster, host=0):
@@ -22,6 +21,17 @@ def check_read(cluster, host=0):
 
 def sum_host_metric(cluster, name):
     return sum(host.get_metric(name) for host in cluster.get_processes("host"))
+
+
+def read_until_counted(cluster, metric):
+    """Reads through every host until `metric` is positive, since a hedge can skip any node."""
+
+    def read_and_sum_metric():
+        for host in range(len(cluster.get_processes("host"))):
+            check_read(cluster, host)
+        return sum_host_metric(cluster, metric)
+
+    wait_until(read_and_sum_metric)
 
 
 def is_content_on_flash(cluster):
@@ -76,7 +86,7 @@ def test_rolling_restart_under_load_fails_no_read_and_keeps_flash(warm_cluster):
             node.stop()
             node.start()
     assert sum_host_metric(warm_cluster, "tidepool_cache_flash_bytes") >= len(CONTENT)
-    assert sum_host_metric(warm_cluster, "tidepool_flash_read_bytes_total") > 0
+    read_until_counted(warm_cluster, "tidepool_flash_read_bytes_total")
     assert sum_host_metric(warm_cluster, "tidepool_flash_checksum_errors_total") == 0
     assert sum_host_metric(warm_cluster, "tidepool_flash_written_bytes_total") < MIB
 
@@ -94,9 +104,7 @@ def test_killed_nodes_with_damaged_flash_return_correct_bytes(warm_cluster):
         host.start()
     os.truncate(truncated / "shard-1.data", 5000)
 
-    for index in range(len(hosts)):
-        check_read(warm_cluster, index)
-    assert sum_host_metric(warm_cluster, "tidepool_flash_checksum_errors_total") > 0
+    read_until_counted(warm_cluster, "tidepool_flash_checksum_errors_total")
     wait_until(lambda: is_content_on_flash(warm_cluster))
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.cluster import send_http_request
+from tests.support.cluster import send_http_request, wait_until
 from tests.support.minio import ACCESS_KEY, SECRET_KEY
 from tests.support.trees import MIB, make_bytes, write_tree
 
@@ -61,9 +61,11 @@ def test_s3_credentials_are_reloaded_after_a_refusal(start_cluster, minio, tmp_p
     write_credentials("revoked")
     assert "SignatureDoesNotMatch" in cluster.run("cat", "tokens/shard", exit_code=None).stderr
     write_credentials(SECRET_KEY)
-    assert cluster.run("cat", "tokens/shard").stdout == CONTENT
-    # The nodes, which had cached the revoked key, fetched the object themselves.
-    nodes = cluster.get_processes("host", "regional")
-    assert sum(node.get_metric("tidepool_source_received_bytes_total") for node in nodes) >= len(
-        CONTENT
-    )
+
+    def read_and_count_node_bytes():
+        assert cluster.run("cat", "tokens/shard").stdout == CONTENT
+        nodes = cluster.get_processes("host", "regional")
+        return sum(node.get_metric("tidepool_source_received_bytes_total") for node in nodes)
+
+    # The nodes, which had cached the revoked key, fetch the object themselves.
+    wait_until(lambda: read_and_count_node_bytes() >= len(CONTENT))

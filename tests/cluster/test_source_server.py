@@ -56,7 +56,7 @@ def test_boto3_writes_reads_lists_and_deletes(source, tmp_path):
     assert read_tree(tmp_path / "data/bucket") == objects
     response = client.get_object(Bucket="bucket", Key="a b/ü+%", Range="bytes=5-")
     assert response["Body"].read() == objects["a b/ü+%"][5:]
-    assert get_stats(source)["read_bytes"] == 3 * MIB - 4
+    wait_until(lambda: get_stats(source)["read_bytes"] == 3 * MIB - 4)
     pages = client.get_paginator("list_objects_v2").paginate(Bucket="bucket", MaxKeys=2)
     assert list(pages.search("Contents[].Key")) == list(objects)
     for key in objects:

@@ -117,9 +117,6 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
     cluster.publish(dataset, {"key": b"old-old"})
     path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
 
-    def wait_for_release():
-        wait_until(lambda: dataset.encode() not in cluster.run("pin", "list").stdout)
-
     def reopen_within_timeout(server):
         """Returns None if this process was so slow that the timeout may have expired again."""
         start_time = time.monotonic()
@@ -130,12 +127,12 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
     options = ["--pin-timeout", "100ms", "--allow-ambiguous-latest"]
     with run_server("gateway", *options, environment=cluster.environment) as server:
         assert server.send_request("HEAD", path).status == 200
-        wait_for_release()
+        cluster.wait_for_pin_count(dataset, 0)
         assert server.send_request("GET", path, rest).body == b"-old"
-        wait_for_release()
+        cluster.wait_for_pin_count(dataset, 0)
         cluster.publish(dataset, {"key": b"new-new"})
         assert b"2/key" in server.send_request("GET", path, rest).body
-        wait_for_release()
+        cluster.wait_for_pin_count(dataset, 0)
         cluster.run("delete", f"{dataset}@1")
         assert server.send_request("GET", path, rest).status == 412
         assert wait_until(lambda: reopen_within_timeout(server)).body == b"-new"
@@ -155,7 +152,7 @@ def test_a_slow_part_keeps_its_download_bound_to_its_version(cluster, dataset):
         cluster.publish(dataset, {"key": b"new"})
         cluster.run("delete", f"{dataset}@1")
         assert server.send_request("HEAD", f"/{dataset}/2/key").status == 200
-        wait_until(lambda: not cluster.run_json("pin", "list", f"{dataset}@2"))
+        cluster.wait_for_pin_count(f"{dataset}@2", 0)
 
         headers = {"Range": "bytes=0-2", "If-Match": slow_part.headers["ETag"]}
         assert server.send_request("GET", path, headers).body == b"old"
@@ -217,8 +214,7 @@ def test_a_range_of_a_changed_object_requires_if_match_after_head(cluster, datas
 def test_corruption_ends_the_response_before_a_wrong_byte(gateway, cluster, dataset):
     content = make_bytes(8 * MIB)
     cluster.publish(dataset, {"key": content})
-    blobs = cluster.processes["source"].directory.glob(f"**/datasets/{dataset}/*/*")
-    with max(blobs, key=lambda path: path.stat().st_size).open("r+b") as blob:
+    with cluster.list_blobs(dataset)[-1].open("r+b") as blob:
         blob.seek(3 * MIB)
         blob.write(b"corrupt")
     with pytest.raises(http.client.IncompleteRead) as failure:

@@ -19,6 +19,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
 
 def test_round_trip_of_each_kind_of_item(dataset):
+    torch.manual_seed(0)
     saved = {
         "bfloat16": torch.randn(300, 5000).bfloat16(),
         "bool": torch.rand(9) > 0.5,

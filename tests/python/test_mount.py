@@ -122,12 +122,10 @@ def test_version_stays_pinned_until_the_mount_ends(
     assert client.list_pins(dataset) == []
 
 
-def test_corrupt_source_gives_an_io_error(start_cluster, mount_version, mountpoint, tmp_path):
-    (tmp_path / "source").mkdir()
-    cluster = start_cluster("--source", tmp_path / "source", host_count=1)
+def test_corrupt_source_gives_an_io_error(start_cluster, mount_version, mountpoint):
+    cluster = start_cluster(host_count=1)
     cluster.publish("tokens", {"data": make_bytes(MIB)})
-    blob = max((tmp_path / "source").rglob("*"), key=lambda path: path.stat().st_size)
-    with blob.open("r+b") as file:
+    with cluster.list_blobs("tokens")[-1].open("r+b") as file:
         file.write(b"corrupt")
     process = mount_version("tokens", cluster=cluster)
     with pytest.raises(OSError, match=os.strerror(errno.EIO)):

@@ -1,10 +1,10 @@
-import os
 from datetime import UTC, datetime
 
 import numpy as np
 import pytest
 
 import tidepool
+from tests.support.trees import make_bytes
 
 
 def test_leaving_the_block_commits(dataset):
@@ -78,7 +78,7 @@ def test_new_attempt_fences_the_old_one(client, dataset):
 
 
 def test_named_pin_outlasts_publish_delete_and_collection(client, dataset, publish_objects):
-    content = os.urandom(100_000)
+    content = make_bytes(100_000)
     publish_objects({"a": content}).close()
     pin = client.create_pin(dataset, "run-42")
     publish_objects({"a": b"new"}).close()

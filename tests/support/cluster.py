@@ -1,5 +1,6 @@
 """Runs the `tidepool` binary, and controls the processes of a `tidepool up` cluster."""
 
+import contextlib
 import fcntl
 import http.client
 import json
@@ -16,6 +17,8 @@ from tests.support.trees import write_tree
 
 COMMAND_TIMEOUT_S = 240
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: ")
+# For tests that check the report of `tidepool gc`, which omits what a background collection freed.
+WITHOUT_BACKGROUND_COLLECTION = "--set=meta.gc_interval=0"
 
 
 def wait_until(predicate, timeout_s=60):
@@ -95,7 +98,9 @@ class Process:
         return False
 
     def pause(self):
+        """Returns once every thread has stopped. They run until one of them handles the signal."""
         self._send_signal(signal.SIGSTOP)
+        wait_until(self._is_paused)
 
     def resume(self):
         self._send_signal(signal.SIGCONT)
@@ -127,6 +132,12 @@ class Process:
             for sample_labels, value in samples
             if all(selector in sample_labels for selector in selectors)
         )
+
+    def _is_paused(self):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+            files = Path(f"/proc/{self.get_pid()}/task").glob("*/status")
+            return all("State:\tT" in file.read_text() for file in files)
+        return False
 
     def _send_signal(self, signal_number):
         assert self.is_running(), f"{self.name} is not running"
@@ -184,6 +195,23 @@ class Cluster:
 
     def list_versions(self, dataset):
         return [entry["version"] for entry in self.run_json("ls", dataset, "--versions")]
+
+    def wait_for_pin_count(self, dataset, count):
+        """Returns the pins. A process pin can outlast its command, or an open that timed out."""
+        pins = []
+
+        def has_pin_count():
+            pins[:] = self.run_json("pin", "list", dataset)
+            return len(pins) == count
+
+        wait_until(has_pin_count)
+        return pins
+
+    def list_blobs(self, dataset):
+        """Returns the files of `dataset` in the source server, smallest first."""
+        directory = self.processes["source"].directory / "data/tidepool/datasets" / dataset
+        files = (path for path in directory.rglob("*") if path.is_file())
+        return sorted(files, key=lambda path: path.stat().st_size)
 
     def check_logs(self):
         for process in self.processes.values():

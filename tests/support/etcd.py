@@ -3,6 +3,8 @@
 import json
 import subprocess
 
+from tests.support.cluster import wait_until
+
 
 def run_etcdctl(members, *arguments, check=True):
     """Returns the command's standard output."""
@@ -26,4 +28,4 @@ def find_leader(cluster):
 
 
 def get_revision(cluster):
-    return get_member_status(find_leader(cluster))["header"]["revision"]
+    return get_member_status(wait_until(lambda: find_leader(cluster)))["header"]["revision"]
