@@ -27,6 +27,11 @@ namespace {
 constexpr std::chrono::seconds kConnectTimeout{5};
 
 std::atomic<bool> is_interrupted = false;
+std::atomic<TimePoint> cancellation_time = TimePoint::min();
+
+bool ShouldCancelCalls() {
+  return is_interrupted && TimePoint::clock::now() >= cancellation_time.load();
+}
 
 // docs/cli.md lists these codes.
 int GetExitCode(const Error& error) {
@@ -147,6 +152,8 @@ CLI::Option* AddPinOption(CLI::App& command, std::string& pin) {
 
 bool IsInterrupted() { return is_interrupted; }
 
+void DeferCancellation(Duration delay) { cancellation_time = TimePoint::clock::now() + delay; }
+
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
                            std::function<Status(const CommandContext&)> action,
                            ClientOptions options) {
@@ -154,7 +161,7 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
     ClientOptions options;
     bool is_json = false;
   };
-  options.is_interrupted = IsInterrupted;
+  options.is_interrupted = ShouldCancelCalls;
   options.connect_timeout = kConnectTimeout;
   auto arguments = std::make_shared<Arguments>(std::move(options));
   CLI::App& command = *parent.add_subcommand(std::move(name), std::move(description));

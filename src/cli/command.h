@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "tidepool/client.h"
 
 namespace tidepool {
@@ -37,6 +38,9 @@ CLI::Option* AddPinOption(CLI::App& command, std::string& pin);
 
 // Returns whether a client command has received SIGINT or SIGTERM.
 bool IsInterrupted();
+
+// Lets the client's calls run for `delay` despite an interruption, so that a command can clean up.
+void DeferCancellation(Duration delay);
 
 struct CommandContext {
   Client client;  // Its blocking calls fail with kCancelled once IsInterrupted().

@@ -8,6 +8,8 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kAbortTimeout = 10s;
+
 // Returns `finish()`, which may wait long for buffered uploads.
 template <typename Function>
 auto RunWithStatusLine(Function finish) {
@@ -90,6 +92,7 @@ Status PublishDraft(const CommandContext& context, const DraftArguments& argumen
   Result<Draft> draft = context.client.Publish(arguments.dataset, options);
   if (!draft) return std::unexpected(draft.error());
   if (Status written = write_objects(*draft); !written) {
+    DeferCancellation(kAbortTimeout);
     if (!is_shared) (void)draft->Abort();  // If this fails, the draft is collected as abandoned.
     return AddContext(written.error(), "nothing was published");
   }

@@ -19,12 +19,10 @@ struct MountArguments {
 };
 
 void PrintMounted(const VersionInfo& version, const std::string& mountpoint, bool is_json) {
-  if (is_json) {
-    PrintJson(
-        {{"dataset", version.dataset}, {"version", version.number}, {"mountpoint", mountpoint}});
-  } else {
-    PrintLine("Mounted {} on {}", FormatVersion(version), EscapeText(mountpoint));
-  }
+  PrintResult(
+      is_json,
+      {{"dataset", version.dataset}, {"version", version.number}, {"mountpoint", mountpoint}},
+      std::format("Mounted {} on {}", FormatVersion(version), EscapeText(mountpoint)));
   std::ignore = FlushOutput();  // The mount does not depend on anyone reading the output.
 }
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import send_http_request, wait_until
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, send_http_request, wait_until
 from tests.support.trees import KIB, MIB, make_bytes, read_tree, write_tree
 
 EDGE_CASE_OBJECTS = {
@@ -31,7 +31,7 @@ def download(cluster, path, directory, **options):
 def start_slow_cluster(start_cluster):
     """Returns a cluster on which a 64 MiB file is still being read after its upload has begun."""
     settings = ["source.limits.write_rate=256KiB/s", "client.upload_buffer=16MiB"]
-    return start_cluster("--set", *settings, host_count=1)
+    return start_cluster(WITHOUT_BACKGROUND_COLLECTION, "--set", *settings, host_count=1)
 
 
 def wait_for_upload(cluster):
@@ -191,3 +191,20 @@ def test_interrupted_publish_publishes_nothing(start_cluster, tmp_path, signal_n
     cluster.run("ls", "model", exit_code=3)
     if signal_number == signal.SIGINT:
         assert cluster.run_json("gc")["draft_count"] == 1
+
+
+def test_interrupted_publish_waits_for_a_slow_abort(start_cluster, tmp_path):
+    cluster = start_slow_cluster(start_cluster)
+    write_tree(tmp_path, {"large": bytes(64 * MIB)})
+
+    with cluster.spawn("publish", "model", tmp_path) as publisher:
+        wait_for_upload(cluster)
+        for meta in cluster.get_processes("meta"):
+            meta.pause()
+        publisher.send_signal(signal.SIGINT)
+        with pytest.raises(subprocess.TimeoutExpired):
+            publisher.wait(timeout=0.5)
+        for meta in cluster.get_processes("meta"):
+            meta.resume()
+
+    assert cluster.run_json("gc")["draft_count"] == 1
