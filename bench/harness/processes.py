@@ -78,18 +78,18 @@ class Program:
         if not self._process:
             return []
         pid = self._process.pid
-        return [pid, *map(int, _read_process_file(pid, f"task/{pid}/children").split())]
+        return [pid, *map(int, read_process_file(pid, f"task/{pid}/children").split())]
 
     def measure_cpu_s(self) -> float:
         """Returns the user and system time of all executions so far."""
         tick_count = 0
         for pid in self.list_process_ids():
-            fields = _read_process_file(pid, "stat").rpartition(")")[2].split()
+            fields = read_process_file(pid, "stat").rpartition(")")[2].split()
             tick_count += sum(map(int, fields[11:13]))
         return self._exited_cpu_s + tick_count / os.sysconf("SC_CLK_TCK")
 
     def measure_peak_resident_kib(self) -> int:
-        statuses = "".join(_read_process_file(pid, "status") for pid in self.list_process_ids())
+        statuses = "".join(read_process_file(pid, "status") for pid in self.list_process_ids())
         resident_kib = sum(map(int, re.findall(r"VmHWM:\s+(\d+)", statuses)))
         self._peak_resident_kib = max(self._peak_resident_kib, resident_kib)
         return self._peak_resident_kib
@@ -104,7 +104,7 @@ class Program:
             self._on_failure(f"{self._log_path.stem} exited with status {exit_code}: {log_tail}")
 
 
-def _read_process_file(pid: int, name: str) -> str:
+def read_process_file(pid: int, name: str) -> str:
     """Returns an empty string if the process has exited."""
     try:
         return Path(f"/proc/{pid}/{name}").read_text()

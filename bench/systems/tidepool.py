@@ -8,6 +8,7 @@ from collections import Counter
 from typing import Any
 
 from bench.harness.errors import RunError, ScenarioError
+from bench.harness.etcd import build_etcd_command
 from bench.harness.layout import Endpoint, Port
 from bench.harness.scenario import MIB, Scenario
 from bench.harness.settings import Settings, format_toml, select_section
@@ -127,20 +128,8 @@ class TidepoolSystem(System):
 
     async def _start_metadata_endpoint(self, endpoint: Endpoint) -> None:
         testbed = self.testbed
-        members = (
-            f"{member.name}=http://{member.ip}:{Port.ETCD_PEER}"
-            for member in testbed.layout.metadata
-        )
-        command = [
-            "etcd",
-            f"--name={endpoint.name}",
-            f"--data-dir={testbed.get_directory(endpoint)}/etcd",
-            f"--listen-client-urls=http://{endpoint.format_listen_address(Port.ETCD_CLIENT)}",
-            f"--advertise-client-urls=http://{endpoint.ip}:{Port.ETCD_CLIENT}",
-            f"--listen-peer-urls=http://{endpoint.format_listen_address(Port.ETCD_PEER)}",
-            f"--initial-advertise-peer-urls=http://{endpoint.ip}:{Port.ETCD_PEER}",
-            f"--initial-cluster={','.join(members)}",
-        ]
+        directory = testbed.get_directory(endpoint)
+        command = build_etcd_command(endpoint, testbed.layout.metadata, directory)
         await testbed.add_service("etcd", endpoint, Port.ETCD_CLIENT, command).start_listening()
         while "leader" not in await _read_etcd_status(endpoint):
             await asyncio.sleep(0.1)
