@@ -1,5 +1,6 @@
 """Runs the harness with real processes. Times are checked only against lower bounds."""
 
+import itertools
 import json
 import shutil
 import signal
@@ -21,21 +22,21 @@ RESTORE_ONLY = (
 )
 
 
-def requires_success(*command):
+def skip_unless_succeeds(*command):
     is_available = (
         shutil.which(command[0]) and not subprocess.run(command, capture_output=True).returncode
     )
     return pytest.mark.skipif(not is_available, reason=f"`{' '.join(command)}` fails")
 
 
-requires_namespaces = requires_success("unshare", "--net", "--mount", "nft", "list", "tables")
-requires_nginx = requires_success("/usr/sbin/nginx", "-v")
-requires_libtorrent = requires_success("/usr/bin/python3", "-c", "import libtorrent")
+requires_namespaces = skip_unless_succeeds("unshare", "--net", "--mount", "nft", "list", "tables")
+requires_nginx = skip_unless_succeeds("/usr/sbin/nginx", "-v")
+requires_libtorrent = skip_unless_succeeds("/usr/bin/python3", "-c", "import libtorrent")
 
 
 @pytest.fixture
 def run_harness(tmp_path):
-    def run(*arguments, overrides=(), expected_status=0, program=HARNESS):
+    def run_with_options(*arguments, overrides=(), expected_status=0, program=HARNESS):
         result_path, scratch = tmp_path / "result.json", tmp_path / "scratch"
         options = [f"--json={result_path}", f"--scratch-directory={scratch}"]
         options += [f"--override={override}" for override in overrides]
@@ -45,7 +46,7 @@ def run_harness(tmp_path):
         assert not list(scratch.iterdir())
         return json.loads(result_path.read_text())
 
-    return run
+    return run_with_options
 
 
 def test_tidepool_serves_warm_data_from_the_caches(run_harness):
@@ -76,7 +77,9 @@ def test_one_paused_reader_stalls_the_barrier(run_harness, tmp_path):
         SMOKE, "--loopback", "--system=null", f"--report={report}", overrides=overrides
     )
     assert result["jobs"]["train"]["wall_s"] > 3.2 + 1.8
-    assert result["jobs"]["train"]["step_stall_ms"]["max"] > 1800
+    # The pause spans two steps if it begins while the reader waits for another at the barrier.
+    stalls_ms = [step["stall_ms"] for step in result["jobs"]["train"]["steps"]]
+    assert max(map(sum, itertools.pairwise(stalls_ms))) > 1800
     assert result["source_read_mib"] == 0
     assert "pause_reader" in report.read_text()
     assert "&lt;script&gt;" in report.read_text()
@@ -187,8 +190,13 @@ def test_tidepool_survives_every_fault(run_harness):
     assert len({fault["kind"] for fault in result["faults"]}) == 13
     first_start, restart = result["jobs"]["train"]["starts"]
     assert first_start["first_step"] == 0
-    assert restart["first_step"] in (20, 40)
-    assert result["jobs"]["train"]["steps"][-1]["step"] == 89
+    # The job is killed some time after step 50 begins, and resumes from one of its two newest
+    # checkpoints, which are 20 steps apart.
+    steps = [step["step"] for step in result["jobs"]["train"]["steps"]]
+    last_step = next(step for step, successor in itertools.pairwise(steps) if successor != step + 1)
+    assert last_step >= 49
+    assert restart["first_step"] in range(last_step // 20 * 20 - 20, last_step + 2, 20)
+    assert steps[-1] == 89
     assert result["jobs"]["evaluate"]["propagation_s"]["count"] > 0
 
 
