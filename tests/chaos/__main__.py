@@ -39,6 +39,7 @@ def create_parser():
     add("--tls", action="store_true", help="use mutual TLS on every link but MinIO's")
     add("--fault-duration", default=4, help="the maximum for one fault (default: 4)", **seconds)
     add("--isolation-duration", default=6, help="of isolate_pinned_reader (default: 6)", **seconds)
+    add("--overload-duration", default=75, help="of each overload (default: 75)", **seconds)
     add(
         "--fault",
         action="append",
@@ -46,7 +47,7 @@ def create_parser():
         metavar="NAME",
         help="use only this fault or group; repeatable: %(choices)s",
     )
-    add("--ignore-latency", action="store_true", help="do not check the failover bound")
+    add("--ignore-latency", action="store_true", help="check no bound on a time or a rate")
     add("--history-dir", help="keep the history and the logs here", **directory)
 
     commands = parser.add_subparsers(title="commands for a run on separate machines")
@@ -67,11 +68,11 @@ def create_parser():
     return parser
 
 
-def check_directory(directory, **checker_options):
+def check_directory(directory, checks_latency, **checker_options):
     """Prints the report and returns the exit code."""
     history = load_history(directory)
-    violations = check_history(history, **checker_options)
-    print_report(history, violations)
+    violations = check_history(history, checks_latency=checks_latency, **checker_options)
+    print_report(history, violations, checks_latency)
     return 1 if violations else 0
 
 

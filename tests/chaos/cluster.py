@@ -115,6 +115,7 @@ class LocalCluster(Deployment):
         status, body = await asyncio.to_thread(send_http_request, address, path, **options)
         if not http.HTTPStatus(status).is_success:
             raise RunError(f"{path} on {endpoint.name} returned {status}: {body!r}")
+        return body
 
     async def is_serving(self, endpoint, path, port=Port.METRICS, **options):
         with contextlib.suppress(RunError, OSError, http.client.HTTPException):

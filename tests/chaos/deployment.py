@@ -4,20 +4,21 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.harness.etcd import build_etcd_command
 from bench.harness.layout import Port
 from bench.harness.processes import Program
 from bench.harness.settings import format_toml
 from tests.chaos.credentials import NoCredentials, TlsCredentials
 from tests.chaos.sources import SOURCE_KINDS
+from tests.support.trees import MIB
 
 SERVICE_ROLES = [("source", 0), ("metadata", 0), ("metadata", 1), ("metadata", 2), ("regional", 0)]
 CONTINUOUS_WORKLOADS = ("reader", "writer", "interfaces")
 DRAFT_TIMEOUT_S = 6
 # Further hosts take part only in directed scenarios, which bounds the linearizability search.
 _LOADED_HOST_COUNT = 8
-_READ_ONLY_WORKLOADS = ("reader", "interfaces", "paused_reader", "slice_reader")
 
-# Writers give up early, so that faults of a few seconds cause refusals and unknown outcomes.
+# Writers have short timeouts, so that faults of a few seconds cause refusals and unknown outcomes.
 _WRITER_SETTINGS = {"metadata_timeout": "2s", "source.retry_timeout": "1s"}
 
 
@@ -51,7 +52,10 @@ class Deployment:
         (self.source,) = self._select_role("source")
         self.metadata = self._select_role("metadata")
         self.hosts = self._select_role("host")
-        self.caches = self.hosts + self._select_role("regional")
+        (self.regional,) = self._select_role("regional")
+        self.caches = [*self.hosts, self.regional]
+        # In a cluster with relay trees, a node needs memory for the chunks that it relays.
+        self.node_memory_size = 8 * MIB if len(self.hosts) < 8 else 64 * MIB
         self.source_tier = SOURCE_KINDS[source_kind](self.source)
         self.credentials = (
             TlsCredentials(directories.data / "credentials", endpoints)
@@ -101,18 +105,17 @@ class Deployment:
         return self._create_program(host, workload, command)
 
     def write_client_config(self, host, name, overrides):
+        is_read_only = name.endswith(("reader", "interfaces"))
         settings = {
             "metadata": self._list_metadata_addresses(Port.METADATA),
             "node_socket": self.get_directory(host) / "socket",
             "node_name": host.name,
             **self.source_tier.get_client_settings(),
-            **self.credentials.get_settings("reader" if name in _READ_ONLY_WORKLOADS else "admin"),
+            **self.credentials.get_settings("reader" if is_read_only else "admin"),
         }
         return self._write_config(f"{host.name}.{name}", settings | overrides)
 
-    def write_node_config(self, endpoint, memory_size=None, flash_size="16 MiB"):
-        # In a cluster with relay trees, a node needs memory for the chunks that it relays.
-        memory_size = memory_size or ("8 MiB" if len(self.hosts) < 8 else "64 MiB")
+    def write_node_config(self, endpoint, memory_size=None, flash_size=16 * MIB):
         directory = self.get_directory(endpoint)
         settings = {
             "name": endpoint.name,
@@ -122,7 +125,7 @@ class Deployment:
             "socket": directory / "socket",
             "state_directory": directory,
             **self.source_tier.get_server_settings(),
-            "cache.memory_size": memory_size,
+            "cache.memory_size": memory_size or self.node_memory_size,
             "cache.flash_size": flash_size,
             "cache.flash_directory": directory / "flash",
         }
@@ -152,20 +155,9 @@ class Deployment:
         return path
 
     def _create_etcd(self, endpoint):
-        scheme = self.credentials.scheme
-        members = (f"{each.name}={scheme}://{each.ip}:{Port.ETCD_PEER}" for each in self.metadata)
-        command = [
-            "etcd",
-            "--log-level=error",
-            f"--name={endpoint.name}",
-            f"--data-dir={self.get_directory(endpoint)}/etcd",
-            f"--listen-client-urls={scheme}://{endpoint.format_listen_address(Port.ETCD_CLIENT)}",
-            f"--advertise-client-urls={scheme}://{endpoint.ip}:{Port.ETCD_CLIENT}",
-            f"--listen-peer-urls={scheme}://{endpoint.format_listen_address(Port.ETCD_PEER)}",
-            f"--initial-advertise-peer-urls={scheme}://{endpoint.ip}:{Port.ETCD_PEER}",
-            f"--initial-cluster={','.join(members)}",
-            *self.credentials.list_etcd_options(),
-        ]
+        directory, scheme = self.get_directory(endpoint), self.credentials.scheme
+        command = build_etcd_command(endpoint, self.metadata, directory, scheme)
+        command += ["--log-level=error", *self.credentials.list_etcd_options()]
         return self._create_program(endpoint, "etcd", command)
 
     def _create_program(self, endpoint, name, command):

@@ -11,7 +11,7 @@ from bench.harness.networks import NamespaceNetwork
 from bench.harness.processes import run_command
 from tests.chaos.cluster import LocalCluster
 from tests.chaos.deployment import CONTINUOUS_WORKLOADS, Directories
-from tests.chaos.faults import TOLERATED_GROUPS, generate_random_steps, select_faults
+from tests.chaos.faults import DEFAULT_GROUPS, GROUPS, generate_random_steps, select_faults
 from tests.chaos.faults.cleanup import remove_all_data
 from tests.chaos.machine import run_read_back, stop_workers
 from tests.chaos.scheduling import record_scheduling_delays
@@ -58,7 +58,7 @@ async def _run_cluster(cluster):
 
 async def _inject_faults(cluster):
     options = cluster.options
-    faults = select_faults(options.fault or TOLERATED_GROUPS)
+    faults = select_faults(options.fault or DEFAULT_GROUPS)
     if options.duration is None:
         for fault in faults:
             await _run_step(cluster, [fault])
@@ -71,9 +71,13 @@ async def _inject_faults(cluster):
 
 
 async def _run_step(cluster, faults):
+    options = cluster.options
+    is_overload = faults[0] in GROUPS["overloads"]
+    duration_s = 2 * options.overload_duration if is_overload else options.isolation_duration
+
     async def run_fault(fault):
         with cluster.recorder.record_operation("fault", name=fault.__name__):
-            async with asyncio.timeout(STEP_TIMEOUT_S + cluster.options.isolation_duration):
+            async with asyncio.timeout(STEP_TIMEOUT_S + duration_s):
                 await fault(cluster)
 
     print(time.strftime("%T"), " + ".join(fault.__name__ for fault in faults), flush=True)

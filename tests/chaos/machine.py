@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import re
 import signal
 
 from bench.harness.networks import HostListNetwork
+from bench.harness.processes import read_process_file
 from tests.chaos.deployment import SERVICE_ROLES, Deployment, list_roles
 from tests.chaos.history import Recorder
 
@@ -17,12 +19,19 @@ _PID_FILE_NAME = "machine.pid"
 async def stop_workers(workers):
     """Lets `workers` finish their calls. The checker reports any call that is still unfinished."""
     for worker in workers:
+        while worker.is_running and not _handles_sigterm(worker.list_process_ids()[0]):
+            await asyncio.sleep(0.05)  # A fault has just restarted it.
         for pid in worker.list_process_ids()[:1]:  # The worker itself stops its children.
             os.kill(pid, signal.SIGTERM)
-    await wait_for_workers(workers)
+    await _wait_for_workers(workers)
 
 
-async def wait_for_workers(workers):
+def _handles_sigterm(pid):
+    caught_signals = re.search(r"SigCgt:\s+(\w+)", read_process_file(pid, "status"))
+    return caught_signals and int(caught_signals[1], 16) & 1 << (signal.SIGTERM - 1)
+
+
+async def _wait_for_workers(workers):
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(STOP_TIMEOUT_S):
             await asyncio.gather(*(worker.wait_for_exit() for worker in workers))
@@ -31,13 +40,13 @@ async def wait_for_workers(workers):
 async def run_read_back(deployment, host):
     worker = deployment.create_worker(host, "read_back")
     await worker.start_process()
-    await wait_for_workers([worker])
+    await _wait_for_workers([worker])
 
 
 async def run_machine(host_names, host_index, directories, seed):
     """Runs this machine's programs until it is killed. SIGUSR1 ends the load and reads back."""
     network = HostListNetwork(host_names, interface=None)
-    roles = list_roles(host_count=max(1, len(host_names) - len(SERVICE_ROLES)))
+    roles = list_roles(host_count=len(host_names) - len(SERVICE_ROLES))
     endpoints = network.assign_endpoints(roles, list(range(len(host_names))))
     endpoint = endpoints[host_index]
     recorder = Recorder(directories.history, f"{endpoint.name}.machine")

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from tests.chaos.checker.latency import select_timed_reads
+from tests.chaos.checker.overload import measure_overloads
 
 MAX_PRINTED_PER_PROMISE = 5
 
@@ -18,7 +19,7 @@ def summarize_history(history):
     }
 
 
-def print_report(history, violations):
+def print_report(history, violations, checks_latency):
     for title, counts in summarize_history(history).items():
         print(f"{title}:", ", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
     if timed_reads := list(select_timed_reads(history)):
@@ -28,6 +29,8 @@ def print_report(history, violations):
             f"{slowest.fetch_time_s:.3f} s, plus {slowest.scheduling_delay_s:.3f} s of "
             "scheduling delay"
         )
+    for measurement in measure_overloads(history, checks_latency):
+        print(f"overload: {measurement}")
     counts_by_promise = Counter()
     for violation in violations:
         counts_by_promise[violation.promise] += 1

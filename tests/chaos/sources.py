@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import json
+import re
 
 from bench.harness.layout import Port
 from bench.harness.settings import format_toml
@@ -31,6 +33,10 @@ class TidepoolSource:
     async def is_healthy(self, cluster):
         return await cluster.is_serving(self._endpoint, "/healthz")
 
+    async def count_requests(self, cluster):
+        statistics = await cluster.send_request(self._endpoint, Port.SOURCE, "/_admin/stats")
+        return json.loads(statistics)["request_count"]
+
     async def overwrite_blob(self, cluster, path, transform_content):
         path.write_bytes(transform_content(path.read_bytes()))
 
@@ -58,6 +64,7 @@ class MinioSource:
         return [
             *("env", f"MINIO_ROOT_USER={_ACCESS_KEY}", f"MINIO_ROOT_PASSWORD={_SECRET_KEY}"),
             *("MINIO_BROWSER=off", "MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off"),
+            "MINIO_PROMETHEUS_AUTH_TYPE=public",
             *("GOMAXPROCS=2", "minio", "server", "--quiet", f"--certs-dir={directory}.certs"),
             f"--address={self._endpoint.format_listen_address(Port.SOURCE)}",
             directory,
@@ -76,6 +83,11 @@ class MinioSource:
     async def is_healthy(self, cluster):
         path = "/minio/health/cluster"
         return await cluster.is_serving(self._endpoint, path, Port.SOURCE, tls=None)
+
+    async def count_requests(self, cluster):
+        path = "/minio/metrics/v3/api/requests"
+        metrics = await cluster.send_request(self._endpoint, Port.SOURCE, path, tls=None)
+        return sum(map(float, re.findall(rb"(?m)^minio_api_requests_total\S* (\S+)", metrics)))
 
     async def overwrite_blob(self, cluster, path, transform_content):
         """`path` is KEY/UUID/part.1. MinIO would detect a change of that file, so this uses S3."""

@@ -12,14 +12,18 @@ from tests.chaos.checker.promises import Promise
 from tests.chaos.faults import violations
 from tests.chaos.history import load_history
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for network namespaces")
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="needs root for network namespaces"),
+    pytest.mark.timeout(900),  # A run has up to 21 faults, each with a timeout of its own.
+]
 
 
 @pytest.fixture
 def run_chaos(tmp_path):
     def run_with_options(*options, expected_exit_code=0):
         command = [sys.executable, "-m", "tests.chaos", "--history-dir", tmp_path, *options]
-        command += ["--ignore-latency", "--fault-duration=1", "--isolation-duration=1"]
+        command += [f"--{name}-duration=1" for name in ("fault", "isolation", "overload")]
+        command.append("--ignore-latency")
         process = subprocess.run(command, capture_output=True, text=True)
         assert process.returncode == expected_exit_code, process.stdout + process.stderr
         return load_history(tmp_path)
@@ -27,7 +31,9 @@ def run_chaos(tmp_path):
     return run_with_options
 
 
-@pytest.mark.parametrize("groups", ["nodes network clients reads", "services publishes", "pins"])
+@pytest.mark.parametrize(
+    "groups", ["nodes network clients reads", "services publishes", "pins overload_full_source"]
+)
 def test_promises_hold_under_each_fault(run_chaos, groups):
     run_chaos(*(f"--fault={group}" for group in groups.split()))
 

@@ -1,6 +1,6 @@
 """Checks a history against docs/guarantees.md. It imports nothing from Tidepool."""
 
-from tests.chaos.checker import availability, content, latency, linearizability
+from tests.chaos.checker import availability, content, latency, linearizability, overload
 from tests.chaos.checker.versions import PublishedVersions
 
 
@@ -17,5 +17,6 @@ def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
         *linearizability.check_datasets(history, versions, clock_tolerance_s),
         *availability.check_errors(history, versions, clock_tolerance_s),
         *availability.check_completion(history),
+        *overload.check_overloads(history, checks_latency),
         *(latency.check_failover_bound(history) if checks_latency else ()),
     ]

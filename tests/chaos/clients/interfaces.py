@@ -9,7 +9,8 @@ from pathlib import Path
 from urllib.parse import quote
 from xml.etree import ElementTree
 
-from tests.chaos.clients.recorded_client import RecordedVersion, parse_command_output
+from tests.chaos.clients.recorded_client import parse_command_output
+from tests.chaos.clients.recorded_version import RecordedVersion
 from tidepool.errors import ConflictError, create_error
 
 _ERROR_CODES = {
@@ -65,8 +66,10 @@ class GatewayVersion(RecordedVersion):
 
 
 class MountedVersion(RecordedVersion):
+    interface = "mount"
+
     def __init__(self, recorder, dataset, number, mountpoint):
-        super().__init__(recorder, "mount", dataset, number)
+        super().__init__(recorder, self.interface, dataset, number)
         self._mountpoint = mountpoint
 
     def _fetch_sizes(self):
@@ -79,7 +82,7 @@ class MountedVersion(RecordedVersion):
 
 
 @contextlib.contextmanager
-def mount_latest_version(client, dataset):
+def mount_latest_version(client, dataset, version_class=MountedVersion):
     with tempfile.TemporaryDirectory() as mountpoint, contextlib.ExitStack() as stack:
 
         def start_mount():
@@ -96,7 +99,7 @@ def mount_latest_version(client, dataset):
             return parse_command_output(first_line, Path(log.name).read_text())["version"]
 
         number = _record_open(client, dataset, start_mount)
-        yield MountedVersion(client.recorder, dataset, number, Path(mountpoint))
+        yield version_class(client.recorder, dataset, number, Path(mountpoint))
 
 
 def _record_open(client, dataset, open_latest):

@@ -14,7 +14,7 @@ from tests.chaos.clients.publishing import (
     SHARD_DATASET,
     wait_for_shards,
 )
-from tests.chaos.clients.recorded_client import MAX_READ_LENGTH
+from tests.chaos.clients.recorded_version import MAX_READ_LENGTH
 from tests.support.servers import run_server
 
 # About 10 s of reads, so that a buffer outlasts the pause of the peer that its read abandoned.

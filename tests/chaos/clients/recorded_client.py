@@ -6,12 +6,10 @@ import time
 import uuid
 
 import tidepool
-from tests.chaos.history import generate_content, summarize_bytes
+from tests.chaos.clients.recorded_version import LibraryVersion
+from tests.chaos.history import generate_content
 from tests.support.cluster import run_tidepool
-from tests.support.trees import MIB
 from tidepool.errors import create_error
-
-MAX_READ_LENGTH = 2 * MIB
 
 
 def retry_call(function, *arguments, **options):
@@ -64,8 +62,8 @@ class RecordedClient:
         )
         return LibraryVersion(self.recorder, handle)
 
-    def begin_draft(self, dataset, name=None, base=None, is_checkpoint=False):
-        attempt = uuid.uuid4().hex[:12]
+    def begin_draft(self, dataset, name=None, base=None, is_checkpoint=False, attempt=None):
+        attempt = attempt or _generate_attempt_id()
         options = {"draft": name or attempt, "base": base, "is_checkpoint": is_checkpoint}
         handle = self.call_recorded(
             "begin",
@@ -79,9 +77,13 @@ class RecordedClient:
     def publish_objects(self, dataset, sizes, **options):
         """Returns the number of a new version with the object `sizes`, by key."""
         while True:
+            # On a busy machine, generating a large object takes longer than draft_timeout.
+            attempt = _generate_attempt_id()
+            contents = {key: generate_content(attempt, key, size) for key, size in sizes.items()}
             with contextlib.suppress(tidepool.ConflictError):
-                draft = self.begin_draft(dataset, **options)
-                draft.write_objects(sizes)
+                draft = self.begin_draft(dataset, attempt=attempt, **options)
+                for key, content in contents.items():
+                    draft.write_object(key, content)
                 return draft.commit_version()
 
     def list_versions(self, dataset):
@@ -160,6 +162,10 @@ class RecordedClient:
         self.call_recorded("recover", self.library.recover_catalog, vars)
 
 
+def _generate_attempt_id():
+    return uuid.uuid4().hex[:12]
+
+
 def _describe_drafts(versions):
     return {"drafts": [(version.number, version.draft) for version in versions]}
 
@@ -173,70 +179,30 @@ class RecordedDraft:
 
     def join_as_writer(self, writer):
         library = self._client.library
-        handle = self._call("join", lambda: library.join_draft(self._handle.handle, writer))
+        handle = self._call_recorded(
+            "join", lambda: library.join_draft(self._handle.handle, writer)
+        )
         return RecordedDraft(self._client, self._attempt, handle)
 
     def write_objects(self, sizes):
         for key, size in sizes.items():
-            self._write_object(key, generate_content(self._attempt, key, size))
+            self.write_object(key, generate_content(self._attempt, key, size))
+
+    def write_object(self, key, content):
+        self._call_recorded(
+            "write", lambda: self._handle.write(key, content), key=key, size=len(content)
+        )
 
     def remove_object(self, key):
-        self._call("remove", lambda: self._handle.remove(key), key=key)
+        self._call_recorded("remove", lambda: self._handle.remove(key), key=key)
 
     def finish_writer(self):
-        self._call("finish", self._handle.finish)
+        self._call_recorded("finish", self._handle.finish)
 
     def commit_version(self, writers=()):
-        return self._call(
+        return self._call_recorded(
             "commit", lambda: self._handle.commit(writers), lambda info: {"version": info.number}
         ).number
 
-    def _write_object(self, key, content):
-        self._call("write", lambda: self._handle.write(key, content), key=key, size=len(content))
-
-    def _call(self, *arguments, **options):
+    def _call_recorded(self, *arguments, **options):
         return self._client.call_recorded(*arguments, attempt=self._attempt, **options)
-
-
-class RecordedVersion:
-    """The base class of the three read interfaces. Reads are never repeated after an error."""
-
-    def __init__(self, recorder, interface, dataset, number):
-        self.number = number
-        self._recorder = recorder
-        self._arguments = {"interface": interface, "dataset": dataset, "version": number}
-
-    def list_objects(self):
-        """Returns the size of each object by key."""
-        with self._recorder.record_operation("list_objects", **self._arguments) as result:
-            result["sizes"] = self._fetch_sizes()
-        return result["sizes"]
-
-    def read_range(self, key, offset, length):
-        with self._recorder.record_operation(
-            "read", key=key, offset=offset, length=length, **self._arguments
-        ) as result:
-            data = self._fetch_range(key, offset, length)
-            result.update(summarize_bytes(data))
-        return data
-
-    def read_all_objects(self):
-        for key, size in self.list_objects().items():
-            for offset in range(0, size or 1, MAX_READ_LENGTH):
-                self.read_range(key, offset, MAX_READ_LENGTH)
-
-
-class LibraryVersion(RecordedVersion, contextlib.AbstractContextManager):
-    def __init__(self, recorder, handle):
-        super().__init__(recorder, "python", handle.dataset, handle.number)
-        self.handle = handle
-
-    def __exit__(self, *_):
-        self.handle.close()
-
-    def _fetch_sizes(self):
-        return {entry.key: entry.size for entry in self.handle.list_objects()}
-
-    def _fetch_range(self, key, offset, length):
-        buffer = memoryview(bytearray(length))
-        return buffer[: self.handle.read_into(key, buffer, offset)]

@@ -1,30 +1,38 @@
 """Every fault and directed scenario, by name. Each is a coroutine function of a LocalCluster."""
 
 from tests.chaos.faults import (
-    basic,
     catalog_scenarios,
+    client_faults,
     herd_scenarios,
+    network_faults,
+    node_faults,
+    overload_scenarios,
     pin_scenarios,
     publish_scenarios,
     read_scenarios,
+    service_faults,
     violations,
 )
 
 # Faults of different groups can overlap, because they control different resources.
 OVERLAPPING_GROUPS = {
-    "nodes": basic.NODE_FAULTS,
-    "network": basic.NETWORK_FAULTS,
-    "services": basic.SERVICE_FAULTS,
-    "clients": basic.CLIENT_FAULTS,
+    "nodes": node_faults.FAULTS,
+    "network": network_faults.FAULTS,
+    "services": service_faults.FAULTS,
+    "clients": client_faults.FAULTS,
 }
-TOLERATED_GROUPS = OVERLAPPING_GROUPS | {
+DEFAULT_GROUPS = OVERLAPPING_GROUPS | {
     "reads": read_scenarios.SCENARIOS,
     "herds": herd_scenarios.SCENARIOS,
     "publishes": publish_scenarios.SCENARIOS,
     "pins": pin_scenarios.SCENARIOS,
     "catalog": catalog_scenarios.SCENARIOS,
 }
-GROUPS = TOLERATED_GROUPS | {"violations": violations.FAULTS}
+# An overload takes two minutes, so it runs only on request.
+GROUPS = DEFAULT_GROUPS | {
+    "overloads": overload_scenarios.SCENARIOS,
+    "violations": violations.FAULTS,
+}
 FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}
 
 

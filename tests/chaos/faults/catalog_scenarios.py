@@ -6,9 +6,9 @@ import shutil
 
 from bench.harness.processes import run_command
 from tests.chaos.deployment import CONTINUOUS_WORKLOADS
-from tests.chaos.faults.basic import hold_fault
 from tests.chaos.faults.steps import (
     KEY,
+    hold_fault,
     pause_pinned_reader,
     publish_temporary_dataset,
     read_version,

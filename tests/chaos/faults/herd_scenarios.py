@@ -1,22 +1,16 @@
 """Restores under faults. Relay trees need `--hosts 8`, and several directories over 32 hosts."""
 
 import asyncio
-import contextlib
 import signal
 
-from tests.chaos.faults.basic import record_partition_outage
-from tests.chaos.faults.steps import publish_temporary_dataset, start_paused_worker
+from tests.chaos.faults.steps import (
+    partition_from_source,
+    publish_temporary_dataset,
+    start_paused_worker,
+)
 from tests.support.trees import MIB
 
 _SLICE_SIZE = 64 * MIB
-
-
-@contextlib.asynccontextmanager
-async def _partition_from_source(cluster, targets):
-    targets = targets + cluster.caches[len(cluster.hosts) :]  # Also the regional node.
-    with record_partition_outage(cluster, targets):
-        async with cluster.keep_partitioned(targets, [cluster.source]):
-            yield
 
 
 def _draw_fault(cluster):
@@ -28,7 +22,7 @@ def _draw_fault(cluster):
         lambda: cluster.keep_killed(targets, "node"),
         lambda: cluster.keep_paused(targets, "node"),
         lambda: cluster.drop_packets(targets, cluster.caches),
-        lambda: _partition_from_source(cluster, targets),
+        lambda: partition_from_source(cluster, [*targets, cluster.regional]),
     ]
     return cluster.random.choice(faults)()
 

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import signal
 
 import tidepool
 from bench.harness.layout import Port
+from tests.chaos.clients.adapters import ADAPTERS
 from tests.chaos.cluster import HostClient
-from tests.chaos.faults.basic import jump_clocks
+from tests.chaos.faults.node_faults import flap_nodes, kill_nodes, pause_nodes
+from tests.chaos.faults.service_faults import jump_clocks
 from tests.chaos.faults.steps import (
     KEY,
     delete_and_collect,
@@ -14,8 +17,9 @@ from tests.chaos.faults.steps import (
     publish_temporary_dataset,
     read_and_close,
     read_version,
+    start_paused_worker,
 )
-from tests.support.trees import KIB
+from tests.support.trees import KIB, MIB
 
 # docs/source.md: a client replaces a connection that is silent for 10 s, and backs off for 1 s.
 _RECONNECT_S = 11
@@ -31,6 +35,28 @@ async def isolate_pinned_reader(cluster):
                 await client.publish_objects(dataset, {KEY: KIB})
                 await asyncio.sleep(cluster.options.isolation_duration)
                 await jump_clocks(cluster)
+
+
+async def delete_version_under_adapters(cluster):
+    """Nodes fail while each adapter reads a deleted version whose manifest has many pages."""
+    client = cluster.clients[0]
+    small_objects = {f"{index // 100}/{index}.{'x' * 200}": 100 for index in range(2000)}
+    async with publish_temporary_dataset(cluster, size=16 * MIB) as dataset:
+        await client.publish_objects(dataset, small_objects, base=1)
+        workers = await asyncio.gather(
+            *(
+                start_paused_worker(cluster, host, "adapter_reader", dataset, adapter)
+                for host, adapter in zip(cluster.hosts, ADAPTERS, strict=False)
+            )
+        )
+        for number in await client.list_versions(dataset):
+            await client.delete_version(dataset, number)
+        await client.collect_garbage()
+        for worker in workers:
+            worker.send_signal(signal.SIGCONT)
+        await asyncio.sleep(cluster.random.uniform(0, 0.05))
+        await cluster.random.choice([kill_nodes, pause_nodes, flap_nodes])(cluster)
+        await asyncio.gather(*(worker.wait_for_exit() for worker in workers))
 
 
 async def restart_node_under_pin(cluster):
@@ -104,6 +130,7 @@ async def pause_collector(cluster):
 
 SCENARIOS = [
     isolate_pinned_reader,
+    delete_version_under_adapters,
     restart_node_under_pin,
     fail_node_during_open,
     race_pins_with_delete,

@@ -6,11 +6,13 @@ import signal
 import tidepool
 from tests.chaos.checker.promises import Promise
 from tests.chaos.cluster import wait_until
-from tests.chaos.faults.basic import draw_subset, hold_fault
+from tests.chaos.deployment import CONTINUOUS_WORKLOADS
 from tests.chaos.faults.steps import (
     KEY,
     collect_until_removed,
+    draw_subset,
     find_data_blob,
+    hold_fault,
     publish_temporary_dataset,
     read_and_close,
     read_version,
@@ -48,7 +50,7 @@ async def fail_owner_mid_stream(cluster):
         # The background load is paused, so that the transfer takes 1 s.
         with cluster.record_outage(cluster.hosts):
             async with (
-                cluster.keep_paused(cluster.hosts, "reader", "writer", "interfaces"),
+                cluster.keep_paused(cluster.hosts, *CONTINUOUS_WORKLOADS),
                 cluster.limit_source(read_rate="1 MiB/s"),
             ):
                 reads = asyncio.gather(*map(read_and_close, cluster.clients, versions))
@@ -83,12 +85,12 @@ async def create_opposite_member_lists(cluster):
     first, second = hosts = cluster.random.sample(cluster.hosts, 2)
     clients = [cluster.clients[host.index] for host in hosts]
     async with publish_temporary_dataset(cluster, size=32 * MIB) as dataset:
-        await _resize_node(cluster, second, memory_size="256 MiB")
+        await _resize_node(cluster, second, memory_size=256 * MIB)
         versions = [await client.open_version(dataset) for client in clients]
         await asyncio.sleep(1.5)  # Member lists arrive with heartbeats, once a second.
         first_view = await _list_owners(cluster, first, dataset)
         async with cluster.keep_partitioned([first], cluster.metadata):
-            await _resize_node(cluster, second, memory_size="4 MiB", flash_size="0")
+            await _resize_node(cluster, second, memory_size=4 * MIB, flash_size=0)
             second_view = await _list_owners(cluster, second, dataset)
             owner_pairs = list(zip(first_view, second_view, strict=True))
             chunk_count = owner_pairs.count((second.name, first.name))

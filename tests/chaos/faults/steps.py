@@ -1,16 +1,60 @@
-"""Steps that several directed scenarios share."""
+"""Steps that several faults and scenarios share."""
 
+import asyncio
 import contextlib
 import shutil
 import signal
 import uuid
 from pathlib import Path
 
+from bench.harness.processes import run_command
 from tests.chaos.checker.promises import Promise
 from tests.chaos.cluster import wait_until
 from tests.support.trees import MIB
 
 KEY = "object"
+# The source limits that cause responses with status 503.
+REFUSAL_LIMITS = {"max_pending_requests": 16, "error_fraction": 0.2}
+
+
+def draw_subset(cluster, endpoints):
+    """Returns one, several or all of `endpoints`, with equal probability."""
+    count = cluster.random.choice([1, cluster.random.randrange(2, len(endpoints)), len(endpoints)])
+    return cluster.random.sample(endpoints, count)
+
+
+async def hold_fault(cluster):
+    await asyncio.sleep(cluster.options.fault_duration * cluster.random.uniform(0.3, 1))
+
+
+@contextlib.asynccontextmanager
+async def partition_from_source(cluster, endpoints):
+    # TCP's exponential backoff can double the duration of a partition.
+    with cluster.record_outage(endpoints, recovery_s=cluster.options.fault_duration + 1):
+        async with cluster.keep_partitioned(endpoints, [cluster.source]):
+            yield
+
+
+@contextlib.asynccontextmanager
+async def keep_source_stopped(cluster):
+    keep_stopped = cluster.random.choice([cluster.keep_killed, cluster.keep_paused])
+    with cluster.record_outage(cluster.hosts):
+        async with keep_stopped([cluster.source], "source"):
+            yield
+
+
+@contextlib.asynccontextmanager
+async def fill_disk(cluster, endpoint):
+    """Shrinks the endpoint's file system to its used size."""
+    directory = cluster.get_directory(endpoint)
+    total, used, _ = shutil.disk_usage(directory)
+    await run_command(["mount", "-o", f"remount,size={used + 16 * MIB}", directory])
+    with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as filler:
+        while filler.write(bytes(MIB)):
+            pass
+    yield
+    (directory / "filler").unlink()
+    await run_command(["mount", "-o", f"remount,size={total}", directory])
 
 
 def create_dataset_name():

@@ -4,9 +4,10 @@ import asyncio
 
 from tests.chaos.faults.steps import (
     KEY,
+    collect_until_removed,
     create_dataset_name,
-    delete_and_collect,
     find_data_blob,
+    read_and_close,
     rebuild_catalog,
     start_paused_worker,
 )
@@ -30,8 +31,10 @@ async def release_pin_of_live_reader(cluster):
     version = await client.open_version(dataset)
     for pin in await client.run_command("pin", "list", dataset):
         await client.run_command("pin", "release", dataset, pin["name"])
-    await delete_and_collect(client, dataset)
+    await client.delete_version(dataset, 1)
+    await collect_until_removed(cluster, cluster.list_blobs(dataset))
     await asyncio.gather(client.start_call(version.read_all_objects), return_exceptions=True)
+    await client.start_call(version.handle.close)
 
 
 async def remove_deletion_record(cluster):
@@ -52,8 +55,12 @@ async def leak_process_pin(cluster):
 
 async def stall_reads(cluster):
     """Pauses the source without recording an outage, so the delay counts as a slow failover."""
+    client = cluster.clients[0]
+    version = await client.open_version(await _publish_dataset(cluster))
     async with cluster.keep_paused([cluster.source], "source"):
+        read = asyncio.create_task(read_and_close(client, version))
         await asyncio.sleep(6)
+    await read
 
 
 FAULTS = [
