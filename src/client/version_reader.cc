@@ -242,8 +242,11 @@ Task<Status> VersionReader::Close() {
   closed_.Set();
   prefetcher_.reset();
   context_.host_cache.SendReport();
+  // Concurrently, because a paused node delays both, and the report then matters most.
+  TaskGroup report;
+  report.Spawn(context_.activity.SendChanges());
   const Status status = co_await context_.meta.Close(info_.dataset, pin_);
-  co_await context_.activity.SendChanges();
+  co_await report.Join();
   co_return status;
 }
 
