@@ -27,8 +27,36 @@ receives requests from the next levels too, which are cancelled when progress ar
   stalled fetches, and beside a job whose reads succeeded, it therefore waited for two timeouts: 1.24 s in a
   fault run and 1.39 s in the simulator. It now reports only the progress of its own job's fetches.
   That was half of the fix: fault runs still showed 1.32 s. When the reads ahead do make progress, the
-  timeout restarted as the request left the queue (1.20 s in the simulator). A status without progress,
-  after statuses with progress and before any block, now makes the timeout count from the request's start.
+  timeout restarted as the request left the queue (1.20 s in the simulator). A second special case inferred
+  that from the sequence of statuses, and one fault run in 15 still had a read of 1.15 s.
+
+## Progress that restarts the timeout
+
+Two patches had each fixed one hand-written scenario. The third attempt began with a randomized one,
+`FailoverBoundTest`: 4 to 11 readers on each host, node windows of 2 to 6 MiB, and faults that begin and end
+during the reads. Its first version found nothing in 1,000 seeds, because simulated connections all recovered at
+the instant when a partition ended. Real ones recover one by one, as their retransmission timers fire, so a node
+has live and dead source connections at once. With that in the simulator, and longer runs, reads took up to 1.8 s.
+
+The guess had been that a status needs a flag for progress that is borrowed from a queue. The traces showed
+four sources of false progress, of which the flag would have fixed one:
+
+| Trace | Cause |
+|---|---|
+| 1.17 s | The reads ahead in the queue advanced for 0.5 s, and the timeout restarted from there |
+| 1.30 s | A node reported, 300 ms late, that some other source request had once advanced |
+| 1.37 s | The time at which a source request was sent became its progress as soon as any other request was answered |
+| 1.77 s | The same, and each hedge counted as more bytes in flight, so 11 small reads got the rules of a bulk transfer |
+
+| Change, each added to those above | Seeds with a read above 0.9 s | Worst read |
+|---|--:|--:|
+| None | 52 of 500 | 1.77 s |
+| A small transfer's timeout counts from its start, and a sent request is no progress | 28 of 500 | 1.13 s |
+| Bulk is judged by fetches, not attempts, and progress from before the request is ignored | 10 of 1,200 | 1.04 s |
+
+The last read had received 24 of its 64 blocks after 0.6 s. The first rule replaced both the inference and the
+tracking of interruptions, so the code shrank. In the test as committed, the old code exceeds 1.1 s with 8 of
+1,000 seeds, and the new code never exceeds 0.9 s. Simulated herds read as much from the source as before.
 
 ## A connection that is slow but never stalls
 

@@ -24,6 +24,10 @@ constexpr Duration kAlternateHopTime = 150ms;
 // A request may wait behind others on its connection for this many times the time that the host's
 // backlog takes at kSlowLinkRate. A longer wait shows that the server's link is the bottleneck.
 constexpr int kMaxQueueTimeFactor = 8;
+// Progress is continuous if it has no longer gap.
+constexpr Duration kMaxProgressGap = 250ms;
+// A fetch that still makes progress at this age is waiting for a saturated source or link.
+constexpr Duration kSaturationAge = 1s;
 // Small transfers leave room for one kMaxProgressGap within the timeout of a bulk transfer.
 constexpr int kSmallTimeoutPercent = 72;
 
@@ -36,11 +40,12 @@ Duration GetSlowLinkTime(uint64_t byte_count) {
 }
 
 TimePoint GetSourceTime(const FetchProgress& fetch) {
-  if (fetch.is_bulk) return fetch.progress_time + fetch.progress_timeout;
-  // A small transfer times out sooner, and after an interruption only continuous progress postpones
-  // the source, so that a flapping node cannot restart the timeout.
-  const TimePoint start_time = fetch.interruption_time.value_or(fetch.progress_time);
-  return std::max(start_time + (fetch.progress_timeout * kSmallTimeoutPercent / 100),
+  if (fetch.is_bulk || fetch.progress_time > fetch.start_time + kSaturationAge) {
+    return fetch.progress_time + fetch.progress_timeout;
+  }
+  // Progress does not restart the timeout of a small transfer, because it may come from a flapping
+  // node or from the requests ahead in a queue. Only continuous progress postpones the source.
+  return std::max(fetch.start_time + (fetch.progress_timeout * kSmallTimeoutPercent / 100),
                   fetch.progress_time + kMaxProgressGap);
 }
 
@@ -103,8 +108,17 @@ void HedgePolicy::UpdateQuantile(LatencyWindow& window) const {
   window.quantile = latencies[index];
 }
 
+Duration HedgePolicy::GetQuantile(LatencyClass latency_class) const {
+  // In a large cluster, a host makes many first contacts before it meets a peer again.
+  if (latency_class == LatencyClass::kPeer &&
+      windows_[std::to_underlying(latency_class)].samples.empty()) {
+    latency_class = LatencyClass::kFirstContact;
+  }
+  return windows_[std::to_underlying(latency_class)].quantile;
+}
+
 StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
-  const Duration quantile = windows_[std::to_underlying(fetch.latest_class)].quantile;
+  const Duration quantile = GetQuantile(fetch.latest_class);
   // Peers have the most samples, so their delay needs the least margin.
   const Duration normal_latency = (fetch.latest_class == LatencyClass::kPeer ? 2 : 3) * quantile;
   const Duration normal_stall = std::max(normal_latency, GetSlowLinkTime(fetch.download_backlog));

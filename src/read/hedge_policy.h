@@ -12,8 +12,6 @@ namespace tidepool {
 
 inline constexpr Duration kMinHedgeDelay = 10ms;
 inline constexpr Duration kMinFailoverDelay = 300ms;
-// A longer time without progress is an interruption.
-inline constexpr Duration kMaxProgressGap = 250ms;
 // A request on an active connection is never hedged before its blocks have been queued this long.
 inline constexpr Duration kMinQueueTimeout = 500ms;
 
@@ -24,16 +22,15 @@ enum class LatencyClass : uint8_t { kHostNode, kPeer, kRegional, kFirstContact }
 struct FetchProgress {
   LatencyClass latest_class = LatencyClass::kPeer;
   bool is_latest_suspected = false;
+  TimePoint start_time;
   TimePoint latest_start_time;
   TimePoint stall_start_time;  // Since when every node has owed a reply.
   TimePoint queue_start_time;  // Since when the blocks have waited only for the network.
   TimePoint progress_time;
   Duration progress_timeout{};
-  // When the first recent interruption began, if there was one.
-  std::optional<TimePoint> interruption_time;
   uint64_t download_backlog = 0;      // The bytes with which the fetch shares this host's link.
   uint64_t max_download_backlog = 0;  // Since the start of the fetch.
-  bool is_bulk = false;               // That maximum is much of a read window.
+  bool is_bulk = false;               // The engine's fetches have filled much of a read window.
 };
 
 struct StallDeadlines {
@@ -81,6 +78,7 @@ class HedgePolicy {
     Duration quantile = 50ms;
   };
 
+  [[nodiscard]] Duration GetQuantile(LatencyClass latency_class) const;
   void AddSample(LatencyClass latency_class, Sample sample);
   void UpdateQuantile(LatencyWindow& window) const;
   void RemoveStall(LatencyClass latency_class, const Hop& hop);

@@ -25,7 +25,8 @@ NodeRequest::NodeRequest(ReadContext& context, const Chunk& chunk, const Hop& ho
       accepts_shared_blocks_(request.mode == wire::FetchMode::ReadShared),
       call_(context.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                   {.allocate_payload = std::move(allocate_payload)})),
-      activity_time_(context.clock.Now()),
+      start_time_(context.clock.Now()),
+      activity_time_(start_time_),
       activity_bytes_(context.rpc.GetProgress(hop.address).received_bytes),
       progress_bytes_(activity_bytes_) {
   context_.download_backlog += requested_bytes_;
@@ -75,7 +76,9 @@ void NodeRequest::RecordReply(const wire::FetchReplyT& reply) {
   if (reply.block_count > 0) {
     progress_time_ = now;
   } else if (reply.progress_age_ms) {
-    progress_time_ = std::max<TimePoint>(progress_time_, now - (*reply.progress_age_ms * 1ms));
+    // Progress before the request began says nothing about it.
+    const TimePoint reported_time = now - (*reply.progress_age_ms * 1ms);
+    if (reported_time > start_time_) progress_time_ = std::max(progress_time_, reported_time);
   }
 }
 

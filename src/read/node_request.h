@@ -47,6 +47,7 @@ class NodeRequest {
   ClientCall call_;
   TreeEdges::Request tree_request_;
   bool is_server_waiting_ = false;
+  TimePoint start_time_;
   TimePoint activity_time_;
   TimePoint progress_time_ = kNever;
   // The bytes that the connection had received when each of the two times was last updated.

@@ -30,8 +30,7 @@ class Subscription {
   // Returns whether every block is available, on flash or being fetched.
   [[nodiscard]] bool IsCovered() const;
   // Like ChunkTransfer::GetRun, and removes the run from `blocks`. Blocks that were available at
-  // the
-  // start count as memory hits.
+  // the start count as memory hits.
   BlockRun PopRun(BlockMask& blocks, uint32_t max_block_count = kBlocksPerChunk) const;
   // Requires that no block is missing.
   [[nodiscard]] Tier GetSlowestTier() const;

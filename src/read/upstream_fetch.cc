@@ -17,7 +17,6 @@ constexpr Duration kMaxTimerLateness = 2ms;
 constexpr Duration kMaxGracePeriod = 50ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
-constexpr Duration kInterruptionLifetime = 2s;
 constexpr uint64_t kBulkBacklog = 12 << 20;
 
 // Converts the tier that a server reports to the tier as seen from this host.
@@ -49,12 +48,15 @@ UpstreamFetch::UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockRa
       max_level_(max_level),
       urgency_(urgency),
       route_(context, transfer_->chunk(), CountMaskBytes(blocks_), max_level),
-      start_time_(context.clock.Now()) {
+      start_time_(context.clock.Now()),
+      observation_time_(start_time_) {
   if ((blocks_ & ~transfer_->GetFlashBlocks()) == 0) {
     tasks_.Spawn(ReadFlash());
     return;
   }
-  context_.hedge_policy.EarnBudget(CountMaskBytes(blocks_));
+  backlog_bytes_ = CountMaskBytes(blocks_);
+  context_.fetch_backlog += backlog_bytes_;
+  context_.hedge_policy.EarnBudget(backlog_bytes_);
   StartNextAttempt();
   tasks_.Spawn(MonitorProgress());
 }
@@ -68,18 +70,10 @@ int UpstreamFetch::GetLevel() const {
 }
 
 void UpstreamFetch::SampleProgress() {
-  const TimePoint previous_time = std::max(start_time_, progress_time_);
   for (Attempt& attempt : attempts_) {
     if (!attempt.request) continue;
     attempt.request->SampleConnection();
     progress_time_ = std::max(progress_time_, attempt.request->progress_time());
-  }
-  if (interruption_time_ && progress_time_ > *interruption_time_ + kInterruptionLifetime) {
-    interruption_time_.reset();
-  }
-  if (!interruption_time_ && progress_time_ > previous_time + kMaxProgressGap) {
-    interruption_time_ = previous_time;
-    attempts_changed_.NotifyAll();
   }
 }
 
@@ -142,6 +136,7 @@ void UpstreamFetch::Finish(Status status) {
     }
     attempt.request.reset();
   }
+  context_.fetch_backlog -= std::exchange(backlog_bytes_, 0);
   is_finished_ = true;
   status_ = std::move(status);
   transfer_->changed().NotifyAll();
@@ -247,14 +242,6 @@ void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
   const TimePoint now = context_.clock.Now();
   if (reply.kind == wire::ReplyKind::Waiting) queue_start_time_ = now;
   SampleProgress();
-  // A queued request reports the progress of those ahead. If it has none of its own after it leaves
-  // the queue, it has made none since its start.
-  const TimePoint request_time = attempts_.front().start_time;
-  if (reply.kind == wire::ReplyKind::Waiting && !reply.progress_age_ms &&
-      progress_time_ > request_time && GetMissingBlocks() == blocks_ && !interruption_time_) {
-    interruption_time_ = request_time;
-    attempts_changed_.NotifyAll();
-  }
   // When the caches recover from a timeout, their waiters must not all keep reading the source.
   if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > now) {
     has_timed_out_ = false;
@@ -273,7 +260,9 @@ Task<> UpstreamFetch::MonitorProgress() {
     // The time in which this process did not run counts against no node, and the replies that
     // arrived in it are read first.
     if (const Duration lateness = clock.Now() - check_time; lateness > kMaxTimerLateness) {
-      start_time_ = std::min(std::max(start_time_, progress_time_) + lateness, clock.Now());
+      start_time_ += lateness;
+      observation_time_ =
+          std::min(std::max(observation_time_, progress_time_) + lateness, clock.Now());
       co_await clock.Sleep(std::min(lateness, kMaxGracePeriod));
     }
   }
@@ -281,21 +270,22 @@ Task<> UpstreamFetch::MonitorProgress() {
 
 TimePoint UpstreamFetch::CheckCacheAttempts(TimePoint now) {
   Attempt& latest = attempts_.back();
-  const TimePoint progress_time = std::max(start_time_, GetProgressTime());
+  const TimePoint progress_time = std::max(observation_time_, GetProgressTime());
   const TimePoint stall_start = GetStallStartTime();
   max_download_backlog_ = std::max(max_download_backlog_, context_.download_backlog);
+  is_bulk_ |= context_.fetch_backlog >= std::min(kBulkBacklog, context_.buffer_limit / 4);
   const StallDeadlines deadlines = context_.hedge_policy.GetDeadlines(
       {.latest_class = ClassifyHop(context_, latest.hop),
        .is_latest_suspected = context_.peer_health.IsSuspected(latest.hop.address),
+       .start_time = start_time_,
        .latest_start_time = latest.start_time,
        .stall_start_time = stall_start,
-       .queue_start_time = std::max(start_time_, queue_start_time_),
+       .queue_start_time = std::max(observation_time_, queue_start_time_),
        .progress_time = progress_time,
        .progress_timeout = progress_timeout_,
-       .interruption_time = interruption_time_,
        .download_backlog = context_.download_backlog,
        .max_download_backlog = max_download_backlog_,
-       .is_bulk = max_download_backlog_ >= std::min(kBulkBacklog, context_.buffer_limit / 4)});
+       .is_bulk = is_bulk_});
 
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
   const TimePoint failover_time = std::min(deadlines.failover, deadlines.source);
@@ -341,7 +331,7 @@ void UpstreamFetch::RecordStall(Attempt& attempt, TimePoint stall_start, bool is
 }
 
 TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
-  const TimePoint retry_time = std::max(start_time_, GetProgressTime()) + kCacheRetryInterval;
+  const TimePoint retry_time = std::max(observation_time_, GetProgressTime()) + kCacheRetryInterval;
   if (now < retry_time) return retry_time;
   if (!HasNodeAttempt()) {
     attempts_.clear();
@@ -367,7 +357,7 @@ bool UpstreamFetch::HasNodeAttempt() const {
 }
 
 TimePoint UpstreamFetch::GetStallStartTime() const {
-  TimePoint stall_start = start_time_;
+  TimePoint stall_start = observation_time_;
   for (const Attempt& attempt : attempts_) {
     if (attempt.request) stall_start = std::max(stall_start, attempt.request->GetStallStartTime());
   }

@@ -20,6 +20,8 @@ class UpstreamFetch {
   // Uses only hops below `max_level`, or flash if it holds all of `blocks`.
   UpstreamFetch(ReadContext& context, TransferPtr transfer, BlockRange blocks, int max_level,
                 Urgency urgency);
+  UpstreamFetch(UpstreamFetch&&) = delete;
+  ~UpstreamFetch() { context_.fetch_backlog -= backlog_bytes_; }
 
   [[nodiscard]] BlockMask blocks() const { return blocks_; }
   // Returns the lowest level of the hops that it waits for. A redirect raises it.
@@ -74,16 +76,19 @@ class UpstreamFetch {
   FetchRoute route_;
   std::list<Attempt> attempts_;  // On nodes, in the order of their start.
 
+  // Both move forward by the time in which this process does not run.
   TimePoint start_time_;
+  TimePoint observation_time_;  // No stall or lack of progress counts from an earlier time.
   TimePoint progress_time_ = kNever;
   Duration progress_timeout_{};  // The longest of the hops tried.
-  std::optional<TimePoint> interruption_time_;
   TimePoint source_silence_start_ = kNoDeadline;
   TimePoint queue_start_time_;  // Of the latest attempt or Waiting status.
   // A hedge that overtakes a long queue by this time has found spare capacity, and costs no budget.
   TimePoint refund_deadline_;
   uint64_t hedged_bytes_ = 0;
+  uint64_t backlog_bytes_ = 0;  // Its part of ReadContext::fetch_backlog.
   uint64_t max_download_backlog_ = 0;
+  bool is_bulk_ = false;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
   bool is_finished_ = false;
   Status status_;

@@ -174,7 +174,17 @@ Task<> SimNetwork::WaitForPath(SimLink& from, SimLink& to) {
 
 Task<> SimNetwork::TransferPacket(const SimLink& from, const SimLink& to) {
   co_await clock_.Sleep(DrawLatency(from, to));
-  while (IsBlocked(from, to)) co_await unblocked_.Wait();
+  co_await WaitForRetransmission(from, to);
+}
+
+Task<> SimNetwork::WaitForRetransmission(const SimLink& from, const SimLink& to) {
+  for (Duration timeout = options_.retransmission_timeout; IsBlocked(from, to); timeout *= 2) {
+    if (timeout > 0ns) {
+      co_await clock_.Sleep(timeout);
+    } else {
+      co_await unblocked_.Wait();
+    }
+  }
 }
 
 void SimNetwork::SendSegment(const std::shared_ptr<SimPipe>& pipe, Buffer bytes) {
@@ -195,7 +205,7 @@ Task<> SimNetwork::DeliverSegments(std::shared_ptr<SimPipe> pipe) {
   for (; !pipe->in_flight.empty(); pipe->in_flight.pop_front()) {
     auto& [arrival_time, bytes] = pipe->in_flight.front();
     if (arrival_time > clock_.Now()) co_await clock_.SleepUntil(arrival_time);
-    while (IsBlocked(*pipe->from, to)) co_await unblocked_.Wait();
+    if (IsBlocked(*pipe->from, to)) co_await WaitForRetransmission(*pipe->from, to);
     if (pipe->from != &to) {
       if (pipe->path == nullptr) pipe->path = &to.paths.at(pipe->from->name);
       const auto size = static_cast<double>(bytes.size());

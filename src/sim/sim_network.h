@@ -31,6 +31,9 @@ struct SimNetworkOptions {
   // The median limit on each direction of a path, as packet loss sets it; 0 is unlimited. The
   // limits are lognormal, and 2% are below half of the median.
   double path_rate = 0;
+  // A blocked packet is sent again after this time, which doubles with each loss. Connections then
+  // recover one by one after a partition. With 0, all recover as soon as it ends.
+  Duration retransmission_timeout{};
 };
 
 // One machine's end of its path to another machine.
@@ -84,6 +87,8 @@ class SimNetwork {
   Task<> WaitForPath(SimLink& from, SimLink& to);
   // Waits for one packet to travel from `from` to `to`.
   Task<> TransferPacket(const SimLink& from, const SimLink& to);
+  // Waits until a packet from `from` to `to` is no longer blocked.
+  Task<> WaitForRetransmission(const SimLink& from, const SimLink& to);
   // Sends one segment. Empty `bytes` close the pipe.
   void SendSegment(const std::shared_ptr<SimPipe>& pipe, Buffer bytes);
   Task<> DeliverSegments(std::shared_ptr<SimPipe> pipe);

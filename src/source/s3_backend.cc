@@ -73,7 +73,11 @@ class S3Backend final : public SourceBackend {
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
     RecordActivity(transfer);
     transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
-    if (!HasHeartbeats()) transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
+    if (HasHeartbeats()) {
+      transfer.ReportSilence(TimePoint());  // Sending the request is no evidence that it arrives.
+    } else {
+      transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
+    }
     co_await transfer.finished.Wait();
     co_return std::move(transfer.status);
   }
