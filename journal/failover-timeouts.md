@@ -39,14 +39,14 @@ the instant when a partition ended. Real ones recover one by one, as their retra
 has live and dead source connections at once. With that in the simulator, and longer runs, reads took up to 1.8 s.
 
 The guess had been that a status needs a flag for progress that is borrowed from a queue. The traces showed
-four sources of false progress, of which the flag would have fixed one:
+four causes, of which the flag addresses two:
 
 | Trace | Cause |
 |---|---|
 | 1.17 s | The reads ahead in the queue advanced for 0.5 s, and the timeout restarted from there |
-| 1.30 s | A node reported, 300 ms late, that some other source request had once advanced |
-| 1.37 s | The time at which a source request was sent became its progress as soon as any other request was answered |
-| 1.77 s | The same, and each hedge counted as more bytes in flight, so 11 small reads got the rules of a bulk transfer |
+| 1.30 s | Each hedge counted as more bytes in flight, so small reads got the timeout of a bulk transfer, which any progress restarts |
+| 1.37 s | The same, and a fallback node's first status reported another request's progress, from before this one arrived |
+| 1.77 s | The same, and the time at which a source request was sent became its progress once any other request was answered |
 
 | Change, each added to those above | Seeds with a read above 0.9 s | Worst read |
 |---|--:|--:|
