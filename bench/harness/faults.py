@@ -172,7 +172,7 @@ class FaultInjector:
     async def _corrupt_flash(self, fault: Fault, hosts: list[Endpoint]) -> AsyncIterator[None]:
         for host in self._testbed.select_local(hosts):
             directory = self._testbed.get_flash_directory(host)
-            await asyncio.to_thread(corrupt_files, directory, fault.fraction, self._random)
+            await asyncio.to_thread(_corrupt_files, directory, fault.fraction, self._random)
         yield
 
     @asynccontextmanager
@@ -240,7 +240,7 @@ def _find_readers(jobs: Iterable[JobRunner], hosts: list[Endpoint]) -> list[Prog
     ]
 
 
-def corrupt_files(directory: Path, fraction: float, generator: random.Random) -> None:
+def _corrupt_files(directory: Path, fraction: float, generator: random.Random) -> None:
     """Flips one bit in `fraction` of the 1 MiB extents of the files below `directory`."""
     for path in filter(Path.is_file, sorted(directory.rglob("*"))):
         # The cache may evict a file at any time.

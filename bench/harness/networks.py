@@ -1,6 +1,7 @@
 """The three ways of giving each endpoint an address: namespaces, loopback and a host list."""
 
 import asyncio
+import ctypes
 import ipaddress
 import os
 import socket
@@ -181,14 +182,15 @@ def _read_device_counters() -> dict[str, tuple[int, int]]:
 
 def _enter_private_namespaces() -> None:
     """A user other than root also enters a user namespace, if the kernel permits that."""
+    # The harness supports Python 3.11, which lacks os.unshare.
+    clone_newns, clone_newuser, clone_newnet = 0x20000, 0x10000000, 0x40000000
     user_id, group_id = os.geteuid(), os.getegid()
-    try:
-        os.unshare(os.CLONE_NEWNS | os.CLONE_NEWNET | (os.CLONE_NEWUSER if user_id != 0 else 0))
-    except OSError as error:
+    flags = clone_newns | clone_newnet | (clone_newuser if user_id != 0 else 0)
+    if ctypes.CDLL(None, use_errno=True).unshare(flags) != 0:
         raise RunError(
-            f"cannot create network namespaces: {error.strerror}; run as root, "
+            f"cannot create network namespaces: {os.strerror(ctypes.get_errno())}; run as root, "
             "or pass --loopback --ignore-link-limits"
-        ) from error
+        )
     if user_id != 0:
         Path("/proc/self/setgroups").write_text("deny")
         Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")

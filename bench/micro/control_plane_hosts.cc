@@ -107,8 +107,9 @@ class BenchmarkHost {
   // Since the node's last start.
   [[nodiscard]] uint64_t CountReceivedBytes() const {
     uint64_t byte_count = 0;
-    for (const Address& address : options_.metadata)
+    for (const Address& address : options_.metadata) {
       byte_count += node_rpc_->GetProgress(address).received_bytes;
+    }
     return byte_count;
   }
 
@@ -148,8 +149,9 @@ class BenchmarkHost {
   Task<> Commit() {
     MetaClient client(runtime_, *node_rpc_, {.metadata = options_.metadata});
     std::vector<std::string> writers;
-    for (size_t index = 0; index < options_.total_host_count; ++index)
+    for (size_t index = 0; index < options_.total_host_count; ++index) {
       writers.push_back(GetHostName(index));
+    }
     GetValueOrExit(co_await client.Commit(draft_.dataset, draft_.attempt, std::move(writers)));
   }
 
@@ -193,8 +195,9 @@ std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::s
 Task<> RunCommands(Runtime& runtime, const Options& options) {
   Clock& clock = runtime.clock();
   std::list<BenchmarkHost> hosts;
-  for (size_t index = 0; index < options.host_count; ++index)
+  for (size_t index = 0; index < options.host_count; ++index) {
     hosts.emplace_back(runtime, options, options.first_host + index);
+  }
   std::string command;
   int64_t start_ns = 0;
   while (co_await runtime.RunBlocking([&] { return !(std::cin >> command >> start_ns).fail(); })) {

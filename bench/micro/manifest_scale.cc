@@ -121,8 +121,9 @@ void ReadVersion(const std::string& dataset) {
   std::println("list {} keys: {:.2f} s", object_count,
                MeasureSeconds([&] { VerifyListing(version); }));
   std::println("10000 random reads: {:.2f} s", MeasureSeconds([&] {
-                 for (int count = 0; count < 10'000; ++count)
+                 for (int count = 0; count < 10'000; ++count) {
                    VerifyObject(version, random() % object_count);
+                 }
                }));
 }
 

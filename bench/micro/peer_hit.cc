@@ -32,8 +32,9 @@ void MeasureStreams(benchmark::State& state, const std::function<void(size_t)>& 
   for ([[maybe_unused]] auto iteration : state) {
     std::vector<std::jthread> threads;
     threads.reserve(state.range(0));
-    for (int64_t index = 0; index < state.range(0); ++index)
+    for (int64_t index = 0; index < state.range(0); ++index) {
       threads.emplace_back(read_stream, index);
+    }
   }
   const auto byte_count =
       state.iterations() * state.range(0) * int64_t{kReadsPerStream * kChunkSize};
@@ -59,8 +60,9 @@ void MeasureRawTcp(benchmark::State& state) {
       }
     });
     std::vector<std::byte> output(kChunkSize);
-    for (size_t count = 0; count < kReadsPerStream; ++count)
+    for (size_t count = 0; count < kReadsPerStream; ++count) {
       asio::read(receiver, asio::buffer(output));
+    }
   });
 }
 

@@ -28,8 +28,9 @@ inline Result<PeerConfigs> MakePeerConfigs(uint32_t thread_count, uint64_t memor
   PeerConfigs configs{config, config};
   if (!uses_tls) return configs;
   const char* directory = secure_getenv("TIDEPOOL_CREDENTIALS");
-  if (directory == nullptr)
+  if (directory == nullptr) {
     return MakeError(ErrorCode::kNotFound, "TIDEPOOL_CREDENTIALS is not set");
+  }
   const std::filesystem::path path = directory;
   configs.node.security = {path / "ca.crt", path / "node.crt", path / "node.key"};
   configs.reader.security = {path / "ca.crt", path / "admin.crt", path / "admin.key"};

@@ -39,8 +39,9 @@ void MeasureMovement(uint64_t seed, bool is_join) {
   while (indexes.size() < kChangedHostCount) indexes.insert(random() % kHostCount);
   std::vector<Member> changes;
   changes.reserve(indexes.size());
-  for (const size_t index : indexes)
+  for (const size_t index : indexes) {
     changes.push_back(is_join ? MakeHost((2 * index) + 1, random) : Member{hosts[index].name});
+  }
 
   MemberCache cache;
   const Placement before = ApplyChanges(cache, hosts);
@@ -53,8 +54,9 @@ void MeasureMovement(uint64_t seed, bool is_join) {
     const std::string& new_owner = after.FindOwner(key, NodeRole::kHost)->name;
     if (old_owner == new_owner) continue;
     ++moved_count;
-    if (after.FindMember(old_owner) != nullptr && before.FindMember(new_owner) != nullptr)
+    if (after.FindMember(old_owner) != nullptr && before.FindMember(new_owner) != nullptr) {
       ++avoidable_count;
+    }
   }
   std::println("seed {}, {} hosts {}: {:.3f}% of the chunks move, {} between unchanged hosts", seed,
                kChangedHostCount, is_join ? "join" : "are removed",

@@ -76,8 +76,10 @@ class BarrierServer {
   }
 
   void ReleaseIfComplete(Channel& channel) {
-    if (channel.arrivals.empty() || channel.arrivals.size() + channel.departed_count < host_count_)
+    if (channel.arrivals.empty() ||
+        channel.arrivals.size() + channel.departed_count < host_count_) {
       return;
+    }
     const int64_t maximum = std::ranges::max(std::views::values(channel.arrivals));
     for (const int descriptor : std::views::keys(channel.arrivals)) {
       connections_.at(descriptor).socket.SendInteger(maximum);

@@ -54,8 +54,9 @@ BlockingSocket BlockingSocket::Connect(const std::string& address) {
   const Endpoint endpoint = ParseEndpoint(address);
   while (true) {
     BlockingSocket connection(CreateSocket(endpoint));
-    if (connect(connection.GetDescriptor(), endpoint.data(), endpoint.size()) == 0)
+    if (connect(connection.GetDescriptor(), endpoint.data(), endpoint.size()) == 0) {
       return connection;
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
 }

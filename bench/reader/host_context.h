@@ -26,7 +26,7 @@ struct HostContext {
   // Pins the latest version of a dataset and records the latency.
   [[nodiscard]] std::unique_ptr<PinnedVersion> PinDataset(size_t dataset_index) const {
     const Dataset& dataset = job.datasets[dataset_index];
-    const Nanoseconds start_time = clock.GetTime();
+    const Duration start_time = clock.GetTime();
     auto version =
         RetryRefusals("pin " + dataset.name, [&] { return store.PinLatestVersion(dataset); });
     recorder.RecordDuration("pin_latency", clock.GetTime() - start_time);

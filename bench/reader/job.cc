@@ -72,13 +72,13 @@ void FollowDataset(const std::stop_token& stop_token, const HostContext& host, F
     host.issuer.ReadRanges(*version, ranges);
     label = version->GetLabel();
     host.recorder.RecordEvent("followed", {{"generation", label->generation},
-                                           {"time_s", ConvertToSeconds(host.clock.GetTime())}});
+                                           {"time_s", ToSeconds(host.clock.GetTime())}});
   };
   read_new_version();
   while (SleepUnlessStopped(stop_token, FromMilliseconds(spec.poll_ms))) read_new_version();
 }
 
-void RunMeasuredJob(const HostContext& host, Nanoseconds start_time) {
+void RunMeasuredJob(const HostContext& host, Duration start_time) {
   const JobSpec& job = host.job;
   std::jthread follower;
   if (job.follow) follower = std::jthread(FollowDataset, std::cref(host), *job.follow);
@@ -95,7 +95,7 @@ void RunMeasuredJob(const HostContext& host, Nanoseconds start_time) {
   steps.IssueFirstBatches();
   if (job.restore) RestoreSlice(host, *job.restore, seed);
   if (first_step >= job.step_count) {
-    host.recorder.RecordEvent("loaded", {{"time_s", ConvertToSeconds(host.clock.GetTime())}});
+    host.recorder.RecordEvent("loaded", {{"time_s", ToSeconds(host.clock.GetTime())}});
   }
   steps.RunSteps();
 
@@ -104,7 +104,7 @@ void RunMeasuredJob(const HostContext& host, Nanoseconds start_time) {
     follower.request_stop();
     follower.join();
   }
-  host.recorder.RecordEvent("finished", {{"time_s", ConvertToSeconds(host.clock.GetTime())}});
+  host.recorder.RecordEvent("finished", {{"time_s", ToSeconds(host.clock.GetTime())}});
 }
 
 }  // namespace
@@ -121,7 +121,7 @@ void RunJob(const JobSpec& job, uint64_t rank, Store& store) {
   if (!(std::cin >> origin_ns >> start_ns)) {
     throw std::runtime_error("standard input ended before the start time");
   }
-  const RunClock clock{Nanoseconds(origin_ns)};
+  const RunClock clock{Duration(origin_ns)};
   Recorder recorder(store);
   ReadIssuer issuer(store, buffers, recorder, clock);
   const HostContext host{.job = job,
@@ -132,7 +132,7 @@ void RunJob(const JobSpec& job, uint64_t rank, Store& store) {
                          .issuer = issuer,
                          .step_barrier = step_barrier,
                          .publish_barrier = publish_barrier};
-  clock.SleepUntil(Nanoseconds(start_ns));
+  clock.SleepUntil(Duration(start_ns));
 
   switch (job.kind) {
     case JobKind::kPublish:
@@ -142,7 +142,7 @@ void RunJob(const JobSpec& job, uint64_t rank, Store& store) {
       WarmDatasets(host);
       break;
     case JobKind::kMeasure:
-      RunMeasuredJob(host, Nanoseconds(start_ns));
+      RunMeasuredJob(host, Duration(start_ns));
       break;
   }
   step_barrier.WaitForAllHosts();

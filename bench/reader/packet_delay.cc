@@ -13,7 +13,7 @@
 
 namespace tidepool::bench {
 
-void RunPacketDelay(const std::string& device_name, Nanoseconds delay) {
+void RunPacketDelay(const std::string& device_name, Duration delay) {
   const FileDescriptor device(CheckSystemCall(open("/dev/net/tun", O_RDWR), "open /dev/net/tun"));
   // With the virtio header and offloads, large TCP segments pass without being split.
   ifreq request{};

@@ -58,17 +58,17 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
 
 void PublishCheckpoint(const HostContext& host, const PublishSpec& spec, uint64_t step) {
   const Dataset& dataset = host.job.datasets[spec.dataset_index];
-  const Nanoseconds start_time = host.clock.GetTime();
+  const Duration start_time = host.clock.GetTime();
   const uint64_t latest = host.rank == 0 ? host.GetLatestLabel(spec.dataset_index).generation : 0;
   const uint64_t generation = host.publish_barrier.ReduceMaximum(static_cast<int64_t>(latest)) + 1;
   PublishVersion(host, dataset,
                  {.generation = generation, .job_index = host.job.job_index, .step = step});
   if (host.rank != 0) return;
 
-  const Nanoseconds end_time = host.clock.GetTime();
+  const Duration end_time = host.clock.GetTime();
   host.recorder.RecordDuration("publish_latency", end_time - start_time);
   host.recorder.RecordEvent("published",
-                            {{"generation", generation}, {"time_s", ConvertToSeconds(end_time)}});
+                            {{"generation", generation}, {"time_s", ToSeconds(end_time)}});
   if (spec.retain_count > 0) {
     RetryRefusals("delete versions of " + dataset.name,
                   [&] { return host.store.DeleteOldVersions(dataset, spec.retain_count); });

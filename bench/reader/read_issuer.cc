@@ -59,7 +59,7 @@ ReadIssuer::ReadIssuer(const Store& store, ReadBufferPool& buffers, Recorder& re
   });
 }
 
-void ReadIssuer::StartRead(PinnedVersion& version, ObjectRange range, Nanoseconds scheduled_time,
+void ReadIssuer::StartRead(PinnedVersion& version, ObjectRange range, Duration scheduled_time,
                            ReadGroup& group) {
   unverified_reads_.WaitUntilAtMost(1 + (kMaxUnverifiedBytes / range.length));
   Read read{.dataset = version.GetDataset(),

@@ -47,7 +47,7 @@ class ReadIssuer {
 
   ReadIssuer(const Store& store, ReadBufferPool& buffers, Recorder& recorder, RunClock clock);
 
-  void StartRead(PinnedVersion& version, ObjectRange range, Nanoseconds scheduled_time,
+  void StartRead(PinnedVersion& version, ObjectRange range, Duration scheduled_time,
                  ReadGroup& group);
 
   // Reads `ranges` in order, with kBulkReadsInFlight at a time.

@@ -38,7 +38,7 @@ void Recorder::AddToCounter(const std::string& name, uint64_t amount) {
   counters_[name] += amount;
 }
 
-void Recorder::RecordDuration(const std::string& name, Nanoseconds duration) {
+void Recorder::RecordDuration(const std::string& name, Duration duration) {
   const int64_t microseconds = std::chrono::round<std::chrono::microseconds>(duration).count();
   const std::scoped_lock lock(mutex_);
   ++histograms_[name][RoundToThreeDigits(std::max<int64_t>(microseconds, 0))];

@@ -22,7 +22,7 @@ class Recorder {
 
   void AddToCounter(const std::string& name, uint64_t amount);
   // Adds `duration` to a histogram with three significant digits.
-  void RecordDuration(const std::string& name, Nanoseconds duration);
+  void RecordDuration(const std::string& name, Duration duration);
   void RecordEvent(const std::string& name, EventFields fields);
 
   // Runs `function`, and excludes its CPU time from that of the system under test.

@@ -25,8 +25,9 @@ template <typename Function>
 auto RetryRefusals(std::string_view operation, Function function) {
   while (true) {
     auto result = function();
-    if (result || !result.error().IsRetryable())
+    if (result || !result.error().IsRetryable()) {
       return GetValueOrThrow(operation, std::move(result));
+    }
     std::this_thread::sleep_for(kRefusalRetryDelay);
   }
 }

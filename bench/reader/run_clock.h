@@ -5,20 +5,16 @@
 #include <mutex>
 #include <thread>
 
+#include "base/time.h"
+
 namespace tidepool::bench {
 
-using Nanoseconds = std::chrono::nanoseconds;
-
-inline Nanoseconds FromMilliseconds(double milliseconds) {
-  return std::chrono::round<Nanoseconds>(std::chrono::duration<double, std::milli>(milliseconds));
-}
-
-inline double ConvertToSeconds(Nanoseconds time) {
-  return std::chrono::duration<double>(time).count();
+inline Duration FromMilliseconds(double milliseconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds));
 }
 
 // Returns false, possibly early, if a stop was requested.
-inline bool SleepUnlessStopped(const std::stop_token& stop_token, Nanoseconds duration) {
+inline bool SleepUnlessStopped(const std::stop_token& stop_token, Duration duration) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
@@ -29,10 +25,10 @@ inline bool SleepUnlessStopped(const std::stop_token& stop_token, Nanoseconds du
 class RunClock {
  public:
   // `origin` is a reading of this machine's CLOCK_MONOTONIC.
-  explicit RunClock(Nanoseconds origin) : origin_(origin) {}
+  explicit RunClock(Duration origin) : origin_(origin) {}
 
-  [[nodiscard]] Nanoseconds GetTime() const { return std::chrono::steady_clock::now() - origin_; }
-  void SleepUntil(Nanoseconds time) const { std::this_thread::sleep_until(origin_ + time); }
+  [[nodiscard]] Duration GetTime() const { return std::chrono::steady_clock::now() - origin_; }
+  void SleepUntil(Duration time) const { std::this_thread::sleep_until(origin_ + time); }
 
  private:
   std::chrono::steady_clock::time_point origin_;

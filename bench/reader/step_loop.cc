@@ -33,7 +33,7 @@ void StepLoop::RunSteps() {
   const sched_param parameters{.sched_priority = 1};
   sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
 
-  Nanoseconds start_time = host_.clock.GetTime();
+  Duration start_time = host_.clock.GetTime();
   for (uint64_t step = first_step_; step < host_.job.step_count; ++step) {
     start_time = RunStep(step, start_time);
   }
@@ -41,7 +41,7 @@ void StepLoop::RunSteps() {
   if (checkpoint_.joinable()) checkpoint_.join();
 }
 
-Nanoseconds StepLoop::RunStep(uint64_t step, Nanoseconds start_time) {
+Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
   if (host_.rank == 0) {
     host_.recorder.RecordEvent("step_started", {{"step", step}});
     host_.recorder.PrintMeasurements();  // Faults are triggered by this event.
@@ -50,31 +50,32 @@ Nanoseconds StepLoop::RunStep(uint64_t step, Nanoseconds start_time) {
 
   IssueAndAnnounceBatches(step, start_time);
   batches_.front().group.WaitUntilAtMost(0);
-  const Nanoseconds ready_time = host_.clock.GetTime();
+  const Duration ready_time = host_.clock.GetTime();
   batches_.pop_front();
   if (step == first_step_) {
-    host_.recorder.RecordEvent("loaded", {{"time_s", ConvertToSeconds(ready_time)}});
+    host_.recorder.RecordEvent("loaded", {{"time_s", ToSeconds(ready_time)}});
   }
 
-  const Nanoseconds release_time =
-      host_.job.has_barrier ? Nanoseconds(host_.step_barrier.ReduceMaximum(ready_time.count()))
-                            : ready_time;
+  const Duration release_time = host_.job.has_barrier
+                                    ? Duration(host_.step_barrier.ReduceMaximum(ready_time.count()))
+                                    : ready_time;
   host_.clock.SleepUntil(release_time + compute_time_);
   if (step != first_step_) host_.recorder.RecordDuration("host_stall", ready_time - start_time);
   host_.recorder.RecordEvent("step_ended", {{"step", step},
-                                            {"start_s", ConvertToSeconds(start_time)},
-                                            {"ready_s", ConvertToSeconds(ready_time)},
-                                            {"release_s", ConvertToSeconds(release_time)},
-                                            {"end_s", ConvertToSeconds(host_.clock.GetTime())}});
+                                            {"start_s", ToSeconds(start_time)},
+                                            {"ready_s", ToSeconds(ready_time)},
+                                            {"release_s", ToSeconds(release_time)},
+                                            {"end_s", ToSeconds(host_.clock.GetTime())}});
   return release_time + compute_time_;
 }
 
-void StepLoop::IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time) {
+void StepLoop::IssueAndAnnounceBatches(uint64_t step, Duration start_time) {
   const JobSpec& job = host_.job;
   const uint64_t batch_count =
       std::min(std::max(job.prefetch_steps, job.announce_steps) + 1, job.step_count - step);
-  while (batches_.size() < batch_count)
+  while (batches_.size() < batch_count) {
     batches_.emplace_back().reads = schedule_.GenerateNextStep();
+  }
 
   for (uint64_t distance = 0; distance < batch_count; ++distance) {
     Batch& batch = batches_[distance];
@@ -86,7 +87,7 @@ void StepLoop::IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time) {
   }
 }
 
-void StepLoop::IssueBatch(Batch& batch, Nanoseconds scheduled_time) {
+void StepLoop::IssueBatch(Batch& batch, Duration scheduled_time) {
   batch.is_issued = true;
   batch.group.AddRead();  // Keeps the batch incomplete until all of its reads have started.
   loader_.SubmitTask([this, &batch, scheduled_time] {
@@ -98,7 +99,7 @@ void StepLoop::IssueBatch(Batch& batch, Nanoseconds scheduled_time) {
   });
 }
 
-void StepLoop::AnnounceBatch(const Batch& batch, Nanoseconds delay) {
+void StepLoop::AnnounceBatch(const Batch& batch, Duration delay) {
   loader_.SubmitTask([this, reads = batch.reads, delay] {
     for (const ScheduledRead& read : reads) {
       versions_[read.stream_index]->AnnounceRead(read.range, delay);

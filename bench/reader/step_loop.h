@@ -35,15 +35,15 @@ class StepLoop {
   };
 
   // Returns the time at which the next step starts.
-  Nanoseconds RunStep(uint64_t step, Nanoseconds start_time);
-  void IssueAndAnnounceBatches(uint64_t step, Nanoseconds start_time);
-  void IssueBatch(Batch& batch, Nanoseconds scheduled_time);
-  void AnnounceBatch(const Batch& batch, Nanoseconds delay);
+  Duration RunStep(uint64_t step, Duration start_time);
+  void IssueAndAnnounceBatches(uint64_t step, Duration start_time);
+  void IssueBatch(Batch& batch, Duration scheduled_time);
+  void AnnounceBatch(const Batch& batch, Duration delay);
   void StartCheckpointIfDue(uint64_t step);
 
   const HostContext& host_;
   const uint64_t first_step_;
-  const Nanoseconds compute_time_;
+  const Duration compute_time_;
   ReadSchedule schedule_;
   std::vector<std::unique_ptr<PinnedVersion>> versions_;  // By stream.
   std::deque<Batch> batches_;                             // From the current step on.

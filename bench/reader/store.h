@@ -42,7 +42,7 @@ class PinnedVersion {
                          CompletionHandler on_complete) = 0;
 
   // Discloses a read that starts after `delay`. Systems without such an interface ignore it.
-  virtual void AnnounceRead(ObjectRange /*range*/, Nanoseconds /*delay*/) {}
+  virtual void AnnounceRead(ObjectRange /*range*/, Duration /*delay*/) {}
 
  private:
   const Dataset& dataset_;

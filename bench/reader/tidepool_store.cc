@@ -32,7 +32,7 @@ class TidepoolVersion final : public PinnedVersion {
         .Detach();
   }
 
-  void AnnounceRead(ObjectRange range, Nanoseconds delay) override {
+  void AnnounceRead(ObjectRange range, Duration delay) override {
     version_.Prefetch({{.key = FormatObjectKey(range.object_index),
                         .offset = range.offset,
                         .length = range.length,

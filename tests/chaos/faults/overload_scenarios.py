@@ -21,7 +21,7 @@ from tests.support.trees import KIB, MIB
 
 _SOURCE_BYTES_PER_S = MIB
 _DEMAND_BYTES_PER_S = 10 * _SOURCE_BYTES_PER_S
-_OBJECT_SIZE = 16 * MIB
+_OBJECT_SIZE = 4 * MIB
 # Half of the source's file system. In an overload of more than 200 s, readers repeat ranges.
 _MAX_DATASET_SIZE = 2048 * MIB
 _SAMPLE_INTERVAL_S = 0.2
