@@ -35,14 +35,17 @@ Registry& GetRegistry() {
 
 }  // namespace
 
-CloseOnFork::CloseOnFork(int descriptor) : descriptor_(descriptor) {
+void CloseOnForkDeleter::operator()(int descriptor) const noexcept {
   const std::scoped_lock lock(GetRegistry().mutex);
-  GetRegistry().descriptors.insert(descriptor_);
+  GetRegistry().descriptors.erase(descriptor);
+  close(descriptor);
 }
 
-CloseOnFork::~CloseOnFork() {
+CloseOnForkDescriptor OpenCloseOnFork(const std::function<int()>& open_descriptor) {
   const std::scoped_lock lock(GetRegistry().mutex);
-  GetRegistry().descriptors.erase(descriptor_);
+  const int descriptor = open_descriptor();
+  if (descriptor >= 0) GetRegistry().descriptors.insert(descriptor);
+  return CloseOnForkDescriptor(descriptor);
 }
 
 }  // namespace tidepool

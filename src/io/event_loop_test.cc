@@ -1,5 +1,6 @@
 #include "io/event_loop.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -9,9 +10,11 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <latch>
 #include <ranges>
 #include <thread>
 
+#include "io/close_on_fork.h"
 #include "io/record_buffer_pool.h"
 #include "io/serve.h"
 
@@ -216,6 +219,29 @@ TEST_F(EventLoopTest, ForkedChildDoesNotKeepConnectionsOpen) {
   EXPECT_TRUE(loop_->Run(WaitUntil(loop_->clock(), loop_->clock().Now() + 30s, client_closed_)));
   kill(child, SIGKILL);
   waitpid(child, nullptr, 0);
+}
+
+TEST(CloseOnForkTest, ChildInheritsNoDescriptorThatAnotherThreadIsOpening) {
+  int raw_descriptor = -1;
+  CloseOnForkDescriptor descriptor;
+  std::latch created(1);
+  std::latch forked(1);
+  const std::jthread opener([&] {
+    descriptor = OpenCloseOnFork([&] {
+      raw_descriptor = memfd_create("test", MFD_CLOEXEC);
+      created.count_down();
+      std::this_thread::sleep_for(10ms);  // Lets an unsynchronized fork() go first.
+      return raw_descriptor;
+    });
+    forked.wait();
+  });
+  created.wait();
+  const pid_t child = fork();
+  if (child == 0) _exit(fcntl(raw_descriptor, F_GETFD) < 0 ? 0 : 1);
+  forked.count_down();
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(EventLoopTest, DiskReportsTypedErrors) {

@@ -29,7 +29,7 @@ std::span<iovec> SkipBytes(std::span<iovec> vectors, size_t byte_count) {
 
 }  // namespace
 
-Socket::Socket(Reactor& reactor, FileDescriptor descriptor, Address address)
+Socket::Socket(Reactor& reactor, CloseOnForkDescriptor descriptor, Address address)
     : reactor_(reactor), descriptor_(std::move(descriptor)), address_(std::move(address)) {}
 
 Waiter Socket::WaitReadable() {

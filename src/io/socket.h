@@ -8,7 +8,6 @@
 #include "base/result.h"
 #include "io/address.h"
 #include "io/close_on_fork.h"
-#include "io/file_descriptor.h"
 #include "io/reactor.h"
 
 namespace tidepool {
@@ -19,7 +18,7 @@ namespace tidepool {
 class Socket {
  public:
   // `address` names the socket in error messages.
-  Socket(Reactor& reactor, FileDescriptor descriptor, Address address);
+  Socket(Reactor& reactor, CloseOnForkDescriptor descriptor, Address address);
 
   // Both must directly follow an operation that failed with EAGAIN or EINPROGRESS.
   [[nodiscard]] Waiter WaitReadable();
@@ -36,8 +35,7 @@ class Socket {
 
  private:
   Reactor& reactor_;
-  FileDescriptor descriptor_;
-  CloseOnFork close_on_fork_{descriptor()};
+  CloseOnForkDescriptor descriptor_;
   Readiness readiness_{reactor_, descriptor()};
   // The bytes transferred since the last wait in each direction.
   size_t read_bytes_ = 0;

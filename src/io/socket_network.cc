@@ -61,9 +61,9 @@ void ConfigureTcp(int descriptor) {
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
 }
 
-FileDescriptor OpenSocket(const Endpoint& endpoint) {
+CloseOnForkDescriptor OpenSocket(const Endpoint& endpoint) {
   const int family = endpoint.protocol().family();
-  FileDescriptor descriptor(socket(family, SOCK_STREAM | kSocketFlags, 0));
+  auto descriptor = OpenCloseOnFork([&] { return socket(family, SOCK_STREAM | kSocketFlags, 0); });
   if (descriptor && family != AF_UNIX) ConfigureTcp(descriptor.get());
   return descriptor;
 }
@@ -127,7 +127,7 @@ class SocketListener final : public Listener {
     while (true) {
       TcpEndpoint peer;
       socklen_t size = peer.capacity();
-      FileDescriptor accepted(accept4(socket_->descriptor(), peer.data(), &size, kSocketFlags));
+      auto accepted = OpenCloseOnFork([&] { return accept4(socket_->descriptor(), peer.data(), &size, kSocketFlags); });
       if (accepted) {
         const bool is_unix = address().starts_with(kUnixAddressPrefix);
         co_return MakeSocketStream(
@@ -211,7 +211,7 @@ class SocketNetwork final : public Network {
   }
 
   Task<Result<SocketPtr>> ConnectEndpoint(Endpoint endpoint, const Address& address) {
-    FileDescriptor descriptor = OpenSocket(endpoint);
+    CloseOnForkDescriptor descriptor = OpenSocket(endpoint);
     if (!descriptor) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot open a socket to {}: {}", address,
                           std::generic_category().message(errno));
@@ -242,7 +242,7 @@ class SocketNetwork final : public Network {
         StartConnect(OpenSocket(endpoint).get(), endpoint) == ECONNREFUSED) {
       unlink(path.c_str());
     }
-    FileDescriptor descriptor = OpenSocket(endpoint);
+    CloseOnForkDescriptor descriptor = OpenSocket(endpoint);
     if (!descriptor || bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0 ||
         chmod(path.c_str(), options.socket_mode) != 0) {
       return MakeSystemError(errno, "bind");
@@ -261,7 +261,7 @@ class SocketNetwork final : public Network {
                        "an address other than loopback needs [security] credentials from "
                        "`tidepool init`, or --insecure");
     }
-    FileDescriptor descriptor = OpenSocket(endpoint);
+    CloseOnForkDescriptor descriptor = OpenSocket(endpoint);
     if (!descriptor) return MakeSystemError(errno, "socket");
     const int enabled = 1;
     setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
