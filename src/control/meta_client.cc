@@ -1,6 +1,7 @@
 #include "control/meta_client.h"
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 #include <ranges>
 #include <utility>
 
@@ -147,13 +148,11 @@ Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, 
 }
 
 Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
-  const auto open_id = std::make_shared<uint64_t>(runtime_.random()());
-  request.holders.front().open_id = *open_id;
-  TrackOpen(open_id);
+  const uint64_t open_id = runtime_.random()();
+  request.holders.front().open_id = open_id;
+  boost::scope::scope_exit abandon_open([&] { AbandonOpen(open_id); });
   Result<wire::LocalOpenReplyT> reply = co_await node_->Call(kOpenLocally, request);
-  if (IsFinal(reply)) {
-    std::erase_if(unanswered_opens_, [&](const auto& entry) { return entry.first == *open_id; });
-  }
+  if (!reply && IsFinal(reply)) abandon_open.set_active(false);
   if (!reply) co_return std::unexpected(reply.error());
   const auto version = Deserialize<wire::VersionT>(AsBytes(reply->version));
   if (!version) co_return std::unexpected(version.error());
@@ -161,7 +160,8 @@ Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
   if (reply->member_list_number > members_->list()->number) {
     std::ignore = co_await RefreshMembers(*node_);
   }
-  node_open_ids_[reply->pin] = *open_id;
+  abandon_open.set_active(false);
+  node_open_ids_[reply->pin] = open_id;
   ReadPlan plan = MakePlan(*version, std::move(reply->pin), members_->list());
   plan.node_name = std::move(reply->node_name);
   co_return plan;
@@ -177,21 +177,18 @@ Task<Result<ReadPlan>> MetaClient::OpenDirectly(const wire::PinGroupT& request) 
   co_return MakePlan(opened->version, std::move(opened->pin), members_->list());
 }
 
-void MetaClient::TrackOpen(const std::shared_ptr<uint64_t>& open_id) {
-  if (unanswered_opens_.size() == kMaxAbandonedOpenCount) unanswered_opens_.pop_front();
-  unanswered_opens_.emplace_back(*open_id, open_id);
+void MetaClient::AbandonOpen(uint64_t open_id) {
+  if (abandoned_open_ids_.size() == kMaxAbandonedOpenCount) abandoned_open_ids_.pop_front();
+  abandoned_open_ids_.push_back(open_id);
   if (abandon_reporter_.empty()) abandon_reporter_.Spawn(ReportAbandonedOpens());
 }
 
+// It repeats after an acknowledgement too, since the node may restart before it releases a pin.
 Task<> MetaClient::ReportAbandonedOpens() {
-  while (!unanswered_opens_.empty()) {
+  while (true) {
     co_await runtime_.clock().Sleep(kAbandonReportInterval);
-    wire::AbandonRequestT request;
-    for (const auto& [id, open] : unanswered_opens_) {
-      if (open.expired()) request.open_ids.push_back(id);
-    }
-    // Repeated after an acknowledgement too, since the node may restart before it releases a pin.
-    if (!request.open_ids.empty()) std::ignore = co_await node_->Call(kAbandonOpens, request);
+    const wire::AbandonRequestT request{.open_ids = {std::from_range, abandoned_open_ids_}};
+    std::ignore = co_await node_->Call(kAbandonOpens, request);
   }
 }
 
@@ -210,7 +207,7 @@ Task<Status> MetaClient::Close(std::string dataset, std::string pin) {
                              node_->Call(kReleaseProcessPins, {.dataset = dataset, .pins = {pin}}));
     if (IsFinal(reply)) co_return DiscardValue(reply);
     // The node still lists the pin, and would register it again after a recovery.
-    if (open) TrackOpen(std::make_shared<uint64_t>(open.mapped()));
+    if (open) AbandonOpen(open.mapped());
   }
   co_return co_await direct_pins_->Release(std::move(dataset), std::move(pin));
 }

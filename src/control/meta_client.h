@@ -111,9 +111,8 @@ class MetaClient {
   Task<Result<ReadPlan>> OpenExisting(const wire::PinGroupT& request, bool& use_node);
   Task<Result<wire::PinT>> FindOrCreatePin(wire::NamedPinRequestT request, bool& use_node);
   Task<Result<ReadPlan>> OpenThroughNode(wire::PinGroupT request);
-  // Tells the node about the opens that may have left a pin there without returning it.
-  // Once the caller drops `open_id`, the node is told to release that open's pin.
-  void TrackOpen(const std::shared_ptr<uint64_t>& open_id);
+  // Has the node release the pin of `open_id`, which no caller holds, whenever it exists.
+  void AbandonOpen(uint64_t open_id);
   Task<> ReportAbandonedOpens();
   Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
   Task<Status> RefreshMembers(MetaChannel& channel);
@@ -125,8 +124,7 @@ class MetaClient {
   std::unique_ptr<MetaChannel> node_;
   std::unique_ptr<MemberCache> members_;
   std::unique_ptr<PinSession> direct_pins_;
-  // Ids of opens through the node. One expires if its open ends without a final reply.
-  std::deque<std::pair<uint64_t, std::weak_ptr<void>>> unanswered_opens_;
+  std::deque<uint64_t> abandoned_open_ids_;
   std::map<std::string, uint64_t> node_open_ids_;  // Of the pins that the node holds.
   TaskGroup abandon_reporter_;
   TaskGroup tasks_;

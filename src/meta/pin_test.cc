@@ -138,6 +138,17 @@ TEST_F(PinTest, RequestAbandonedAtAPausedNodeNeverCreatesTheNamedPinAgain) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(PinTest, FirstOpenThatIsCancelledAtAnyTimeLeavesNoPin) {
+  etcd.max_delay = 0s;
+  for (Duration timeout = 1us;; timeout += 5us) {
+    // The first open of a client also copies the member list, after it has received its pin.
+    if (Run(WithTimeout(simulator.clock(), timeout, AddReader(host, 100).Open({kDataset})))) break;
+    simulator.RunFor(10ms);
+  }
+  simulator.RunFor(5s);
+  EXPECT_THAT(ListPins(), SizeIs(1));
+}
+
 TEST_F(PinTest, OpenFailsOverFromEitherPausedMetadataNode) {
   for (MetaNode& node : metas) {
     node.process.SetPaused(true);
