@@ -23,8 +23,8 @@ class PinSession;
 
 struct MetaClientOptions {
   std::vector<Address> metadata;
-  // The socket of the host's node, or empty. Opens and releases go through the node while it
-  // answers, and to the metadata service otherwise.
+  // The socket of the host's node, or empty. Opens, releases and member lists go through the
+  // node while it answers, and to the metadata service otherwise.
   Address node;
   // Label and holder of this client's process pins.
   std::string host = "unknown";

@@ -44,6 +44,14 @@ TEST_F(MembershipTest, AbsentHostKeepsItsPositionUntilTheMemberTimeout) {
   EXPECT_THAT(DescribeMembers(), ElementsAre("a", "b"));
 }
 
+TEST_F(MembershipTest, ClientGetsTheListFromItsNodeWhileThatRuns) {
+  MetaClient& reader = AddReader(other, 100);
+  simulator.network().Block("b", "*");
+  EXPECT_EQ(Require(reader.GetMembers())->members.size(), 2);
+  observer.StopNode();
+  EXPECT_EQ(Require(AddReader(observer, 100).GetMembers())->members.size(), 2);
+}
+
 TEST_F(MembershipTest, LeavingHostBecomesUnavailableAtOnce) {
   Run(other.agent->Leave());
   simulator.RunFor(500ms);
