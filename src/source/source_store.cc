@@ -12,6 +12,7 @@ namespace tidepool {
 namespace {
 
 constexpr uint64_t kMaxGetSize = 64 * kMiB;
+constexpr int kMaxGetAttemptCount = 64;
 
 // A key in the backend that holds it.
 struct Target {
@@ -61,19 +62,13 @@ class RetryingSourceStore final : public SourceStore {
   }
 
   Task<Result<Buffer>> Get(std::string key) override {
-    const auto object = co_await Stat({.key = key});
-    if (!object) co_return std::unexpected(object.error());
-    if (object->size > kMaxGetSize) {
-      co_return MakeError(ErrorCode::kOutOfRange,
-                          "source object {:?} has {} bytes; the limit is {}", key, object->size,
-                          kMaxGetSize);
+    for (int attempt = 0; attempt < kMaxGetAttemptCount; ++attempt) {
+      Result<Buffer> content = co_await ReadCurrentVersion(key);
+      if (content || content.error().code != ErrorCode::kConflict) co_return content;
     }
-    Buffer content = Buffer::Allocate(object->size);
-    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
-                                             MakeBoundedPolicy());
-    // The object was replaced after the Stat.
-    if (!status && status.error().code == ErrorCode::kConflict) co_return co_await Get(key);
-    co_return status.transform([&] { return std::move(content); });
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the ETag of source object {:?} changed during each of {} reads", key,
+                        kMaxGetAttemptCount);
   }
 
   Task<Result<SourceObject>> Stat(BlobLocation blob) override {
@@ -141,6 +136,21 @@ class RetryingSourceStore final : public SourceStore {
           co_return (co_await attempt()).transform([&](T result) { value = std::move(result); });
         });
     co_return target.Annotate(status, verb).transform([&] { return std::move(value); });
+  }
+
+  // Fails with kConflict if the object is replaced meanwhile.
+  Task<Result<Buffer>> ReadCurrentVersion(const std::string& key) {
+    const auto object = co_await Stat({.key = key});
+    if (!object) co_return std::unexpected(object.error());
+    if (object->size > kMaxGetSize) {
+      co_return MakeError(ErrorCode::kOutOfRange,
+                          "source object {:?} has {} bytes; the limit is {}", key, object->size,
+                          kMaxGetSize);
+    }
+    Buffer content = Buffer::Allocate(object->size);
+    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
+                                             MakeBoundedPolicy());
+    co_return status.transform([&] { return std::move(content); });
   }
 
   // A retry requests only the bytes that are still missing.

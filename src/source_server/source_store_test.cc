@@ -59,6 +59,18 @@ TEST_P(SourceStoreTest, GetSucceedsWhileTheObjectIsReplaced) {
   while (!writer.empty()) ASSERT_TRUE(GetObject("a/b"));
 }
 
+TEST_F(SourceFixture, GetFailsIfTheStoreNeverMatchesItsOwnEtag) {
+  SimProcess& server = storage_.AddProcess();
+  const auto respond = [](HttpExchange& exchange) {
+    return exchange.Respond({.status = exchange.request().method == "HEAD" ? 200 : 412,
+                             .headers = {{"etag", "W/\"1\""}},
+                             .body = "x"});
+  };
+  tasks_.Spawn(ServeHttp(server.clock(), server.network().Listen("storage:80", {}).value(), respond));
+  store_ = OpenSourceStore(storage_.AddProcess(), {.endpoints = {"storage:80"}}).value();
+  EXPECT_EQ(GetOutcome(GetObject("a")), "unavailable");
+}
+
 TEST_P(SourceStoreTest, ExactlyOneConditionalPutSucceeds) {
   std::vector<Task<Status>> puts;
   for (int index = 0; index < 8; ++index) {
