@@ -19,7 +19,7 @@ struct PageWalk {
   std::vector<SourceObject> objects;
 
   Task<Status> OpenDirectory(const std::string& directory) {
-    if (listing.open_directories.contains(directory)) co_return {};
+    if (listing.cursor.open_directories.contains(directory)) co_return {};
     std::string path = root + "/" + directory;
     if (path.size() > 1) path.pop_back();
     auto entries = co_await disk.ListDirectory(std::move(path));
@@ -32,7 +32,7 @@ struct PageWalk {
       if (entry.info.type == FileType::kDirectory) entry.name += '/';
     }
     std::ranges::sort(*entries, {}, &DirectoryEntry::name);
-    listing.open_directories[directory] = std::move(*entries);
+    listing.cursor.open_directories[directory] = std::move(*entries);
     co_return {};
   }
 
@@ -50,7 +50,7 @@ struct PageWalk {
                           directory, kMaxDepth);
     }
     if (Status status = co_await OpenDirectory(directory); !status) co_return status;
-    const std::vector<DirectoryEntry>& entries = listing.open_directories[directory];
+    const std::vector<DirectoryEntry>& entries = listing.cursor.open_directories[directory];
     auto entry = std::ranges::partition_point(
         entries, [&](const DirectoryEntry& other) { return PrecedesPage(directory + other.name); });
     for (; entry != entries.end(); ++entry) {
@@ -63,7 +63,7 @@ struct PageWalk {
       }
       if (objects.size() >= listing.page_size) co_return {};
     }
-    listing.open_directories.erase(directory);
+    listing.cursor.open_directories.erase(directory);
     co_return {};
   }
 };

@@ -73,7 +73,7 @@ class S3Backend final : public SourceBackend {
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
     RecordActivity(transfer);
     transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
-    if (HasHeartbeats()) {
+    if (IsSourceServer()) {
       transfer.ReportSilence(TimePoint());  // Sending the request is no evidence that it arrives.
     } else {
       transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
@@ -119,12 +119,17 @@ class S3Backend final : public SourceBackend {
     HttpTarget target = GetObjectTarget("");
     target.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", listing.prefix}};
     if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
+    HttpHeaders headers;
+    if (IsSourceServer()) {
+      if (listing.cursor.id == 0) listing.cursor.id = runtime_.random()();
+      headers.Add(kListingHeader, std::to_string(listing.cursor.id));
+    }
     std::vector<SourceObject> objects;
     // A truncated S3 page may hold fewer keys than requested, or none.
     while (objects.size() < listing.page_size) {
       target.query["max-keys"] =
           std::to_string(std::min(listing.page_size - objects.size(), kMaxS3PageSize));
-      auto response = co_await Send({"GET", target});
+      auto response = co_await Send({"GET", target, headers});
       if (!response) co_return std::unexpected(response.error());
       auto page = (co_await response->ReadWholeBody()).and_then(ParseListResponse);
       if (!page) co_return std::unexpected(page.error());
@@ -153,11 +158,12 @@ class S3Backend final : public SourceBackend {
     return {.path = endpoint_.bucket_path + "/" + key};
   }
 
-  [[nodiscard]] bool HasHeartbeats() const { return !credentials_; }
+  // Only `tidepool source` sends heartbeats and understands source_protocol.h.
+  [[nodiscard]] bool IsSourceServer() const { return !credentials_; }
 
   void RecordActivity(RangeTransfer& transfer) {
     transfer.activity_time = runtime_.clock().Now();
-    transfer.ReportSilence(HasHeartbeats() ? transfer.activity_time
+    transfer.ReportSilence(IsSourceServer() ? transfer.activity_time
                                            : stall_policy_.GetStallTime(transfer.activity_time));
   }
 
@@ -234,7 +240,7 @@ class S3Backend final : public SourceBackend {
 
   // Returns the response only if its status is 2xx.
   Task<Result<HttpResponseStream>> Send(Operation operation) {
-    if (credentials_) return SendSigned(std::move(operation));
+    if (!IsSourceServer()) return SendSigned(std::move(operation));
     operation.headers.Add("prefer", "processing");
     AddUrgencyHeaders(operation.headers, operation.urgency, runtime_.clock().Now());
     return SendRequest({std::move(operation.method), FormatHttpTarget(operation.target),

@@ -87,13 +87,13 @@ class RetryingSourceStore final : public SourceStore {
         .prefix = route->key_prefix + listing.prefix,
         .start_after = listing.start_after.empty() ? "" : route->key_prefix + listing.start_after,
         .page_size = std::max<size_t>(listing.page_size, 1),
-        .open_directories = std::exchange(listing.open_directories, {})};
+        .cursor = std::exchange(listing.cursor, {})};
     auto objects = co_await ListEndpoints(*route, backend_listing);
     if (!objects) co_return objects;
     for (SourceObject& object : *objects) object.key.erase(0, route->key_prefix.size());
     if (!objects->empty()) listing.start_after = objects->back().key;
     listing.is_finished = objects->size() < backend_listing.page_size;
-    listing.open_directories = std::move(backend_listing.open_directories);
+    listing.cursor = std::move(backend_listing.cursor);
     co_return objects;
   }
 

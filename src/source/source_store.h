@@ -51,6 +51,13 @@ struct SourcePutOptions {
   Urgency urgency = {.priority = Priority::kPublish};
 };
 
+// What a backend keeps between the pages of a listing, so that it reads each directory only once.
+struct ListingCursor {
+  uint64_t id = 0;  // Random. It names the cursor that `tidepool source` keeps for the listing.
+  // The directories that contain the listing's position.
+  std::map<std::string, std::vector<DirectoryEntry>> open_directories;
+};
+
 // The position of a listing in byte order of keys, which SourceStore::List advances.
 struct SourceListing {
   std::string store;  // As in BlobLocation.
@@ -58,8 +65,7 @@ struct SourceListing {
   std::string start_after;
   size_t page_size = 1000;
   bool is_finished = false;
-  // The directories that contain `start_after`, kept so that each is read once per listing.
-  std::map<std::string, std::vector<DirectoryEntry>> open_directories;
+  ListingCursor cursor;
 };
 
 struct SourceStatistics {

@@ -191,10 +191,11 @@ Task<S3Status> SourceHandler::ListObjects(HttpExchange& exchange, const S3Reques
     co_return MakeS3Error(501, "NotImplemented", "listing with a delimiter is not supported");
   }
   const std::string bucket_prefix = request.bucket + "/";
+  const auto cursor_id = ParseDecimal(exchange.request().headers.Get(kListingHeader));
   // The extra key shows whether the page is truncated.
   SourceListing listing{.prefix = bucket_prefix + query->prefix,
                         .start_after = bucket_prefix + query->start_after,
-                        .page_size = query->max_keys + 1};
+                        .page_size = query->max_keys + 1, .cursor = cursors_.TakeCursor(cursor_id.value_or(0))};
   const auto objects = co_await store_.List(listing);
   if (!objects) co_return std::unexpected(objects.error());
   S3ListPage page;
@@ -203,6 +204,7 @@ Task<S3Status> SourceHandler::ListObjects(HttpExchange& exchange, const S3Reques
                             object.modification_time});
   }
   if (page.objects.size() > query->max_keys) {
+    cursors_.SaveCursor(std::move(listing.cursor));
     page.objects.pop_back();
     if (!page.objects.empty()) page.continuation = page.objects.back().key;
   }

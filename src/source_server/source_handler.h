@@ -5,6 +5,7 @@
 
 #include "s3/s3_server.h"
 #include "source/directory_store.h"
+#include "source_server/listing_cursors.h"
 #include "source_server/shared_limiter.h"
 #include "source_server/throttle.h"
 
@@ -38,6 +39,7 @@ class SourceHandler {
   SharedLimiter& limiter_;
   RateWaiter wait_for_rate_;
   DirectoryStore store_;
+  ListingCursors cursors_{runtime_.clock()};
 };
 
 }  // namespace tidepool

@@ -99,6 +99,15 @@ TEST_P(SourceStoreTest, ListsInByteOrderAtEveryPageSize) {
   EXPECT_EQ(ListKeys({.prefix = "missing/"}), Keys());
 }
 
+TEST_P(SourceStoreTest, EachListingReadsADirectoryOnce) {
+  for (int index = 100; index < 200; ++index) ASSERT_TRUE(PutObject(std::to_string(index), ""));
+  SourceListing listing{.page_size = 1};
+  ASSERT_TRUE(simulator_.Run(store_->List(listing)));
+  ASSERT_TRUE(PutObject("100-late", ""));
+  EXPECT_EQ(ListKeys({.start_after = listing.start_after}).front(), "100-late");
+  EXPECT_EQ(ListKeys(listing).front(), "101");
+}
+
 TEST_P(SourceStoreTest, DeleteIsIdempotent) {
   ASSERT_TRUE(PutObject("a/b", ""));
   EXPECT_EQ(GetObject("a/b"), "");
