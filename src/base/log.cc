@@ -6,17 +6,23 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cstdlib>
 #include <utility>
 
 namespace tidepool {
 namespace {
 
-std::atomic<spdlog::level::level_enum> default_level = spdlog::level::warn;
+// Indexed by LogLevel.
+constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                spdlog::level::err, spdlog::level::off};
 
-spdlog::level::level_enum GetLevel() {
+std::atomic<LogLevel> default_level = LogLevel::kWarning;
+
+LogLevel GetLevel() {
   static const char* const name = std::getenv("TIDEPOOL_LOG");
-  return name != nullptr ? spdlog::level::from_str(name) : default_level.load();
+  static const std::optional<LogLevel> kLevel = ParseLogLevel(name == nullptr ? "" : name);
+  return kLevel.value_or(default_level.load());
 }
 
 std::string QuoteValue(std::string_view value) {
@@ -27,7 +33,7 @@ std::string QuoteValue(std::string_view value) {
 }
 
 void WriteLog(spdlog::level::level_enum level, std::string_view message, LogFields fields) {
-  if (level < GetLevel()) return;
+  if (level < kLevels.at(std::to_underlying(GetLevel()))) return;
   // A logger per call shares no lock that fork() could leave held in a child, and no state that
   // exit() could destroy under a running thread. Each line is one atomic stdio write.
   spdlog::logger logger("tidepool", std::make_shared<spdlog::sinks::stderr_sink_st>());
@@ -39,9 +45,15 @@ void WriteLog(spdlog::level::level_enum level, std::string_view message, LogFiel
 }  // namespace
 
 void SetDefaultLogLevel(LogLevel level) {
-  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                                  spdlog::level::err, spdlog::level::off};
-  default_level = kLevels.at(std::to_underlying(level));
+  default_level = level;
+}
+
+std::optional<LogLevel> ParseLogLevel(std::string_view name) {
+  const std::string lowercase = boost::to_lower_copy(std::string(name));
+  const auto level = spdlog::level::from_str(lowercase);
+  // spdlog maps every unknown name to "off".
+  if (level == spdlog::level::off && lowercase != "off") return std::nullopt;
+  return static_cast<LogLevel>(std::ranges::lower_bound(kLevels, level) - kLevels.begin());
 }
 
 std::string FormatLogRecord(std::string_view message, LogFields fields) {

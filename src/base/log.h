@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <format>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -39,8 +40,11 @@ class LogField {
 
 using LogFields = std::initializer_list<LogField>;
 
-// Sets the level that applies when TIDEPOOL_LOG is unset.
+// Sets the level that applies unless TIDEPOOL_LOG names one.
 void SetDefaultLogLevel(LogLevel level);
+
+// Ignores letter case. Returns nullopt for an unknown `name`.
+std::optional<LogLevel> ParseLogLevel(std::string_view name);
 
 // Returns the part of a log line that follows the time and level.
 std::string FormatLogRecord(std::string_view message, LogFields fields);

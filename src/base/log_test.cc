@@ -10,5 +10,12 @@ TEST(LogTest, FieldValuesCannotForgeLinesOrFields) {
             R"(message="read failed" key="a\nlevel=\"error\"" offset=7)");
 }
 
+TEST(LogTest, UnknownLevelDoesNotDisableLogging) {
+  EXPECT_EQ(ParseLogLevel("INFO"), LogLevel::kInfo);
+  EXPECT_EQ(ParseLogLevel("off"), LogLevel::kOff);
+  EXPECT_EQ(ParseLogLevel("verbose"), std::nullopt);
+  EXPECT_EQ(ParseLogLevel(""), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tidepool
