@@ -19,6 +19,11 @@ std::unexpected<Error> MakeError(ErrorCode code, std::format_string<Args...> for
 // Returns `error` with its message prefixed by "CONTEXT: ".
 std::unexpected<Error> AddContext(const Error& error, std::string_view context);
 
+template <typename T>
+Status DiscardValue(const Result<T>& result) {
+  return result.transform([](const T&) {});
+}
+
 // Converts the errno value of a file operation. ENOENT and ENOTDIR map to kNotFound, EEXIST to
 // kAlreadyExists, EACCES and EPERM to kPermissionDenied, ENOSPC and EDQUOT to kStorageFull, and
 // all others to kIoError.

@@ -35,7 +35,6 @@ class Event {
     is_set_ = true;
     signal_.NotifyAll();
   }
-  void Reset() { is_set_ = false; }
   [[nodiscard]] bool is_set() const { return is_set_; }
   // Notified by each Set().
   Signal& signal() { return signal_; }

@@ -11,6 +11,7 @@
 
 #include "client/task_pool.h"
 #include "io/file_descriptor.h"
+#include "io/file_status.h"
 
 namespace tidepool {
 namespace {
@@ -26,10 +27,6 @@ struct InputFile {
   std::string path;
   FileInfo info;
 };
-
-WallTime ToWallTime(const timespec& time) {
-  return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-}
 
 // Fills `output` from `offset`, and then checks that the file has not changed since the scan.
 Status ReadUnchangedFile(const InputFile& file, uint64_t offset, MutableByteView output) {
@@ -48,10 +45,7 @@ Status ReadUnchangedFile(const InputFile& file, uint64_t offset, MutableByteView
   }
   struct stat status{};
   if (fstat(descriptor.get(), &status) != 0) return make_error();
-  if (!output.empty() || std::cmp_not_equal(status.st_size, file.info.size) ||
-      status.st_ino != file.info.inode ||
-      ToWallTime(status.st_mtim) != file.info.modification_time ||
-      ToWallTime(status.st_ctim) != file.info.change_time) {
+  if (!output.empty() || ConvertStat(status) != file.info) {
     return MakeError(ErrorCode::kConflict, "file {:?} changed while it was being published",
                      file.path);
   }

@@ -117,11 +117,6 @@ std::string SerializeToString(const Object& object) {
   return std::string(AsString(Serialize(object).span()));
 }
 
-template <typename T>
-Status DiscardValue(const Result<T>& result) {
-  return result.transform([](const T&) {});
-}
-
 struct ProcessPinName {
   std::string group_id;
   uint32_t index = 0;

@@ -2,19 +2,15 @@
 
 #include <algorithm>
 #include <charconv>
+#include <locale>
 
 #include "base/result.h"
 
 namespace tidepool {
 namespace {
 
-bool IsAlphanumeric(char character) {
-  return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
-         (character >= 'A' && character <= 'Z');
-}
-
 bool IsNameCharacter(char character) {
-  return IsAlphanumeric(character) || std::string_view("._-").contains(character);
+  return std::isalnum(character, std::locale::classic()) || std::string_view("._-").contains(character);
 }
 
 }  // namespace
@@ -56,7 +52,7 @@ std::string FormatDatasetPath(const DatasetPath& path) {
 }
 
 Status ValidateDatasetName(std::string_view name) {
-  if (name.empty() || name.size() > kMaxNameLength || !IsAlphanumeric(name.front()) ||
+  if (name.empty() || name.size() > kMaxNameLength || !std::isalnum(name.front(), std::locale::classic()) ||
       !std::ranges::all_of(name, IsNameCharacter)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "invalid dataset name {:?}: expected 1 to {} letters, digits, '.', '_' or "

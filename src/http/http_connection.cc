@@ -59,7 +59,7 @@ Task<Status> HttpConnection::DiscardInput() {
   const Buffer scratch = Buffer::Allocate(16 * kReceiveSize);
   Result<size_t> count = 1;
   while (count && *count > 0) count = co_await stream_.ReadSome(scratch.span());
-  co_return count.transform([](size_t) {});
+  co_return DiscardValue(count);
 }
 
 Task<Status> HttpConnection::Write(std::vector<ByteView> parts) {
@@ -137,7 +137,7 @@ Task<Status> HttpConnection::ParseInPlace(MutableByteView& body, uint64_t max_si
   const auto count = co_await Receive(body.first(std::min(body.size(), max_size)));
   if (!count) co_return std::unexpected(count.error());
   if (*count == 0) co_return parser_->ParseEndOfStream();
-  co_return parser_->Parse(body.first(*count), body).transform([](size_t) {});
+  co_return DiscardValue(parser_->Parse(body.first(*count), body));
 }
 
 Task<Result<size_t>> HttpConnection::Receive(MutableByteView destination) {

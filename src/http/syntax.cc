@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <locale>
 #include <format>
 #include <ranges>
 #include <sstream>
@@ -17,15 +18,10 @@ std::optional<uint64_t> ParseUnsigned(std::string_view text, int base) {
   return value;
 }
 
-bool IsAlphanumeric(char character) {
-  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
-         (character >= '0' && character <= '9');
-}
-
 std::string EncodePercent(std::string_view text, std::string_view literal_punctuation) {
   std::string encoded;
   for (const char character : text) {
-    if (IsAlphanumeric(character) || literal_punctuation.contains(character)) {
+    if (std::isalnum(character, std::locale::classic()) || literal_punctuation.contains(character)) {
       encoded += character;
     } else {
       encoded += std::format("%{:02X}", static_cast<unsigned char>(character));

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "io/file_descriptor.h"
+#include "io/file_status.h"
 
 namespace tidepool {
 namespace {
@@ -24,21 +25,6 @@ Status CheckSystemCall(int result, std::string_view operation, const std::string
   if (result >= 0) return {};
   const int error_number = errno;
   return MakeSystemError(error_number, std::format("cannot {} '{}'", operation, path));
-}
-
-WallTime ConvertTime(const timespec& time) {
-  return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
-
-FileInfo ConvertStat(const struct stat& status) {
-  FileType type = FileType::kOther;
-  if (S_ISREG(status.st_mode)) type = FileType::kRegular;
-  if (S_ISDIR(status.st_mode)) type = FileType::kDirectory;
-  return {.type = type,
-          .size = static_cast<uint64_t>(status.st_size),
-          .inode = status.st_ino,
-          .modification_time = ConvertTime(status.st_mtim),
-          .change_time = ConvertTime(status.st_ctim)};
 }
 
 Result<FileInfo> StatPath(const std::string& path) {

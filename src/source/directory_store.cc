@@ -170,7 +170,7 @@ Task<Status> DirectoryStore::Put(std::string key, std::vector<Buffer> parts,
   for (Buffer& part : parts) {
     if (Status status = co_await upload.Append(std::move(part)); !status) co_return status;
   }
-  co_return (co_await upload.Commit(key, options.if_absent)).transform([](const auto&) {});
+  co_return DiscardValue(co_await upload.Commit(key, options.if_absent));
 }
 
 Task<Result<SourceObject>> DirectoryStore::Stat(std::string key) {

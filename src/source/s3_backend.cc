@@ -55,7 +55,7 @@ struct RangeTransfer {
 Task<Status> DiscardResponse(Task<Result<HttpResponseStream>> request) {
   auto response = co_await request;
   if (!response) co_return std::unexpected(response.error());
-  co_return (co_await response->ReadWholeBody()).transform([](const auto&) {});
+  co_return DiscardValue(co_await response->ReadWholeBody());
 }
 
 class S3Backend final : public SourceBackend {

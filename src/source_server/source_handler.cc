@@ -175,7 +175,7 @@ Task<Result<uint64_t>> SourceHandler::ReceiveBody(HttpExchange& exchange, uint64
       co_await WaitForBytes(RateKind::kWrite, urgency, std::min(kGrantSize, size - offset));
     }
     const Buffer part = Buffer::Allocate(std::min(kTransferBufferSize, size - offset));
-    Status status = (co_await exchange.ReadBody(part.span())).transform([](size_t) {});
+    Status status = DiscardValue(co_await exchange.ReadBody(part.span()));
     if (status) status = co_await upload.Append(part);
     if (!status) co_return std::unexpected(status.error());
     checksum = ComputeChecksum(part.span(), checksum);
