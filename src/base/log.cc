@@ -44,9 +44,7 @@ void WriteLog(spdlog::level::level_enum level, std::string_view message, LogFiel
 
 }  // namespace
 
-void SetDefaultLogLevel(LogLevel level) {
-  default_level = level;
-}
+void SetDefaultLogLevel(LogLevel level) { default_level = level; }
 
 std::optional<LogLevel> ParseLogLevel(std::string_view name) {
   const std::string lowercase = boost::to_lower_copy(std::string(name));

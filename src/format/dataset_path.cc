@@ -10,7 +10,8 @@ namespace tidepool {
 namespace {
 
 bool IsNameCharacter(char character) {
-  return std::isalnum(character, std::locale::classic()) || std::string_view("._-").contains(character);
+  return std::isalnum(character, std::locale::classic()) ||
+         std::string_view("._-").contains(character);
 }
 
 }  // namespace
@@ -52,7 +53,8 @@ std::string FormatDatasetPath(const DatasetPath& path) {
 }
 
 Status ValidateDatasetName(std::string_view name) {
-  if (name.empty() || name.size() > kMaxNameLength || !std::isalnum(name.front(), std::locale::classic()) ||
+  if (name.empty() || name.size() > kMaxNameLength ||
+      !std::isalnum(name.front(), std::locale::classic()) ||
       !std::ranges::all_of(name, IsNameCharacter)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "invalid dataset name {:?}: expected 1 to {} letters, digits, '.', '_' or "

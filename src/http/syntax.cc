@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <charconv>
-#include <locale>
 #include <format>
+#include <locale>
 #include <ranges>
 #include <sstream>
 #include <utility>
@@ -21,7 +21,8 @@ std::optional<uint64_t> ParseUnsigned(std::string_view text, int base) {
 std::string EncodePercent(std::string_view text, std::string_view literal_punctuation) {
   std::string encoded;
   for (const char character : text) {
-    if (std::isalnum(character, std::locale::classic()) || literal_punctuation.contains(character)) {
+    if (std::isalnum(character, std::locale::classic()) ||
+        literal_punctuation.contains(character)) {
       encoded += character;
     } else {
       encoded += std::format("%{:02X}", static_cast<unsigned char>(character));

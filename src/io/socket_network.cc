@@ -127,7 +127,8 @@ class SocketListener final : public Listener {
     while (true) {
       TcpEndpoint peer;
       socklen_t size = peer.capacity();
-      auto accepted = OpenCloseOnFork([&] { return accept4(socket_->descriptor(), peer.data(), &size, kSocketFlags); });
+      auto accepted = OpenCloseOnFork(
+          [&] { return accept4(socket_->descriptor(), peer.data(), &size, kSocketFlags); });
       if (accepted) {
         const bool is_unix = address().starts_with(kUnixAddressPrefix);
         co_return MakeSocketStream(

@@ -164,7 +164,7 @@ class S3Backend final : public SourceBackend {
   void RecordActivity(RangeTransfer& transfer) {
     transfer.activity_time = runtime_.clock().Now();
     transfer.ReportSilence(IsSourceServer() ? transfer.activity_time
-                                           : stall_policy_.GetStallTime(transfer.activity_time));
+                                            : stall_policy_.GetStallTime(transfer.activity_time));
   }
 
   // Requests the missing bytes on a new connection if `transfer` stalls while the store responds

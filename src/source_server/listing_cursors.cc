@@ -12,7 +12,8 @@ constexpr Duration kCursorLifetime = 1min;
 }  // namespace
 
 ListingCursor ListingCursors::TakeCursor(uint64_t id) {
-  const auto entry = std::ranges::find(entries_, id, [](const Entry& saved) { return saved.cursor.id; });
+  const auto entry =
+      std::ranges::find(entries_, id, [](const Entry& saved) { return saved.cursor.id; });
   if (entry == entries_.end()) return {.id = id};
   ListingCursor cursor = std::move(entry->cursor);
   entries_.erase(entry);

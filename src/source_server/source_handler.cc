@@ -195,7 +195,8 @@ Task<S3Status> SourceHandler::ListObjects(HttpExchange& exchange, const S3Reques
   // The extra key shows whether the page is truncated.
   SourceListing listing{.prefix = bucket_prefix + query->prefix,
                         .start_after = bucket_prefix + query->start_after,
-                        .page_size = query->max_keys + 1, .cursor = cursors_.TakeCursor(cursor_id.value_or(0))};
+                        .page_size = query->max_keys + 1,
+                        .cursor = cursors_.TakeCursor(cursor_id.value_or(0))};
   const auto objects = co_await store_.List(listing);
   if (!objects) co_return std::unexpected(objects.error());
   S3ListPage page;

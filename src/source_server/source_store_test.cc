@@ -66,7 +66,8 @@ TEST_F(SourceFixture, GetFailsIfTheStoreNeverMatchesItsOwnEtag) {
                              .headers = {{"etag", "W/\"1\""}},
                              .body = "x"});
   };
-  tasks_.Spawn(ServeHttp(server.clock(), server.network().Listen("storage:80", {}).value(), respond));
+  tasks_.Spawn(
+      ServeHttp(server.clock(), server.network().Listen("storage:80", {}).value(), respond));
   store_ = OpenSourceStore(storage_.AddProcess(), {.endpoints = {"storage:80"}}).value();
   EXPECT_EQ(GetOutcome(GetObject("a")), "unavailable");
 }
