@@ -220,9 +220,11 @@ Task<Status> MetaClient::RefreshMembers(MetaChannel& channel) {
 }
 
 Task<Result<MemberListPtr>> MetaClient::GetMembers() {
-  // The node's list is empty until it has joined.
-  if (node_ && co_await RefreshMembers(*node_) && !members_->list()->members.empty())
-    co_return members_->list();
+  if (node_) {
+    const Status status = co_await RefreshMembers(*node_);
+    // The node's list is empty until it has joined.
+    if (status && !members_->list()->members.empty()) co_return members_->list();
+  }
   co_return (co_await RefreshMembers(*service_)).transform([this] { return members_->list(); });
 }
 

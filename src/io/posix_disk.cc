@@ -160,8 +160,9 @@ class PosixFile final : public File {
       : runtime_(runtime), uring_(uring), file_(std::make_shared<OpenFile>(std::move(file))) {}
 
   Task<Result<size_t>> ReadAt(uint64_t offset, Buffer buffer) override {
-    if (file_->is_direct && co_await uring_.TryRead({file_, &file_->descriptor}, offset, buffer)) {
-      co_return buffer.size();
+    if (file_->is_direct) {
+      if (co_await uring_.TryRead({file_, &file_->descriptor}, offset, buffer))
+        co_return buffer.size();
     }
     if (file_->TryReadCached(offset, buffer.span())) co_return buffer.size();
     auto read = [file = file_, offset, buffer] { return file->Read(offset, buffer.span()); };

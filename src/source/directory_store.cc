@@ -195,8 +195,9 @@ Task<Status> DirectoryStore::Delete(std::string key) {
   if (!removed && !HasErrorCode(removed, ErrorCode::kNotFound)) co_return removed;
   const Status synced = co_await SyncAncestors(key);
   for (const std::string& directory : GetAncestors(key)) {
+    if (!removed || directory == root_) break;
     // Prunes empty directories. The trailing slash keeps the call from removing a file.
-    if (!removed || directory == root_ || !co_await runtime_.disk().Remove(directory + "/")) break;
+    if (!co_await runtime_.disk().Remove(directory + "/")) break;
   }
   co_return synced;
 }
