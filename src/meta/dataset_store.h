@@ -67,6 +67,8 @@ class DatasetStore {
 
   Task<Result<DatasetStatePtr>> ReadState(std::string dataset);
   Task<Result<std::vector<DatasetStatePtr>>> ReadAllStates();
+  // Returns the last state that was read or written, which may be outdated.
+  [[nodiscard]] DatasetStatePtr GetCachedState(const std::string& dataset) const;
 
  private:
   struct Request {
@@ -98,7 +100,6 @@ class DatasetStore {
   // Returns the state at `revision`, which was read in `generation`, or a later one.
   Task<Result<DatasetStatePtr>> RefreshState(const std::string& dataset, Revision revision,
                                              Generation generation);
-  [[nodiscard]] DatasetStatePtr GetCachedState(const std::string& dataset) const;
   void CacheState(DatasetStatePtr state);
 
   Clock& clock_;

@@ -96,11 +96,6 @@ Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::P
   return plan;
 }
 
-bool IsBeingCreated(const DatasetState& state, const std::string& pin_name) {
-  const NamedPinRecord* pin = pin_name.empty() ? nullptr : state.FindNamedPin(pin_name);
-  return pin != nullptr && pin->state == NamedPinState::kCreating;
-}
-
 Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
                      const std::set<uint32_t>& indexes, const PeerIdentity& peer) {
   if (transaction.GetValue(key).empty()) return {};
@@ -139,28 +134,36 @@ Task<Status> ProcessPinService::AdmitGroup(wire::PinGroupT& group, const PeerIde
   co_return co_await hosts_.RecordHost(GetReportingHost(group));
 }
 
+Task<Status> ProcessPinService::WaitForNamedPin(const std::string& dataset,
+                                                const std::string& name) {
+  const DatasetStatePtr cached = context_.datasets.GetCachedState(dataset);
+  const NamedPinRecord* pin = cached->FindNamedPin(name);
+  if (pin != nullptr && pin->state != NamedPinState::kCreating) co_return {};
+  const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
+  if (!state) co_return std::unexpected(state.error());
+  pin = (*state)->FindNamedPin(name);
+  if (pin == nullptr) co_return MakeMissingPinError(dataset, name);
+  if (pin->state != NamedPinState::kCreating) co_return {};
+  // Otherwise every rank that arrives during the creation would request it too.
+  co_return co_await context_.records.RollForward(dataset);
+}
+
 Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT group,
                                                             const PeerIdentity& peer) {
-  if (const Status admitted = co_await AdmitGroup(group, peer); !admitted)
-    co_return std::unexpected(admitted.error());
+  Status status = co_await AdmitGroup(group, peer);
+  if (status && !group.named_pin.empty())
+    status = co_await WaitForNamedPin(group.dataset, group.named_pin);
+  if (!status) co_return std::unexpected(status.error());
 
   std::vector<std::string> keys = {GetPinGroupKey(group.dataset, group.id)};
   if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
     keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
   }
-  bool awaits_named_pin = false;
-  const auto create_pins = [&](DatasetTransaction& transaction) {
-    awaits_named_pin = IsBeingCreated(transaction.state(), group.named_pin);
-    return CreatePins(transaction, group);
-  };
-  const auto submit = [&] {
-    return keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
-                            : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
-  };
-  Result<wire::VersionT> plan = co_await submit();
-  // Otherwise every rank that arrives during the creation would request it too.
-  if (!plan && awaits_named_pin && co_await context_.records.RollForward(group.dataset))
-    plan = co_await submit();
+  const auto create_pins = std::bind_back(CreatePins, std::cref(group));
+  Task<Result<wire::VersionT>> update =
+      keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
+                       : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
+  Result<wire::VersionT> plan = co_await update;
   if (plan) plan->source = context_.source_location;
   co_return plan;
 }

@@ -26,6 +26,9 @@ class ProcessPinService {
 
  private:
   Task<Status> AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer);
+  // Completes the creation of the pin `name`, or fails if it is missing. A job's first opens share
+  // one read here, where their transactions would each read a key only to fail.
+  Task<Status> WaitForNamedPin(const std::string& dataset, const std::string& name);
 
   ServiceContext& context_;
   HostRegistry& hosts_;
