@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/scope/defer.hpp>
+#include <ranges>
 #include <utility>
 
 #include "base/log.h"
@@ -27,16 +28,23 @@ RequestScheduler::RequestScheduler(Runtime& runtime, std::string name, size_t ma
       concurrency_limit_(max_concurrency_),
       statistics_(statistics),
       backoff_(kInitialBackoff, kMaxBackoff),
-      queue_(runtime.clock(), max_concurrency) {}
+      shared_queue_(runtime.clock(), max_concurrency) {}
 
 Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt attempt) {
   Clock& clock = runtime_.clock();
   statistics_.pending_count.Add(1);
-  const boost::scope::defer_guard decrement([this] { statistics_.pending_count.Add(-1); });
+  JobQueue& job =
+      job_queues_.try_emplace(policy.urgency.job_id, clock, GetSlotCount()).first->second;
+  ++job.request_count;
+  const boost::scope::defer_guard on_exit([&] {
+    statistics_.pending_count.Add(-1);
+    if (--job.request_count == 0) job_queues_.erase(policy.urgency.job_id);
+  });
   const TimePoint warning_time = clock.Now() + kWarningDelay;
   TimePoint deadline = kNoDeadline;
   while (true) {
-    const auto permit = co_await queue_.Acquire(policy.urgency, 1, policy.demanded);
+    const auto job_permit = co_await job.queue.Acquire(policy.urgency, 1, policy.demanded);
+    const auto shared_permit = co_await shared_queue_.Acquire(policy.urgency, 1, policy.demanded);
     const TimePoint start_time = clock.Now();
     statistics_.request_count.Add();
     const Status status = co_await attempt();
@@ -60,7 +68,7 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
 
 void RequestScheduler::SetConcurrencyLimit(double limit) {
   concurrency_limit_ = std::clamp(limit, 1.0, max_concurrency_);
-  queue_.SetCapacity(static_cast<size_t>(concurrency_limit_));
+  for (JobQueue& job : job_queues_ | std::views::values) job.queue.SetCapacity(GetSlotCount());
 }
 
 void RequestScheduler::DecreaseConcurrency(TimePoint attempt_start_time) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -23,6 +24,9 @@ struct RequestPolicy {
 // Applies backpressure to the requests for one source endpoint. The concurrency limit decreases
 // multiplicatively on retryable errors and increases additively on successes. A request holds its
 // slot while it backs off, so the retry rate is bounded by the limit and not by the queue length.
+//
+// The limit applies to each job separately, so the requests of a job that floods the source cannot
+// occupy the few slots that its refusals leave. `max_concurrency` bounds all jobs together.
 class RequestScheduler {
  public:
   using Attempt = std::function<Task<Status>()>;
@@ -37,6 +41,14 @@ class RequestScheduler {
   [[nodiscard]] const std::string& name() const { return name_; }
 
  private:
+  struct JobQueue {
+    JobQueue(Clock& clock, size_t capacity) : queue(clock, capacity) {}
+
+    FairQueue queue;
+    size_t request_count = 0;
+  };
+
+  [[nodiscard]] size_t GetSlotCount() const { return static_cast<size_t>(concurrency_limit_); }
   void SetConcurrencyLimit(double limit);
   void DecreaseConcurrency(TimePoint attempt_start_time);
 
@@ -49,7 +61,8 @@ class RequestScheduler {
 
   TimePoint last_decrease_time_ = TimePoint::min();
   TimePoint next_warning_time_ = TimePoint::min();
-  FairQueue queue_;
+  FairQueue shared_queue_;
+  std::map<uint64_t, JobQueue> job_queues_;  // Of the jobs that have a request.
 };
 
 }  // namespace tidepool

@@ -12,7 +12,7 @@ constexpr size_t kReadSize = 16 * kKiB;
 class BackpressureTest : public SourceFixture {
  protected:
   struct Reader {
-    std::unique_ptr<SourceStore> store;
+    std::shared_ptr<SourceStore> store;
     uint64_t job_id = 0;
     std::vector<Duration> latencies;
   };
@@ -103,6 +103,17 @@ TEST_F(BackpressureTest, AFloodingJobDoesNotSlowAnother) {
   EXPECT_LT(std::ranges::max(light_reader.latencies), 40ms);
 }
 
+TEST_F(BackpressureTest, AFloodingJobDoesNotSlowAnotherOfTheSameNode) {
+  limiter().SetLimits({.read_rate = 10 * kReadSize, .max_pending_requests = 64});
+  for (int index = 0; index < 16; ++index) StartClosedLoop(AddReader(1), 100);
+  simulator_.RunFor(60s);
+  Reader& light_reader = readers_.emplace_back(readers_.front().store, 2);
+  StartOpenLoop(light_reader, 20, 1s);
+  simulator_.RunFor(20s);
+  ASSERT_EQ(light_reader.latencies.size(), 20);
+  EXPECT_LT(std::ranges::max(light_reader.latencies), 400ms);
+}
+
 TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
   limiter().SetLimits({.read_rate = 8 * kReadSize, .max_pending_requests = 32});
   for (int index = 0; index < 8; ++index) StartOpenLoop(AddReader(index % 2), 1200, 100ms);
@@ -158,7 +169,7 @@ TEST_F(BackpressureTest, HeartbeatsDistinguishAQueueFromAPartition) {
 TEST_F(BackpressureTest, AnInterruptedReadResumesAtItsOffset) {
   const std::string content = GenerateContent(8 * kMiB);
   ASSERT_TRUE(PutObject("large", content));
-  std::swap(store_, AddReader(1, kMiB).store);
+  store_ = AddReader(1, kMiB).store;
   ScheduleAction(6s, [&] { servers_.clear(); });
   const Buffer buffer = Buffer::Allocate(content.size());
   tasks_.Spawn(
@@ -171,7 +182,7 @@ TEST_F(BackpressureTest, AnInterruptedReadResumesAtItsOffset) {
 }
 
 TEST_F(BackpressureTest, AConditionalPutSurvivesALostResponse) {
-  std::swap(store_, AddReader(1).store);
+  store_ = AddReader(1).store;
   ASSERT_TRUE(GetObject("blob"));
   simulator_.network().Block("storage", "*");
   ScheduleAction(15s, [&] { simulator_.network().Unblock("storage", "*"); });

@@ -75,7 +75,7 @@ class SourceFixture : public ::testing::Test {
   SimMachine& storage_ = simulator_.AddMachine("storage");
   std::vector<std::unique_ptr<SourceServer>> servers_;
   SourceConfig config_;
-  std::unique_ptr<SourceStore> store_;
+  std::shared_ptr<SourceStore> store_;
   TaskGroup tasks_;
 };
 
