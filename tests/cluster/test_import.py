@@ -37,11 +37,6 @@ def upload_objects(minio, bucket, prefix, objects):
     return f"s3://{bucket}/{prefix}"
 
 
-def download_version(cluster, version, directory):
-    cluster.run("get", version, directory, host=1)
-    return read_tree(directory)
-
-
 def is_in_place(cluster, dataset):
     return "://" in json.dumps(cluster.run_json("plan", f"{dataset}/large"))
 
@@ -66,7 +61,7 @@ def test_version_survives_overwritten_originals(
 
     upload_objects(minio, buckets[bucket], dataset, {"large": OBJECTS["large"][::-1]})
     minio.make_client().delete_object(Bucket=buckets[bucket], Key=f"{dataset}/small")
-    assert download_version(s3_cluster, dataset, tmp_path) == OBJECTS
+    assert s3_cluster.download(dataset, tmp_path, host=1) == OBJECTS
 
 
 def test_https_bucket_as_source_and_import_root(start_cluster, tmp_path):
@@ -82,7 +77,7 @@ def test_https_bucket_as_source_and_import_root(start_cluster, tmp_path):
         cluster.run("import", "imported", location)
         cluster.publish("published", OBJECTS)
         for dataset in ("imported", "published"):
-            assert download_version(cluster, dataset, tmp_path / dataset) == OBJECTS
+            assert cluster.download(dataset, tmp_path / dataset, host=1) == OBJECTS
 
         cluster.environment["AWS_CA_BUNDLE"] = str(tmp_path / "minio/tls/etcd-ca.crt")
         assert "certificate" in cluster.run("import", "untrusted", location, exit_code=4).stderr
@@ -143,7 +138,7 @@ def test_collection_leaves_originals(cluster, dataset, tmp_path):
     cluster.run("import", dataset, "./originals/", "--allow-unversioned", cwd=tmp_path)
     assert is_in_place(cluster, dataset)
     cluster.run("gc")
-    assert download_version(cluster, dataset, tmp_path / "output") == objects
+    assert cluster.download(dataset, tmp_path / "output", host=1) == objects
     cluster.run("delete", f"{dataset}@1")
     cluster.run("gc")
     assert read_tree(originals) == objects
@@ -162,7 +157,7 @@ def test_hosts_import_disjoint_shards(cluster, dataset, tmp_path):
     with ThreadPoolExecutor() as executor:
         list(executor.map(import_shard, range(3)))
     cluster.publish(dataset, {}, *draft, "--writer=commit", "--commit-writers=0,1,2,commit")
-    assert download_version(cluster, dataset, tmp_path / "output") == objects
+    assert cluster.download(dataset, tmp_path / "output", host=1) == objects
 
 
 def test_resume_rereads_only_changed_objects_and_damaged_records(cluster, dataset, tmp_path):
@@ -172,7 +167,7 @@ def test_resume_rereads_only_changed_objects_and_damaged_records(cluster, datase
     def import_and_verify():
         flags = ["--allow-unversioned", "--resume-file", resume_file]
         version = cluster.run_json("import", dataset, originals, *flags)["version"]
-        assert download_version(cluster, dataset, tmp_path / str(version)) == read_tree(originals)
+        assert cluster.download(dataset, tmp_path / str(version), host=1) == read_tree(originals)
         return resume_file.read_bytes()
 
     first_log = import_and_verify()
@@ -200,13 +195,13 @@ def test_resume_reuses_unchanged_copies_of_the_same_attempt_only(cluster, datase
     second_size = copy_objects("first", "c", "--commit-writers=c")
     assert first_size < second_size < 1.5 * first_size
     cluster.run("gc")
-    assert download_version(cluster, dataset, tmp_path / "1") == read_tree(originals)
+    assert cluster.download(dataset, tmp_path / "1", host=1) == read_tree(originals)
 
     cluster.run("delete", f"{dataset}@1")
     cluster.run("gc")
     copy_objects("second", "c", "--commit-writers=c")
     assert resume_file.stat().st_size > second_size + first_size / 2
-    assert download_version(cluster, dataset, tmp_path / "2") == read_tree(originals)
+    assert cluster.download(dataset, tmp_path / "2", host=1) == read_tree(originals)
 
 
 def test_invalid_input_publishes_nothing(cluster, s3_cluster, dataset, tmp_path):

@@ -38,7 +38,7 @@ def run_prometheus(cluster, directory):
     ]
     text = config.read_text().replace("15s", "1s").partition("static_configs:")[0]
     config.write_text(f"{text}static_configs: {json.dumps(targets)}")
-    address = cluster.processes["meta-0"].address.split(":")[0] + ":16909"
+    address = f"{cluster.get_loopback_address()}:16909"
 
     def run_query(expression):
         path = "/api/v1/query?" + urllib.parse.urlencode({"query": expression})

@@ -1,14 +1,13 @@
 """Cache nodes as real processes: restarts, damaged flash files and private resources."""
 
-import contextlib
+import functools
 import os
 import stat
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.support.cluster import run_tidepool, wait_until
+from tests.support.load import call_continuously
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(40 * MIB + 123, seed=1)
@@ -39,27 +38,9 @@ def is_content_on_flash(cluster):
     check_read(cluster)
     if sum_host_metric(cluster, "tidepool_cache_retained_bytes") < len(CONTENT):
         # A hedge skipped an owner. Host 0 would serve the next read from its own copy in memory.
-        cluster.processes["host-0"].stop()
-        cluster.processes["host-0"].start()
+        cluster.processes["host-0"].restart()
     flash_bytes = sum_host_metric(cluster, "tidepool_cache_flash_bytes")
     return len(CONTENT) <= flash_bytes == sum_host_metric(cluster, "tidepool_cache_retained_bytes")
-
-
-@contextlib.contextmanager
-def read_continuously(cluster):
-    stop = threading.Event()
-
-    def read_until_stopped(host):
-        while not stop.is_set():
-            check_read(cluster, host)
-
-    with ThreadPoolExecutor() as executor:
-        results = executor.map(read_until_stopped, range(len(cluster.get_processes("host"))))
-        try:
-            yield
-        finally:
-            stop.set()
-        list(results)
 
 
 @pytest.fixture
@@ -81,10 +62,9 @@ def test_owner_that_was_paused_for_the_first_read_is_filled_by_later_ones(start_
 
 
 def test_rolling_restart_under_load_fails_no_read_and_keeps_flash(warm_cluster):
-    with read_continuously(warm_cluster):
+    with call_continuously(functools.partial(check_read, warm_cluster), thread_count=3):
         for node in warm_cluster.get_processes("host", "regional"):
-            node.stop()
-            node.start()
+            node.restart()
     assert sum_host_metric(warm_cluster, "tidepool_cache_flash_bytes") >= len(CONTENT)
     read_until_counted(warm_cluster, "tidepool_flash_read_bytes_total")
     assert sum_host_metric(warm_cluster, "tidepool_flash_checksum_errors_total") == 0

@@ -23,11 +23,6 @@ EDGE_CASE_OBJECTS = {
 }
 
 
-def download(cluster, path, directory, **options):
-    cluster.run("get", path, directory, **options)
-    return read_tree(directory)
-
-
 def start_slow_cluster(start_cluster):
     """Returns a cluster on which a 64 MiB file is still being read after its upload has begun."""
     settings = ["source.limits.write_rate=256KiB/s", "client.upload_buffer=16MiB"]
@@ -37,11 +32,6 @@ def start_slow_cluster(start_cluster):
 def wait_for_upload(cluster):
     source = cluster.processes["source"]
     wait_until(lambda: source.get_metric("tidepool_source_server_written_bytes_total") > 64 * KIB)
-
-
-def remove_source_limits(cluster):
-    address = cluster.processes["source"].address
-    assert send_http_request(address, "/_admin/limits", method="PUT", body="")[0] < 300
 
 
 @pytest.mark.parametrize("source_kind", ["server", "s3", "directory"])
@@ -70,7 +60,7 @@ def test_edge_case_names_and_sizes_round_trip(cluster, dataset, tmp_path):
     tree = write_tree(tmp_path / "tree", EDGE_CASE_OBJECTS)
     version = cluster.run_json("publish", dataset, f"{tree}/")
     assert version["total_bytes"] == sum(map(len, EDGE_CASE_OBJECTS.values()))
-    assert download(cluster, dataset, tmp_path / "copy", host=1) == EDGE_CASE_OBJECTS
+    assert cluster.download(dataset, tmp_path / "copy", host=1) == EDGE_CASE_OBJECTS
 
 
 def test_object_larger_than_every_buffer_and_cache_round_trips(start_cluster):
@@ -89,8 +79,8 @@ def test_base_is_extended_and_stays_unchanged(cluster, dataset, tmp_path):
         dataset, {"replaced": b"22", "added": b"4"}, "--base", "1", "--remove", "removed"
     )
 
-    assert download(cluster, f"{dataset}@1", tmp_path / "1") == first
-    assert download(cluster, dataset, tmp_path / "2") == {
+    assert cluster.download(f"{dataset}@1", tmp_path / "1") == first
+    assert cluster.download(dataset, tmp_path / "2") == {
         "kept": b"1",
         "replaced": b"22",
         "added": b"4",
@@ -110,7 +100,7 @@ def test_writers_on_several_hosts_share_one_draft(cluster, dataset, tmp_path):
     write_as_rank(0, "--commit-writers", "0,1,2")
 
     expected = {f"{rank}/weights": make_bytes(MIB, rank) for rank in range(3)}
-    assert download(cluster, dataset, tmp_path / "copy") == expected
+    assert cluster.download(dataset, tmp_path / "copy") == expected
 
 
 @pytest.mark.parametrize(
@@ -169,7 +159,7 @@ def test_file_that_changes_while_published_publishes_nothing(start_cluster, tmp_
         wait_for_upload(cluster)
         with path.open("r+b") as file:
             file.write(b"changed")
-        remove_source_limits(cluster)
+        cluster.set_source_limits("")
         assert "changing" in publisher.communicate()[1]
 
     assert publisher.returncode == 5

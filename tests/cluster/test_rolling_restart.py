@@ -1,10 +1,9 @@
 """Planned maintenance while readers run."""
 
 import itertools
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 from tests.support.cluster import wait_until
+from tests.support.load import call_continuously
 from tests.support.trees import MIB, make_bytes
 
 SHARDS = {f"shard-{index}": make_bytes(8 * MIB, index) for index in range(12)}
@@ -17,24 +16,11 @@ def read_shard(cluster, key, host):
 def test_rolling_restart_of_every_process_fails_no_read(start_cluster):
     cluster = start_cluster(memory="16MiB", flash="16MiB")
     cluster.publish("tokens", SHARDS)
-    is_finished = threading.Event()
+    keys = [itertools.cycle(SHARDS) for _ in cluster.get_processes("host")]
 
-    def read_until_finished(host):
-        for key in itertools.cycle(SHARDS):
-            read_shard(cluster, key, host)
-            if is_finished.is_set():
-                return
-
-    with ThreadPoolExecutor() as executor:
-        readers = [executor.submit(read_until_finished, host) for host in range(3)]
-        try:
-            for process in list(cluster.processes.values()):
-                process.stop()
-                process.start()
-        finally:
-            is_finished.set()
-    for reader in readers:
-        reader.result()
+    with call_continuously(lambda host: read_shard(cluster, next(keys[host]), host), len(keys)):
+        for process in cluster.processes.values():
+            process.restart()
 
 
 def test_rolling_restart_keeps_flash_contents(start_cluster):
@@ -53,8 +39,7 @@ def test_rolling_restart_keeps_flash_contents(start_cluster):
     wait_until(lambda: get_flash_bytes() > total_bytes / 2)
     flash_bytes = get_flash_bytes()
     for node in nodes:
-        node.stop()
-        node.start()
+        node.restart()
     wait_until(
         lambda: all(node.get_metric("tidepool_node_members") == len(nodes) for node in nodes)
     )

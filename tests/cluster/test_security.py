@@ -85,17 +85,17 @@ def test_init_refuses_to_replace_a_lost_authority(tmp_path):
     assert "ca.crt" in run_tidepool("init", tmp_path, exit_code=5).stderr
 
 
-def test_authority_is_replaced_by_rolling_restarts(start_cluster, foreign_credentials):
+def test_authorities_are_replaced_by_rolling_restarts(start_cluster, tmp_path):
     cluster = start_cluster("--secure", host_count=1)
     cluster.publish("tokens", {"shard": CONTENT})
-    old, new = read_tree(cluster.credentials), read_tree(foreign_credentials)
-    identities = {name: pem for name, pem in new.items() if not name.startswith(("ca.", "etcd"))}
+    run_tidepool("init", tmp_path, "--host", cluster.get_loopback_address())
+    old, new = read_tree(cluster.credentials), read_tree(tmp_path)
+    both_authorities = {name: old[name] + new[name] for name in ("ca.crt", "etcd-ca.crt")}
 
-    for files in ({"ca.crt": old["ca.crt"] + new["ca.crt"]}, identities, {"ca.crt": new["ca.crt"]}):
+    for files in (both_authorities, new | both_authorities, new):
         write_tree(cluster.credentials, files)
-        for process in cluster.get_processes("source", "meta", "regional", "host"):
-            process.stop()
-            process.start()
+        for process in cluster.processes.values():
+            process.restart()
             assert cluster.run("cat", "tokens/shard").stdout == CONTENT
 
 

@@ -2,30 +2,25 @@
 
 import pytest
 
-from tests.support.cluster import send_http_request, wait_until
+from tests.support.cluster import wait_until
 from tests.support.minio import ACCESS_KEY, SECRET_KEY
 from tests.support.trees import MIB, make_bytes, write_tree
 
 CONTENT = make_bytes(12 * MIB)
 
 
-def set_limits(cluster, text):
-    address = cluster.processes["source"].address
-    assert send_http_request(address, "/_admin/limits", method="PUT", body=text)[0] == 200
-
-
 def test_refusals_delay_reads_and_fail_publishes_retryably(start_cluster, tmp_path):
     cluster = start_cluster("--set", 'client.source.retry_timeout="1s"')
     cluster.publish("tokens", {"shard": CONTENT})
-    set_limits(cluster, "error_fraction = 1")
+    cluster.set_source_limits("error_fraction = 1")
     reader = cluster.spawn("cat", "tokens/shard")
     tree = write_tree(tmp_path, {"weights": CONTENT})
     assert "SlowDown" in cluster.run("publish", "model", tree, exit_code=75).stderr
     assert reader.poll() is None
 
-    set_limits(cluster, "error_fraction = 0.3")
+    cluster.set_source_limits("error_fraction = 0.3")
     assert reader.communicate()[0] == CONTENT
-    set_limits(cluster, "")
+    cluster.set_source_limits("")
     assert cluster.run_json("publish", "model", tree)["version"] == 1
 
 

@@ -5,16 +5,15 @@ import os
 import pickle
 import signal
 import sys
-import threading
 import tomllib
 import zlib
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 import tidepool
 from tests.support.cluster import wait_until
+from tests.support.load import call_continuously
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(3 * MIB)
@@ -92,29 +91,19 @@ def test_forked_child_outlives_the_pin_of_its_parent(client, version):
 
 
 def test_fork_during_reads_disturbs_neither_process(client, version):
-    is_finished = threading.Event()
-
-    def read_until_finished():
-        while not is_finished.is_set():
-            assert version.read_many(version.list_keys()) == [CONTENT]
+    def read_all_objects(_):
+        assert version.read_many(version.list_keys()) == [CONTENT]
 
     def read_and_close():
         assert version.read("data") == CONTENT
         version.close()
 
-    with ThreadPoolExecutor() as executor:
-        readers = [executor.submit(read_until_finished) for _ in range(3)]
-        try:
-            for _ in range(20):
-                child = multiprocessing.get_context("fork").Process(
-                    target=read_and_close, daemon=True
-                )
-                child.start()
-                child.join(60)
-                assert child.exitcode == 0
-        finally:
-            is_finished.set()
-    assert [reader.exception() for reader in readers] == [None] * 3
+    with call_continuously(read_all_objects, thread_count=3):
+        for _ in range(20):
+            child = multiprocessing.get_context("fork").Process(target=read_and_close, daemon=True)
+            child.start()
+            child.join(60)
+            assert child.exitcode == 0
     assert count_pins(client, version.dataset) == 1
 
 

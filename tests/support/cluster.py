@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.support.trees import write_tree
+from tests.support.trees import read_tree, write_tree
 
 COMMAND_TIMEOUT_S = 240
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: ")
@@ -48,18 +48,23 @@ def run_tidepool(*arguments, exit_code=0, environment=None, command_prefix=(), *
     return result
 
 
-def send_http_request(address, path, *, method="GET", body=None, tls=None):
-    """Returns the status and body of the response. `tls` is an SSLContext or None."""
+def fetch_response(address, method, path, headers=None, body=None, tls=None, timeout_s=30):
+    """Returns the response, with its content as the attribute `body`. `tls` is an SSLContext."""
     if tls:
-        connection = http.client.HTTPSConnection(address, timeout=30, context=tls)
+        connection = http.client.HTTPSConnection(address, timeout=timeout_s, context=tls)
     else:
-        connection = http.client.HTTPConnection(address, timeout=30)
-    try:
-        connection.request(method, path, body)
+        connection = http.client.HTTPConnection(address, timeout=timeout_s)
+    with contextlib.closing(connection):
+        connection.request(method, path, body, headers or {})
         response = connection.getresponse()
-        return response.status, response.read()
-    finally:
-        connection.close()
+        response.body = response.read()
+        return response
+
+
+def send_http_request(address, path, *, method="GET", body=None, tls=None):
+    """Returns the status and body of the response."""
+    response = fetch_response(address, method, path, body=body, tls=tls)
+    return response.status, response.body
 
 
 def make_tls_context(directory, identity, authority="ca"):
@@ -116,6 +121,10 @@ class Process:
     def start(self, *, wait=True):
         self._cluster.start("--only", self.name, *([] if wait else ["--timeout", "0"]))
 
+    def restart(self):
+        self.stop()
+        self.start()
+
     def get_metrics_text(self):
         tls = self._cluster.get_tls_context()
         status, body = send_http_request(self.metrics_address, "/metrics", tls=tls)
@@ -165,6 +174,10 @@ class Cluster:
     def get_processes(self, *roles):
         return [process for process in self.processes.values() if process.role in roles]
 
+    def get_loopback_address(self):
+        """Returns the IP address on which this cluster, and no other, listens."""
+        return self.processes["meta-0"].address.partition(":")[0]
+
     def get_client_config(self, host):
         """Returns the client.toml that reads through the node of the host with that index."""
         return self.directory / f"host-{host}/client.toml"
@@ -192,6 +205,16 @@ class Cluster:
         with tempfile.TemporaryDirectory() as directory:
             write_tree(Path(directory), objects)
             return self.run_json("publish", dataset, directory, *arguments, **options)["version"]
+
+    def download(self, path, output_directory, **options):
+        """Returns the mapping of keys to bytes that `tidepool get` writes."""
+        self.run("get", path, output_directory, **options)
+        return read_tree(output_directory)
+
+    def set_source_limits(self, text):
+        """Replaces the source server's `limits` with the TOML `text`."""
+        address = self.processes["source"].address
+        assert fetch_response(address, "PUT", "/_admin/limits", body=text).status == 200
 
     def list_versions(self, dataset):
         return [entry["version"] for entry in self.run_json("ls", dataset, "--versions")]

@@ -1,14 +1,13 @@
 """Runs a gateway or a source server on its own, outside a `tidepool up` cluster."""
 
 import contextlib
-import http.client
 import os
 import re
 import subprocess
 import tempfile
 from pathlib import Path
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import fetch_response, wait_until
 
 
 class Server:
@@ -18,16 +17,7 @@ class Server:
         self.process = process
 
     def send_request(self, method, path, headers=None, body=None, tls=None):
-        """Returns the response, with its content as the attribute `body`."""
-        if tls:
-            connection = http.client.HTTPSConnection(self.address, timeout=120, context=tls)
-        else:
-            connection = http.client.HTTPConnection(self.address, timeout=120)
-        with contextlib.closing(connection):
-            connection.request(method, path, body, headers or {})
-            response = connection.getresponse()
-            response.body = response.read()
-            return response
+        return fetch_response(self.address, method, path, headers, body, tls, timeout_s=120)
 
 
 @contextlib.contextmanager
