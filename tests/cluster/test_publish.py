@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, send_http_request, wait_until
-from tests.support.trees import KIB, MIB, make_bytes, read_tree, write_tree
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, wait_until
+from tests.support.trees import KIB, MIB, make_bytes, write_tree
 
 EDGE_CASE_OBJECTS = {
     "empty": b"",
