@@ -101,7 +101,8 @@ class MetaClient {
   Task<Result<CollectionReport>> CollectGarbage(bool is_dry_run);
   Task<Result<RecoveryReport>> Recover();
   // If `host` is in ClusterStatus::awaited_hosts, removes it from there and keeps the pins that
-  // its live processes have registered again. Otherwise releases all process pins of `host`.
+  // its live processes have registered again. Otherwise releases the process pins of `host`,
+  // except those that its running node observes.
   Task<Status> ReleaseHost(std::string host);
   // Every metadata node receives every heartbeat, so one reply is complete.
   Task<Result<ClusterStatus>> GetClusterStatus();

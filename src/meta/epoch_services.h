@@ -35,7 +35,7 @@ class EpochServices {
   DraftService drafts{context};
   VersionService versions{context};
   ProcessPinService process_pins{context, hosts};
-  HostPinService host_pins{context, hosts, restarts, process_pins};
+  HostPinService host_pins{context, membership, hosts, restarts, process_pins};
   NamedPinService named_pins{context, membership};
   Collector collector{context, restarts};
 

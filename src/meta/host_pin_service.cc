@@ -15,9 +15,11 @@ constexpr Duration kMaxScanDelay = 5s;
 
 }  // namespace
 
-HostPinService::HostPinService(ServiceContext& context, HostRegistry& hosts,
-                               RestartMonitor& restarts, ProcessPinService& pins)
+HostPinService::HostPinService(ServiceContext& context, const Membership& membership,
+                               HostRegistry& hosts, RestartMonitor& restarts,
+                               ProcessPinService& pins)
     : context_(context),
+      membership_(membership),
       hosts_(hosts),
       restarts_(restarts),
       pins_(pins),
@@ -100,10 +102,16 @@ Task<Status> HostPinService::StopAwaitingHost(const std::string& host,
 Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
   if (request.is_awaited) co_return co_await StopAwaitingHost(request.host, {});
   std::vector<KeyRange> keys;
+  bool has_live_pins = false;
   const Status status =
       co_await ScanPinGroups(context_.catalog, {}, [&](const wire::PinGroupT& group) {
-        if (GetReportingHost(group) == request.host)
+        if (GetReportingHost(group) != request.host) return;
+        // A replacement of the lost machine may run under the same name.
+        if (group.is_direct || membership_.IsStale(group)) {
           keys.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
+        } else {
+          has_live_pins = true;
+        }
       });
   if (!status) co_return status;
   for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
@@ -112,6 +120,12 @@ Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
     if (!reply) co_return std::unexpected(reply.error());
   }
   if (!keys.empty()) co_return {};
+  if (has_live_pins) {
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "host {:?} has no stale pins: its node has not been silent for absence_timeout",
+        request.host);
+  }
   co_return MakeError(ErrorCode::kNotFound, "host {:?} has no pins and is not awaited",
                       request.host);
 }

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "meta/membership.h"
 #include "meta/process_pin_service.h"
 #include "meta/restart_monitor.h"
 
@@ -15,8 +16,8 @@ namespace tidepool {
 // which is also its report in a pin round, and their release by an operator.
 class HostPinService {
  public:
-  HostPinService(ServiceContext& context, HostRegistry& hosts, RestartMonitor& restarts,
-                 ProcessPinService& pins);
+  HostPinService(ServiceContext& context, const Membership& membership, HostRegistry& hosts,
+                 RestartMonitor& restarts, ProcessPinService& pins);
 
   Task<Result<wire::HostPinsT>> SynchronizePins(wire::HostPinsT request, const PeerIdentity& peer);
   Task<Status> ReleaseHost(wire::HostRequestT request);
@@ -39,6 +40,7 @@ class HostPinService {
   Task<Status> StopAwaitingHost(const std::string& host, std::vector<CatalogCondition> conditions);
 
   ServiceContext& context_;
+  const Membership& membership_;
   HostRegistry& hosts_;
   RestartMonitor& restarts_;
   ProcessPinService& pins_;

@@ -116,6 +116,20 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::is_stale, true)));
 }
 
+TEST_F(PinTest, ReleaseOfALostHostKeepsThePinsOfItsReplacement) {
+  Require(reader.Open({kDataset}));
+  simulator.RunFor(1s);
+  host.RemoveStateFile("pins");
+  host.RemoveStateFile("boots");
+  host.processes.boot_id = "replacement";
+  StartNode(host);
+  const ReadPlan plan = Require(AddReader(host, 200).Open({kDataset}));
+  simulator.RunFor(10s);
+  Require(client.ReleaseHost("host"));
+  EXPECT_THAT(Run(client.ReleaseHost("host")), FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plan.pin)));
+}
+
 TEST_F(PinTest, OpenBypassesAPausedNodeWhichLaterWatchesThePin) {
   host.process.SetPaused(true);
   const ReadPlan plan = Require(reader.Open({kDataset}));
