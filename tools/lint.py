@@ -68,6 +68,19 @@ def check_unique_type_names() -> bool:
     return not duplicates
 
 
+def check_unconditional_awaits(files: list[str]) -> bool:
+    """Returns whether no `co_await` in `files` follows `&&`, `||` or `?`."""
+    conditional_await = re.compile(r"(&&|\|\||\?)[\s!(]*co_await")
+    matches = [
+        name
+        for name in files
+        if name.endswith(CPP_SUFFIXES) and conditional_await.search((ROOT / name).read_text())
+    ]
+    for name in matches:
+        print(f"error: {name}: GCC 15 can evaluate a co_await that a short-circuit operator skips")
+    return not matches
+
+
 def run_command(command: Command) -> bool:
     """Returns whether `command` succeeded, and prints its output if it did not."""
     result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
@@ -93,7 +106,10 @@ def main() -> int:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         failure_count = list(executor.map(run_command, commands)).count(False)
     print(f"{len(files)} files, {failure_count} of {len(commands)} commands failed")
-    return 0 if (arguments.format or check_unique_type_names()) and failure_count == 0 else 1
+    checks = (
+        [] if arguments.format else [check_unique_type_names(), check_unconditional_awaits(files)]
+    )
+    return 0 if all(checks) and failure_count == 0 else 1
 
 
 if __name__ == "__main__":
