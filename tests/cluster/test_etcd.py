@@ -37,6 +37,7 @@ def replace_member(cluster, member):
     member.kill()
     shutil.rmtree(settings["data-dir"])
     peer_urls = f"--peer-urls={settings['initial-advertise-peer-urls']}"
+    wait_until(lambda: find_leader(cluster))  # A request that goes to a dead leader takes 30 s.
     change_membership(others, len(others), "remove", f"{member_id:x}")
     change_membership(others, len(others) + 1, "add", member.name, peer_urls)
     member.config_file.write_text(json.dumps(settings | {"initial-cluster-state": "existing"}))
