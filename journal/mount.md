@@ -36,6 +36,11 @@ runs (1.93), and 1,364 against 504 in one earlier run. Two further options were 
 built. Direct I/O for every large file would make each small read a round trip. Read-ahead that the
 mount requests on its own files would keep the mountpoint busy, and could block the process's exit.
 
+Five more alternating runs of the same mount code on six cores gave 1,126 against 509 MB/s (2.2), and
+6,902 against 3,477 reads/s of 16 KiB (1.99), so the miss is within the variation between runs. During
+64 MiB reads the reading thread is on a CPU for 76% to 86% of the time, in the kernel's page cache. An
+infinitely fast mount process would therefore gain at most about 30%, and the code stays as it is.
+
 ## libfuse
 
 - `stat(1)` and safetensors hung on the mount while `os.stat` worked. The kernel stack showed a
