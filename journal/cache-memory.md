@@ -45,6 +45,10 @@ A client copies a block, prefetches the next and verifies the copy. In a stand-a
 | With the destination prefetched too | 7.7, 7.9 | 5.0, 5.2 |
 | Verify in a staging block, then non-temporal stores | 7.5, 7.2 | 5.1, 5.0 |
 
+Those runs had AVX-512, with which ISA-L's CRC-64 reaches 30 GB/s or more. On a Zen 3 processor it reaches
+12.7 GB/s and `memcpy` 19, so the two in sequence allow 7.6. Alternating between them every 1 KiB gave 8.0 GB/s
+against 7.0 there, and no gain with AVX-512, so it was not kept.
+
 ## The shared index
 
 Clients verify every block, so the index needs no sequence locks or generations, and may even lose

@@ -58,6 +58,24 @@ The last read had received 24 of its 64 blocks after 0.6 s. The first rule repla
 tracking of interruptions, so the code shrank. In the test as committed, the old code exceeds 1.1 s with 8 of
 1,000 seeds, and the new code never exceeds 0.9 s. Simulated herds read as much from the source as before.
 
+## Timeouts on congested links
+
+With the fixed timeouts, `herd_uneven_hosts` read 1.10 to 1.12 times the checkpoint from the source, and 1.22 to
+1.25 on a quiet machine after the changes above. The simulator showed 1.002, because it has no packet queues. In the
+logs, about 140 fetches timed out, nearly all while their parent kept answering. The likely reason is that the
+slow hosts' links have full queues, so that a request and its first progress need longer than the timeout to pass
+several of them. The 1 s bound leaves no room for longer timeouts, so a false one was made cheap instead: the
+fetch reads one block, which also restarts its waiters' timeouts, and pauses before it reads the rest.
+
+| Pause, 128 hosts on 12 cores | Source bytes / checkpoint | A tree with isolated ancestors, simulated |
+|---|---|---|
+| No first block | 1.141 | Within 1 s |
+| 200 ms | 1.029 | **1.15 s** |
+| Twice the p90 first-reply latency, only if that exceeds 50 ms | 1.071, 1.062 | Within 1 s |
+| Three times that latency, 20 to 250 ms (chosen) | 1.029, 1.020 | Within 1 s |
+
+This differs from the rejected probe at the top: the block is real progress, and is read at the timeout, not before.
+
 ## A connection that is slow but never stalls
 
 In one simulation, a read of 0.5 MB took 4.38 s. The run had a slow cache disk and a limited regional

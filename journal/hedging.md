@@ -51,6 +51,10 @@ although hedging was on. These are single runs with real processes, on a busy ma
 | `slow_peer` with a pause every 0.7 s | Each lost attempt was a latency sample, so one paused node tripled its own next hedge delay | A node has at most one such sample | Not measured alone |
 | `degraded_peers`, one host cut off from all peers | The host spent its budget in two steps, and 23 different nodes each added a sample | If the node stays silent for 300 ms, the hedge is refunded and the sample removed: a failover would have sent the same bytes | 480 to 86 ms during the partition |
 
+A fourth appeared once first contacts had their own latency samples: a host that had met no peer twice used the
+default of 100 ms. It now uses its first-contact latency, and the worst simulated reads of three seeds fell from
+115, 114 and 110 ms to 58, 61 and 83.
+
 ## The multiple of p90
 
 40 one-core machines, four 128 KiB reads a step, one run each. The columns are median step stalls.
@@ -73,3 +77,7 @@ wait for the source, whose median is 10 ms.
 
 Not built: telling the whole fleet about a paused node. With a 2 s barrier, a 2 s pause touches one
 step, and all of that step's reads are under way before any host could report it.
+
+Also not built: hedging past an owner whose downlink is slow. Its misses make continuous progress, as under a
+saturated source, and held reads for 1 to 2.4 s at 16 Mbit/s. Within one job a hedge would gain little, because
+that host's own reads use the same link and hold the barrier anyway.

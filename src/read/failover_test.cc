@@ -148,6 +148,19 @@ TEST_P(FailoverTest, TimeInTheQueueCountsTowardTheBound) {
   EXPECT_LT(MeasureDuration(ReadAllChunks(reader, 3)), 1s);
 }
 
+// With this cache, one chunk is a bulk transfer. The owner's progress arrives after the timeout.
+TEST_P(FailoverTest, LateProgressOnACongestedLinkCostsOneBlock) {
+  StartCluster(kMiB, {.memory_size = 8 * kMiB,
+                      .regional_count = 0,
+                      .source_limits = {},
+                      .engine = {.hedging = HedgingMode::kNone, .max_inflight_bytes = 2 * kMiB}});
+  GetOwner().machine.link().extra_latency = 100ms;
+  network().Block("source", GetOwner().member.name);
+  ScheduleFault(650ms, [&] { network().Unblock("source", GetOwner().member.name); });
+  ExpectSuccess(ReadFirstChunk());
+  EXPECT_EQ(cluster_->GetSourceBytes(), kMiB + kBlockSize);
+}
+
 TEST_P(FailoverTest, BoundsFailoverUnderRandomFaults) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     SCOPED_TRACE(seed);

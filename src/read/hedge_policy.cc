@@ -149,6 +149,10 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   return deadlines;
 }
 
+Duration HedgePolicy::GetMaxStatusDelay() const {
+  return std::clamp(3 * GetQuantile(LatencyClass::kPeer), kPollInterval, kMaxProgressGap);
+}
+
 void HedgePolicy::EarnBudget(uint64_t requested_bytes) {
   budget_bytes_ = std::min(
       kMaxBudgetBytes, budget_bytes_ + (budget_fraction_ * static_cast<double>(requested_bytes)));

@@ -60,6 +60,8 @@ class HedgePolicy {
   void RecordFailure(LatencyClass latency_class, const Hop& hop, uint64_t hedged_bytes);
 
   [[nodiscard]] StallDeadlines GetDeadlines(const FetchProgress& fetch) const;
+  // Returns how long queues in the network may delay a status.
+  [[nodiscard]] Duration GetMaxStatusDelay() const;
 
   // Adds the budget fraction of `requested_bytes` to the budget.
   void EarnBudget(uint64_t requested_bytes);

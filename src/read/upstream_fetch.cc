@@ -157,8 +157,18 @@ Task<> UpstreamFetch::ReadFlash() {
 }
 
 Task<> UpstreamFetch::ReadSource() {
-  Finish(co_await ReadFromSource(context_, *transfer_, blocks_, urgency_, demanded_,
-                                 source_silence_start_));
+  const auto read_blocks = [&](BlockMask blocks) {
+    return ReadFromSource(context_, *transfer_, blocks, urgency_, demanded_, source_silence_start_);
+  };
+  // On congested links, a report of progress is often still in transit. One block keeps this node's
+  // waiters from timing out too, and the rest is read only if no report arrives.
+  if (has_timed_out_ && is_bulk_) {
+    const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
+    if (co_await read_blocks(ToBlockMask({block, block + 1}))) {
+      co_await context_.clock.Sleep(context_.hedge_policy.GetMaxStatusDelay());
+    }
+  }
+  Finish(co_await read_blocks(blocks_));
 }
 
 void UpstreamFetch::SendRequest(Attempt& attempt) {
