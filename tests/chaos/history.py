@@ -88,6 +88,9 @@ class Operation:
         """Whether the call may take effect at any time after its start, or never."""
         return self.end == math.inf or self.error in RETRYABLE_ERRORS
 
+    def overlaps_with(self, other):
+        return self.start < other.end and other.start < self.end
+
     def __str__(self):
         outcome = f"{self.error}: {self.message}" if self.error else self.result
         interval = f"[{self.start:.3f}, {self.end:.3f}]"

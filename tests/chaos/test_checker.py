@@ -154,6 +154,15 @@ def test_slow_read_is_excused_only_by_an_outage_of_its_host(history):
     assert not history.find_violated_promises()
 
 
+@pytest.mark.parametrize(("interface", "is_excused"), [("s3", True), ("mount", False)])
+def test_metadata_fault_excuses_a_slow_read_only_at_the_gateway(history, interface, is_excused):
+    action = history.add_operation("action", duration_s=11, targets=["host-1"])
+    history.add_read(interface=interface, duration_s=4.5)
+    assert history.find_violated_promises() == {Promise.BOUNDED_FAILOVER}
+    action.arguments["targets"].append("metadata-0")
+    assert bool(history.find_violated_promises()) != is_excused
+
+
 def test_scheduling_delay_of_the_reader_is_subtracted(history):
     read = history.add_read(duration_s=1.5)
     sample = {"since": read.start, "delay_s": 0.6}

@@ -66,7 +66,7 @@ def test_unbounded_memory(operations, program):
     ("name", "changes", "expected"),
     [
         ("delayed_read", {"start": 44}, "wait for any of its reads"),
-        ("delayed_read", {"start": 75, "end": 106}, "last delayed read"),
+        ("delayed_read", {"start": 74, "end": 106}, "last delayed read"),
         ("commit", {"end": 106}, "next commit"),
         ("commit", {"error": "overloaded"}, "next commit"),
         ("load_after", {"result": {"request_count": 1600}}, "source requests/s"),

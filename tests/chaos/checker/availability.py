@@ -47,9 +47,7 @@ def _get_version(operation):
 
 def _check_read_error(history, read, is_deleted):
     if read.error == "checksum_mismatch" and any(
-        _get_version(damage) == _get_version(read)
-        and damage.start < read.end
-        and read.start < damage.end
+        _get_version(damage) == _get_version(read) and damage.overlaps_with(read)
         for damage in history.select_operations("damage_source")
     ):
         return

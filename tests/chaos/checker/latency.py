@@ -10,6 +10,8 @@ FAILOVER_BOUND_S = 1.0
 # A client sees only the end of a read, which adds a transfer of up to 2 MiB from the source.
 SOURCE_TRANSFER_S = 0.1
 SOURCE_WORKER = "source-0.source"
+# The history does not show these fetches: a manifest page, checksums and two parts of the range.
+_SERVER_FETCH_COUNTS = {"s3": 4, "mount": 4}
 
 
 class TimedRead(NamedTuple):
@@ -33,25 +35,38 @@ def check_failover_bound(history):
 
 
 def select_timed_reads(history):
-    """Yields the library reads whose process was running and could reach a healthy source."""
+    """Yields the reads whose process was running and could reach a healthy source."""
     outages = history.select_operations("outage")
+    metadata_faults = [
+        action
+        for action in history.select_operations("action")
+        if any(target.startswith("metadata") for target in action.arguments["targets"])
+    ]
     delays = defaultdict(list)
     for sample in history.select_operations("scheduling_delay"):
         delays[sample.arguments["worker"]].append(sample)
 
     first_read_ends = {}
     for read in history.select_successes("read"):
-        arguments = read.arguments
-        if arguments["interface"] != "python":
+        fetch_count = _count_sequential_fetches(read, first_read_ends)
+        if not fetch_count or any(_is_delayed_by(read, outage) for outage in outages):
             continue
-        object_id = (read.process, arguments["dataset"], arguments["version"], arguments["key"])
-        fetch_count = 1 if first_read_ends.setdefault(object_id, read.end) < read.start else 2
-        if any(_is_delayed_by(read, outage) for outage in outages):
+        # The gateway may have to open the version again.
+        if read.arguments["interface"] == "s3" and any(map(read.overlaps_with, metadata_faults)):
             continue
         # A cache node that waits for a CPU is a slow peer, so its delay is not subtracted.
         is_slow = read.end - read.start > SOURCE_TRANSFER_S
         samples = delays[read.worker] + delays[SOURCE_WORKER] if is_slow else ()
         yield TimedRead(read, fetch_count, sum(_get_delay_during(read, each) for each in samples))
+
+
+def _count_sequential_fetches(read, first_read_ends):
+    """Returns None for an adapter, whose recorded read consists of many library reads."""
+    arguments = read.arguments
+    if arguments["interface"] != "python":
+        return _SERVER_FETCH_COUNTS.get(arguments["interface"])
+    object_id = (read.process, arguments["dataset"], arguments["version"], arguments["key"])
+    return 1 if first_read_ends.setdefault(object_id, read.end) < read.start else 2
 
 
 def _is_delayed_by(read, outage):

@@ -52,11 +52,7 @@ def measure_overloads(history, checks_latency):
 
 
 def _select_overlapping(history, interval, *kinds):
-    return [
-        operation
-        for operation in history.select_operations(*kinds)
-        if operation.start <= interval.end and interval.start <= operation.end
-    ]
+    return list(filter(interval.overlaps_with, history.select_operations(*kinds)))
 
 
 def _is_same_dataset(first, second):
