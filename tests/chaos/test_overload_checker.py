@@ -41,21 +41,22 @@ def operations():
         "read_before": create_read("host-0.reader", -5, -4.995, dataset="shards"),
         "overload": create_operation("harness", "overload", 0, RECOVERY_TIME, serves_reads=True),
         "delayed_read": create_read("host-0.reader", 50, 80, dataset="shards"),
+        "low_rate_read": create_read("host-0.low_rate_reader", 50, 51, dataset="other"),
         "begin": create_operation("host-0.writer", "begin", 1, 2, **draft),
         "commit": create_operation("host-0.writer", "commit", 76, 77, {"version": 1}, **draft),
         "node": create_memory_sample("host-0.node"),
-        "open_loop_reader": create_memory_sample("host-0.open_loop_reader"),
+        "high_rate_reader": create_memory_sample("host-0.high_rate_reader"),
         "load_after": create_operation("harness", "load_window", 95, 105, {"request_count": 1200}),
         "read_after": create_read("host-0.reader", 100, 100.008, dataset="shards"),
     }
     for host in ("host-0", "host-1"):
         for end in range(5, RECOVERY_TIME, 5):
-            operations[host, end] = create_read(f"{host}.open_loop_reader", 0, end)
+            operations[host, end] = create_read(f"{host}.high_rate_reader", 0, end)
     assert not find_violations(operations)
     return operations
 
 
-@pytest.mark.parametrize("program", ["node", "open_loop_reader"])
+@pytest.mark.parametrize("program", ["node", "high_rate_reader"])
 def test_unbounded_memory(operations, program):
     operations[program].arguments["peak_size"] += MIB
     (description,) = find_violations(operations, checks_latency=False)
@@ -65,8 +66,9 @@ def test_unbounded_memory(operations, program):
 @pytest.mark.parametrize(
     ("name", "changes", "expected"),
     [
-        ("delayed_read", {"start": 44}, "wait for any of its reads"),
+        ("delayed_read", {"start": 14}, "background time without"),
         ("delayed_read", {"start": 74, "end": 106}, "last delayed read"),
+        ("low_rate_read", {"end": 66}, "low-rate job"),
         ("commit", {"end": 106}, "next commit"),
         ("commit", {"error": "overloaded"}, "next commit"),
         ("load_after", {"result": {"request_count": 1600}}, "source requests/s"),
@@ -80,8 +82,12 @@ def test_starvation_or_slow_recovery(operations, name, changes, expected):
     assert not find_violations(operations, checks_latency=False)
 
 
-def test_unequal_shares(operations):
-    for end in set(range(5, RECOVERY_TIME, 5)) - {20, 40, 60}:
+@pytest.mark.parametrize(
+    ("completion_times", "expected"),
+    [({20, 40, 60}, "minimum of completed reads"), (range(45), "high-rate time without")],
+)
+def test_unfair_service(operations, completion_times, expected):
+    for end in set(range(5, RECOVERY_TIME, 5)).difference(completion_times):
         operations["host-1", end].end = RECOVERY_TIME + 1
     (description,) = find_violations(operations)
-    assert "minimum of completed reads" in description
+    assert expected in description

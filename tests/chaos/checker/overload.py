@@ -14,7 +14,12 @@ LOAD_WINDOW_S = 10
 _MIB = 1 << 20
 # Above a node's cache.memory_size, or above a client's resident size before the overload.
 _MAX_MEMORY_OVERHEAD_MIB = 64
-_STARVATION_BOUND_S = 30
+_MAX_COMPLETION_GAP_S = 30
+# A background read of up to 2 MiB also waits for those of its job's seven other readers, and a job
+# has about a fifth of 1 MiB/s.
+_MAX_BACKGROUND_COMPLETION_GAP_S = 60
+# A job that requests less than its share does not wait for the queues of other jobs.
+_LOW_RATE_LATENCY_BOUND_S = 15
 _MAX_SHARE_RATIO = 2
 # The background load is random, so two windows differ without an overload too.
 _MAX_RATE_RATIO = 1.5
@@ -44,7 +49,8 @@ def measure_overloads(history, checks_latency):
         if not checks_latency:
             continue
         if overload.arguments["serves_reads"]:
-            yield _measure_starvation(history, overload)
+            yield from _measure_starvation(history, overload)
+            yield _measure_job_isolation(history, overload)
             yield _measure_shares(history, overload)
         yield _measure_backlog(history, overload)
         yield _measure_publish_recovery(history, overload)
@@ -71,13 +77,27 @@ def _measure_memory(history, overload):
 
 def _measure_starvation(history, overload):
     """A client is one process's use of a dataset through one interface."""
-    completion_times, waits = {}, {}
+    completion_times, gaps, background_gaps = {}, {}, {}
     for read in sorted(_select_overlapping(history, overload, "read"), key=lambda each: each.end):
         client = (read.process, read.arguments["interface"], read.arguments["dataset"])
         wait_start = max(read.start, completion_times.get(client, overload.start))
         completion_times[client] = min(read.end, overload.end)
-        waits[read] = completion_times[client] - wait_start
-    return _find_maximum("a client's wait for any of its reads (s)", waits, _STARVATION_BOUND_S)
+        selected_gaps = gaps if _is_same_dataset(read, overload) else background_gaps
+        selected_gaps[read] = completion_times[client] - wait_start
+    description = "time without a completed read (s)"
+    yield _find_maximum(f"high-rate {description}", gaps, _MAX_COMPLETION_GAP_S)
+    yield _find_maximum(
+        f"background {description}", background_gaps, _MAX_BACKGROUND_COMPLETION_GAP_S
+    )
+
+
+def _measure_job_isolation(history, overload):
+    latencies = {
+        read: min(read.end, overload.end) - read.start
+        for read in _select_overlapping(history, overload, "read")
+        if read.worker.endswith(".low_rate_reader")
+    }
+    return _find_maximum("latency of the low-rate job (s)", latencies, _LOW_RATE_LATENCY_BOUND_S)
 
 
 def _measure_shares(history, overload):

@@ -33,7 +33,8 @@ WORKLOADS = {
     "paused_reader": [interrupted.read_after_pause],
     "slice_reader": [interrupted.read_slice_after_pause],
     "adapter_reader": [adapters.read_after_pause],
-    "open_loop_reader": [open_loop.read_at_fixed_rate],
+    "high_rate_reader": [open_loop.read_at_fixed_rate],
+    "low_rate_reader": [open_loop.read_at_fixed_rate],
     "interrupted_writer": [interrupted.publish_with_signal],
     "read_back": [lambda context: reading.read_back_versions(context.client)],
 }

@@ -7,19 +7,17 @@ import signal
 import time
 
 from tests.chaos.history import summarize_bytes
-from tests.support.trees import KIB
 
-_READ_LENGTH = 128 * KIB
 _POLL_INTERVAL_S = 0.02
 
 
 class _BackgroundRead:
     """Its buffer is an anonymous mapping, which is not resident until bytes arrive."""
 
-    def __init__(self, version, key, offset):
+    def __init__(self, version, key, offset, length):
         self._recording = contextlib.ExitStack()
-        self._result = self._recording.enter_context(version.record_read(key, offset, _READ_LENGTH))
-        self._buffer = mmap.mmap(-1, _READ_LENGTH)
+        self._result = self._recording.enter_context(version.record_read(key, offset, length))
+        self._buffer = mmap.mmap(-1, length)
         self._pending_read = version.handle.start_read_into(key, self._buffer, offset)
 
     def poll_completion(self):
@@ -31,24 +29,29 @@ class _BackgroundRead:
         return True
 
 
-def read_at_fixed_rate(context, dataset, key_prefix, bytes_per_s, duration_s):
+def read_at_fixed_rate(context, dataset, key_prefix, read_length, bytes_per_s, duration_s):
     """Stops until SIGCONT, and then reads the objects below `key_prefix` in a random order."""
+    length = int(read_length)
     with context.client.open_version(dataset) as version:
         ranges = [
-            (key, offset)
+            (key, offset, length)
             for key, size in version.list_objects().items()
             if key.startswith(key_prefix)
-            for offset in range(0, size, _READ_LENGTH)
+            for offset in range(0, size, length)
         ]
         context.random.shuffle(ranges)
-        interval_s = _READ_LENGTH / float(bytes_per_s)
+        interval_s = length / float(bytes_per_s)
         read_count = round(float(duration_s) / interval_s)
         signal.raise_signal(signal.SIGSTOP)
+        schedule = itertools.islice(itertools.cycle(ranges), read_count)
+        _issue_reads(version, schedule, interval_s)
 
-        start_time, reads = time.monotonic(), []
-        for index, (key, offset) in zip(range(read_count), itertools.cycle(ranges)):
-            time.sleep(max(0, start_time + index * interval_s - time.monotonic()))
-            reads = [read for read in reads if not read.poll_completion()]
-            reads.append(_BackgroundRead(version, key, offset))
-        while reads := [read for read in reads if not read.poll_completion()]:
-            time.sleep(_POLL_INTERVAL_S)
+
+def _issue_reads(version, ranges, interval_s):
+    due_time, reads, next_range = time.monotonic(), [], next(ranges, None)
+    while reads or next_range:
+        while next_range and due_time <= time.monotonic():
+            reads.append(_BackgroundRead(version, *next_range))
+            due_time, next_range = due_time + interval_s, next(ranges, None)
+        time.sleep(_POLL_INTERVAL_S)
+        reads = [read for read in reads if not read.poll_completion()]

@@ -20,24 +20,29 @@ from tests.chaos.faults.steps import (
 from tests.support.trees import KIB, MIB
 
 _SOURCE_BYTES_PER_S = MIB
-_DEMAND_BYTES_PER_S = 10 * _SOURCE_BYTES_PER_S
+# The length of each read, and the bytes per second of all hosts. Each workload is a separate job.
+_DEMANDS = {
+    "high_rate_reader": (128 * KIB, 10 * _SOURCE_BYTES_PER_S),
+    "low_rate_reader": (16 * KIB, _SOURCE_BYTES_PER_S / 32),
+}
 _OBJECT_SIZE = 4 * MIB
 # Half of the source's file system. In an overload of more than 200 s, readers repeat ranges.
 _MAX_DATASET_SIZE = 2048 * MIB
 _SAMPLE_INTERVAL_S = 0.2
 
 
-async def _start_paused_readers(cluster, dataset):
+async def _start_paused_readers(cluster, workload, dataset):
     """Publishes separate objects for each host, so that no read is a cache hit or coalesces."""
+    read_length, bytes_per_s = _DEMANDS[workload]
     duration_s, host_count = cluster.options.overload_duration, len(cluster.hosts)
-    dataset_size = min(_DEMAND_BYTES_PER_S * duration_s, _MAX_DATASET_SIZE)
+    dataset_size = min(bytes_per_s * duration_s, _MAX_DATASET_SIZE)
     indexes = range(math.ceil(dataset_size / host_count / _OBJECT_SIZE))
     sizes = {f"{host.name}/{index}": _OBJECT_SIZE for host in cluster.hosts for index in indexes}
     await cluster.clients[0].publish_objects(dataset, sizes)
 
     def start_reader(host):
-        arguments = (dataset, f"{host.name}/", _DEMAND_BYTES_PER_S / host_count, duration_s)
-        return start_paused_worker(cluster, host, "open_loop_reader", *map(str, arguments))
+        arguments = (dataset, f"{host.name}/", read_length, bytes_per_s / host_count, duration_s)
+        return start_paused_worker(cluster, host, workload, *map(str, arguments))
 
     return await asyncio.gather(*map(start_reader, cluster.hosts))
 
@@ -56,7 +61,7 @@ async def _measure_load(cluster, dataset, delay_s):
 def _get_resident_sizes(cluster):
     sizes = {}
     for (endpoint, name), program in cluster.programs.items():
-        if name in ("node", "open_loop_reader") and program.is_running:
+        if name in ("node", "high_rate_reader") and program.is_running:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(program.list_process_ids()[0])
                 sizes[endpoint, name] = process.memory_info().rss
@@ -84,7 +89,9 @@ async def _run_readers(cluster, readers):
 async def _overload_source(cluster, *source_faults, serves_reads=True):
     """`source_faults` are asynchronous contexts, which last as long as the overload."""
     client, dataset = cluster.clients[0], create_dataset_name()
-    readers = await _start_paused_readers(cluster, dataset)
+    readers = await _start_paused_readers(cluster, "high_rate_reader", dataset)
+    if not cluster.options.ignore_latency:
+        readers += await _start_paused_readers(cluster, "low_rate_reader", create_dataset_name())
     await _measure_load(cluster, dataset, delay_s=LOAD_WINDOW_S)  # The delay warms the caches.
     with cluster.recorder.record_operation("overload", dataset=dataset, serves_reads=serves_reads):
         async with contextlib.AsyncExitStack() as stack:
