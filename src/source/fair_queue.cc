@@ -11,6 +11,8 @@ namespace {
 
 // Indexed by Priority.
 constexpr std::array<Duration, 3> kDeadlineOffsets = {0s, 1s, 5s};
+// Successive new jobs overtake a waiting job by at most this many times the cost of its last grant.
+constexpr size_t kMaxOvertakingFactor = 8;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ class FairQueue::Request {
       : queue_(queue), job_(queue.jobs_.try_emplace(job_id).first), cost_(cost) {
     Job& job = job_->second;
     if (job.requests.empty()) {
-      job.schedule_entry = queue_.schedule_.emplace(queue_.virtual_time_ + cost, job_id);
+      job.schedule_entry = queue_.schedule_.emplace(queue_.GetStartTag(job_id), job_id);
     }
     entry_ = job.requests.emplace(deadline, this);
     ++queue_.waiting_count_;
@@ -104,6 +106,11 @@ bool FairQueue::CanGrant(size_t cost) const {
   return used_cost_ == 0 || used_cost_ + cost <= capacity_;
 }
 
+uint64_t FairQueue::GetStartTag(uint64_t job_id) const {
+  const auto finish_tag = finish_tags_.find(job_id);
+  return finish_tag == finish_tags_.end() ? virtual_time_ : finish_tag->second;
+}
+
 FairQueue::Permit FairQueue::Grant(size_t cost) {
   used_cost_ += cost;
   return {this, Releaser{cost}};
@@ -111,15 +118,18 @@ FairQueue::Permit FairQueue::Grant(size_t cost) {
 
 void FairQueue::GrantRequests() {
   while (!schedule_.empty()) {
-    const auto [finish_tag, job_id] = *schedule_.begin();
+    const auto [start_tag, job_id] = *schedule_.begin();
     Job& job = jobs_.at(job_id);
     Request& request = *job.requests.begin()->second;
     if (!CanGrant(request.cost())) return;
-    virtual_time_ = finish_tag;
+    const uint64_t finish_tag = finish_tags_[job_id] = start_tag + request.cost();
+    const size_t step = (request.cost() + kMaxOvertakingFactor - 1) / kMaxOvertakingFactor;
+    virtual_time_ = std::max(virtual_time_, start_tag + step);
+    std::erase_if(finish_tags_,
+                  [this](const auto& entry) { return entry.second <= virtual_time_; });
     if (job.requests.size() > 1) {
-      const size_t next_cost = std::next(job.requests.begin())->second->cost();
       schedule_.erase(job.schedule_entry);
-      job.schedule_entry = schedule_.emplace(virtual_time_ + next_cost, job_id);
+      job.schedule_entry = schedule_.emplace(finish_tag, job_id);
     }
     request.Grant();
   }

@@ -13,8 +13,10 @@
 namespace tidepool {
 
 // A counting semaphore that grants by urgency. Waiting jobs receive equal shares of the cost
-// (self-clocked fair queuing). Within a job the earliest deadline goes first, where prefetches and
-// publishes count as due a fixed time later: they yield to demand reads, but never starve.
+// (start-time fair queuing): a request's cost delays its job's next request, so a large request
+// does not wait longer in each queue of its path. Within a job the earliest deadline goes first,
+// where prefetches and publishes count as due a fixed time later: they yield to demand reads, but
+// never starve.
 //
 // Not thread-safe. It must outlive its permits and waiting tasks.
 class FairQueue {
@@ -42,15 +44,16 @@ class FairQueue {
  private:
   class Request;
   using RequestsByDeadline = std::multimap<TimePoint, Request*>;
-  using JobIdsByFinishTag = std::multimap<uint64_t, uint64_t>;
+  using JobIdsByStartTag = std::multimap<uint64_t, uint64_t>;
 
   // Exists only while it has a waiting request.
   struct Job {
     RequestsByDeadline requests;
-    JobIdsByFinishTag::iterator schedule_entry;
+    JobIdsByStartTag::iterator schedule_entry;
   };
 
   [[nodiscard]] bool CanGrant(size_t cost) const;
+  [[nodiscard]] uint64_t GetStartTag(uint64_t job_id) const;
   Permit Grant(size_t cost);
   void GrantRequests();
 
@@ -58,9 +61,10 @@ class FairQueue {
   size_t capacity_;
   size_t used_cost_ = 0;
   size_t waiting_count_ = 0;
-  uint64_t virtual_time_ = 0;  // The finish tag of the last grant.
+  uint64_t virtual_time_ = 0;  // The start tag of a job that has not exceeded its share.
+  std::map<uint64_t, uint64_t> finish_tags_;  // By job id, for the jobs that have exceeded it.
   std::map<uint64_t, Job> jobs_;
-  JobIdsByFinishTag schedule_;
+  JobIdsByStartTag schedule_;
 };
 
 }  // namespace tidepool

@@ -73,5 +73,33 @@ TEST_F(FairQueueTest, CancellationReturnsAGrantThatWasNotYetDelivered) {
   EXPECT_EQ(DrainQueue(), "a");
 }
 
+TEST_F(FairQueueTest, ALargeRequestDelaysOnlyTheNextRequestOfItsJob) {
+  for (int index = 0; index < 12; ++index) AddRequest('a', {.job_id = 1}, 100);
+  blocker_.reset();
+  tasks_.Spawn([this]() -> Task<> {
+    for (int index = 0; index < 2; ++index) {
+      const auto permit = co_await queue_.Acquire({.job_id = 2}, 750);
+      grant_order_ += 'B';
+    }
+  });
+  EXPECT_EQ(DrainQueue(), "aBaaaaaaaBaaaa");
+}
+
+TEST_F(FairQueueTest, AStreamOfNewJobsDoesNotStarveAWaitingJob) {
+  AddRequest('a', {.job_id = 1}, 80);
+  AddRequest('b', {.job_id = 1}, 80);
+  uint64_t next_job_id = 2;
+  for (int index = 0; index < 2; ++index) {
+    tasks_.Spawn([&]() -> Task<> {
+      while (next_job_id < 100) {
+        const auto permit = co_await queue_.Acquire({.job_id = next_job_id++}, 80);
+        grant_order_ += 'n';
+        co_await simulator_.clock().Sleep(1ms);
+      }
+    });
+  }
+  EXPECT_LT(DrainQueue().find('b'), 20);
+}
+
 }  // namespace
 }  // namespace tidepool
