@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "base/task_group.h"
@@ -11,8 +12,6 @@ namespace {
 
 // Indexed by Priority.
 constexpr std::array<Duration, 3> kDeadlineOffsets = {0s, 1s, 5s};
-// Successive new jobs overtake a waiting job by at most this many times the cost of its last grant.
-constexpr size_t kMaxOvertakingFactor = 8;
 
 }  // namespace
 
@@ -22,9 +21,7 @@ class FairQueue::Request {
   Request(FairQueue& queue, uint64_t job_id, TimePoint deadline, size_t cost)
       : queue_(queue), job_(queue.jobs_.try_emplace(job_id).first), cost_(cost) {
     Job& job = job_->second;
-    if (job.requests.empty()) {
-      job.schedule_entry = queue_.schedule_.emplace(queue_.GetStartTag(job_id), job_id);
-    }
+    if (job.requests.empty()) job.finish_tag = queue_.virtual_time_ + cost;
     entry_ = job.requests.emplace(deadline, this);
     ++queue_.waiting_count_;
   }
@@ -33,6 +30,7 @@ class FairQueue::Request {
   ~Request() {
     if (is_granted_) return;
     Dequeue();
+    queue_.EraseIfIdle(job_);
     queue_.GrantRequests();
   }
 
@@ -46,7 +44,7 @@ class FairQueue::Request {
   void Grant() {
     Dequeue();
     is_granted_ = true;
-    permit_ = queue_.Grant(cost_);
+    permit_ = queue_.Grant(job_->first, cost_);
     waiter_.Wake();
   }
 
@@ -61,9 +59,6 @@ class FairQueue::Request {
   void Dequeue() {
     --queue_.waiting_count_;
     job_->second.requests.erase(entry_);
-    if (!job_->second.requests.empty()) return;
-    queue_.schedule_.erase(job_->second.schedule_entry);
-    queue_.jobs_.erase(job_);
   }
 
   FairQueue& queue_;
@@ -76,12 +71,16 @@ class FairQueue::Request {
 };
 
 void FairQueue::Releaser::operator()(FairQueue* queue) const {
+  const auto job = queue->jobs_.find(job_id);
+  --job->second.permit_count;
+  job->second.held_cost -= cost;
   queue->used_cost_ -= cost;
+  queue->EraseIfIdle(job);
   queue->GrantRequests();
 }
 
 Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Event* demanded) {
-  if (jobs_.empty() && CanGrant(cost)) co_return Grant(cost);
+  if (waiting_count_ == 0 && CanGrant(cost)) co_return Grant(urgency.job_id, cost);
   const TimePoint now = clock_.Now();
   const TimePoint deadline = std::clamp<TimePoint>(urgency.needed_at, now, now + kMaxLeadTime) +
                              kDeadlineOffsets.at(std::to_underlying(urgency.priority));
@@ -106,33 +105,31 @@ bool FairQueue::CanGrant(size_t cost) const {
   return used_cost_ == 0 || used_cost_ + cost <= capacity_;
 }
 
-uint64_t FairQueue::GetStartTag(uint64_t job_id) const {
-  const auto finish_tag = finish_tags_.find(job_id);
-  return finish_tag == finish_tags_.end() ? virtual_time_ : finish_tag->second;
-}
-
-FairQueue::Permit FairQueue::Grant(size_t cost) {
+FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost) {
+  Job& job = jobs_[job_id];
+  ++job.permit_count;
+  job.held_cost += cost;
   used_cost_ += cost;
-  return {this, Releaser{cost}};
+  return {this, Releaser{job_id, cost}};
 }
 
 void FairQueue::GrantRequests() {
-  while (!schedule_.empty()) {
-    const auto [start_tag, job_id] = *schedule_.begin();
-    Job& job = jobs_.at(job_id);
+  const auto get_rank = [](const Job& job) {
+    return std::tuple(job.requests.empty(), job.held_cost, job.finish_tag);
+  };
+  while (waiting_count_ > 0) {
+    Job& job = *std::ranges::min_element(jobs_ | std::views::values, {}, get_rank);
     Request& request = *job.requests.begin()->second;
     if (!CanGrant(request.cost())) return;
-    const uint64_t finish_tag = finish_tags_[job_id] = start_tag + request.cost();
-    const size_t step = (request.cost() + kMaxOvertakingFactor - 1) / kMaxOvertakingFactor;
-    virtual_time_ = std::max(virtual_time_, start_tag + step);
-    std::erase_if(finish_tags_,
-                  [this](const auto& entry) { return entry.second <= virtual_time_; });
-    if (job.requests.size() > 1) {
-      schedule_.erase(job.schedule_entry);
-      job.schedule_entry = schedule_.emplace(finish_tag, job_id);
-    }
+    virtual_time_ = std::max(virtual_time_, job.finish_tag);
     request.Grant();
+    if (!job.requests.empty())
+      job.finish_tag = virtual_time_ + job.requests.begin()->second->cost();
   }
+}
+
+void FairQueue::EraseIfIdle(std::map<uint64_t, Job>::iterator job) {
+  if (job->second.requests.empty() && job->second.permit_count == 0) jobs_.erase(job);
 }
 
 }  // namespace tidepool

@@ -12,17 +12,18 @@
 
 namespace tidepool {
 
-// A counting semaphore that grants by urgency. Waiting jobs receive equal shares of the cost
-// (start-time fair queuing): a request's cost delays its job's next request, so a large request
-// does not wait longer in each queue of its path. Within a job the earliest deadline goes first,
-// where prefetches and publishes count as due a fixed time later: they yield to demand reads, but
-// never starve.
+// A counting semaphore that grants by urgency. The waiting job that holds the least cost goes
+// first, so a job whose requests are slow does not set the pace of the others. Jobs that hold the
+// same cost receive equal shares (self-clocked fair queuing). Within a job the earliest deadline
+// goes first, where prefetches and publishes count as due a fixed time later: they yield to demand
+// reads, but never starve.
 //
 // Not thread-safe. It must outlive its permits and waiting tasks.
 class FairQueue {
  private:
   struct Releaser {
     void operator()(FairQueue* queue) const;
+    uint64_t job_id;
     size_t cost;
   };
 
@@ -44,27 +45,26 @@ class FairQueue {
  private:
   class Request;
   using RequestsByDeadline = std::multimap<TimePoint, Request*>;
-  using JobIdsByStartTag = std::multimap<uint64_t, uint64_t>;
 
-  // Exists only while it has a waiting request.
+  // Exists only while it has a waiting request or a permit.
   struct Job {
     RequestsByDeadline requests;
-    JobIdsByStartTag::iterator schedule_entry;
+    uint64_t finish_tag = 0;  // Of its next grant.
+    size_t permit_count = 0;
+    size_t held_cost = 0;
   };
 
   [[nodiscard]] bool CanGrant(size_t cost) const;
-  [[nodiscard]] uint64_t GetStartTag(uint64_t job_id) const;
-  Permit Grant(size_t cost);
+  Permit Grant(uint64_t job_id, size_t cost);
   void GrantRequests();
+  void EraseIfIdle(std::map<uint64_t, Job>::iterator job);
 
   Clock& clock_;
   size_t capacity_;
   size_t used_cost_ = 0;
   size_t waiting_count_ = 0;
-  uint64_t virtual_time_ = 0;  // The start tag of a job that has not exceeded its share.
-  std::map<uint64_t, uint64_t> finish_tags_;  // By job id, for the jobs that have exceeded it.
+  uint64_t virtual_time_ = 0;  // The highest finish tag of a grant.
   std::map<uint64_t, Job> jobs_;
-  JobIdsByStartTag schedule_;
 };
 
 }  // namespace tidepool

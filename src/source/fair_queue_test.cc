@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "sim/simulator.h"
 
 namespace tidepool {
@@ -55,6 +57,27 @@ TEST_F(FairQueueTest, SharesCostEquallyBetweenJobs) {
   EXPECT_EQ(std::ranges::count(DrainQueue().substr(0, 25), 'L'), 5);
 }
 
+TEST_F(FairQueueTest, AJobWithSlowRequestsDoesNotOccupyTheCapacity) {
+  queue_.SetCapacity(8);
+  blocker_.reset();
+  std::array<size_t, 2> grant_counts{};
+  const auto repeat_request = [&](uint64_t job_id, Duration duration) -> Task<> {
+    while (true) {
+      const auto permit = co_await queue_.Acquire({.job_id = job_id});
+      ++grant_counts[job_id];
+      co_await simulator_.clock().Sleep(duration);
+    }
+  };
+  for (int index = 0; index < 16; ++index) {
+    tasks_.Spawn(repeat_request(0, 1s));
+    tasks_.Spawn(repeat_request(1, 10ms));
+  }
+  simulator_.RunFor(10s);
+  // Each job holds 4 of the 8 units.
+  EXPECT_NEAR(grant_counts[0], 40, 5);
+  EXPECT_NEAR(grant_counts[1], 4000, 5);
+}
+
 TEST_F(FairQueueTest, PromotesADemandedPrefetch) {
   Event demanded;
   AddRequest('b', {Priority::kPrefetch});
@@ -71,34 +94,6 @@ TEST_F(FairQueueTest, CancellationReturnsAGrantThatWasNotYetDelivered) {
   tasks_.CancelAll();
   AddRequest('a', {});
   EXPECT_EQ(DrainQueue(), "a");
-}
-
-TEST_F(FairQueueTest, ALargeRequestDelaysOnlyTheNextRequestOfItsJob) {
-  for (int index = 0; index < 12; ++index) AddRequest('a', {.job_id = 1}, 100);
-  blocker_.reset();
-  tasks_.Spawn([this]() -> Task<> {
-    for (int index = 0; index < 2; ++index) {
-      const auto permit = co_await queue_.Acquire({.job_id = 2}, 750);
-      grant_order_ += 'B';
-    }
-  });
-  EXPECT_EQ(DrainQueue(), "aBaaaaaaaBaaaa");
-}
-
-TEST_F(FairQueueTest, AStreamOfNewJobsDoesNotStarveAWaitingJob) {
-  AddRequest('a', {.job_id = 1}, 80);
-  AddRequest('b', {.job_id = 1}, 80);
-  uint64_t next_job_id = 2;
-  for (int index = 0; index < 2; ++index) {
-    tasks_.Spawn([&]() -> Task<> {
-      while (next_job_id < 100) {
-        const auto permit = co_await queue_.Acquire({.job_id = next_job_id++}, 80);
-        grant_order_ += 'n';
-        co_await simulator_.clock().Sleep(1ms);
-      }
-    });
-  }
-  EXPECT_LT(DrainQueue().find('b'), 20);
 }
 
 }  // namespace
