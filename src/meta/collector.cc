@@ -35,6 +35,15 @@ bool WasPinnedSince(const DatasetState& snapshot, const VersionRecord& deleted_v
          snapshot.FindVersion(deleted_version.number)->late_pin_count;
 }
 
+// `current` was read after a blob of `attempt` was listed. An attempt of this epoch that it does
+// not count was therefore lost in a rollback, and can never commit.
+bool HasBegunSince(const DatasetState& snapshot, const DatasetState& current, uint64_t epoch_number,
+                   const std::string& attempt) {
+  if (attempt >= FormatAttemptPrefix(epoch_number + 1, 0)) return true;
+  return attempt >= FormatAttemptPrefix(epoch_number, snapshot.head.attempt_count + 1) &&
+         attempt < FormatAttemptPrefix(epoch_number, current.head.attempt_count + 1);
+}
+
 std::vector<std::string> GetIds(const std::set<uint64_t>& versions) {
   return versions | std::views::transform(FormatSequenceNumber) | std::ranges::to<std::vector>();
 }
@@ -254,19 +263,20 @@ Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
 Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, const MarkSet& marks,
                                    CollectionMode mode, wire::CollectReplyT& report) {
   const std::string prefix = GetDatasetPrefix(plan.state->name);
-  const std::string first_new_attempt =
-      FormatAttemptPrefix(context_.epoch().number, plan.state->head.attempt_count + 1);
-  const auto is_retained = [&](const SourceObject& blob) {
+  const uint64_t epoch_number = context_.epoch().number;
+  const auto is_retained = [&](const DatasetState& current, const SourceObject& blob) {
     const std::string attempt =
         blob.key.substr(prefix.size(), blob.key.find('/', prefix.size()) - prefix.size());
     const auto* draft = plan.state->FindRecord<DraftRecord>(attempt);
     const bool is_open =
         draft != nullptr && draft->state == DraftState::kOpen && !plan.attempts.contains(attempt);
-    return is_open || attempt >= first_new_attempt || !ValidateId("attempt", attempt) ||
-           !marks.IsGarbage(blob.key);
+    return is_open || HasBegunSince(*plan.state, current, epoch_number, attempt) ||
+           !ValidateId("attempt", attempt) || !marks.IsGarbage(blob.key);
   };
   const auto sweep_page = [&](std::vector<SourceObject> page) -> Task<Status> {
-    std::erase_if(page, is_retained);
+    const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(plan.state->name);
+    if (!current) co_return std::unexpected(current.error());
+    std::erase_if(page, std::bind_front(is_retained, std::cref(**current)));
     report.blob_count += page.size();
     for (const SourceObject& blob : page) report.freed_bytes += blob.size;
     if (mode == CollectionMode::kDryRun) co_return {};

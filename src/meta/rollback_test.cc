@@ -253,5 +253,16 @@ TEST_F(RollbackTest, NodeReleasesAHolderThatTheRollbackAddedToALiveGroup) {
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plans.back()->pin)));
 }
 
+TEST_F(RollbackTest, CollectsTheBlobsOfALostDraft) {
+  const std::vector<std::string> blobs = ListBlobs();
+  const CatalogData snapshot = etcd.data;
+  const DraftInfo draft = PrepareDraft("lost");
+  RollBackWithoutEvidence(snapshot);
+  Collect();
+  EXPECT_EQ(ListBlobs(), blobs);
+  EXPECT_THAT(Run(second.Commit(kDataset, draft.attempt, {"main"})),
+              FailsWith(ErrorCode::kConflict));
+}
+
 }  // namespace
 }  // namespace tidepool
