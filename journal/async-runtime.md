@@ -51,3 +51,10 @@ continue in plaintext, since the same bytes are also visible through the shared 
 
 Blocks use CRC-64/NVME from ISA-L. XXH3 is as fast only with run-time CPU dispatch, which the packaged
 xxHash library lacks, and the relocatable package cannot assume AVX2.
+
+## Short-circuit operators
+
+`node && co_await Refresh(*node) && has_members` crashed on a null `node`. GCC 15.3 evaluates the
+`co_await` although the left operand decides, in `a && co_await x && b`, in `a || co_await x || b`, in a
+`while` condition and in a function argument. It compiles `if (a && co_await x)` correctly. The three
+other uses had correct forms. They were rewritten anyway, since one more operand would break them.

@@ -123,3 +123,11 @@ A node adopted every unknown group of its earlier processes, and ignored extra h
 it knew. Releasing all unknown groups would drop live pins when the node's own state file is old. The
 file now records up to which number it knows the groups of each process. The node releases those, and
 adopts later ones.
+
+## Drafts that a rollback lost
+
+A sweep retained every attempt whose number exceeded its snapshot's count. An undetected rollback lowers
+that count, so the blobs of a lost draft stayed until the dataset's next draft. One of 600 simulation
+seeds showed it. The sweep now reads the count again after each page of the listing. A blob exists only
+after its attempt has begun, so an attempt above that count is lost. Raising the count in the catalog
+instead would have needed a write and a second collection.

@@ -73,3 +73,25 @@ run, and includes the new event loop and the pool of coroutine frames.
   0.1 to 0.8 ms, and was not adopted. Answering without etcd needs leases, and so clocks.
 - Dropping the condition of each key would lower the CPU time of a 120-key transaction only from 37 ms
   to 35 ms. Packing them into one key takes 21 ms, but releases would then conflict. Neither was built.
+
+## Opens during the creation of a named pin
+
+Until the pin was active, each batch of opens read its 120 keys from etcd, failed, waited, and was
+submitted again. Such opens now share one read of the dataset's head.
+
+640 hosts on five cores of a busy machine, nine rounds of each in three alternating runs, in seconds:
+
+| Code | Open: median (worst) | With a named pin |
+|---|---|---|
+| Before | 0.69 (0.74) | 0.70 (0.94) |
+| After | 0.67 (1.09) | 0.68 (0.95) |
+
+That size does not reproduce the gap of 0.3 s at 4,096 hosts, so it shows no gain.
+
+## Member lists of clients
+
+Every reading process asked a metadata node for the member list every 5 s, over a connection of its
+own. No benchmark showed it, because none runs more than one reading process a host. 4,096 hosts with 8
+ranks of 8 loader workers would open 262,144 connections, against a limit of 65,536 a metadata node.
+Clients now ask their host's node. The list of a node that is cut off from the metadata service is
+outdated, which can only slow a read.

@@ -83,6 +83,25 @@ Half of nginx's CPU time is out of reach this way. In `peer_hits`, `tcp_sendmsg`
 with the link shaping are 70% of a node's samples, or 1.0 s/GiB, and the client's copy and checksum
 are 0.2 s/GiB. That alone is half of nginx's 2.4 s/GiB.
 
+## What a small peer read costs now
+
+`slow_peer` without faults, 16 hosts on five cores of a busy machine, one run. The calls are those of one
+node during 40 reads of its host, in which it also served 35 reads of its peers.
+
+| System call | Calls for a 128 KiB read | Share of the nodes' CPU time |
+|---|--:|--:|
+| `sendmsg`, with the delivery over the local links | 3.8 | 25% |
+| `epoll_wait`, with the wake-up | 2.7, of which 1.1 end by a timer | 18% |
+| `recvfrom` | 5.1, of which 0.9 find nothing | 6% |
+| `io_uring_enter` | 0.9 | Not attributed |
+
+A node makes no copy in user space, and the kernel's two copies are 3% of its time. An idle node uses 0.8
+to 1.0 ms of CPU time a second, in 4 wake-ups for heartbeats and pin checks, against 5.1 ms in this run.
+An idle client uses 0.2 ms.
+
+The empty `recvfrom` follows a payload that exactly fills its buffer. A scatter read into the payload and
+the frame buffer would remove it. I did not build that: all five calls with their copy are only 6%.
+
 ## TLS
 
 AES-GCM took 15% of the profile and user-space copies 18%. I first guessed that allocating each batch

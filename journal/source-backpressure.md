@@ -42,6 +42,35 @@ It now opens and describes the file in one, and first tries the read on its own 
 `RWF_NOWAIT`. One connection reading 16 KiB went from 1,970 to 3,940 requests/s (medians of three
 alternating runs). With a read rate limit, it still reopens the file after each wait.
 
+**A cursor for each listing.** S3 listings are stateless, so the server read and sorted a whole directory
+for every page of 1,000 keys. A dry-run collection over 100,000 blobs of one attempt took 52.8 s (one
+run). A continuation token cannot name the saved state, because a client that merges several endpoints
+continues from a key that the server did not choose. The client therefore sends a random id of its
+listing, and the same collection takes 1.9 and 2.2 s. A cache by directory would have been simpler, but
+could hide a new record from the verification of the catalog.
+
+## A flooding job under refusals
+
+`./dev chaos --fault overload_refusing_source` requests ten times the rate of a 1 MiB/s source that
+admits 16 requests and refuses 20% at random. Readers of other jobs then completed nothing for over 30 s.
+
+| Code | Longest time without a completed read, each run |
+|---|---|
+| One concurrency limit for all jobs | 38 to 47 s in two runs |
+| The limit applies to each job (68099bd) | 39, 19 s |
+| That, and start-time fair queuing (eab1302; removed) | 26, 29, 32, 20, 27 s |
+| That, and instead the job that holds the least goes first (7a36b29) | 18, 19, 18 s |
+
+Refusals lowered a node's limit to one slot, which the flood's request held while it waited at the
+server. I then guessed that a 1 MiB read paid its cost in advance in each queue of its path. Charging it
+afterwards changed nothing. A log of all long waits showed the cause. The flood filled the regional
+node's 4 MiB window, which drained at one request at a time. The queue gave both jobs equal bytes, so
+the other job advanced at the flood's pace, and waited there for up to 24 s. A window must share its
+occupancy, not its throughput. The server's rate queue has one permit, so it still shares bytes.
+
+A job of 16 KiB reads far below its share waited for up to 62 s at first, 18 and 20 s with the limit for
+each job, and 2.0, 3.0 and 4.7 s with both changes.
+
 ## Check with real processes
 
 40 readers of 4 MiB each on 4 hosts, `read_rate = "2 MiB/s"`, `max_pending_requests = 16`, one run:
