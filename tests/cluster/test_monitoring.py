@@ -152,13 +152,11 @@ def test_top_names_a_paused_local_node_and_counts_the_reads_past_it(start_cluste
         return "host-0" in stalled_peers and report["bypassed_nodes"] and report
 
     with cluster.spawn("cat", "tokens/shard") as reader:
-        content = reader.stdout.read(1)
+        first_byte = reader.stdout.read(1)
         node.pause()
         try:
-            # The unread rest keeps the reader running until it has sent a report.
-            content += reader.stdout.read(4 * len(SHARD) - MIB)
+            assert first_byte + reader.stdout.read() == SHARD * 4
             report = wait_until(find_stall_report)
-            assert content + reader.stdout.read() == SHARD * 4
         finally:
             node.resume()
     assert report["bypassed_nodes"] == ["host-0"]
