@@ -11,7 +11,7 @@ written, found faults that no validator can see:
 | Replacing an etcd member | etcd ignores `--initial-cluster-state` beside `--config-file`, so the member started under its removed identity. `etcdctl` lacked TLS settings and was not packaged | Edit the file; package `etcdctl` |
 | Rebuilding the catalog after that replacement | The replaced member still had `initial-cluster-state: existing`, and exited | The steps reset it |
 | Replacing the authorities under read load | The steps omitted etcd's authority and the jobs. A job that kept running failed 8 of 119 reads once the servers had new certificates; none of 123 new commands failed | The steps include both |
-| Replacing a host under its old name | `pin release --host` came last, and released the pin of a running reader on the new host | Release first |
+| Replacing a host under its old name | `pin release --host` came last, and released the pin of a running reader on the new host | Release first; the command now also keeps a node's live pins |
 | Restoring the source from a backup | The next publish reused the number of a version that the backup lacked | Documented; nothing else records that number |
 | The dashboard's queries under load | Idle nodes were among the slowest hosts as NaN. The test ran without traffic and counted NaN as data | Filter them; the test reads first and refuses NaN |
 

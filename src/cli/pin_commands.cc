@@ -107,8 +107,9 @@ void AddPinCommands(CLI::App& app) {
   release.add_option("NAME,--name", arguments->name, "The name that 'pin list' shows")
       ->needs(dataset);
   release
-      .add_option("--host", arguments->host,
-                  "Declare this host lost and release all its process pins")
+      .add_option(
+          "--host", arguments->host,
+          "Declare this host lost and release its stale pins (direct:HOSTNAME: all its pins)")
       ->type_name("NAME")
       ->excludes(dataset);
   pin.group(kVersionGroup);  // Set last, because subcommands inherit it.
