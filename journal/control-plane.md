@@ -79,19 +79,23 @@ run, and includes the new event loop and the pool of coroutine frames.
 Until the pin was active, each batch of opens read its 120 keys from etcd, failed, waited, and was
 submitted again. Such opens now share one read of the dataset's head.
 
-640 hosts on five cores of a busy machine, nine rounds of each in three alternating runs, in seconds:
+Three alternating runs on five cores of a busy machine, in seconds:
 
-| Code | Open: median (worst) | With a named pin |
-|---|---|---|
-| Before | 0.69 (0.74) | 0.70 (0.94) |
-| After | 0.67 (1.09) | 0.68 (0.95) |
+| Hosts, rounds | Code | Open: median (worst) | With a named pin |
+|---|---|---|---|
+| 640, 9 | Before | 0.69 (0.74) | 0.70 (0.94) |
+| 640, 9 | After | 0.67 (1.09) | 0.68 (0.95) |
+| 1,536, 6 | Before | 1.50 (1.67) | 1.72 (2.47) |
+| 1,536, 6 | After | 1.46 (1.63) | 1.68 (2.01) |
 
-That size does not reproduce the gap of 0.3 s at 4,096 hosts, so it shows no gain.
+The differences are within the noise. The change stays because an open now submits one transaction. An
+open that arrives before the pin still makes three requests: open, create and open. Creating the pin in
+the first would let a delayed duplicate create it again after its release.
 
 ## Member lists of clients
 
 Every reading process asked a metadata node for the member list every 5 s, over a connection of its
-own. No benchmark showed it, because none runs more than one reading process a host. 4,096 hosts with 8
+own. No benchmark showed it, because they run few reading processes on each host. 4,096 hosts with 8
 ranks of 8 loader workers would open 262,144 connections, against a limit of 65,536 a metadata node.
 Clients now ask their host's node. The list of a node that is cut off from the metadata service is
 outdated, which can only slow a read.
