@@ -6,8 +6,7 @@ order, with five to eight workers on six cores, while random server processes we
 600 ms.
 
 Repetition alone was a poor detector: two such runs of the unchanged tests showed none of the races
-below. Reading found all but the last, and a test that forces the order reproduces each product fault in
-four of four runs.
+below. Reading found all but the last two, and a test that forces the order reproduces each product fault.
 
 | Race | In | Fix |
 |---|---|---|
@@ -18,6 +17,7 @@ four of four runs.
 | A hedge skips a node, whose counters then omit the read | Tests | Read until the counter has the expected value |
 | A background collection frees what `gc` should report | Tests | Those tests turn it off |
 | A walk of the source's directory meets a temporary file | Tests | Walk only the dataset's blobs |
+| After a flash error, writes resumed only with the next change to the cache, so blocks could stay in memory | Product | A timer resumes them |
 | ThreadSanitizer cannot see the atomic operations of libcrypto | Tests | A suppression |
 
 The last appeared once in a run. Eight concurrent first handshakes with a source server then gave a report in

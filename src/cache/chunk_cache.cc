@@ -137,12 +137,22 @@ const MemoryEntry* ChunkCache::FindNextFlashWrite() const {
 }
 
 void ChunkCache::StartFlashWriter() {
-  if (flash_ && flash_writers_.size() < kFlashWriteConcurrency && FindNextFlashWrite() != nullptr) {
+  if (!flash_) return;
+  if (!flash_->IsWritable() && flash_write_resumption_.empty()) {
+    flash_write_resumption_.Spawn(ResumeFlashWrites());
+  }
+  if (flash_writers_.size() < kFlashWriteConcurrency && FindNextFlashWrite() != nullptr) {
     flash_writers_.Spawn(RunFlashWriter());
   }
 }
 
-// It ends while writes are suspended; the next change to the cache starts another.
+Task<> ChunkCache::ResumeFlashWrites() {
+  do {
+    co_await runtime_.clock().SleepUntil(flash_->write_resume_time());
+    StartFlashWriter();
+  } while (!flash_->IsWritable());
+}
+
 Task<> ChunkCache::RunFlashWriter() {
   while (const MemoryEntry* entry = FindNextFlashWrite()) {
     if (!co_await WriteToFlash(memory_->PinEntry(entry->key))) break;

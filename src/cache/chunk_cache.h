@@ -70,6 +70,7 @@ class ChunkCache {
   void ReleaseAbsentBlocks(const ChunkKey& key);
   [[nodiscard]] const MemoryEntry* FindNextFlashWrite() const;
   void StartFlashWriter();
+  Task<> ResumeFlashWrites();
   Task<> RunFlashWriter();
   Task<Status> WriteToFlash(std::shared_ptr<MemoryEntry> entry);
 
@@ -84,6 +85,7 @@ class ChunkCache {
   std::array<uint32_t, 2> peak_buffer_page_counts_ = {};
   TimePoint window_start_;
   TaskGroup flash_writers_;
+  TaskGroup flash_write_resumption_;  // Separate, so that a flush does not wait for a failing disk.
 };
 
 }  // namespace tidepool

@@ -44,6 +44,7 @@ class FlashStore {
 
   [[nodiscard]] bool IsReadable() const;
   [[nodiscard]] bool IsWritable() const;
+  [[nodiscard]] TimePoint write_resume_time() const { return write_resume_time_; }
   [[nodiscard]] FlashIndex& index() { return index_; }
 
  private:

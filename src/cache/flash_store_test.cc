@@ -113,6 +113,16 @@ TEST_F(FlashTest, FullDiskStillServesReadsAndRecovers) {
   EXPECT_EQ(ScanChunks(100, 4), 4);
 }
 
+TEST_F(FlashTest, WritesResumeWithoutAFurtherRead) {
+  const TestChunk data = MakeTestChunk(100);
+  disk_conditions().is_full = true;
+  ReadBlocks(data, data.chunk->all_blocks());
+  simulator_.RunFor(10s);
+  disk_conditions().is_full = false;
+  simulator_.RunFor(10s);
+  EXPECT_EQ(stats().flash_written_bytes.value(), kMiB);
+}
+
 TEST_F(FlashTest, HungDiskIsBypassedAndLosesNothing) {
   disk_conditions().latency = 1h;
   const TestChunk data = MakeTestChunk(0);
