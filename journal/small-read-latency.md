@@ -44,6 +44,18 @@ Rejected without building:
   to the local hop. Each reader process would need its own connections to all peers, and repeated reads
   would miss the host's memory.
 
+## Redirects to hosts that had evicted the chunk
+
+At full size and without faults, the steps of `slow_peer` stalled for about 27 ms, and from the 23rd step on
+often for 50 to 70. That is when the hosts' memory is full. Two guesses were wrong. The shared disk was not the
+cause, since the pattern was the same in `/dev/shm`. Skipping the group directory for a job that makes only small
+reads left the p99 at 53 to 54 ms, against 49 to 65, and was not kept.
+
+The nodes' metrics showed 6,298 redirects in 45 steps of random reads. An owner forgot a chunk's requesters 2 s
+after the *last* request, and a checksum table is requested all the time. After its first 16 readers, the owner
+therefore sent every host to a relay, and then a backup, that had read the table long ago. Each relay now expires
+2 s after its own request, and an owner serves 16 small replies in every 250 ms. The same run has no redirect.
+
 ## Cold reads
 
 `small_reads` on 8 hosts, with one read at a time and no barrier, so that nothing queues. Medians of

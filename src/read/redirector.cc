@@ -8,8 +8,12 @@
 namespace tidepool {
 namespace {
 
-// A record expires this long after its last request, when relays may have evicted the chunk.
+// A relay expires this long after its request, when it may have evicted the chunk, and a record
+// this long after its last request.
 constexpr Duration kRecordLifetime = 2s;
+// In each such interval, the owner serves its fan-out of small replies again.
+constexpr Duration kRenewalInterval = 250ms;
+constexpr uint32_t kMinFanOut = 2;
 constexpr size_t kMaxRecordCount = 4096;
 constexpr size_t kRelaySampleSize = 256;
 // A relay with one child uploads no more than it downloads, so chains are preferred: a further
@@ -23,7 +27,7 @@ constexpr int kMaxPreferredDepth = 12;
 
 // Small replies cost little to send, so their trees are wide and shallow.
 uint32_t GetFanOut(uint64_t byte_count) {
-  return static_cast<uint32_t>(std::clamp<uint64_t>(kChunkSize / 2 / byte_count, 2, 16));
+  return static_cast<uint32_t>(std::clamp<uint64_t>(kChunkSize / 2 / byte_count, kMinFanOut, 16));
 }
 
 void AppendRelay(wire::FetchReplyT& reply, const std::string& name, int depth) {
@@ -53,6 +57,11 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
 
   const uint32_t fan_out = GetFanOut(byte_count);
   const uint32_t max_served_count = fields.mode == wire::FetchMode::Locate ? 1 : fan_out;
+  if (now >= record.renewal_time) {
+    record.renewal_time = now + kRenewalInterval;
+    std::erase_if(record.relays, [&](const Requester& relay) { return relay.expiry_time < now; });
+    if (max_served_count > kMinFanOut) record.served_count = 0;
+  }
   Requester* parent = record.served_count < max_served_count || fields.is_tree_root
                           ? nullptr
                           : SelectRelay(record, fields, nullptr);
@@ -78,7 +87,8 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
                              .blocks = fields.blocks,
                              .rack_id = fields.rack_id,
                              .cost = (fields.upload_backlog / 2) + (depth * byte_count),
-                             .depth = depth});
+                             .depth = depth,
+                             .expiry_time = now + kRecordLifetime});
   }
   return reply;
 }

@@ -32,9 +32,11 @@ class Redirector {
     uint64_t cost = 0;  // Grows with its reported upload backlog, its depth and its children.
     uint32_t child_count = 0;
     int depth = 0;  // 0 if the owner serves it.
+    TimePoint expiry_time;
   };
   struct ChunkRecord {
     TimePoint last_request_time;
+    TimePoint renewal_time;
     uint64_t requested_bytes = 0;
     uint32_t served_count = 0;
     bool is_herd = false;
