@@ -71,6 +71,11 @@ occupancy, not its throughput. The server's rate queue has one permit, so it sti
 A job of 16 KiB reads far below its share waited for up to 62 s at first, 18 and 20 s with the limit for
 each job, and 2.0, 3.0 and 4.7 s with both changes.
 
+The hosts of the flooding job itself are not served evenly. In `overload_full_source` that job completes
+about one read a second on four hosts, and one host completed none for 33, 30, 15 and 22 s in four runs,
+against a limit of 30 s. The probable cause is that each hop treats a past deadline as now, so a job's
+requests are served in order of arrival at the hop rather than by the age of the read.
+
 ## Check with real processes
 
 40 readers of 4 MiB each on 4 hosts, `read_rate = "2 MiB/s"`, `max_pending_requests = 16`, one run:

@@ -154,13 +154,15 @@ TEST_F(PinTest, RequestAbandonedAtAPausedNodeNeverCreatesTheNamedPinAgain) {
 
 TEST_F(PinTest, FirstOpenThatIsCancelledAtAnyTimeLeavesNoPin) {
   etcd.max_delay = 0s;
-  for (Duration timeout = 1us;; timeout += 5us) {
+  size_t success_count = 0;
+  for (Duration timeout = 1us; success_count < 200; timeout += 1us) {
     // The first open of a client also copies the member list, after it has received its pin.
-    if (Run(WithTimeout(simulator.clock(), timeout, AddReader(host, 100).Open({kDataset})))) break;
+    if (Run(WithTimeout(simulator.clock(), timeout, AddReader(host, 100).Open({kDataset}))))
+      ++success_count;
     simulator.RunFor(10ms);
   }
   simulator.RunFor(5s);
-  EXPECT_THAT(ListPins(), SizeIs(1));
+  EXPECT_EQ(ListPins().size(), success_count);
 }
 
 TEST_F(PinTest, OpenFailsOverFromEitherPausedMetadataNode) {
