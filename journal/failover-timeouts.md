@@ -58,6 +58,14 @@ The last read had received 24 of its 64 blocks after 0.6 s. The first rule repla
 tracking of interruptions, so the code shrank. In the test as committed, the old code exceeds 1.1 s with 8 of
 1,000 seeds, and the new code never exceeds 0.9 s. Simulated herds read as much from the source as before.
 
+None of that was the cause of the 1.15 s read. Seed 7 passed seven more fault runs, and then failed twice with
+reads of up to 1.45 s. Only a trace of the real processes explained it: the read slept in its node's
+[pacer](job-isolation.md). Failovers had made the source look slow, so the job was paced, and each read that timed
+out at its client and was cancelled kept its reserved start time. The reservations ran 1.5 s ahead. The job then had no running
+fetch, so its queued reads reported the other jobs' progress. Now only a fetch that starts delays the next one, and
+a job without a running fetch is not paced. Three diagnoses had been inferred from response times and confirmed
+on scenarios written to match them; the trace took two minutes.
+
 ## Timeouts on congested links
 
 With the fixed timeouts, `herd_uneven_hosts` read 1.10 to 1.12 times the checkpoint from the source, and 1.22 to

@@ -13,6 +13,8 @@ constexpr Duration kMinPacedSourceWait = 200ms;
 constexpr Duration kMaxPacedSourceWait = 1500ms;
 // A paced job may fetch this many times as fast as its window and the source allow on average.
 constexpr uint64_t kPacingGain = 2;
+// A timer that fires up to this late does not lower the paced rate.
+constexpr Duration kTimerSlack = 2ms;
 // A job counts as a user of the link for this long after a request.
 constexpr Duration kJobIdleTimeout = 5s;
 
@@ -35,8 +37,15 @@ Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_co
   Slot slot{.job = GetJobWindow(urgency.job_id), .byte_count = byte_count};
   FairQueue& queue = urgency.priority == Priority::kDemand ? slot.job->reads : slot.job->prefetches;
   slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded);
-  const TimePoint paced_time = ReserveStartTime(*slot.job, urgency.job_id, byte_count);
-  if (paced_time > clock_.Now()) co_await clock_.SleepUntil(paced_time);
+  recent_jobs_.RecordRequest(urgency.job_id, clock_.Now());
+  if (clock_.Now() < recent_jobs_.GetOtherJobTime(urgency.job_id) + kJobIdleTimeout) {
+    co_await WaitForPacing(*slot.job, byte_count);
+  }
+  ++slot.job->fetch_count;
+  slot.fetch_guard.reset(slot.job.get(), [](JobWindow* job) {
+    --job->fetch_count;
+    job->fetch_ended.NotifyAll();
+  });
   slot.total_permit = co_await total_.Acquire(urgency, byte_count, &demanded);
   slot.start_time = clock_.Now();
   co_return slot;
@@ -54,15 +63,16 @@ void ReadWindow::RecordCompletion(const Slot& slot, Tier tier) {
   job.prefetches.SetCapacity(job.size / 2);
 }
 
-TimePoint ReadWindow::ReserveStartTime(JobWindow& job, uint64_t job_id, uint64_t byte_count) {
+Task<> ReadWindow::WaitForPacing(JobWindow& job, uint64_t byte_count) {
+  const auto is_paced = [&] { return job.mean_source_wait >= kMinPacedSourceWait; };
+  if (!is_paced()) co_return;
+  const Permit lock = co_await job.pacing_lock.Acquire();
+  while (is_paced() && job.fetch_count > 0 && clock_.Now() < job.next_start_time) {
+    co_await WaitUntil(clock_, job.next_start_time, job.fetch_ended);
+  }
   const TimePoint now = clock_.Now();
-  recent_jobs_.RecordRequest(job_id, now);
-  const bool is_link_shared = now < recent_jobs_.GetOtherJobTime(job_id) + kJobIdleTimeout;
-  if (!is_link_shared || job.mean_source_wait < kMinPacedSourceWait) return now;
-  const TimePoint start_time = std::max(now, job.next_start_time);
-  job.next_start_time =
-      start_time + ScaleDuration(job.mean_source_wait, byte_count, kPacingGain * job.size);
-  return start_time;
+  job.next_start_time = std::clamp<TimePoint>(job.next_start_time, now - kTimerSlack, now) +
+                        ScaleDuration(job.mean_source_wait, byte_count, kPacingGain * job.size);
 }
 
 std::shared_ptr<ReadWindow::JobWindow> ReadWindow::GetJobWindow(uint64_t job_id) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/sync.h"
 #include "read/recent_jobs.h"
 #include "read/tier.h"
 #include "source/fair_queue.h"
@@ -30,6 +31,9 @@ class ReadWindow {
     FairQueue prefetches;  // Half as large, and separate so that demand reads never wait for them.
     Duration mean_source_wait{};  // Over about the last `size` bytes. A cache hit counts as 0.
     TimePoint next_start_time;
+    Semaphore pacing_lock{1};  // Held by the request that starts next.
+    size_t fetch_count = 0;
+    Signal fetch_ended;
   };
 
  public:
@@ -37,6 +41,7 @@ class ReadWindow {
     std::shared_ptr<JobWindow> job;
     FairQueue::Permit job_permit;
     FairQueue::Permit total_permit;
+    std::shared_ptr<JobWindow> fetch_guard;  // Counts in JobWindow::fetch_count.
     uint64_t byte_count = 0;
     TimePoint start_time;
   };
@@ -49,8 +54,9 @@ class ReadWindow {
 
  private:
   std::shared_ptr<JobWindow> GetJobWindow(uint64_t job_id);
-  // Returns when a fetch of `byte_count` bytes may start.
-  TimePoint ReserveStartTime(JobWindow& job, uint64_t job_id, uint64_t byte_count);
+  // Waits until a fetch of `byte_count` bytes may start. Only fetches that do start delay others,
+  // and only while one of them is running.
+  Task<> WaitForPacing(JobWindow& job, uint64_t byte_count);
 
   Clock& clock_;
   uint64_t max_job_size_;
