@@ -71,10 +71,19 @@ occupancy, not its throughput. The server's rate queue has one permit, so it sti
 A job of 16 KiB reads far below its share waited for up to 62 s at first, 18 and 20 s with the limit for
 each job, and 2.0, 3.0 and 4.7 s with both changes.
 
-The hosts of the flooding job itself are not served evenly. In `overload_full_source` that job completes
-about one read a second on four hosts, and one host completed none for 33, 30, 15 and 22 s in four runs,
-against a limit of 30 s. The probable cause is that each hop treats a past deadline as now, so a job's
-requests are served in order of arrival at the hop rather than by the age of the read.
+## Uploads to a full disk
+
+In `overload_full_source`, the flooding job completed about one read a second on four hosts.
+
+| Code | Longest time in which one of its hosts completed no read (limit 30 s) |
+|---|---|
+| Before | 33, 30, 15, 22, 39 s |
+| Every hop orders a job's reads by their age (not kept) | 29, 21, 26 s |
+| A blob is refused before its body is received | 8, 6, 8 s |
+
+I first blamed the order among the job's hosts. The job had too little throughput for any order: the
+server charged the shared rate for each upload before it found the disk full, and publishers retried
+without end. It now checks the free space first, and the job completes 3.5 reads a second.
 
 ## Check with real processes
 

@@ -25,14 +25,6 @@ bool IsBlobKey(std::string_view key) {
          key.starts_with(std::format("{}/{}", kSourceBucket, kDatasetsPrefix));
 }
 
-Task<Status> CheckReserve(Disk& disk, const std::string& root) {
-  const auto free_size = co_await disk.GetFreeSpace(root);
-  if (!free_size) co_return std::unexpected(free_size.error());
-  if (*free_size >= kReservedSize) co_return {};
-  co_return MakeError(ErrorCode::kStorageFull, "{:?} would have less than {} of free space", root,
-                      FormatSize(kReservedSize));
-}
-
 std::string GetParentPath(const std::string& path) {
   return std::filesystem::path(path).parent_path();
 }
@@ -97,8 +89,7 @@ Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool i
   if (!path) co_return std::unexpected(path.error());
   Status status = co_await CreateFileOnce();
   if (status) status = co_await file_->Sync();
-  if (status && IsBlobKey(key))
-    status = co_await CheckReserve(store_.runtime_.disk(), store_.root_);
+  if (status) status = co_await store_.CheckFreeSpace(key);
   if (!status) co_return std::unexpected(status.error());
 
   const Status renamed =
@@ -215,6 +206,15 @@ Task<Result<DirectoryStore::OpenedObject>> DirectoryStore::OpenObject(std::strin
   co_return DescribeObject(std::move(key), info).transform([&](SourceObject object) {
     return OpenedObject{std::move(object), std::move(*file)};
   });
+}
+
+Task<Status> DirectoryStore::CheckFreeSpace(std::string_view key) {
+  if (!IsBlobKey(key)) co_return {};
+  const auto free_size = co_await runtime_.disk().GetFreeSpace(root_);
+  if (!free_size) co_return std::unexpected(free_size.error());
+  if (*free_size >= kReservedSize) co_return {};
+  co_return MakeError(ErrorCode::kStorageFull, "{:?} would have less than {} of free space", root_,
+                      FormatSize(kReservedSize));
 }
 
 Task<Status> DirectoryStore::PrepareForWrites() {

@@ -57,6 +57,9 @@ class DirectoryStore final : public SourceBackend {
   // Like Stat(), but also opens the object for reading.
   Task<Result<OpenedObject>> OpenObject(std::string key);
 
+  // Fails with kStorageFull if `key` is a blob and only the space for records is left.
+  Task<Status> CheckFreeSpace(std::string_view key);
+
   // Durably creates the root, and removes the temporary files of writers that crashed.
   Task<Status> PrepareForWrites();
 

@@ -131,6 +131,16 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
   EXPECT_TRUE(PutObject("checkpoint", content_));
 }
 
+TEST_F(BackpressureTest, UploadsToAFullDiskLeaveTheSharedRateToReads) {
+  limiter().SetLimits({.shared_rate = 100 * kReadSize});
+  storage_.file_system().conditions().free_space = kMiB;
+  Reader& reader = AddReader(1);
+  StartClosedLoop(reader, 16);
+  const TimePoint start_time = simulator_.clock().Now();
+  EXPECT_EQ(GetOutcome(PutObject("datasets/tokens/blob", GenerateContent(kMiB))), "storage_full");
+  EXPECT_NEAR(reader.latencies.size(), 100 * ToSeconds(simulator_.clock().Now() - start_time), 20);
+}
+
 TEST_F(BackpressureTest, RandomRefusalsCostLittleThroughput) {
   limiter().SetLimits(
       {.read_rate = 200 * kReadSize, .latency_median = 20ms, .error_fraction = 0.2});

@@ -153,6 +153,8 @@ Task<S3Status> SourceHandler::PutObject(HttpExchange& exchange, std::string key,
   const HttpHeaders& headers = exchange.request().headers;
   const auto size = GetUploadSize(headers);
   if (!size) co_return std::unexpected(size.error());
+  // Otherwise the retries of uploads that cannot succeed would use the rate that reads share.
+  if (Status status = co_await store_.CheckFreeSpace(key); !status) co_return status;
   DirectoryStore::Upload upload(store_);
   const auto checksum = co_await ReceiveBody(exchange, *size, urgency, upload);
   if (!checksum) co_return std::unexpected(checksum.error());
