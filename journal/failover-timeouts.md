@@ -56,7 +56,7 @@ four causes, of which the flag addresses two:
 
 The last read had received 24 of its 64 blocks after 0.6 s. The first rule replaced both the inference and the
 tracking of interruptions, so the code shrank. In the test as committed, the old code exceeds 1.1 s with 8 of
-1,000 seeds, and the new code never exceeds 0.9 s. Simulated herds read as much from the source as before.
+1,000 seeds, and the new code never exceeds 0.9 s. With 5,000 seeds its worst read took 1.05 s. Simulated herds read as much from the source as before.
 
 None of that was the cause of the 1.15 s read. Seed 7 passed seven more fault runs, and then failed twice with
 reads of up to 1.45 s. Only a trace of the real processes explained it: the read slept in its node's

@@ -21,6 +21,7 @@ violations below were visible only that way.
 | ebfdd0f | 3,400 | None | Three rollback bugs remained, which targeted tests [found later](catalog.md#an-open-between-the-rollback-and-the-check) |
 | 9661089 | 2,000 | None | With a new fault that loses writes which no metadata node has seen |
 | 449c881 | 10,000 | 8139 | A rollback 22 ms into the cluster's first start let two metadata nodes choose different cluster ids. Nothing was served, but `recover` refused the unused catalog. Fixed in a784783; the seed passes with that change alone |
+| b301440 | 10,000 | None | Shortly before, seed 303 had shown that the blobs of a draft that a rollback lost were not collected |
 
 Every safety violation involved the loss or rollback of the whole catalog. None returned a wrong byte.
 
