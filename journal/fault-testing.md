@@ -64,13 +64,52 @@ Commit 80b5f7a limits a queued request's progress to that of its own job, and th
 passed. Seven runs of only the restore scenarios still showed 1.12 and 1.32 s in one, because a
 read's [timeout restarted](failover-timeouts.md) when it left the queue. After commit e249543, seven
 runs at a load average above 300 passed. Of eight more at 60 to 90, where less scheduling delay is
-subtracted, one had a read of 1.15 s. The partition ended 0.59 s into that read. This is open.
+subtracted, one had a read of 1.15 s. The partition ended 0.59 s into that read. After commit 128f3df,
+seed 7 passed seven runs, and then failed 5 of 11 with up to 1.42 s. The cause was the
+[pacing of reads](failover-timeouts.md). Since c0ecc11 it has passed 16 runs, with at most 0.95 s.
 
 Retention is modelled as a second step of each commit, which must precede the acknowledgement of that
 commit or a later one. A single atomic step would be wrong: the deletion has its own source record.
 
+## Overloads
+
+Fairness and recovery under a tenfold overload were checked only in the simulator, where every reader had
+a source client of its own. On real processes, jobs share a node's. Closed-loop readers cannot offer ten
+times the source's rate, because they slow down with it, so the new readers start reads on a schedule.
+Their buffers are untouched mappings, which leaves only the library's memory in the resident size.
+
+Memory and errors were within their limits from the start. Fairness under status 503 was not:
+
+| Code | Worst latency of the low-rate job | Longest time of a background client without a completed read |
+|---|---|---|
+| Before these fixes | 62 s (1 run) | 38 to 49 s (4 runs) |
+| 68099bd: an adaptive concurrency limit for each job | 18 and 20 s | 22 to 43 s (4 runs) |
+| 7a36b29 and eab1302: a fair queue serves the job that holds the least | 2.8 to 3.9 s (3 runs) | 16 to 19 s |
+
+The first rule was 30 s without a completed read, for every client. It found the bug, but it was wrong:
+eight readers of up to 2 MiB share one job's fifth of 1 MiB/s, and a run without any 503 reached 45 s.
+The low-rate job separates starvation from queueing, because it never exceeds its share. The background
+limit is now 60 s.
+
+That conclusion was only partly right. The 45 s came from a run with a full disk, in which the high-rate job
+also got only one read a second. Later runs of that scenario left a high-rate reader without a read for 32 and
+39 s. The source server charged its rate for uploads that it then refused. Since b301440, five overloads
+have passed, and their longest background wait is 20 s, which meets the first rule too.
+
+| Observation | Cause |
+|---|---|
+| The request rate after the recovery was 1.5 to 1.8 times that before | Our tests saturated the cores during the first window. A run without an overload has 155 to 210 requests a second, like the second window |
+| With MinIO, the backlog took 22 to 27 s to drain, which broke the latency rule in 3 runs | MinIO was short of CPU beside other runs. Alone it uses its two cores fully and needs 8 s |
+| With MinIO, the low-rate job waited 10, 12 and 17 s | Presumably packet loss: the limit is a drop-tail link, and no queue knows the jobs. This is a documented limit |
+| After an overload of 300 s, the backlog took 37 s, and a reader had grown by 62 MiB | The readers had started 6,000 reads each. Nodes stayed at 24 MiB above their cache |
+
 ## Mistakes in the harness
 
+- **Generating an object inside its draft.** On oversubscribed cores, 128 MiB took longer than the 6 s
+  `draft_timeout`, and so did every retry. Content is now generated before the draft begins.
+- **Races found by reading.** SIGTERM could reach a restarted worker before it had a handler. Two injected
+  violations relied on a background read and on one collection. A benchmark test expected a restart
+  within ten steps of its trigger.
 - **The cleanup released every awaited host**, which hid the running node that was awaited forever. It
   now releases only `direct:` hosts.
 - **A machine-wide stall.** At a load average above 300, five concurrent runs recorded no scheduling
