@@ -55,6 +55,8 @@ The nodes' metrics showed 6,298 redirects in 45 steps of random reads. An owner 
 after the *last* request, and a checksum table is requested all the time. After its first 16 readers, the owner
 therefore sent every host to a relay, and then a backup, that had read the table long ago. Each relay now expires
 2 s after its own request, and an owner serves 16 small replies in every 250 ms. The same run has no redirect.
+
+That was not the main cause either: afterwards, the whole fault-free scenario still stalled 9.0% with a p99.9 of 70 ms.
 Across this change and the new fair queue, the median of `simulate_reads pause` rose from 6.4 to 7.8 ms with an
 unchanged tail; which of the two causes that is not isolated.
 
