@@ -57,6 +57,10 @@ therefore sent every host to a relay, and then a backup, that had read the table
 2 s after its own request, and an owner serves 16 small replies in every 250 ms. The same run has no redirect.
 
 That was not the main cause either: afterwards, the whole fault-free scenario still stalled 9.0% with a p99.9 of 70 ms.
+The rise now begins near the 30th step, also with 128 MiB of memory and also without hedging (three runs each), and
+on different hosts in each step. It therefore follows the time, about 15 s, and not the memory. Expiring ARP
+entries and TCP keepalives are the untested candidates.
+
 Across this change and the new fair queue, the median of `simulate_reads pause` rose from 6.4 to 7.8 ms with an
 unchanged tail; which of the two causes that is not isolated.
 
