@@ -89,7 +89,7 @@ Memory and errors were within their limits from the start. Fairness under status
 The first rule was 30 s without a completed read, for every client. It found the bug, but it was wrong:
 eight readers of up to 2 MiB share one job's fifth of 1 MiB/s, and a run without any 503 reached 45 s.
 The low-rate job separates starvation from queueing, because it never exceeds its share. The background
-limit is now 60 s.
+limit was raised to 60 s, and is back at 30 s since the fix below, with which the runs meet it.
 
 That conclusion was only partly right. The 45 s came from a run with a full disk, in which the high-rate job
 also got only one read a second. Later runs of that scenario left a high-rate reader without a read for 32 and

@@ -15,9 +15,6 @@ _MIB = 1 << 20
 # Above a node's cache.memory_size, or above a client's resident size before the overload.
 _MAX_MEMORY_OVERHEAD_MIB = 64
 _MAX_COMPLETION_GAP_S = 30
-# A background read of up to 2 MiB also waits for those of its job's seven other readers, and a job
-# has about a fifth of 1 MiB/s.
-_MAX_BACKGROUND_COMPLETION_GAP_S = 60
 # A job that requests less than its share does not wait for the queues of other jobs.
 _LOW_RATE_LATENCY_BOUND_S = 15
 _MAX_SHARE_RATIO = 2
@@ -86,9 +83,7 @@ def _measure_starvation(history, overload):
         selected_gaps[read] = completion_times[client] - wait_start
     description = "time without a completed read (s)"
     yield _find_maximum(f"high-rate {description}", gaps, _MAX_COMPLETION_GAP_S)
-    yield _find_maximum(
-        f"background {description}", background_gaps, _MAX_BACKGROUND_COMPLETION_GAP_S
-    )
+    yield _find_maximum(f"background {description}", background_gaps, _MAX_COMPLETION_GAP_S)
 
 
 def _measure_job_isolation(history, overload):
