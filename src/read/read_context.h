@@ -34,8 +34,8 @@ struct ReadContext : ReadEngineDependencies {
   SharedMemoryReader read_shared;
   // The bytes of unfinished requests from peers, and to other nodes.
   uint64_t upload_backlog = 0;
-  uint64_t fetch_backlog = 0;  // The bytes of unfinished fetches, however many attempts each has.
   uint64_t download_backlog = 0;
+  uint64_t fetch_backlog = 0;  // The bytes of unfinished fetches, however many attempts each has.
 
   Router router;
   HedgePolicy hedge_policy;
