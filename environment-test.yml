@@ -18,6 +18,12 @@ dependencies:
   - s3fs>=2025
   - boto3>=1.36
   - pyarrow>=20
+  - pandas>=2
+  - zarr>=3
+  - datasets>=4
+  - lightning>=2.5
+  - accelerate>=1.10
+  - torchdata>=0.11
   - webdataset>=1
   - safetensors>=0.5
   - pytest>=8
