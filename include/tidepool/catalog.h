@@ -27,6 +27,9 @@ struct VersionInfo {
   Timestamp published_at;
   std::string draft;  // The name of the draft that was committed.
   bool is_checkpoint = false;
+  // 32 hexadecimal digits that never change. Versions with equal ids have equal keys and bytes, in
+  // any cluster. Equal files that were uploaded twice have different ids.
+  std::string content_id;
 };
 
 struct PinInfo {

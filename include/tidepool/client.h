@@ -41,6 +41,8 @@ struct OpenOptions {
   // Opens the version of this named pin, and creates the pin on `version` if it does not exist.
   // The named pin lasts until ReleasePin.
   std::string pin;
+  // If set, the open fails with kConflict unless the version has this VersionInfo::content_id.
+  std::string content_id;
 };
 
 // Totals of one client in this process. The tiers count bytes delivered to callers, by the tier
@@ -71,7 +73,7 @@ class Client {
                                      const OpenOptions& options = {}) const;
 
   // Pins the version of Version::GetHandle(). A deleted version opens while the original pin
-  // exists, and is kNotFound afterwards.
+  // exists, and is kNotFound afterwards. Fails with kConflict if its number now has other content.
   [[nodiscard]] Result<Version> OpenHandle(std::string_view handle) const;
 
   [[nodiscard]] Result<Draft> Publish(std::string_view dataset,

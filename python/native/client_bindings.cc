@@ -9,9 +9,10 @@ namespace {
 
 void BindHandleMethods(nb::class_<Client>& binding) {
   binding.def("open", [](const Client& client, std::string_view dataset, uint64_t version,
-                         const std::string& pin) {
-    return OwnedVersion(
-        CallBlocking([&] { return client.Open(dataset, {.version = version, .pin = pin}); }));
+                         const std::string& pin, const std::string& content_id) {
+    return OwnedVersion(CallBlocking([&] {
+      return client.Open(dataset, {.version = version, .pin = pin, .content_id = content_id});
+    }));
   });
   binding.def("open_handle", [](const Client& client, std::string_view handle) {
     return OwnedVersion(CallBlocking([&] { return client.OpenHandle(handle); }));

@@ -39,7 +39,7 @@ nb::object ConvertRecord(const VersionInfo& version) {
       "dataset"_a = version.dataset, "number"_a = version.number,
       "object_count"_a = version.object_count, "total_bytes"_a = version.total_bytes,
       "published_at"_a = ConvertTimestamp(version.published_at), "draft"_a = version.draft,
-      "is_checkpoint"_a = version.is_checkpoint);
+      "is_checkpoint"_a = version.is_checkpoint, "content_id"_a = version.content_id);
 }
 
 nb::object ConvertRecord(const PinInfo& pin) {

@@ -36,13 +36,15 @@ class Client:
         self.config_path = _find_config(config)
         self._native = _native.connect(self.config_path)
 
-    def open(self, path: str, *, pin: str | None = None) -> Version:
+    def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
         """Pin and return the version at `DATASET[@VERSION]`.
 
         `pin` names a pin that the first caller creates and that lasts until `release_pin`. Every
-        caller with that name gets the same version, even after `latest` has changed.
+        caller with that name gets the same version, even after `latest` has changed. With
+        `content_id`, a version that has another `Version.content_id` raises `ConflictError`.
         """
-        return Version(self, self._native.open(*_parse_version_path(path), pin or ""))
+        native = self._native.open(*_parse_version_path(path), pin or "", content_id or "")
+        return Version(self, native)
 
     def open_handle(self, handle: str) -> Version:
         """Pin the version of `Version.handle`, even a deleted one while its original pin lasts."""

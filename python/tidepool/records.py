@@ -46,6 +46,7 @@ class VersionInfo:
     published_at: datetime
     draft: str
     is_checkpoint: bool
+    content_id: str  # Versions with equal ids have equal keys and bytes, in any cluster.
 
     @property
     def path(self) -> str:

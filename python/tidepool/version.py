@@ -55,7 +55,7 @@ class Version:
 
     The pin is released by `close`, by leaving the `with` block, with the last reference, or when
     the process exits. A version is thread-safe. A forked or unpickled copy takes a pin of its own
-    on the same version. Timeouts are in seconds.
+    on the same content, or fails. Timeouts are in seconds.
     """
 
     def __init__(self, client: Client, native: _native.Version) -> None:
@@ -70,6 +70,11 @@ class Version:
     @property
     def number(self) -> int:
         return self.info.number
+
+    @property
+    def content_id(self) -> str:
+        """Identifies the keys and bytes, even across clusters and restores of the source tier."""
+        return self.info.content_id
 
     @property
     def handle(self) -> str:

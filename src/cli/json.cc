@@ -43,7 +43,8 @@ void to_json(OutputJson& json, const VersionInfo& version) {
           {"total_bytes", version.total_bytes},
           {"published_at", FormatTimestamp(version.published_at)},
           {"draft", version.draft},
-          {"is_checkpoint", version.is_checkpoint}};
+          {"is_checkpoint", version.is_checkpoint},
+          {"content_id", version.content_id}};
 }
 
 void to_json(OutputJson& json, const ObjectInfo& object) {

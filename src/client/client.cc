@@ -31,10 +31,12 @@ Result<Client> Client::Connect(ClientOptions options) {
 }
 
 Result<Version> Client::Open(std::string_view dataset, const OpenOptions& options) const {
-  return OpenVersion(
-      impl_,
-      {.dataset = std::string(dataset), .version = options.version, .named_pin = options.pin},
-      options.pin);
+  return OpenVersion(impl_,
+                     {.dataset = std::string(dataset),
+                      .version = options.version,
+                      .named_pin = options.pin,
+                      .content_id = options.content_id},
+                     options.pin);
 }
 
 Result<Version> Client::OpenHandle(std::string_view handle) const {

@@ -15,6 +15,14 @@ const std::string& GetHostName(const ClientConfig& config, const ClientEnvironme
   return config.node_name.empty() ? environment.host : config.node_name;
 }
 
+Status CheckContentId(const OpenRequest& request, const VersionInfo& version) {
+  if (request.content_id.empty() || request.content_id == version.content_id) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "{}@{} has content_id {}, expected {:?}: it is another version, possibly of "
+                   "another cluster or of a restored source tier",
+                   version.dataset, version.number, version.content_id, request.content_id);
+}
+
 }  // namespace
 
 ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment environment)
@@ -59,7 +67,9 @@ Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest reques
   const Result<ReadPlan> plan = co_await PinVersion(request);
   if (!plan) co_return std::unexpected(plan.error());
   const Result<ClientContext> context = GetContext(plan->source);
-  const Result<ManifestPagePtr> root = ManifestPage::ParseRoot(plan->manifest_root);
+  const Result<ManifestPagePtr> root = CheckContentId(request, plan->version).and_then([&] {
+    return ManifestPage::ParseRoot(plan->manifest_root);
+  });
   if (!context || !root) {
     std::ignore = co_await meta_.Close(request.dataset, plan->pin);
     co_return std::unexpected(context ? root.error() : context.error());

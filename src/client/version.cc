@@ -42,8 +42,10 @@ class Version::Impl {
   Status Open() {
     return GetReader().transform([&](const PinnedReader* pinned) {
       info_ = pinned->reader->info();
-      request_ = {
-          .dataset = info_.dataset, .version = info_.number, .parent_pin = pinned->reader->pin()};
+      request_ = {.dataset = info_.dataset,
+                  .version = info_.number,
+                  .parent_pin = pinned->reader->pin(),
+                  .content_id = info_.content_id};
     });
   }
 
@@ -56,7 +58,8 @@ class Version::Impl {
         return thread->Run([&] { return thread->core().Open(request_, job_); })
             .transform([&](std::shared_ptr<VersionReader> reader) {
               return std::make_unique<PinnedReader>(*thread, std::move(reader));
-            });
+            })
+            .transform_error(std::bind_front(&Impl::ConvertOpenError, this));
       });
     });
   }
@@ -73,12 +76,13 @@ class Version::Impl {
     });
   }
 
-  // The handle is "DATASET@VERSION/PIN/JOB".
+  // The handle is "DATASET@VERSION/CONTENT_ID/PIN/JOB".
   [[nodiscard]] std::string GetHandle() const {
     const PinnedReader* pinned = pinned_.Find();
     const std::string& pin = pinned == nullptr ? request_.parent_pin : pinned->reader->pin();
-    return FormatDatasetPath(
-        {.dataset = info_.dataset, .version = info_.number, .key = pin + "/" + job_});
+    return FormatDatasetPath({.dataset = info_.dataset,
+                              .version = info_.number,
+                              .key = std::format("{}/{}/{}", info_.content_id, pin, job_)});
   }
 
   Status Close() {
@@ -93,6 +97,13 @@ class Version::Impl {
   [[nodiscard]] const VersionInfo& info() const { return info_; }
 
  private:
+  // A forked child pins during its first call, whose kNotFound would mean that a key is absent.
+  [[nodiscard]] Error ConvertOpenError(Error error) const {
+    if (info_.number == 0 || error.code != ErrorCode::kNotFound) return error;
+    return {.code = ErrorCode::kConflict,
+            .message = "cannot pin the version of the parent process: " + error.message};
+  }
+
   std::shared_ptr<Client::Impl> client_;
   OpenRequest request_;
   std::string job_;
@@ -109,15 +120,18 @@ Result<Version> OpenVersion(std::shared_ptr<Client::Impl> client, const OpenRequ
 
 Result<Version> OpenVersionHandle(std::shared_ptr<Client::Impl> client, std::string_view handle) {
   const Result<DatasetPath> path = ParseDatasetPath(handle);
-  if (!path || path->version == kLatestVersion || !path->key.contains('/')) {
+  if (!path || path->version == kLatestVersion || std::ranges::count(path->key, '/') < 2 ||
+      path->key.starts_with('/')) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a version handle", handle);
   }
-  const size_t slash = path->key.find('/');
+  const size_t pin_start = path->key.find('/') + 1;
+  const size_t job_start = path->key.find('/', pin_start) + 1;
   return OpenVersion(std::move(client),
                      {.dataset = path->dataset,
                       .version = path->version,
-                      .parent_pin = path->key.substr(0, slash)},
-                     path->key.substr(slash + 1));
+                      .parent_pin = path->key.substr(pin_start, job_start - pin_start - 1),
+                      .content_id = path->key.substr(0, pin_start - 1)},
+                     path->key.substr(job_start));
 }
 
 Version::Version(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -24,7 +24,8 @@ VersionInfo DecodeVersion(const wire::VersionT& version) {
           .total_bytes = version.total_bytes,
           .published_at = DecodeTimestamp(version.published_at_ms),
           .draft = version.draft,
-          .is_checkpoint = version.is_checkpoint};
+          .is_checkpoint = version.is_checkpoint,
+          .content_id = version.content_id};
 }
 
 DatasetInfo DecodeDataset(const wire::DatasetT& dataset) {
@@ -65,7 +66,9 @@ auto DecodeAll(const std::vector<Element>& elements, Decoder decode) {
 }
 
 ReadPlan MakePlan(const wire::VersionT& version, std::string pin, MemberListPtr members) {
-  return {DecodeVersion(version), version.manifest_root, version.source, std::move(pin),
+  VersionInfo info = DecodeVersion(version);
+  info.content_id = ComputeContentId(version.manifest_root);  // Of the root that is really read.
+  return {std::move(info), version.manifest_root, version.source, std::move(pin),
           std::move(members)};
 }
 

@@ -40,6 +40,8 @@ struct OpenRequest {
   std::string named_pin;
   // The ReadPlan::pin of any process on `version`. While it exists, a deleted version opens.
   std::string parent_pin;
+  // If set, ClientCore::Open fails with kConflict on a version with another content id.
+  std::string content_id;
 };
 
 struct ReadPlan {

@@ -56,6 +56,7 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   if (!version) co_return std::unexpected(version.error());
 
   group.version = version->number;
+  group.content_id = version->content_id;
   for (const auto& [entry, holder] : std::views::zip(batch, group.holders)) {
     entry->reply = PinnedVersion{*version, FormatProcessPinName(group.id, holder.index)};
     if (entry->is_cancelled) StartRelease(group, holder);

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <format>
 
+#include "base/checksum.h"
+
 namespace tidepool {
 namespace {
 
@@ -16,6 +18,11 @@ void RegisterControlPing(RpcServer& server) {
       [](wire::EmptyT request, const PeerIdentity&) -> Task<Result<wire::EmptyT>> {
         co_return request;
       });
+}
+
+std::string ComputeContentId(std::string_view manifest_root) {
+  const Hash128 hash = ComputeHash128(AsBytes(manifest_root));
+  return std::format("{:016x}{:016x}", hash.high, hash.low);
 }
 
 std::string FormatProcessPinName(std::string_view group_id, uint32_t index) {

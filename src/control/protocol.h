@@ -128,6 +128,9 @@ std::optional<ProcessPinName> ParseProcessPinName(std::string_view name);
 
 std::unexpected<Error> MakeMissingPinError(std::string_view dataset, std::string_view pin);
 
+// Returns the VersionInfo::content_id of the version with the serialized `manifest_root`.
+std::string ComputeContentId(std::string_view manifest_root);
+
 // Fails with kPermissionDenied unless `peer` is `owner` or an administrator.
 Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin);
 

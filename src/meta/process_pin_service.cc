@@ -69,9 +69,16 @@ Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction
   return state.ResolveVersion(request.version);
 }
 
+// After the restore of an older source, the number of `group` can belong to another version. A
+// state file from before content ids has none.
+bool IsSameContent(const wire::PinGroupT& group, const VersionRecord& version) {
+  return group.content_id.empty() || group.content_id == GetContentId(version);
+}
+
 void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
               const VersionRecord& version) {
   group.version = version.number;
+  group.content_id = GetContentId(version);
   group.created_at_ms = transaction.now_ms();
   group.named_pin.clear();
   group.parent_pin.clear();
@@ -200,7 +207,8 @@ Task<Status> ProcessPinService::RestoreGroup(wire::PinGroupT group, const PeerId
   const std::string key = GetPinGroupKey(group.dataset, group.id);
   const auto restore_pins = [&](DatasetTransaction& transaction) -> Status {
     const auto version = FindPinnedVersion(transaction.state(), group.version);
-    if (version && (*version)->is_recovered && transaction.GetValue(key).empty())
+    if (version && IsSameContent(group, **version) && (*version)->is_recovered &&
+        transaction.GetValue(key).empty())
       PutGroup(transaction, group, **version);
     return {};
   };

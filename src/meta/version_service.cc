@@ -3,9 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/base64.h"
+#include "control/protocol.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
+
+std::string GetContentId(const VersionRecord& version) {
+  return ComputeContentId(DecodeBase64(version.manifest_root_base64));
+}
 
 wire::VersionT EncodeVersion(std::string dataset, const VersionRecord& version) {
   return {.dataset = std::move(dataset),
@@ -14,7 +20,8 @@ wire::VersionT EncodeVersion(std::string dataset, const VersionRecord& version) 
           .total_bytes = version.total_bytes,
           .published_at_ms = version.published_at_ms,
           .draft = version.draft,
-          .is_checkpoint = version.is_checkpoint};
+          .is_checkpoint = version.is_checkpoint,
+          .content_id = GetContentId(version)};
 }
 
 Task<Result<wire::DatasetListT>> VersionService::ListDatasets() {

@@ -8,6 +8,7 @@
 namespace tidepool {
 
 // Omits the manifest root and the source location, which only a read plan carries.
+std::string GetContentId(const VersionRecord& version);
 wire::VersionT EncodeVersion(std::string dataset, const VersionRecord& version);
 
 // Listing, deletion and retention of versions. See MetaClient for the operations.

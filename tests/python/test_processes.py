@@ -116,6 +116,43 @@ def test_unpickling_a_released_deleted_version_raises(client, version, publish_o
         pickle.loads(pickled)
 
 
+def test_handle_never_opens_the_same_number_of_another_cluster(version, start_cluster):
+    other_cluster = start_cluster(host_count=1)
+    assert other_cluster.publish(version.dataset, {"data": b"other"}) == version.number
+    other_client = tidepool.Client(other_cluster.client_config)
+    with pytest.raises(tidepool.ConflictError, match=version.content_id):
+        other_client.open_handle(version.handle)
+    with pytest.raises(tidepool.ConflictError, match=version.content_id):
+        other_client.open(version.info.path, content_id=version.content_id)
+    other_cluster.wait_for_pin_count(version.dataset, 0)
+
+
+def test_content_id_is_equal_in_commit_listing_and_open(client, dataset):
+    with client.publish(dataset) as draft:
+        draft.write("data", b"content")
+    content_id = draft.published.content_id
+    assert [info.content_id for info in client.list_versions(dataset)] == [content_id]
+    assert client.open(dataset, content_id=content_id).content_id == content_id
+
+
+def test_forked_copy_of_a_lost_version_does_not_report_keys_as_absent(client, version):
+    context = multiprocessing.get_context("fork")
+    is_released = context.Event()
+
+    def check_key_after_release():
+        assert is_released.wait(60)
+        with pytest.raises(tidepool.ConflictError, match="parent process"):
+            assert "data" in version
+
+    child = context.Process(target=check_key_after_release, daemon=True)
+    child.start()
+    version.close()
+    client.delete_version(version.info.path)
+    is_released.set()
+    child.join()
+    assert child.exitcode == 0
+
+
 def test_killed_process_leaves_no_pin_or_shared_memory(client, version, start_process):
     version.close()
     process = start_process(sys.executable, "-c", READER_SCRIPT, version.dataset)

@@ -1,0 +1,57 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+class ContentIdTest : public ClusterTest {
+ protected:
+  using SourceBackup = std::map<std::string, Buffer>;
+
+  SourceBackup BackUpSource() {
+    SourceBackup backup;
+    for (const std::string& key : Require(ListSourceKeys(*source, "")))
+      backup[key] = Require(source->Get(key));
+    return backup;
+  }
+
+  // Also empties the catalog.
+  void RestoreSource(const SourceBackup& backup) {
+    for (MetaNode& node : metas) node.service.reset();
+    for (const std::string& key : Require(ListSourceKeys(*source, "")))
+      Require(source->Delete(key));
+    for (const auto& [key, bytes] : backup) Require(source->Put(key, {bytes}, {}));
+    etcd.Restart({});
+    StartMeta(0);
+    StartMeta(1);
+  }
+};
+
+TEST_F(ContentIdTest, HostDoesNotRegisterItsPinOnOtherContent) {
+  Host& host = AddHost("host");
+  Publish("first");
+  simulator.RunFor(1s);
+  const SourceBackup backup = BackUpSource();
+  Publish("lost");
+  const ReadPlan plan = Require(AddReader(host, 100).Open({kDataset, 2}));
+  host.StopNode();
+
+  RestoreSource(backup);
+  Require(client.Recover());
+  Publish("new");
+  // Only a version that precedes a recovery accepts pins that are registered again.
+  Require(client.Recover());
+  StartNode(host);
+  simulator.RunFor(5s);
+  EXPECT_NE(Require(client.ListVersions(kDataset)).back().content_id, plan.version.content_id);
+  EXPECT_THAT(ListPins(), testing::IsEmpty());
+}
+
+TEST_F(ContentIdTest, SurvivesRecovery) {
+  Publish("first");
+  const std::string content_id = Require(client.Open({kDataset})).version.content_id;
+  Require(client.Recover());
+  EXPECT_EQ(Require(client.ListVersions(kDataset)).back().content_id, content_id);
+}
+
+}  // namespace
+}  // namespace tidepool
