@@ -80,3 +80,17 @@ def start_ranks(start_process):
         ]
 
     return start_job
+
+
+@pytest.fixture(scope="session")
+def huggingface(tmp_path_factory):
+    """The `datasets` module, offline and with a temporary cache directory."""
+    os.environ.update(
+        HF_HOME=str(tmp_path_factory.mktemp("huggingface")),
+        HF_HUB_OFFLINE="1",
+        HF_HUB_DISABLE_TELEMETRY="1",
+        HF_UPDATE_DOWNLOAD_COUNTS="0",
+    )
+    import datasets  # Imported here because it reads these variables once.
+
+    return datasets

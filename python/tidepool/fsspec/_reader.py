@@ -3,6 +3,7 @@
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
+from glob import has_magic
 from typing import Any, NoReturn
 
 from fsspec import AbstractFileSystem
@@ -12,6 +13,7 @@ from tidepool._native import PendingRead
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import NotFoundError, PermissionDeniedError, TidepoolError
 from tidepool.files import ObjectReader
+from tidepool.fsspec._pinned_path import URL_PREFIX, PinnedPath, find_listed_version
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
@@ -22,23 +24,34 @@ def _describe_directory(name: str) -> Entry:
     return {"name": name, "size": 0, "type": "directory"}
 
 
-def _describe_parents(top_directory: str, names: Iterable[str]) -> dict[str, Entry]:
+def _describe_parents(top_directory: str, names: Iterable[str]) -> list[Entry]:
     """Return `top_directory` and the directories between it and each of `names`."""
     parents = {top_directory: _describe_directory(top_directory)}
     for name in names:
         parent = name
         while (parent := parent.rpartition("/")[0]) not in parents:
             parents[parent] = _describe_directory(parent)
-    return parents
+    return list(parents.values())
 
 
-def _describe_object(root: str, entry: ObjectInfo) -> Entry:
+def _describe_object(root: str, version: Version, entry: ObjectInfo) -> Entry:
     return {
         "name": f"{root}/{entry.key}",
         "size": entry.size,
         "type": "file",
         "checksum": entry.checksum,
+        "ETag": f'"{entry.checksum:016x}-{entry.size}"',
+        "mtime": version.info.published_at.timestamp(),
     }
+
+
+def _pin_entry(entry: Entry, version: Version) -> Entry:
+    return entry | {"name": PinnedPath(entry["name"], version)}
+
+
+def _format_canonical_root(root: str) -> str:
+    parsed = _native.parse_dataset_path(root)
+    return f"{parsed.dataset}@{parsed.version or 'latest'}"
 
 
 def _check_path_components(root: str, key: str) -> bool:
@@ -54,10 +67,11 @@ def _check_path_components(root: str, key: str) -> bool:
 
 
 class TidepoolFileSystem(AbstractFileSystem):
-    """An instance pins each version on first use, so its view of `latest` never changes.
+    """An instance pins each version on first use, so its view of `latest` is stable.
 
-    The pins last until `invalidate_cache` or until the instance and its open files are dropped.
-    A pickled copy sees the same versions. `config` and `pin` are as in `tidepool.open`.
+    The pins last until `invalidate_cache` or until the instance, its open files and its listed
+    paths are dropped. A pickled copy sees the same versions. `config` and `pin` are as in
+    `tidepool.open`.
     """
 
     protocol = "tidepool"
@@ -68,18 +82,27 @@ class TidepoolFileSystem(AbstractFileSystem):
         super().__init__(**options)
         self._client = connect(config)
         self._pin = pin
-        self._versions: dict[str, Version] = {}
+        self._versions: dict[str, Version] = {}  # By `DATASET@NUMBER` or `DATASET@latest`.
+        self._is_checked_for_changes = False
+
+    def _open_version(self, root: str) -> Version:
+        listed = None if self._pin else find_listed_version(self._client, root)
+        return listed or self._client.open(root, pin=self._pin)
+
+    def _refresh_latest(self, path: str) -> None:
+        """Move to the newest version if `path` selects `latest`."""
+        root = self._strip_protocol(path).partition("/")[0]
+        if root and not has_magic(root) and _native.parse_dataset_path(root).version is None:
+            self._versions.pop(_format_canonical_root(root), None)
 
     def _resolve_path(self, path: str) -> tuple[str, Version, str]:
         """Return the `DATASET[@VERSION]` of `path` as it is spelled, its version and its key."""
         root, _, key = self._strip_protocol(path).partition("/")
-        version = self._versions.get(root)
-        if version is None:
-            parsed = _native.parse_dataset_path(root)
-            canonical_root = f"{parsed.dataset}@{parsed.version or 'latest'}"
-            version = self._versions.get(canonical_root) or self._client.open(root, pin=self._pin)
-            # Of several threads that open `latest` at once, the first to finish decides.
-            version = self._versions[root] = self._versions.setdefault(canonical_root, version)
+        canonical_root = _format_canonical_root(root)
+        # Of several threads that open `latest` at once, the first to finish decides.
+        version = self._versions.get(canonical_root) or self._versions.setdefault(
+            canonical_root, self._open_version(canonical_root)
+        )
         return root, version, key
 
     def _resolve_range(
@@ -96,10 +119,10 @@ class TidepoolFileSystem(AbstractFileSystem):
             for entry in page.objects:
                 is_directory_marker = entry.size == 0 and entry.key.endswith("/")
                 if not is_directory_marker and _check_path_components(root, entry.key):
-                    yield _describe_object(root, entry)
+                    yield _pin_entry(_describe_object(root, version, entry), version)
             for prefix in page.common_prefixes:
                 if _check_path_components(root, prefix[:-1]):
-                    yield _describe_directory(f"{root}/{prefix[:-1]}")
+                    yield _pin_entry(_describe_directory(f"{root}/{prefix[:-1]}"), version)
 
     def info(self, path: str, **_: Any) -> Entry:
         name = self._strip_protocol(path)
@@ -108,11 +131,11 @@ class TidepoolFileSystem(AbstractFileSystem):
         root, version, key = self._resolve_path(name)
         if key:
             try:
-                return _describe_object(root, version.stat(key))
+                return _pin_entry(_describe_object(root, version, version.stat(key)), version)
             except NotFoundError:
                 if not next(version.list_pages(f"{key}/", page_size=1)).objects:
                     raise
-        return _describe_directory(name)
+        return _pin_entry(_describe_directory(name), version)
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
         if self._strip_protocol(path):
@@ -138,8 +161,53 @@ class TidepoolFileSystem(AbstractFileSystem):
         # One scan of the manifest replaces a listing of each directory.
         entries = {entry["name"]: entry for entry in self._list_entries(name, delimiter="")}
         if withdirs:
-            entries = dict(sorted((_describe_parents(name, entries) | entries).items()))
+            version = self._resolve_path(name)[1]
+            parents = (_pin_entry(item, version) for item in _describe_parents(name, entries))
+            entries = dict(sorted(({item["name"]: item for item in parents} | entries).items()))
         return entries if detail else list(entries)
+
+    def glob(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        *,
+        detail: bool = False,
+        keeps_spelling: bool = False,
+        **options: Any,
+    ) -> Any:
+        """Expand `path`. Unless `keeps_spelling`, a version number replaces `@latest`."""
+        if self._is_checked_for_changes:
+            self._refresh_latest(path)
+        matches = {}
+        for listed, entry in super().glob(path, maxdepth, detail=True, **options).items():
+            name = entry.get("name", listed)
+            is_latest = name.partition("/")[0].endswith("@latest")
+            if is_latest and not keeps_spelling and isinstance(name, PinnedPath):
+                name = name.insert_version_number()
+            matches[name] = entry | {"name": name}
+        return matches if detail else list(matches)
+
+    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        # Bulk operations compare the results with their arguments.
+        return super().expand_path(path, *arguments, **options | {"keeps_spelling": True})
+
+    def unstrip_protocol(self, name: str) -> str:
+        return name if name.startswith(URL_PREFIX) else URL_PREFIX + name
+
+    def ukey(self, path: str) -> str:
+        """Return the identity of the content at `path`, in the newest version for `latest`.
+
+        A caching file system calls this to detect changes. It keeps one instance for the life of
+        the process, so from now on every glob also starts from the newest version.
+        """
+        self._is_checked_for_changes = True
+        self._refresh_latest(path)
+        entry = self.info(path)
+        return str(entry.get("ETag") or self._resolve_path(path)[1].info.path)
+
+    def checksum(self, path: str) -> int:
+        entry = self.info(path)
+        return int(entry["checksum"] if entry["type"] == "file" else super().checksum(path))
 
     # The inherited `exists` and `isfile` return False after any error, including an outage.
     def exists(self, path: str, **_: Any) -> bool:

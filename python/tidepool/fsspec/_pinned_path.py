@@ -1,0 +1,61 @@
+"""Listed paths that keep their version pinned.
+
+Libraries such as Hugging Face datasets drop the file system that expanded a glob, keep only the
+paths, and open each one as a URL. The path is then the only object that can hold the version.
+"""
+
+from multiprocessing.reduction import ForkingPickler
+from typing import Any, Self
+from weakref import WeakValueDictionary
+
+from tidepool.client import Client
+from tidepool.version import Version
+
+URL_PREFIX = "tidepool://"
+
+_listed_versions: WeakValueDictionary[tuple[Client, str], Version] = WeakValueDictionary()
+
+
+def share_version(version: Version) -> Version:
+    """Register `version` for `find_listed_version`, or return the registered equal version."""
+    return _listed_versions.setdefault((version.client, version.info.path), version)
+
+
+def find_listed_version(client: Client, root: str) -> Version | None:
+    """Return the version `DATASET@NUMBER` if a listing in this process still pins it."""
+    return _listed_versions.get((client, root))
+
+
+class PinnedPath(str):
+    """A path that pins `version`. Prepending `tidepool://` gives the URL of that version."""
+
+    version: Version
+
+    def __new__(cls, text: str, version: Version) -> Self:
+        path = super().__new__(cls, text)
+        path.version = share_version(version)
+        return path
+
+    def insert_version_number(self, prefix: str = "") -> Self:
+        """Return `prefix` followed by `DATASET@NUMBER/KEY`."""
+        _, separator, key = self.removeprefix(URL_PREFIX).partition("/")
+        return type(self)(f"{prefix}{self.version.info.path}{separator}{key}", self.version)
+
+    def __radd__(self, prefix: str) -> str:
+        if isinstance(prefix, str) and prefix.endswith(URL_PREFIX):
+            return self.insert_version_number(prefix)
+        return prefix + str(self)
+
+    def __copy__(self) -> Self:
+        return self
+
+    def __deepcopy__(self, _memo: object) -> Self:
+        return self
+
+    def __reduce_ex__(self, _protocol: object) -> tuple[Any, ...]:
+        # Pickles are stored in checkpoints and hashed into cache keys, which outlive a pin.
+        return str, (str(self),)
+
+
+# A worker process takes its own pin, even if the version has been deleted since the listing.
+ForkingPickler.register(PinnedPath, lambda path: (PinnedPath, (str(path), path.version)))

@@ -1,0 +1,117 @@
+"""Which version a listing, a glob and a caching layer read while `latest` changes."""
+
+import copy
+import gc
+import multiprocessing
+import pickle
+
+import fsspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.support.cluster import wait_until
+
+SHARD_COUNT = 4
+
+
+@pytest.fixture
+def publish_shards(client, dataset):
+    def publish_value(value):
+        with client.publish(dataset) as draft:
+            for index in range(SHARD_COUNT):
+                with draft.open(f"{index}.parquet") as file:
+                    pq.write_table(pa.table({"value": [value]}), file)
+
+    return publish_value
+
+
+def read_url(url, **options):
+    with fsspec.open(url, **options) as file:
+        return file.read()
+
+
+@pytest.mark.parametrize("suffix", ["", "@latest", "@1"])
+def test_huggingface_streams_one_version(client, dataset, publish_shards, huggingface, suffix):
+    def stream_rows(root):
+        pattern = f"tidepool://{root}/*.parquet"
+        return huggingface.load_dataset("parquet", data_files=pattern, streaming=True)["train"]
+
+    publish_shards(1)
+    client.set_retention(dataset, 1)
+    rows = iter(stream_rows(dataset + suffix))
+    values = [next(rows)["value"]]
+    publish_shards(2)
+    for _ in range(SHARD_COUNT - 1):
+        gc.collect()
+        client.collect_garbage()
+        values.append(next(rows)["value"])
+    assert values == [1] * SHARD_COUNT
+    assert [row["value"] for row in stream_rows(f"{dataset}@latest")] == [2] * SHARD_COUNT
+
+
+def test_huggingface_cache_directory_follows_the_content(dataset, publish_shards, huggingface):
+    def get_cache_directory():
+        url = f"tidepool://{dataset}/0.parquet"
+        return huggingface.load_dataset_builder("parquet", data_files=url).cache_dir
+
+    publish_shards(1)
+    first_directory = get_cache_directory()
+    assert get_cache_directory() == first_directory
+    publish_shards(2)
+    assert get_cache_directory() != first_directory
+
+
+def test_etag_depends_only_on_the_content(dataset, publish_objects):
+    entries = []
+    for content in (b"old", b"old", b"new"):
+        version = publish_objects({"a": content})
+        entries.append(fsspec.filesystem("tidepool").info(f"{dataset}/a"))
+        assert entries[-1]["mtime"] == version.info.published_at.timestamp()
+    assert entries[0]["ETag"] == entries[1]["ETag"] != entries[2]["ETag"]
+
+
+def test_file_cache_detects_changes(dataset, publish_objects, tmp_path):
+    options = {"filecache": {"cache_storage": str(tmp_path), "check_files": True}}
+    root = f"filecache::tidepool://{dataset}@latest"
+    for objects in ({"a": b"old"}, {"a": b"new"}, {"a": b"old", "b": b"added"}):
+        publish_objects(objects)
+        with fsspec.open_files(f"{root}/*", **options) as files:
+            assert [file.read() for file in files] == list(objects.values())
+    publish_objects({"a": b"newest"})
+    assert read_url(f"{root}/a", **options) == b"newest"
+
+
+@pytest.mark.parametrize("method", ["ls", "find", "glob"])
+def test_listed_paths_pin_their_version_until_dropped(client, dataset, publish_objects, method):
+    publish_objects({"a": b"old"}).close()
+    list_paths = getattr(fsspec.filesystem("tidepool"), method)
+    (path,) = list_paths(f"{dataset}/*" if method == "glob" else dataset, detail=False)
+    assert path == f"{dataset}/a"
+    url = copy.deepcopy("tidepool://" + path)
+    del list_paths, path
+    publish_objects({"a": b"new"}).close()
+    client.delete_version(f"{dataset}@1")
+    client.collect_garbage()
+    assert read_url(url) == b"old"
+    assert read_url(f"tidepool://{dataset}@latest/a") == b"new"
+    assert type(pickle.loads(pickle.dumps(url))) is str
+    del url
+    gc.collect()
+    wait_until(lambda: not client.list_pins(dataset))
+
+
+def test_glob_replaces_latest_with_the_number(dataset, publish_objects):
+    publish_objects({"a": b"1", "b/c": b"2"})
+    file_system = fsspec.filesystem("tidepool")
+    assert file_system.glob(f"{dataset}@latest/*") == [f"{dataset}@1/a", f"{dataset}@1/b"]
+    assert file_system.cat(f"{dataset}@latest/*/*") == {f"{dataset}@latest/b/c": b"2"}
+
+
+def test_spawned_worker_reads_a_deleted_listed_version(client, dataset, publish_objects):
+    publish_objects({"a": b"old"})
+    file_system = fsspec.filesystem("tidepool")
+    urls = [file_system.unstrip_protocol(path) for path in file_system.glob(f"{dataset}/*")]
+    client.delete_version(f"{dataset}@1")
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        assert pool.map(read_url, urls) == [b"old"]
