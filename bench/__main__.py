@@ -10,7 +10,7 @@ import signal
 import sys
 from pathlib import Path
 
-from bench.harness.campaign import Campaign
+from bench.harness.campaign import Campaign, Contender
 from bench.harness.errors import RunError, ScenarioError
 from bench.harness.links import check_network_support
 from bench.harness.networks import HostListNetwork, LoopbackNetwork, NamespaceNetwork, Network
@@ -34,6 +34,16 @@ def _parse_system_names(text: str) -> list[str]:
     return text.split(",")
 
 
+def _parse_other_build(text: str) -> Contender:
+    label, separator, directory = text.partition("=")
+    if not label or not separator:
+        raise argparse.ArgumentTypeError(f"{text!r} does not have the form LABEL=DIR")
+    for name in ("tidepool", "tidepool_bench"):
+        if not Path(directory, name).is_file():
+            raise argparse.ArgumentTypeError(f"{directory!r} does not contain the program {name}")
+    return Contender("tidepool", label, Path(directory).resolve())
+
+
 def _parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="./dev bench", description=__doc__)
     add = parser.add_argument
@@ -52,6 +62,15 @@ def _parse_arguments() -> argparse.Namespace:
     add("--label", default="", help="distinguish these runs in comparisons")
 
     add = parser.add_argument_group("variations").add_argument
+    add("--tls", action="store_true", help="use mutual TLS on every connection between machines")
+    add(
+        "--other-build",
+        type=_parse_other_build,
+        action="append",
+        default=[],
+        metavar="LABEL=DIR",
+        help="also run Tidepool with the programs in DIR, in alternation",
+    )
     add(
         "--hosts",
         type=lambda text: text if text == "all" else _parse_count(text),
@@ -123,13 +142,19 @@ def _plan_campaign(arguments: argparse.Namespace) -> Campaign:
     settings = parse_assignments(arguments.set)
     check_settings(settings)
     scenarios = [load_scenario(path, overrides) for path in arguments.scenarios]
-    runs = [(scenario, name) for scenario in scenarios for name in arguments.system]
+    contenders = [Contender(name, arguments.label) for name in arguments.system]
+    contenders += arguments.other_build
+    runs = [(scenario, contender) for scenario in scenarios for contender in contenders]
     network = _create_network(arguments)
-    for scenario, system_name in runs:
-        SYSTEMS[system_name].check_scenario(scenario)
+    for scenario, contender in runs:
+        system = SYSTEMS[contender.system_name]
+        if arguments.tls and not system.accepts_tls:
+            raise ScenarioError(f"--tls does not apply to {contender.system_name}")
+        system.check_scenario(scenario)
         check_network_support(scenario, network, arguments.ignore_link_limits)
     return Campaign(
         runs=runs * arguments.repeat,
+        has_tls=arguments.tls,
         network=network,
         settings=settings,
         host_count=arguments.hosts,
@@ -147,8 +172,8 @@ async def _execute_campaign(campaign: Campaign, arguments: argparse.Namespace) -
     results: list[Result] = []
 
     def write_outputs(result: Result) -> None:
-        results.append(result | {"label": arguments.label})
-        print(format_summary(results[-1]), flush=True)
+        results.append(result)
+        print(format_summary(result), flush=True)
         if arguments.json:
             document = results if len(campaign.runs) > 1 else results[0]
             arguments.json.write_text(json.dumps(document, indent=1) + "\n")

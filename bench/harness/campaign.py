@@ -7,10 +7,11 @@ import hashlib
 import logging
 import tempfile
 from collections.abc import AsyncIterator, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
+from bench.harness.credentials import Credentials
 from bench.harness.errors import ScenarioError
 from bench.harness.layout import Layout, TierSizes
 from bench.harness.networks import HostListNetwork, Network
@@ -31,9 +32,19 @@ _MACHINES_PER_REGIONAL = 32
 _TEARDOWN_TIMEOUT_S = 30
 
 
+@dataclass(frozen=True)
+class Contender:
+    """A system, and the build whose programs it uses."""
+
+    system_name: str
+    label: str
+    binary_directory: Path | None = field(default=None, repr=False)
+
+
 @dataclass
 class Campaign:
-    runs: list[tuple[Scenario, str]]  # Each scenario with the name of its system.
+    runs: list[tuple[Scenario, Contender]]
+    has_tls: bool
     network: Network
     settings: Settings
     host_count: int | Literal["all"] | None
@@ -48,7 +59,8 @@ class Campaign:
     async def execute_runs(self, on_result: Callable[[Result], None]) -> None:
         """Calls `on_result` on the leader after each run."""
         rendezvous = await self._join_group()
-        for run_index, (scenario, system_name) in enumerate(self.runs):
+        for run_index, (scenario, contender) in enumerate(self.runs):
+            system_name = contender.system_name
             if isinstance(rendezvous, Leader):
                 rendezvous.announce_value(f"{run_index}/machines", rendezvous.list_machines())
             machines = await rendezvous.announcements.wait_for_value(f"{run_index}/machines")
@@ -57,6 +69,7 @@ class Campaign:
                 "setting up %s on %s with %d hosts", scenario.name, system_name, len(layout.hosts)
             )
             async with self._create_testbed(scenario, layout, rendezvous, run_index) as testbed:
+                testbed.binary_directory = contender.binary_directory
                 run = Run(testbed, SYSTEMS[system_name](testbed))
                 if reports := await run.execute_phases(self.setup_timeout_s):
                     testbed.failures += [
@@ -65,7 +78,7 @@ class Campaign:
                         if endpoint.machine_index not in reports
                     ]
                     on_result(
-                        _describe_run(testbed, system_name)
+                        _describe_run(testbed, contender)
                         | build_result(scenario, list(reports.values()))
                     )
             await testbed.finish_phase("teardown", timeout_s=_TEARDOWN_TIMEOUT_S)
@@ -76,7 +89,14 @@ class Campaign:
             return Leader()
         names = self.network.host_names
         # A machine that was started with other scenarios or another host list cannot join.
-        plan = (names, self.runs, self.host_count, self.source_count, self.regional_count)
+        plan = (
+            names,
+            self.runs,
+            self.host_count,
+            self.source_count,
+            self.regional_count,
+            self.has_tls,
+        )
         group_id = hashlib.sha256(repr(plan).encode()).hexdigest()
         if self.machine_index != 0:
             return await Follower.join_group(
@@ -135,17 +155,21 @@ class Campaign:
                 data_directory,
                 log_directory,
                 socket_directory=create_directory("/tmp"),
+                credentials=Credentials(data_directory / "credentials") if self.has_tls else None,
             )
             resources.push_async_callback(testbed.kill_programs)
             await resources.enter_async_context(testbed.cleanup)
             yield testbed
 
 
-def _describe_run(testbed: Testbed, system_name: str) -> Result:
+def _describe_run(testbed: Testbed, contender: Contender) -> Result:
     return {
         "scenario": testbed.scenario.name,
         "purpose": testbed.scenario.purpose,
-        "system": system_name,
+        "system": contender.system_name,
+        "label": contender.label,
+        "has_tls": testbed.credentials is not None
+        and SYSTEMS[contender.system_name].uses_credentials,
         "seed": testbed.scenario.seed,
         "host_count": len(testbed.layout.hosts),
         "network": testbed.network.name,

@@ -16,15 +16,20 @@ def create_random(scenario: Scenario, *names: object) -> random.Random:
 
 
 def generate_object_sizes(scenario: Scenario, dataset: Dataset) -> list[int]:
-    """Returns sizes of at least one byte that sum exactly to the total of each part."""
+    """Returns sizes that sum exactly to the total of each part.
+
+    Objects are empty only in a part with fewer bytes than objects.
+    """
     generator = create_random(scenario, "sizes", dataset.name)
     sizes = []
     for part in dataset.parts:
         weights = (generator.lognormvariate(0, part.sigma) for _ in range(part.object_count))
         sums = list(itertools.accumulate(weights, initial=0.0))
-        spare_bytes = round(part.total_mib * MIB) - part.object_count
+        total_bytes = round(part.total_mib * MIB)
+        min_size = min(1, total_bytes // part.object_count)
+        spare_bytes = total_bytes - min_size * part.object_count
         boundaries = [round(spare_bytes * value / sums[-1]) for value in sums]
-        sizes += [1 + end - begin for begin, end in itertools.pairwise(boundaries)]
+        sizes += [min_size + end - begin for begin, end in itertools.pairwise(boundaries)]
     return sizes
 
 

@@ -1,6 +1,7 @@
 """Rate limits, latency and packet filters on the interface of an endpoint."""
 
 import asyncio
+import subprocess
 import uuid
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -9,7 +10,7 @@ from bench.harness.errors import RunError, ScenarioError
 from bench.harness.layout import Endpoint, Port
 from bench.harness.networks import Network
 from bench.harness.scenario import MIB, Scenario
-from bench.harness.testbed import Testbed
+from bench.harness.testbed import Testbed, find_program
 
 _INGRESS_DEVICE = "bench-ingress"
 _UNLIMITED_MIB_S = 100_000
@@ -40,6 +41,23 @@ def check_network_support(scenario: Scenario, network: Network, ignore_link_limi
             raise ScenarioError(
                 f"faults.{index}.kind: the {network.name} network cannot express {fault.kind}"
             )
+        if network.can_drop_packets and (fault.kind.startswith("partition") or fault.destroy_hosts):
+            _check_command(["nft", "list", "tables"], f"faults.{index}.kind = {fault.kind}")
+    if network.interface:
+        _check_command(["tc", "qdisc", "show"], f"the {network.name} network")
+
+
+def _check_command(command: list[str], required_by: str) -> None:
+    """Raises a RunError if the program is missing, or lacks privilege or kernel support."""
+    try:
+        subprocess.run([find_program(command[0]), *command[1:]], check=True, capture_output=True)
+    except RunError as error:
+        raise RunError(f"{required_by} requires {command[0]}: {error}") from error
+    except subprocess.CalledProcessError as error:
+        reason = error.stderr.decode(errors="replace").strip()
+        raise RunError(
+            f"{required_by} requires `{' '.join(command)}` to succeed: {reason}"
+        ) from error
 
 
 async def shape_links(testbed: Testbed, has_regional_latency: bool) -> None:

@@ -30,6 +30,10 @@ def build_result(scenario: Scenario, reports: list[dict[str, Any]]) -> Result:
         for name, record in report.get("jobs", {}).items():
             jobs[name].add_record(record)
             counters.update(record["counters"])
+    for report in reports:
+        for name, time_s in report.get("interruption_times", {}).items():
+            jobs[name].events["interrupted"].append({"time_s": time_s})
+    read_count = sum(job.histograms["read_latency"].total() for job in jobs.values())
     failures = dict.fromkeys(failure for report in reports for failure in report["failures"])
     result = {
         "wall_s": max(map(_find_end_time, jobs.values())),
@@ -43,7 +47,11 @@ def build_result(scenario: Scenario, reports: list[dict[str, Any]]) -> Result:
         ),
         "source_request_count": counters["source_request_count"],
         "tier_mib": _convert_to_mib(counters, TIERS),
-        **_summarize_cpu(counters),
+        "read_count": read_count,
+        "network_to_delivered_ratio": _divide(
+            counters["network_bytes"], counters["delivered_bytes"]
+        ),
+        **_summarize_cpu(counters, read_count),
         "peak_resident_mib": max(report.get("peak_resident_kib", 0) for report in reports) / 1024,
         "faults": [fault for report in reports for fault in report.get("faults", [])],
         "source_read_mib_by_second": _sum_source_samples(reports),
@@ -62,7 +70,11 @@ def _convert_to_mib(
     return {name + suffix: round(counters[f"{name}_bytes"] / MIB, 3) for name in names}
 
 
-def _summarize_cpu(counters: Counter[str]) -> Result:
+def _divide(numerator: float, denominator: float) -> float:
+    return round(numerator / denominator, 3) if denominator else 0
+
+
+def _summarize_cpu(counters: Counter[str], read_count: int) -> Result:
     """The system's client library runs in the readers, next to the harness's verification."""
     cpu_s = {
         name.removesuffix("_cpu_ns"): value / 1e9
@@ -73,7 +85,8 @@ def _summarize_cpu(counters: Counter[str]) -> Result:
     system_cpu_s = sum(value for name, value in cpu_s.items() if name not in ("harness", "source"))
     delivered_gib = counters["delivered_bytes"] / (1024 * MIB)
     return {
-        "cpu_s_per_gib": round(system_cpu_s / delivered_gib, 3) if delivered_gib else 0,
+        "cpu_s_per_gib": _divide(system_cpu_s, delivered_gib),
+        "cpu_ms_per_read": _divide(system_cpu_s * 1e3, read_count),
         "cpu_s": {name: round(value, 2) for name, value in cpu_s.items()},
     }
 
@@ -86,7 +99,11 @@ def _sum_source_samples(reports: list[dict[str, Any]]) -> list[float]:
 
 def _find_end_time(measurements: Measurements) -> float:
     """A job that was killed ends with its last completed step."""
-    times = [event["time_s"] for event in measurements.events["finished"]]
+    times = [
+        event["time_s"]
+        for name in ("finished", "interrupted")
+        for event in measurements.events[name]
+    ]
     times += [event["end_s"] for event in measurements.events["step_ended"]]
     return float(max(times, default=0))
 
@@ -102,7 +119,8 @@ def _summarize_job(scenario: Scenario, job: Job, jobs: dict[str, Measurements]) 
     measurements = jobs[job.name]
     histograms, events = measurements.histograms, measurements.events
     starts = _list_starts(measurements)
-    steps = _list_steps(measurements)
+    step_events = events["step_ended"] + _describe_interrupted_step(job, measurements)
+    steps = _list_steps(step_events, events["resumed"])
     stalls = (
         Counter(step["stall_ms"] * 1e3 for step in steps)
         if job.barrier
@@ -111,7 +129,7 @@ def _summarize_job(scenario: Scenario, job: Job, jobs: dict[str, Measurements]) 
     summary = {
         "wall_s": max(0, _find_end_time(measurements) - job.start_s),
         "time_to_first_step_s": starts[0]["loaded_s"] - job.start_s if starts else None,
-        "stall_fraction": _compute_stall_fraction(job, events["step_ended"]),
+        "stall_fraction": _compute_stall_fraction(job, step_events),
         "step_stall_ms": summarize_histogram(stalls, 1e3),
         "read_latency_ms": summarize_histogram(histograms["read_latency"], 1e3),
         "pin_latency_s": summarize_histogram(histograms["pin_latency"], 1e6),
@@ -160,21 +178,40 @@ def _list_starts(measurements: Measurements) -> list[Result]:
     return starts
 
 
-def _list_steps(measurements: Measurements) -> list[Result]:
-    """Omits the first step after each start, whose wait is part of the time to the first step."""
-    first_steps = {
-        (event["incarnation"], event["step"]) for event in measurements.events["resumed"]
-    }
+def _describe_interrupted_step(job: Job, measurements: Measurements) -> list[Event]:
+    """Returns an event for the step in which a job was stalled when its run timed out, if any."""
+    events = measurements.events
+    if not (job.barrier and events["interrupted"] and events["step_ended"]):
+        return []
+    last = max(events["step_ended"], key=lambda event: event["release_s"])
+    start_s = last["release_s"] + job.compute_ms / 1e3
+    end_s = events["interrupted"][0]["time_s"]
+    release_s = end_s - job.compute_ms / 1e3
+    if last["step"] + 1 >= job.step_count or release_s <= start_s:
+        return []
+    times = {"start_s": start_s, "ready_s": 0, "release_s": release_s, "end_s": end_s}
+    return [last | times | {"step": last["step"] + 1}]
+
+
+def _list_steps(step_events: list[Event], resume_events: list[Event]) -> list[Result]:
+    """Omits the first step after each start, whose wait is part of the time to the first step.
+
+    A stall ends at the barrier's release time, which every host records. It therefore includes
+    hosts whose own records are missing; `slowest_host` is None if the slowest is one of them.
+    """
+    first_steps = {(event["incarnation"], event["step"]) for event in resume_events}
     steps = []
-    for hosts in _group_events(measurements.events["step_ended"], "incarnation", "step"):
+    for hosts in _group_events(step_events, "incarnation", "step"):
         slowest = max(hosts, key=lambda event: event["ready_s"] - event["start_s"])
         if (slowest["incarnation"], slowest["step"]) not in first_steps:
             steps.append(
                 {
                     "step": int(slowest["step"]),
                     "start_s": round(slowest["start_s"], 3),
-                    "stall_ms": round((slowest["ready_s"] - slowest["start_s"]) * 1e3, 3),
-                    "slowest_host": slowest["host"],
+                    "stall_ms": round((slowest["release_s"] - slowest["start_s"]) * 1e3, 3),
+                    "slowest_host": slowest["host"]
+                    if slowest["ready_s"] == slowest["release_s"]
+                    else None,
                 }
             )
     return steps

@@ -69,6 +69,7 @@ class Run:
         await testbed.cleanup.enter_async_context(
             testbed.network.connect_endpoints(testbed.layout.endpoints)
         )
+        await testbed.create_credentials()
         await self._source_tier.start_servers()
         await testbed.finish_phase("started the source")
         await self._system.start_metadata()
@@ -126,6 +127,17 @@ class Run:
                 sampling.cancel()
         except TimeoutError:
             self._report["timed_out"] = True
+        except ExceptionGroup as errors:
+            # A fault that cannot be injected fails the run, but must not discard its records.
+            if errors.split((RunError, OSError))[1]:
+                raise
+            testbed.record_failure(_describe_error(errors))
+        if testbed.is_leader:
+            self._report["interruption_times"] = {
+                name: testbed.get_time_s()
+                for name in self._jobs
+                if not testbed.get_announced_value(f"{name}/finished")
+            }
         await self._collect_measurements(initial_counters)
 
     async def _agree_on_origin(self) -> None:

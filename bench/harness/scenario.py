@@ -41,7 +41,7 @@ class HostGroup:
 @dataclass
 class DatasetPart:
     object_count: int
-    total_mib: float
+    total_mib: float = 0
     sigma: float = 0
 
 

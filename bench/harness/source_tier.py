@@ -3,7 +3,7 @@
 import json
 from collections import Counter
 
-from bench.harness.layout import Port
+from bench.harness.layout import Endpoint, Port
 from bench.harness.scenario import MIB, Fault
 from bench.harness.settings import format_toml, select_section
 from bench.harness.testbed import Testbed, send_http_request
@@ -50,16 +50,19 @@ class SourceTier:
             "error_fraction": 1 - success_fraction,
         }
         for endpoint in self._endpoints:
-            await send_http_request(
-                endpoint, Port.SOURCE, "PUT", "/_admin/limits", format_toml(limits)
-            )
+            await self._send_request(endpoint, "PUT", "/_admin/limits", format_toml(limits))
+
+    async def _send_request(
+        self, endpoint: Endpoint, method: str, path: str, body: str = ""
+    ) -> bytes:
+        return await send_http_request(
+            endpoint, Port.SOURCE, method, path, body, self._testbed.get_tls_context()
+        )
 
     async def read_counters(self) -> Counter[str]:
         counters: Counter[str] = Counter()
         for endpoint in self._endpoints:
-            stats = json.loads(
-                await send_http_request(endpoint, Port.SOURCE, "GET", "/_admin/stats")
-            )
+            stats = json.loads(await self._send_request(endpoint, "GET", "/_admin/stats"))
             for name in ("read_bytes", "written_bytes", "request_count"):
                 counters[f"source_{name}"] += stats[name]
         return counters

@@ -3,13 +3,16 @@
 import asyncio
 import contextlib
 import http.client
+import os
 import shutil
+import ssl
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from bench.harness.credentials import Credentials, create_client_context
 from bench.harness.errors import RunError
 from bench.harness.layout import Endpoint, Layout
 from bench.harness.networks import Network
@@ -19,19 +22,27 @@ from bench.harness.scenario import Scenario
 from bench.harness.settings import Settings, format_toml
 
 
-def find_program(name: str) -> str:
-    path = shutil.which(name)
+def find_program(name: str, directory: Path | None = None) -> str:
+    """Searches `directory`, then PATH."""
+    path = shutil.which(name, path=f"{directory}:{os.environ['PATH']}" if directory else None)
     if path is None:
         raise RunError(f"the program {name} is neither in --binary-directory nor on PATH")
     return path
 
 
 async def send_http_request(
-    endpoint: Endpoint, port: int, method: str, path: str, body: str = ""
+    endpoint: Endpoint,
+    port: int,
+    method: str,
+    path: str,
+    body: str = "",
+    tls_context: ssl.SSLContext | None = None,
 ) -> bytes:
     def send_blocking_request() -> bytes:
         with contextlib.closing(
-            http.client.HTTPConnection(endpoint.ip, port, timeout=10)
+            http.client.HTTPSConnection(endpoint.ip, port, timeout=10, context=tls_context)
+            if tls_context
+            else http.client.HTTPConnection(endpoint.ip, port, timeout=10)
         ) as connection:
             connection.request(method, path, body or None)
             response = connection.getresponse()
@@ -80,6 +91,8 @@ class Testbed:
     data_directory: Path
     log_directory: Path  # Also holds the generated configuration files.
     socket_directory: Path  # Separate, because Unix socket paths are limited to 107 bytes.
+    credentials: Credentials | None = None  # Set with --tls.
+    binary_directory: Path | None = None  # Searched for programs before PATH.
     origin_ns: int = 0  # The end of set-up on this machine's monotonic clock.
     services: list[Service] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
@@ -90,6 +103,10 @@ class Testbed:
     @property
     def is_leader(self) -> bool:
         return self.rendezvous.machine_index == 0
+
+    @property
+    def scheme(self) -> str:
+        return "https" if self.credentials else "http"
 
     def is_local(self, endpoint: Endpoint) -> bool:
         return endpoint.machine_index == self.rendezvous.machine_index
@@ -120,9 +137,25 @@ class Testbed:
     ) -> None:
         await run_command(self.network.wrap_command(endpoint, command), standard_input)
 
+    async def create_credentials(self) -> None:
+        """The leader issues the certificates, and the other machines receive copies."""
+        if not self.credentials:
+            return
+        if not self.is_leader:
+            self.credentials.import_files(await self.wait_for_value("credentials"))
+            return
+        names = {name for member in self.layout.metadata for name in (member.host_name, member.ip)}
+        program = find_program("tidepool", self.binary_directory)
+        await run_command([program, "init", self.credentials.directory, "--host", ",".join(names)])
+        self.announce_value("credentials", self.credentials.export_files())
+
+    def get_tls_context(self, identity: str = "admin") -> ssl.SSLContext | None:
+        return create_client_context(self.credentials, identity) if self.credentials else None
+
     def add_program(self, name: str, endpoint: Endpoint, command: Command) -> Program:
+        path = find_program(str(command[0]), self.binary_directory)
         program = Program(
-            self.network.wrap_command(endpoint, [find_program(str(command[0])), *command[1:]]),
+            self.network.wrap_command(endpoint, [path, *command[1:]]),
             self.log_directory / f"{endpoint.name}.{name}.log",
             self.record_failure,
         )
@@ -139,7 +172,10 @@ class Testbed:
         self, name: str, endpoint: Endpoint, port: int, role: str, settings: Settings
     ) -> Service:
         """Adds `tidepool ROLE`, listening on `port`, with further configuration `settings`."""
-        config = {"listen": endpoint.format_listen_address(port), "security.insecure": True}
+        security = (
+            self.credentials.get_settings(role) if self.credentials else {"security.insecure": True}
+        )
+        config = {"listen": endpoint.format_listen_address(port), **security}
         path = self.write_config(f"{endpoint.name}.{name}.toml", format_toml(config | settings))
         return self.add_service(name, endpoint, port, ["tidepool", role, "--config", path])
 

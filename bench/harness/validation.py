@@ -86,10 +86,7 @@ def _check_hosts(scenario: Scenario, ranges: HostRanges, path: str) -> None:
 def _check_dataset(dataset: Dataset, path: str) -> None:
     _require(dataset.parts, f"{path}.parts must not be empty")
     for index, part in enumerate(dataset.parts):
-        _require(
-            1 <= part.object_count <= part.total_mib * MIB,
-            f"{path}.parts.{index}.object_count must be between 1 and the part's size in bytes",
-        )
+        _require(part.object_count, f"{path}.parts.{index}.object_count must be at least 1")
 
 
 def _check_streams(scenario: Scenario, job: Job, path: str) -> None:
@@ -97,7 +94,10 @@ def _check_streams(scenario: Scenario, job: Job, path: str) -> None:
         _check_reference(stream.dataset, scenario.datasets, f"{path}.streams.{index}.dataset")
         parts = scenario.get_dataset(stream.dataset).parts
         _require(
-            any(stream.offset_bytes < part.total_mib * MIB // part.object_count for part in parts),
+            stream.offset_bytes == 0
+            or any(
+                stream.offset_bytes < part.total_mib * MIB // part.object_count for part in parts
+            ),
             f"{path}.streams.{index}.offset_bytes must be less than the mean object size",
         )
     _require(

@@ -1,5 +1,6 @@
 """Reduces repeated runs to a table of medians and worst values."""
 
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable
@@ -16,6 +17,9 @@ _COLUMNS: dict[str, Callable[[Result, Result], float]] = {
     "Source MiB": lambda result, _: result["source_read_mib"],
     "Hedged MiB": lambda result, _: result["hedged_mib"],
     "CPU s/GiB": lambda result, _: result["cpu_s_per_gib"],
+    # Saved results may lack these keys.
+    "CPU ms/read": lambda result, _: result.get("cpu_ms_per_read", math.nan),
+    "Received / read": lambda result, _: result.get("network_to_delivered_ratio", math.nan),
 }
 
 
@@ -28,7 +32,8 @@ def format_system_name(result: Result) -> str:
     variant = result["label"] or " ".join(
         f"{key}={value}" for key, value in result["settings"].items()
     )
-    return f"{result['system']} ({variant})" if variant else str(result["system"])
+    name = result["system"] + (" TLS" if result.get("has_tls") else "")
+    return f"{name} ({variant})" if variant else str(name)
 
 
 def build_comparison_rows(results: list[Result]) -> list[list[str]]:

@@ -27,12 +27,14 @@ def format_summary(result: Result) -> str:
         ),
         (
             "network",
-            f"{format_number(result['network_mib'])} MiB received, "
+            f"{format_number(result['network_mib'])} MiB received "
+            f"({result['network_to_delivered_ratio']:.2f} x delivered), "
             f"{format_number(result['hedged_mib'])} MiB hedged",
         ),
         (
             "resources",
             f"{format_number(result['cpu_s_per_gib'])} CPU s/GiB, "
+            f"{format_number(result['cpu_ms_per_read'])} CPU ms/read, "
             f"{format_number(result['peak_resident_mib'])} MiB resident on the worst host",
         ),
         *(

@@ -65,14 +65,23 @@ void ConfigureTransfer(CURL* handle, Transfer& transfer) {
   }
 }
 
+void ConfigureTls(CURL* handle, const TlsFiles& files) {
+  curl_easy_setopt(handle, CURLOPT_CAINFO, files.ca_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_SSLCERT, files.certificate_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_SSLKEY, files.key_file.c_str());
+  // The run's own authority signs the server certificates, which name no server's address.
+  curl_easy_setopt(handle, CURLOPT_SSL_VERIFYHOST, 0L);
+}
+
 }  // namespace
 
-Result<CurlResponse> SendCurlRequest(const CurlRequest& request) {
+Result<CurlResponse> SendCurlRequest(const CurlRequest& request, const TlsFiles& tls_files) {
   thread_local std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(),
                                                                           curl_easy_cleanup);
   for (auto backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     Transfer transfer{.request = request};
     ConfigureTransfer(handle.get(), transfer);
+    if (!tls_files.ca_file.empty()) ConfigureTls(handle.get(), tls_files);
     const CURLcode code = curl_easy_perform(handle.get());
     int64_t status = 0;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);

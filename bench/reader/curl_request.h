@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "reader/job_spec.h"
 #include "reader/store.h"
 
 namespace tidepool::bench {
@@ -25,6 +26,6 @@ struct CurlResponse {
 
 // Sends `request` on the calling thread's keep-alive connection. Transport errors and 5xx replies
 // are retried with backoff until they stop, so the scenario's timeout is the only deadline.
-Result<CurlResponse> SendCurlRequest(const CurlRequest& request);
+Result<CurlResponse> SendCurlRequest(const CurlRequest& request, const TlsFiles& tls_files);
 
 }  // namespace tidepool::bench

@@ -16,10 +16,6 @@ namespace {
 constexpr size_t kMaxConnectionCount = 256;
 constexpr size_t kMaxLabelSize = 64;
 
-Status SendUpdate(const CurlRequest& request) {
-  return SendCurlRequest(request).transform([](const auto&) {});
-}
-
 class HttpStore final : public Store {
  public:
   explicit HttpStore(StoreSpec spec) : spec_(std::move(spec)) {}
@@ -27,7 +23,8 @@ class HttpStore final : public Store {
   Result<VersionLabel> GetLatestLabel(const Dataset& dataset) override {
     std::string text(kMaxLabelSize, '\0');
     return SendCurlRequest({.url = FormatLabelUrl(dataset),
-                            .response_buffer = std::as_writable_bytes(std::span(text))})
+                            .response_buffer = std::as_writable_bytes(std::span(text))},
+                           spec_.tls_files)
         .and_then([&](const CurlResponse& response) {
           return ParseVersionLabel(text.substr(0, response.body_size));
         });
@@ -59,6 +56,10 @@ class HttpStore final : public Store {
     return counters_;
   }
 
+  Status SendUpdate(const CurlRequest& request) const {
+    return SendCurlRequest(request, spec_.tls_files).transform([](const auto&) {});
+  }
+
   [[nodiscard]] std::string FormatLabelUrl(const Dataset& dataset) const {
     return std::format("{}/bench/0/{}/latest", spec_.source_urls.front(), dataset.name);
   }
@@ -88,7 +89,8 @@ class HttpStore final : public Store {
 
  private:
   Status ReadRange(const CurlRequest& request) {
-    const Result<CurlResponse> response = SendCurlRequest(request);
+    if (request.response_buffer.empty()) return {};  // HTTP cannot express an empty range.
+    const Result<CurlResponse> response = SendCurlRequest(request, spec_.tls_files);
     if (!response) return std::unexpected(response.error());
     if (response->body_size != request.response_buffer.size()) {
       return MakeError(ErrorCode::kOutOfRange, "read returned {} bytes", response->body_size);
@@ -124,10 +126,11 @@ class HttpWriter final : public VersionWriter {
       : store_(store), dataset_(dataset), label_(label) {}
 
   Status WriteObject(uint64_t object_index, const ContentGenerator& generate) override {
-    return SendUpdate({.method = "PUT",
-                       .url = store_.FormatObjectUrl(dataset_, object_index, label_.generation),
-                       .body_size = dataset_.object_sizes[object_index],
-                       .generate_body = generate});
+    return store_.SendUpdate(
+        {.method = "PUT",
+         .url = store_.FormatObjectUrl(dataset_, object_index, label_.generation),
+         .body_size = dataset_.object_sizes[object_index],
+         .generate_body = generate});
   }
 
   Status FinishWrites() override { return {}; }
@@ -138,10 +141,10 @@ class HttpWriter final : public VersionWriter {
       std::ranges::copy(std::as_bytes(std::span(text)).subspan(offset, output.size()),
                         output.begin());
     };
-    return SendUpdate({.method = "PUT",
-                       .url = store_.FormatLabelUrl(dataset_),
-                       .body_size = text.size(),
-                       .generate_body = copy_text});
+    return store_.SendUpdate({.method = "PUT",
+                              .url = store_.FormatLabelUrl(dataset_),
+                              .body_size = text.size(),
+                              .generate_body = copy_text});
   }
 
  private:

@@ -20,6 +20,7 @@ void PreallocateBuffers(const JobSpec& job, ReadBufferPool& buffers) {
   const auto allocate = [&](size_t dataset_index, uint64_t range_bytes, uint64_t count) {
     const uint64_t largest_object = std::ranges::max(job.datasets[dataset_index].object_sizes);
     const uint64_t size = range_bytes == 0 ? largest_object : std::min(range_bytes, largest_object);
+    if (size == 0) return;
     for (uint64_t index = 0; index < std::min(count, kMaxPreallocatedBytes / size); ++index) {
       buffers.ReleaseBuffer(std::vector<std::byte>(size));
     }

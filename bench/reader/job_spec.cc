@@ -29,8 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpec, kind, job_index, seed, 
                                                 step_count, compute_ms, has_barrier, reads_per_step,
                                                 prefetch_steps, announce_steps, streams,
                                                 mixture_changes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, ca_file, certificate_file, key_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreSpec, kind, config_path, source_urls,
-                                                proxy_url, peer_addresses)
+                                                proxy_url, tls_files, peer_addresses)
 // NOLINTEND
 
 JobSpec LoadJobSpec(const std::filesystem::path& path) {

@@ -82,12 +82,20 @@ struct JobSpec {
   std::optional<FollowSpec> follow;
 };
 
+// PEM files for mutual TLS. The paths are empty without it.
+struct TlsFiles {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
 // How one host reaches the system under test.
 struct StoreSpec {
   std::string kind;                         // "tidepool", "http", "tcp" or "null".
   std::string config_path;                  // tidepool: the client configuration.
   std::vector<std::string> source_urls;     // http: the source servers.
   std::string proxy_url;                    // http: if set, object reads are sent here.
+  TlsFiles tls_files;                       // http: for https URLs.
   std::vector<std::string> peer_addresses;  // tcp: the byte servers.
 };
 

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <print>
 
 #include "reader/content.h"
@@ -61,7 +62,8 @@ ReadIssuer::ReadIssuer(const Store& store, ReadBufferPool& buffers, Recorder& re
 
 void ReadIssuer::StartRead(PinnedVersion& version, ObjectRange range, Duration scheduled_time,
                            ReadGroup& group) {
-  unverified_reads_.WaitUntilAtMost(1 + (kMaxUnverifiedBytes / range.length));
+  unverified_reads_.WaitUntilAtMost(1 +
+                                    (kMaxUnverifiedBytes / std::max<uint64_t>(range.length, 1)));
   Read read{.dataset = version.GetDataset(),
             .range = range,
             .object_generation = version.GetObjectGeneration(range.object_index),

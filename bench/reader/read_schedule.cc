@@ -18,8 +18,9 @@ ReadSchedule::ReadSchedule(const JobSpec& job, uint64_t rank, uint64_t first_ste
     StreamLayout layout{.first_ranges = {0}};
     const std::vector<uint64_t>& sizes = job.datasets[stream.dataset_index].object_sizes;
     for (uint64_t object = 0; object < sizes.size(); ++object) {
-      if (sizes[object] <= stream.offset_bytes) continue;
-      const uint64_t last_byte = sizes[object] - stream.offset_bytes - 1;
+      const uint64_t size = std::max<uint64_t>(sizes[object], 1);  // An empty object has one range.
+      if (size <= stream.offset_bytes) continue;
+      const uint64_t last_byte = size - stream.offset_bytes - 1;
       const uint64_t range_count =
           stream.range_bytes == 0 ? 1 : (last_byte / stream.range_bytes) + 1;
       layout.objects.push_back(object);

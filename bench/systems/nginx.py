@@ -6,6 +6,9 @@ fills from the regional tier. Cache faults stop only the cache, so the host's re
 
 nginx evicts in LRU order, which a scan larger than the cache defeats. For such a dataset the proxy
 assigns each slice by hash to one tier: the hosts, the regional cache or, uncached, the source.
+
+With --tls, every connection between machines uses mutual TLS. The reader's connection to the proxy
+on its own host does not, like a Tidepool client's connection to its node.
 """
 
 import math
@@ -14,6 +17,7 @@ from dataclasses import dataclass
 from itertools import starmap
 from typing import Any
 
+from bench.harness.credentials import SERVER_NAME
 from bench.harness.decoding import decode_value
 from bench.harness.errors import RunError, ScenarioError
 from bench.harness.layout import Endpoint, Port
@@ -29,7 +33,6 @@ _MIN_PEER_TIMEOUT_MS = 25
 _SILENT_FAULT_KINDS = ("pause_cache", "limit_peer_link", "partition", "restart_job")
 _UNLIMITED_TIMEOUT_MS = 3_600_000
 _SLICE_KEY = "$uri$http_range"
-_PASS_TO_SOURCE = "proxy_pass http://source$source_index;"
 
 
 @dataclass
@@ -145,6 +148,7 @@ class NginxSystem(DirectSystem):
                 proxy_read_timeout {_UNLIMITED_TIMEOUT_MS}ms;
                 proxy_buffer_size 256k;
                 proxy_buffers 4 256k;
+                {self._format_tls_directives()}
                 {directives}
             }}
         """
@@ -159,6 +163,29 @@ class NginxSystem(DirectSystem):
             str(path),
         ]
         return self.testbed.add_service(name, endpoint, port, command)
+
+    def _format_tls_directives(self) -> str:
+        """Uses the protocol version and the cipher that Tidepool negotiates."""
+        if not self.testbed.credentials:
+            return ""
+        files = self.testbed.credentials.get_files("node")
+        return f"""
+            ssl_verify_client on;
+            ssl_client_certificate {files["ca_file"]};
+            proxy_ssl_verify on;
+            proxy_ssl_name {SERVER_NAME};
+            proxy_ssl_trusted_certificate {files["ca_file"]};
+        """ + "".join(
+            f"""
+            {prefix}_certificate {files["certificate_file"]};
+            {prefix}_certificate_key {files["key_file"]};
+            {prefix}_protocols TLSv1.3;
+            {prefix}_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;"""
+            for prefix in ("ssl", "proxy_ssl")
+        )
+
+    def _format_pass(self, upstream: str = "source$source_index") -> str:
+        return f"proxy_pass {self.testbed.scheme}://{upstream};"
 
     def _format_ring(self, name: str, endpoints: list[Endpoint], port: int, key: str) -> str:
         members = [endpoint for endpoint in endpoints if self.get_capacity_mib(endpoint)]
@@ -232,7 +259,7 @@ class NginxSystem(DirectSystem):
                 proxy_connect_timeout {min(timeout_ms, 5000)}ms;
                 proxy_read_timeout {timeout_ms}ms;"""
             location = f"location ~ ^/bench/(?<source_index>[0-9]+)/{name}/"
-            forwarding = f"{timeouts} proxy_pass http://ring;"
+            forwarding = f"{timeouts} {self._format_pass('ring')}"
             if tuning.has_static_admission:
                 forwarding = f"proxy_pass http://router{port};"
                 router_locations += f"""
@@ -240,7 +267,7 @@ class NginxSystem(DirectSystem):
                         {timeouts}
                         error_page 502 504 = @source;
                         if ($tier{index} = source) {{ return 502; }}
-                        proxy_pass http://$tier{index};
+                        {self._format_pass(f"$tier{index}")}
                     }}"""
             slicer_locations += f"{location} {{ slice {tuning.slice_kib}k; {forwarding} }}\n"
         common_directives = f"""
@@ -261,14 +288,15 @@ class NginxSystem(DirectSystem):
                 {common_directives}
                 server_name router{port};
                 {router_locations}
-                location @source {{ {_PASS_TO_SOURCE} }}
+                location @source {{ {self._format_pass()} }}
             }}"""
 
     def _format_cache(self, endpoint: Endpoint, port: int) -> str:
-        fill = _PASS_TO_SOURCE
+        fill = self._format_pass()
         if endpoint.role == "host" and self.testbed.layout.regionals:
-            fill = "proxy_pass http://regional; error_page 502 504 = @source;"
+            fill = self._format_pass("regional") + " error_page 502 504 = @source;"
         capacity_mib = self.get_capacity_mib(endpoint)
+        transport = "ssl" if self.testbed.credentials else ""
         return f"""
             {self._format_lower_tiers()}
             proxy_cache_path flash levels=1 use_temp_path=off inactive=30d
@@ -280,7 +308,7 @@ class NginxSystem(DirectSystem):
                 default $upstream_http_x_tier;
             }}
             server {{
-                listen {endpoint.format_listen_address(port)} reuseport backlog=4096;
+                listen {endpoint.format_listen_address(port)} {transport} reuseport backlog=4096;
                 proxy_cache slices;
                 proxy_cache_key {_SLICE_KEY};
                 proxy_cache_valid 206 30d;
@@ -292,5 +320,5 @@ class NginxSystem(DirectSystem):
                 proxy_hide_header X-Tier;
                 add_header X-Tier $tier;
                 location ~ ^/bench/(?<source_index>[0-9]+)/ {{ {fill} }}
-                location @source {{ {_PASS_TO_SOURCE} }}
+                location @source {{ {self._format_pass()} }}
             }}"""

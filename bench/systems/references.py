@@ -16,14 +16,21 @@ class DirectSystem(System):
     has_caches = False
 
     def describe_store(self, host: Endpoint) -> dict[str, Any]:
-        urls = [f"http://{source.ip}:{Port.SOURCE}" for source in self.testbed.layout.sources]
-        return {"kind": "http", "source_urls": urls}
+        urls = [
+            f"{self.testbed.scheme}://{source.ip}:{Port.SOURCE}"
+            for source in self.testbed.layout.sources
+        ]
+        store = {"kind": "http", "source_urls": urls}
+        # Publishers overwrite the label of the latest version, which requires the admin role.
+        credentials = self.testbed.credentials
+        return store | {"tls_files": credentials.get_files("admin")} if credentials else store
 
 
 class TcpSystem(System):
-    """Every read transfers its length from another host's memory over raw TCP."""
+    """Every read transfers its length from another host's memory over raw TCP, even with --tls."""
 
     has_caches = False
+    uses_credentials = False
 
     def create_services(self, endpoint: Endpoint) -> list[Service]:
         command = ["tidepool_bench", "byte-server", endpoint.format_listen_address(Port.PEER)]
@@ -47,6 +54,7 @@ class NullSystem(System):
     """Every read completes at once."""
 
     has_caches = False
+    uses_credentials = False
 
     def describe_store(self, host: Endpoint) -> dict[str, Any]:
         return {"kind": "null"}

@@ -19,6 +19,8 @@ class System(ABC):
 
     has_caches = True
     has_regional_latency = True
+    accepts_tls = True
+    uses_credentials = True  # False for the references, which --tls does not change.
     setting_sections: tuple[str, ...] = ()
 
     def __init__(self, testbed: Testbed) -> None:

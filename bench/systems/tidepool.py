@@ -46,6 +46,8 @@ class TidepoolSystem(System):
         # The datasets are published before any node runs.
         if self.has_started_caches and self._has_node(host):
             config |= {"node_socket": self._get_socket_path(host), "node_name": host.name}
+        if credentials := self.testbed.credentials:
+            config |= credentials.get_settings("publisher")
         config |= self._select_settings("client", shared_sections=("read.",))
         path = self.testbed.write_config(f"{host.name}.client.toml", format_toml(config))
         return {"kind": "tidepool", "config_path": str(path)}
@@ -58,7 +60,7 @@ class TidepoolSystem(System):
         await super().start_caches(hosts)
         member_count = len(self.testbed.layout.regionals) + sum(map(self._has_node, hosts))
         for node in self.testbed.find_services("cache", self.started_endpoints):
-            while (await _read_metrics(node))[_MEMBER_COUNT_METRIC] < member_count:
+            while (await _read_metrics(self.testbed, node))[_MEMBER_COUNT_METRIC] < member_count:
                 await asyncio.sleep(0.1)
 
     def create_services(self, endpoint: Endpoint) -> list[Service]:
@@ -85,7 +87,7 @@ class TidepoolSystem(System):
     async def select_metadata_to_kill(self) -> list[Service]:
         """Returns the etcd leader and the metadata node beside it."""
         for endpoint in self.testbed.select_local(self.testbed.layout.metadata):
-            status = await _read_etcd_status(endpoint)
+            status = await _read_etcd_status(self.testbed, endpoint)
             if "leader" in status and status["leader"] == status["header"]["member_id"]:
                 return [
                     service for service in self.testbed.services if service.endpoint == endpoint
@@ -93,13 +95,15 @@ class TidepoolSystem(System):
         return []
 
     async def read_counters(self) -> Counter[str]:
-        counters = self._saved_counters + await _sum_counters(self.testbed.services)
+        counters = self._saved_counters + await _sum_counters(self.testbed, self.testbed.services)
         counters["hedged_bytes"] = counters[_HEDGED_BYTES_METRIC]
         return counters
 
     async def save_counters(self, services: list[Service]) -> None:
         with contextlib.suppress(TimeoutError):  # A paused node must not delay its own kill.
-            self._saved_counters.update(await asyncio.wait_for(_sum_counters(services), 0.2))
+            self._saved_counters.update(
+                await asyncio.wait_for(_sum_counters(self.testbed, services), 0.2)
+            )
 
     def _has_node(self, endpoint: Endpoint) -> bool:
         return self.get_capacity_mib(endpoint) > 0
@@ -129,15 +133,18 @@ class TidepoolSystem(System):
     async def _start_metadata_endpoint(self, endpoint: Endpoint) -> None:
         testbed = self.testbed
         directory = testbed.get_directory(endpoint)
-        command = build_etcd_command(endpoint, testbed.layout.metadata, directory)
+        command = build_etcd_command(endpoint, testbed.layout.metadata, directory, testbed.scheme)
+        credentials = testbed.credentials
+        command += credentials.list_etcd_options() if credentials else []
         await testbed.add_service("etcd", endpoint, Port.ETCD_CLIENT, command).start_listening()
-        while "leader" not in await _read_etcd_status(endpoint):
+        while "leader" not in await _read_etcd_status(self.testbed, endpoint):
             await asyncio.sleep(0.1)
         config = {
             "source.endpoints": self._sources,
             "etcd.endpoints": [
                 member.format_address(Port.ETCD_CLIENT) for member in testbed.layout.metadata
             ],
+            **(credentials.get_settings("etcd-client", table="etcd") if credentials else {}),
             **self._select_settings("meta"),
         }
         await testbed.add_tidepool_service(
@@ -145,13 +152,14 @@ class TidepoolSystem(System):
         ).start_listening()
 
 
-async def _read_etcd_status(endpoint: Endpoint) -> dict[str, Any]:
+async def _read_etcd_status(testbed: Testbed, endpoint: Endpoint) -> dict[str, Any]:
     """Returns an empty status if the member does not answer."""
+    context = testbed.get_tls_context("etcd-client")
     try:
         return dict(
             json.loads(
                 await send_http_request(
-                    endpoint, Port.ETCD_CLIENT, "POST", "/v3/maintenance/status", "{}"
+                    endpoint, Port.ETCD_CLIENT, "POST", "/v3/maintenance/status", "{}", context
                 )
             )
         )
@@ -159,21 +167,24 @@ async def _read_etcd_status(endpoint: Endpoint) -> dict[str, Any]:
         return {}
 
 
-async def _read_metrics(node: Service) -> Counter[str]:
+async def _read_metrics(testbed: Testbed, node: Service) -> Counter[str]:
     """Returns the Prometheus samples summed over shards, or none if the node does not answer."""
     try:
-        text = (await send_http_request(node.endpoint, Port.METRICS, "GET", "/metrics")).decode()
+        text = await send_http_request(
+            node.endpoint, Port.METRICS, "GET", "/metrics", tls_context=testbed.get_tls_context()
+        )
     except RunError:
         return Counter()
     samples: Counter[str] = Counter()
-    for series, value in re.findall(r"^(tidepool_.*) (\d\S*)$", text, re.MULTILINE):
+    for series, value in re.findall(r"^(tidepool_.*) (\d\S*)$", text.decode(), re.MULTILINE):
         samples[re.sub(r'\{shard="\d+"\}', "", series)] += round(float(value))
     return samples
 
 
-async def _sum_counters(services: list[Service]) -> Counter[str]:
+async def _sum_counters(testbed: Testbed, services: list[Service]) -> Counter[str]:
     nodes = [
         service for service in services if service.name == "cache" and service.program.is_running
     ]
-    totals = sum(await asyncio.gather(*map(_read_metrics, nodes)), Counter[str]())
+    samples = await asyncio.gather(*(_read_metrics(testbed, node) for node in nodes))
+    totals = sum(samples, Counter[str]())
     return Counter({series: value for series, value in totals.items() if "_total" in series})

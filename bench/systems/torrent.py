@@ -28,6 +28,7 @@ _TUNING = {"piece_kib": 256, "neighbor_count": 3, "is_sequential": False}
 class TorrentSystem(DirectSystem):
     # libtorrent binds its sockets to a device, so it misses packets from the delay device.
     has_regional_latency = False
+    accepts_tls = False
     setting_sections = ("libtorrent",)
 
     def __init__(self, testbed: Testbed) -> None:

@@ -59,6 +59,41 @@ def test_tidepool_serves_warm_data_from_the_caches(run_harness):
     assert (job["step_stall_ms"]["count"], job["publish_latency_s"]["count"]) == (31, 3)
 
 
+@pytest.mark.parametrize(
+    "system", ["tidepool", "direct", pytest.param("nginx", marks=requires_nginx)]
+)
+def test_tls_run_reads_empty_objects_too(run_harness, tmp_path, system):
+    overrides = [
+        "datasets.0.parts=[{object_count=8, total_mib=2}, {object_count=8}]",
+        "jobs.0.step_count=4",
+    ]
+    logs = tmp_path / "logs"
+    options = ("--loopback", "--tls", f"--system={system}", f"--keep-logs={logs}")
+    result = run_harness(SMOKE, *options, overrides=[*overrides, "jobs.0.restore.range_kib=0"])
+    assert result["has_tls"]
+    # Two epochs of the 16 objects, and half of the checkpoint on each host.
+    assert result["delivered_mib"] == 2 * 2 + 4 * 3
+    assert result["read_count"] > 2 * 16
+    assert result["cpu_ms_per_read"] > 0
+    configs = [path.read_text() for path in logs.rglob("*.toml")]
+    assert configs
+    assert all("security.ca_file" in config and "insecure" not in config for config in configs)
+
+
+def test_other_build_alternates_with_this_one(run_harness, tmp_path):
+    directory, calls = tmp_path / "other", tmp_path / "calls"
+    directory.mkdir()
+    for name in ("tidepool", "tidepool_bench"):
+        script = f'#!/bin/sh\necho "$1" >> {calls}\nexec {shutil.which(name)} "$@"\n'
+        (directory / name).write_text(script)
+        (directory / name).chmod(0o755)
+    options = ("--loopback", "--system=null", f"--other-build=old={directory}")
+    results = run_harness(SMOKE, *options, overrides=RESTORE_ONLY)
+    assert [(run["system"], run["label"]) for run in results] == [("null", ""), ("tidepool", "old")]
+    commands = calls.read_text().split()
+    assert (commands.count("source"), commands.count("node")) == (1, 5)
+
+
 def test_direct_reads_everything_from_the_throttled_source(run_harness):
     result = run_harness(SMOKE, "--loopback", "--system=direct", overrides=["source.read_mib_s=25"])
     assert result["source_read_mib"] == pytest.approx(SMOKE_DELIVERED_MIB, abs=0.01)
@@ -129,6 +164,37 @@ def test_timeout_fails_the_run(run_harness):
         SMOKE, "--loopback", "--system=null", overrides=overrides, expected_status=1
     )
     assert result["timed_out"]
+
+
+def test_stall_that_lasts_until_the_timeout_is_reported(run_harness):
+    overrides = [
+        'faults=[{at_step=30, kind="pause_reader", hosts=[[2, 2]]}]',
+        "jobs.0.step_count=100000",
+        "timeout_s=8",
+    ]
+    result = run_harness(
+        SMOKE, "--loopback", "--system=null", overrides=overrides, expected_status=1
+    )
+    job = result["jobs"]["train"]
+    last_step = job["steps"][-1]
+    assert last_step["start_s"] + last_step["stall_ms"] / 1e3 > 7
+    assert job["wall_s"] > 7
+
+
+def test_partition_without_a_usable_nft_is_refused_before_set_up(tmp_path):
+    (tmp_path / "nft").write_text("#!/bin/sh\necho no kernel support >&2\nexit 1\n")
+    (tmp_path / "nft").chmod(0o755)
+    (tmp_path / "hosts").write_text("127.0.0.1\n")
+    options = [
+        f"--host-list={tmp_path}/hosts",
+        "--host-index=0",
+        f"--binary-directory={tmp_path}",
+        '--override=faults=[{kind="partition", hosts=[[0, 0]]}]',
+    ]
+    process = subprocess.run([*HARNESS, SMOKE, *options], cwd=ROOT, capture_output=True, text=True)
+    assert process.returncode == 2
+    assert "faults.0.kind" in process.stderr
+    assert "no kernel support" in process.stderr
 
 
 def test_service_that_exits_fails_the_run_with_its_message(run_harness):
@@ -203,7 +269,7 @@ def test_tidepool_survives_every_fault(run_harness):
 @requires_namespaces
 def test_host_list_runs_several_systems_without_an_absent_machine(run_harness):
     driver = (sys.executable, "-m", "tests.bench.host_list_driver", "12", "11")
-    options = ("--hosts=all", "--source-count=2", "--join-timeout=15", "--interface=eth0")
+    options = ("--hosts=all", "--source-count=2", "--join-timeout=15", "--interface=eth0", "--tls")
     fault = 'faults=[{at_step=5, kind="partition", hosts=[[0, 0]], duration_s=0.3}]'
     results = run_harness(
         SMOKE, "--system=tidepool,direct,tcp", *options, overrides=[fault], program=driver
