@@ -16,7 +16,8 @@ struct DatasetInfo {
   std::string name;
   uint64_t latest_version = 0;  // 0 if no version is visible.
   uint64_t version_count = 0;
-  uint64_t retain_count = 0;  // 0 retains every version.
+  uint64_t retain_count = 0;      // 0 retains every version.
+  Timestamp oldest_published_at;  // Of the oldest visible version.
 };
 
 struct VersionInfo {
@@ -30,6 +31,11 @@ struct VersionInfo {
   // 32 hexadecimal digits that never change. Versions with equal ids have equal keys and bytes, in
   // any cluster. Equal files that were uploaded twice have different ids.
   std::string content_id;
+};
+
+struct VersionHistory {
+  std::vector<VersionInfo> visible_versions;  // Oldest first.
+  uint64_t highest_number = 0;  // No version that has been visible has a higher number.
 };
 
 struct PinInfo {

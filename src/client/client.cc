@@ -66,6 +66,10 @@ Result<std::vector<VersionInfo>> Client::ListVersions(std::string_view dataset) 
   return CallMeta(*impl_, &MetaClient::ListVersions, dataset);
 }
 
+Result<VersionHistory> Client::GetVersionHistory(std::string_view dataset) const {
+  return CallMeta(*impl_, &MetaClient::GetVersionHistory, dataset);
+}
+
 Result<PinInfo> Client::CreatePin(std::string_view dataset, uint64_t version,
                                   std::string_view name) const {
   return CallMeta(*impl_, &MetaClient::CreatePin, dataset, version, name);

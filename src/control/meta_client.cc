@@ -29,7 +29,8 @@ VersionInfo DecodeVersion(const wire::VersionT& version) {
 }
 
 DatasetInfo DecodeDataset(const wire::DatasetT& dataset) {
-  return {dataset.name, dataset.latest_version, dataset.version_count, dataset.retain_count};
+  return {dataset.name, dataset.latest_version, dataset.version_count, dataset.retain_count,
+          DecodeTimestamp(dataset.oldest_published_at_ms)};
 }
 
 PinInfo DecodePin(const wire::PinT& pin) {
@@ -302,9 +303,15 @@ Task<Result<std::vector<DatasetInfo>>> MetaClient::ListDatasets() {
 }
 
 Task<Result<std::vector<VersionInfo>>> MetaClient::ListVersions(std::string dataset) {
+  auto history = co_await GetVersionHistory(std::move(dataset));
+  if (!history) co_return std::unexpected(history.error());
+  co_return std::move(history->visible_versions);
+}
+
+Task<Result<VersionHistory>> MetaClient::GetVersionHistory(std::string dataset) {
   const auto list = co_await service_->Call(kListVersions, {.dataset = std::move(dataset)});
   if (!list) co_return std::unexpected(list.error());
-  co_return DecodeAll(list->versions, DecodeVersion);
+  co_return VersionHistory{DecodeAll(list->versions, DecodeVersion), list->highest_number};
 }
 
 Task<Status> MetaClient::DeleteVersion(std::string dataset, uint64_t version) {

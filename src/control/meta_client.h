@@ -97,6 +97,7 @@ class MetaClient {
   Task<Result<std::vector<DatasetInfo>>> ListDatasets();
   // Returns the visible versions, oldest first.
   Task<Result<std::vector<VersionInfo>>> ListVersions(std::string dataset);
+  Task<Result<VersionHistory>> GetVersionHistory(std::string dataset);
   Task<Status> DeleteVersion(std::string dataset, uint64_t version);
   Task<Status> SetRetention(std::string dataset, uint64_t retain_count);
 

@@ -1,6 +1,7 @@
 #include "meta/version_service.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/base64.h"
@@ -31,12 +32,13 @@ Task<Result<wire::DatasetListT>> VersionService::ListDatasets() {
   for (const DatasetStatePtr& state : *states) {
     const Result<const VersionRecord*> latest = state->ResolveVersion(kLatestVersion);
     if (!latest) continue;
-    const auto version_count =
-        std::ranges::count_if(state->GetRecords<VersionRecord>(), &VersionRecord::IsVisible);
+    auto visible =
+        state->GetRecords<VersionRecord>() | std::views::filter(&VersionRecord::IsVisible);
     list.datasets.push_back({.name = state->name,
                              .latest_version = (*latest)->number,
-                             .version_count = static_cast<uint64_t>(version_count),
-                             .retain_count = state->head.retention.retain_count});
+                             .version_count = static_cast<uint64_t>(std::ranges::distance(visible)),
+                             .retain_count = state->head.retention.retain_count,
+                             .oldest_published_at_ms = visible.front().published_at_ms});
   }
   co_return list;
 }
@@ -46,8 +48,10 @@ Task<Result<wire::VersionListT>> VersionService::ListVersions(wire::DatasetReque
   if (!state) co_return std::unexpected(state.error());
   if (const Status exists = (*state)->CheckExists(); !exists)
     co_return std::unexpected(exists.error());
-  wire::VersionListT list;
+  wire::VersionListT list{.highest_number = (*state)->head.last_version};
   for (const VersionRecord& version : (*state)->GetRecords<VersionRecord>()) {
+    // The number of a commit in progress has never been visible.
+    if (version.IsPending() && version.number == list.highest_number) --list.highest_number;
     if (version.IsVisible()) list.versions.push_back(EncodeVersion(request.dataset, version));
   }
   co_return list;
