@@ -18,8 +18,9 @@ void AddAccessOptions(CLI::App& command, GatewayConfig& config) {
       .add_option("--secret-access-key", config.credentials.secret_access_key,
                   "Its secret. Prefer the variable, since other users can see arguments")
       ->envname("TIDEPOOL_GATEWAY_SECRET_ACCESS_KEY");
-  command.add_flag("--insecure", config.insecure,
-                   "Listen beyond loopback without a key. Anyone who can connect can read");
+  command.add_flag(
+      "--insecure", config.insecure,
+      "Run without a required key or TLS. Without a key, anyone who connects can read");
   CLI::Option* certificate = command.add_option("--tls-certificate", config.certificate_file,
                                                 "Serve HTTPS with this PEM certificate chain");
   CLI::Option* key = command.add_option("--tls-key", config.key_file, "The certificate's PEM key");

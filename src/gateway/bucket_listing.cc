@@ -4,6 +4,8 @@
 #include <format>
 #include <utility>
 
+#include "tidepool/dataset_path.h"
+
 namespace tidepool {
 namespace {
 
@@ -56,9 +58,9 @@ class PageBuilder {
                          "delimiter {:?} needs a prefix that starts with VERSION/",
                          query_.delimiter);
     }
-    return bucket_.ListVersions().transform([&](const std::vector<VersionInfo>& versions) {
+    return bucket_.FetchHistory().transform([&](const VersionHistory& history) {
       std::vector<std::string> directories = {std::format("{}/", kLatestSegment)};
-      for (const VersionInfo& info : versions)
+      for (const VersionInfo& info : history.visible_versions)
         directories.push_back(std::format("{}/", info.number));
       std::erase_if(directories,
                     [&](const auto& name) { return !name.starts_with(query_.prefix); });
@@ -67,15 +69,27 @@ class PageBuilder {
     });
   }
 
+  // A missing version must not look empty, or a synchronizing client would delete its local copy.
+  [[nodiscard]] S3Status HandleOpenError(std::string_view directory, S3Error error) const {
+    if (error.code != "NoSuchKey") return std::unexpected(std::move(error));
+    const bool is_version =
+        ParseVersionNumber(directory.substr(0, directory.size() - 1)).has_value();
+    const bool is_requested =
+        query_.prefix.starts_with(directory) || query_.start_after.starts_with(directory);
+    if (!is_version || !is_requested) return {};
+    error.code =
+        "NoSuchBucket";  // The only error that S3 clients expect as a listing's "not found".
+    return std::unexpected(std::move(error));
+  }
+
   S3Status AddVersion(const std::string& directory) {
     const std::string segment = directory.substr(0, directory.size() - 1);
     const bool is_latest = segment == kLatestSegment;
-    const auto version = bucket_.OpenVersion(is_latest ? latest_segment_ : segment);
-    if (!version) {
-      // A missing version has no keys, but a listing that has begun must not end early in silence.
-      const bool is_empty =
-          version.error().code == "NoSuchKey" && !query_.start_after.starts_with(directory);
-      return is_empty ? S3Status() : std::unexpected(version.error());
+    const std::string& version_segment = is_latest ? latest_segment_ : segment;
+    const auto version = bucket_.OpenVersion(version_segment);
+    if (!version) return HandleOpenError(directory, version.error());
+    if (query_.start_after.starts_with(directory)) {
+      if (S3Status status = bucket_.CheckNotReplaced(version_segment); !status) return status;
     }
     const auto remove_directory = [&](const std::string& key) {
       return key.starts_with(directory) ? key.substr(directory.size()) : "";

@@ -1,5 +1,6 @@
 #include "gateway/bucket_view.h"
 
+#include <algorithm>
 #include <format>
 #include <ranges>
 #include <utility>
@@ -18,6 +19,20 @@ S3Result<ResolvedObject> StatObject(const S3Result<Version>& version, std::strin
   return version->Stat(key).transform([&](ObjectInfo object) {
     return ResolvedObject{*version, DescribeObject(*version, std::move(object))};
   });
+}
+
+// Returns the earliest date in a condition that proves that the client has the newest version.
+WallTime ComputeUnmodifiedSince(const VersionHistory& history) {
+  const std::vector<VersionInfo>& versions = history.visible_versions;
+  const VersionInfo& newest = versions.back();
+  // The date of "latest" has decreased, because a newer version was deleted.
+  if (newest.number < history.highest_number) return WallTime::max();
+  // An HTTP date has whole seconds, which the previous version can share.
+  const auto second = std::chrono::floor<std::chrono::seconds>(newest.published_at);
+  const auto previous = std::ranges::find(versions, newest.number - 1, &VersionInfo::number);
+  const bool is_first_in_second =
+      newest.number == 1 || (previous != versions.end() && previous->published_at < second);
+  return is_first_in_second ? second : second + 1s;
 }
 
 // Splits "VERSION/KEY". Without a slash, the key is empty.
@@ -39,22 +54,34 @@ S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
 BucketView::BucketView(GatewayState& state, std::string dataset, S3ClientId client_id)
     : state_(state), dataset_(std::move(dataset)), client_id_(client_id) {}
 
-S3Result<std::vector<VersionInfo>> BucketView::ListVersions() const {
-  auto versions = state_.versions.client().ListVersions(dataset_);
-  if (versions ? versions->empty() : versions.error().code == ErrorCode::kNotFound) {
+S3Result<VersionHistory> BucketView::FetchHistory() const {
+  auto history = state_.versions.FetchHistory(dataset_);
+  if (history ? history->visible_versions.empty() : history.error().code == ErrorCode::kNotFound) {
     return MakeS3Error(404, "NoSuchBucket", "dataset {:?} does not exist", dataset_);
   }
-  return versions;
+  return history;
+}
+
+S3Status BucketView::CheckNotReplaced(std::string_view segment) const {
+  const auto number = ParseVersionNumber(segment);
+  if (!number || !state_.versions.IsReplaced(dataset_, *number)) return {};
+  return MakeS3Error(412, "PreconditionFailed",
+                     "{}@{} had other content before a restore of the source, and this request may "
+                     "continue a read of it: send If-Match, or restart the gateway and the read",
+                     dataset_, *number);
 }
 
 S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   const auto number = ParseVersionNumber(segment);
-  if (number == kLatestVersion) return OpenNewestVersion();
+  if (number == kLatestVersion) {
+    return OpenNewestVersion().transform(
+        [](const NewestVersion& newest) { return newest.version; });
+  }
   if (number) {
     auto version = state_.versions.OpenVersion(dataset_, *number, *leases_);
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
-  if (const auto visible = ListVersions(); !visible) return std::unexpected(visible.error());
+  if (const auto history = FetchHistory(); !history) return std::unexpected(history.error());
   return MakeS3Error(404, "NoSuchKey",
                      "dataset {:?} has no version {:?}; keys have the form VERSION/KEY", dataset_,
                      segment);
@@ -67,14 +94,20 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
     return MakeS3Error(404, "NoSuchKey", "key {:?} does not have the form VERSION/KEY",
                        versioned_key);
   }
-  if (ParseVersionNumber(segment) != kLatestVersion) return StatObject(OpenVersion(segment), key);
+  const bool has_range = headers.Find("range").has_value();
+  const std::string_view etag_condition =
+      headers.Find("if-match").value_or(headers.Find("if-range").value_or("*"));
+  const bool is_unconditional_range = has_range && etag_condition.contains('*');
+  if (ParseVersionNumber(segment) != kLatestVersion) {
+    auto object = StatObject(OpenVersion(segment), key);
+    if (!is_unconditional_range) return object;
+    return CheckNotReplaced(segment).and_then([&] { return std::move(object); });
+  }
 
   auto object = [&] {
-    if (!headers.Find("range")) return StatObject(OpenNewestVersion(), key);
-    const std::string_view etag_condition =
-        headers.Find("if-match").value_or(headers.Find("if-range").value_or("*"));
-    return etag_condition == "*" ? ResolveUnconditionalRange(key)
-                                 : ResolveConditionalRange(key, etag_condition);
+    if (!has_range) return StatNewestObject(key);
+    return is_unconditional_range ? ResolveUnconditionalRange(key)
+                                  : ResolveConditionalRange(key, etag_condition);
   }();
   if (object) RecordLatestUse(object->version, key, key);
   return object;
@@ -86,7 +119,7 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
   const auto version =
       number ? state_.versions.FindVersion(dataset_, *number, *leases_) : std::nullopt;
   auto object = version ? version->TryStat(key) : std::nullopt;
-  if (!object) return std::nullopt;
+  if (!object || !CheckNotReplaced(segment)) return std::nullopt;
   return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
 }
 
@@ -96,17 +129,27 @@ void BucketView::RecordLatestUse(const Version& version, const std::string& firs
                                   last_key, *leases_);
 }
 
-S3Result<Version> BucketView::OpenNewestVersion() const {
+S3Result<BucketView::NewestVersion> BucketView::OpenNewestVersion() const {
   // Retention can delete the newest version between the two calls, once there is a newer one.
   for (uint64_t previous_number = 0;;) {
-    const auto visible = ListVersions();
-    if (!visible) return std::unexpected(visible.error());
-    const uint64_t number = visible->back().number;
-    auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
-    if (version || version.error().code != ErrorCode::kNotFound || number == previous_number)
-      return version;
+    auto history = FetchHistory();
+    if (!history) return std::unexpected(history.error());
+    const uint64_t number = history->visible_versions.back().number;
+    const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
+    if (version) return NewestVersion{*version, *std::move(history)};
+    if (version.error().code != ErrorCode::kNotFound || number == previous_number) {
+      return std::unexpected(version.error());
+    }
     previous_number = number;
   }
+}
+
+S3Result<ResolvedObject> BucketView::StatNewestObject(const std::string& key) const {
+  const auto newest = OpenNewestVersion();
+  if (!newest) return std::unexpected(newest.error());
+  auto object = StatObject(newest->version, key);
+  if (object) object->info.unmodified_since = ComputeUnmodifiedSince(newest->history);
+  return object;
 }
 
 S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
@@ -118,7 +161,7 @@ S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
       return object;
     }
   }
-  return StatObject(OpenNewestVersion(), key);
+  return StatNewestObject(key);
 }
 
 S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string& key) const {
@@ -130,26 +173,30 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
   }
 
   // The download may have started at any time, also at another gateway or before a restart.
-  auto newest = StatObject(OpenNewestVersion(), key);
-  if (!newest) return newest;
-  const uint64_t newest_number = newest->version.GetInfo().number;
-  if (newest_number <= kMaxComparedVersionCount) {
+  const auto newest = OpenNewestVersion();
+  if (!newest) return std::unexpected(newest.error());
+  auto newest_object = StatObject(newest->version, key);
+  if (!newest_object) return newest_object;
+  // A deleted version can have a higher number than the newest visible one.
+  if (const uint64_t count = newest->history.highest_number; count <= kMaxComparedVersionCount) {
     const auto object = FindCommonObject(
-        std::views::iota(uint64_t{1}, newest_number + 1) | std::ranges::to<std::vector>(), key);
+        std::views::iota(uint64_t{1}, count + 1) | std::ranges::to<std::vector>(), key);
     if (!object) return std::unexpected(object.error());
-    if (object->has_value()) return newest;
+    if (object->has_value()) return newest_object;
   }
   const bool is_head_sufficient = state_.allow_ambiguous_latest && opened_numbers.empty();
   return MakeS3Error(412, "PreconditionFailed",
-                     "this range of \"latest/{1}\" may continue a download of an older version: "
+                     "this range of \"latest/{1}\" may continue a download of another version: "
                      "read \"{0}/{1}\" or send If-Match{2}",
-                     newest_number, key, is_head_sufficient ? ", or start with HEAD" : "");
+                     newest->version.GetInfo().number, key,
+                     is_head_sufficient ? ", or start with HEAD" : "");
 }
 
 Result<std::optional<ResolvedObject>> BucketView::FindCommonObject(
     const std::vector<uint64_t>& numbers, const std::string& key) const {
   std::optional<ResolvedObject> common;
   for (const uint64_t number : numbers) {
+    if (state_.versions.IsReplaced(dataset_, number)) return std::nullopt;
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (!version && version.error().code == ErrorCode::kNotFound) return std::nullopt;
     if (!version) return std::unexpected(version.error());

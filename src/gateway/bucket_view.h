@@ -29,11 +29,15 @@ class BucketView {
  public:
   BucketView(GatewayState& state, std::string dataset, S3ClientId client_id);
 
-  // Returns the visible versions, oldest first. A dataset without one is NoSuchBucket.
-  [[nodiscard]] S3Result<std::vector<VersionInfo>> ListVersions() const;
+  // A dataset without a visible version is NoSuchBucket.
+  [[nodiscard]] S3Result<VersionHistory> FetchHistory() const;
 
   // Opens the version that a key's first `segment` names, or fails with NoSuchKey.
   [[nodiscard]] S3Result<Version> OpenVersion(std::string_view segment) const;
+
+  // Fails with PreconditionFailed if the number in `segment` has recently had other content, so
+  // that a download or listing of that content cannot continue with the current one.
+  [[nodiscard]] S3Status CheckNotReplaced(std::string_view segment) const;
 
   // A request with a Range header may continue a download. Through "latest", it is therefore served
   // from the version that the client saw before, and refused if that version is ambiguous.
@@ -51,14 +55,21 @@ class BucketView {
                        const std::string& last_key) const;
 
  private:
-  [[nodiscard]] S3Result<Version> OpenNewestVersion() const;
+  struct NewestVersion {
+    Version version;
+    VersionHistory history;  // `version` is its last visible one.
+  };
+
+  [[nodiscard]] S3Result<NewestVersion> OpenNewestVersion() const;
+  [[nodiscard]] S3Result<ResolvedObject> StatNewestObject(const std::string& key) const;
   // Resolves a range of "latest" that names its content. The caller still checks the condition.
   [[nodiscard]] S3Result<ResolvedObject> ResolveConditionalRange(
       const std::string& key, std::string_view etag_condition) const;
   // Resolves a range of "latest" if every version that its download can have started from agrees.
   [[nodiscard]] S3Result<ResolvedObject> ResolveUnconditionalRange(const std::string& key) const;
   // Returns the object from the last of the versions `numbers` that has `key`. Returns nullopt if
-  // its content differs between them, or is unknown because one of them has been deleted.
+  // its content differs between them, or is unknown because one of them has been deleted or
+  // replaced.
   [[nodiscard]] Result<std::optional<ResolvedObject>> FindCommonObject(
       const std::vector<uint64_t>& numbers, const std::string& key) const;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <boost/asio/ip/address.hpp>
 #include <utility>
 
 #include "base/log.h"
@@ -12,32 +11,6 @@
 
 namespace tidepool {
 namespace {
-
-bool IsLoopbackHost(const std::string& host) {
-  boost::system::error_code error;
-  return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
-}
-
-Result<Security> LoadListenerSecurity(const GatewayConfig& config) {
-  const bool has_credentials = !config.credentials.access_key_id.empty();
-  if (has_credentials == config.credentials.secret_access_key.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the access key id and the secret access key must be set together");
-  }
-  const auto address = ParseHostPort(config.listen);
-  if (!address) return std::unexpected(address.error());
-  // Server-side TLS authenticates no client, so it does not open other addresses.
-  if (!has_credentials && !config.insecure && !IsLoopbackHost(address->host)) {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "{} is not a loopback address: set TIDEPOOL_GATEWAY_ACCESS_KEY_ID and "
-                     "TIDEPOOL_GATEWAY_SECRET_ACCESS_KEY, or pass --insecure",
-                     config.listen);
-  }
-  if (config.certificate_file.empty()) {
-    return Security{.insecure = has_credentials || config.insecure};
-  }
-  return LoadServerTls(config.certificate_file, config.key_file);
-}
 
 Task<> ExpireIdleVersions(Runtime& runtime, GatewayState& state, Duration pin_timeout) {
   while (true) {
@@ -64,13 +37,14 @@ void WriteMetrics(const GatewayState& state, MetricsWriter& writer) {
 }  // namespace
 
 Status RunGateway(const GatewayConfig& config) {
-  const auto security = LoadListenerSecurity(config);
-  if (!security) return std::unexpected(security.error());
+  const auto access_policy = AccessPolicy::Create(config);
+  if (!access_policy) return std::unexpected(access_policy.error());
+  const Security& security = access_policy->listener_security();
   std::atomic<bool> is_stopping = false;
   const auto client = Client::Connect({.config_path = config.client_config_path,
                                        .is_interrupted = [&] { return is_stopping.load(); }});
   if (!client) return std::unexpected(client.error());
-  GatewayState state{.credentials = config.credentials,
+  GatewayState state{.access_policy = *access_policy,
                      .allow_ambiguous_latest = config.allow_ambiguous_latest,
                      .versions = VersionCache(*client)};
 
@@ -80,15 +54,15 @@ Status RunGateway(const GatewayConfig& config) {
   const Status status =
       StartMonitoring(*loop, tasks,
                       {.listen = config.metrics_listen,
-                       .security = {.tls = security->tls, .insecure = config.insecure},
+                       .security = {.tls = security.tls, .insecure = config.insecure},
                        .write_metrics = std::bind_front(WriteMetrics, std::cref(state))});
   if (!status) return status;
-  const auto server = StartServerThreads(config.listen, *security, config.thread_count,
+  const auto server = StartServerThreads(config.listen, security, config.thread_count,
                                          std::bind_front(ServeGateway, std::ref(state)));
   if (!server) return std::unexpected(server.error());
   tasks.Spawn(ExpireIdleVersions(*loop, state, config.pin_timeout));
   LogInfo("gateway started",
-          {{"endpoint", (security->tls ? "https://" : "http://") + server->address}});
+          {{"endpoint", (security.tls ? "https://" : "http://") + server->address}});
   loop->Run(std::move(shutdown));
   is_stopping = true;  // Ends the calls that worker threads are blocked in.
   return {};

@@ -16,7 +16,8 @@ struct GatewayConfig {
   Address listen = "127.0.0.1:7480";
   Address metrics_listen;
   size_t thread_count = 0;  // 0: one per core, up to 8.
-  // If set, every request must be signed with them. Required off loopback unless `insecure`.
+  // If set, every request must be signed with them. Unless `insecure` is set, they are required
+  // beyond loopback and for a cluster with credentials.
   S3Credentials credentials;
   bool insecure = false;
   // If set, the gateway serves HTTPS.

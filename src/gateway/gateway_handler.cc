@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "gateway/bucket_listing.h"
 #include "gateway/object_sender.h"
+#include "s3/list_buckets.h"
 #include "s3/s3_server.h"
 #include "s3/xml.h"
 #include "tidepool/dataset_path.h"
@@ -15,18 +16,14 @@ namespace {
 
 constexpr size_t kReadAheadBytesPerThread = 128 * kMiB;
 
-HttpResponse MakeBucketListResponse(const std::vector<DatasetInfo>& datasets) {
-  pugi::xml_document document;
-  pugi::xml_node buckets =
-      AppendRootElement(document, "ListAllMyBucketsResult").append_child("Buckets");
-  for (const DatasetInfo& dataset : datasets) {
-    if (dataset.version_count == 0) continue;
-    const pugi::xml_node bucket = buckets.append_child("Bucket");
-    AppendTextElement(bucket, "Name", dataset.name);
-    // The catalog has no creation time for a dataset, but clients require the element.
-    AppendTextElement(bucket, "CreationDate", FormatXmlTime({}));
+S3Result<HttpResponse> ListBuckets(const Client& client, const HttpTarget& target) {
+  const auto datasets = client.ListDatasets();
+  if (!datasets) return std::unexpected(datasets.error());
+  std::vector<S3BucketInfo> buckets;
+  for (const DatasetInfo& dataset : *datasets) {
+    if (dataset.version_count > 0) buckets.push_back({dataset.name, dataset.oldest_published_at});
   }
-  return MakeXmlResponse(document);
+  return MakeBucketListResponse(target, std::move(buckets));
 }
 
 // An empty constraint means us-east-1.
@@ -43,25 +40,25 @@ class GatewayHandler {
 
   Task<S3Status> HandleRequest(HttpExchange& exchange, const S3Request& request) {
     state_.request_count.Add();
-    S3Status status = AuthorizeRequest(exchange.request(), request);
+    S3Status status = state_.access_policy.AuthorizeRequest(exchange.request(), request.target,
+                                                            loop_.clock().GetWallTime());
     if (status) status = co_await RunOperation(exchange, request);
     if (!status && status.error().status >= 500) state_.failure_count.Add();
     if (!status && status.error().status == 500) {
-      LogWarning("request failed",
-                 {{"path", request.target.path}, {"error", status.error().message}});
+      LogWarning("request failed", {{"request_id", request.id},
+                                    {"path", request.target.path},
+                                    {"error", status.error().message}});
     }
     co_return status;
   }
 
  private:
-  S3Status AuthorizeRequest(const HttpRequest& http_request, const S3Request& request) {
-    if (http_request.method != "GET" && http_request.method != "HEAD") {
-      return MakeS3Error(405, "MethodNotAllowed",
-                         "the gateway is read-only; publish with `tidepool publish` or the API");
-    }
-    if (state_.credentials.access_key_id.empty()) return {};
-    return VerifySignature(http_request, request.target, state_.credentials,
-                           loop_.clock().GetWallTime());
+  Task<> ValidateOpenVersions(const std::string& dataset) {
+    VersionCache& versions = state_.versions;
+    std::ignore = co_await WithTimeout(
+        loop_.clock(), VersionCache::kValidationTimeout,
+        loop_.RunBlocking([&versions, dataset] { return versions.ValidateVersions(dataset); }));
+    versions.PostponeValidation(dataset);
   }
 
   Task<S3Status> RunOperation(HttpExchange& exchange, const S3Request& request) {
@@ -70,17 +67,19 @@ class GatewayHandler {
       co_return status;
     }
     if (request.target.path == "/") {
-      co_return co_await RespondFromWorker(exchange, [&client = state_.versions.client()] {
-        return client.ListDatasets().transform(MakeBucketListResponse);
-      });
+      co_return co_await RespondFromWorker(
+          exchange,
+          std::bind_front(ListBuckets, std::cref(state_.versions.client()), request.target));
     }
     if (const Status status = ValidateDatasetName(request.bucket); !status) {
       co_return MakeS3Error(400, "InvalidBucketName", "{}", status.error().message);
     }
+    if (state_.versions.IsValidationDue(request.bucket))
+      co_await ValidateOpenVersions(request.bucket);
     const BucketView bucket(
         state_, request.bucket,
         ComputeS3ClientId(exchange.peer().address, exchange.request().headers.Get("user-agent")));
-    if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request.key);
+    if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request);
     if (is_location) co_return co_await RespondIfExists(exchange, bucket, MakeLocationResponse());
     if (exchange.request().method == "HEAD")
       co_return co_await RespondIfExists(exchange, bucket, {});
@@ -95,11 +94,11 @@ class GatewayHandler {
   }
 
   Task<S3Status> GetObject(HttpExchange& exchange, const BucketView& bucket,
-                           const std::string& key) {
-    const auto object = co_await ResolveObject(bucket, key, exchange.request().headers);
+                           const S3Request& request) {
+    const auto object = co_await ResolveObject(bucket, request.key, exchange.request().headers);
     if (!object) co_return std::unexpected(object.error());
     const auto range = StartObjectResponse(
-        exchange, object->info,
+        exchange, request.target, object->info,
         {{"x-amz-meta-tidepool-version", std::to_string(object->version.GetInfo().number)}});
     if (!range) co_return std::unexpected(range.error());
     const Status status =
@@ -113,16 +112,17 @@ class GatewayHandler {
     return RespondFromWorker(exchange, [bucket, request]() -> S3Result<HttpResponse> {
       const auto query = ParseListQuery(request.target);
       if (!query) return std::unexpected(query.error());
-      return ListBucket(bucket, *query).transform([&](const S3ListPage& page) {
-        return MakeListResponse(request.bucket, request.target, *query, page);
-      });
+      return ListBucket(bucket, *query)
+          .and_then([&](const S3ListPage& page) -> S3Result<HttpResponse> {
+            return MakeListResponse(request.bucket, request.target, *query, page);
+          });
     });
   }
 
   Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,
                                  const HttpResponse& response) {
     return RespondFromWorker(exchange, [bucket, response] {
-      return bucket.ListVersions().transform([&](const auto&) { return response; });
+      return bucket.FetchHistory().transform([&](const auto&) { return response; });
     });
   }
 

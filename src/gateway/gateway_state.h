@@ -1,15 +1,15 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "gateway/access_policy.h"
 #include "gateway/latest_history.h"
 #include "gateway/version_cache.h"
-#include "s3/signature.h"
 
 namespace tidepool {
 
 // What the threads of a gateway share. Thread-safe.
 struct GatewayState {
-  const S3Credentials credentials;            // Empty if requests need no signature.
+  const AccessPolicy access_policy;
   const bool allow_ambiguous_latest = false;  // See GatewayConfig.
   VersionCache versions;
   LatestHistory latest_history;

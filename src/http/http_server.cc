@@ -15,17 +15,17 @@ namespace {
 // therefore reads for this long after it refuses a request.
 constexpr Duration kLingerTimeout = 2s;
 
-std::string SerializeResponseHead(int status, const HttpHeaders& headers, uint64_t content_length,
-                                  bool keep_alive) {
+std::string SerializeResponseHead(int status, std::string_view header_lines,
+                                  uint64_t content_length, bool keep_alive) {
   namespace beast_http = boost::beast::http;
   const std::string_view reason = beast_http::obsolete_reason(beast_http::int_to_status(status));
-  std::string head = std::format("HTTP/1.1 {} {}\r\n{}", status, reason, headers.Serialize());
+  std::string head = std::format("HTTP/1.1 {} {}\r\n{}", status, reason, header_lines);
   if (status != 204 && status != 304) head += std::format("content-length: {}\r\n", content_length);
   return head + (keep_alive ? "\r\n" : "connection: close\r\n\r\n");
 }
 
 Task<> RefuseRequest(Clock& clock, HttpConnection& connection, const Error& error) {
-  const std::string head = SerializeResponseHead(400, {{"content-type", "text/plain"}},
+  const std::string head = SerializeResponseHead(400, "content-type: text/plain\r\n",
                                                  error.message.size(), /*keep_alive=*/false);
   if (co_await connection.Write({AsBytes(head), AsBytes(error.message)})) {
     std::ignore = co_await WithTimeout(clock, kLingerTimeout, connection.DiscardInput());
@@ -69,6 +69,10 @@ Task<Result<std::string>> HttpExchange::ReadWholeBody(size_t max_size) {
   co_return co_await connection_.ReadWholeBody(max_size);
 }
 
+void HttpExchange::AddResponseHeader(std::string name, std::string value) {
+  common_headers_.Add(std::move(name), std::move(value));
+}
+
 Task<Status> HttpExchange::Respond(HttpResponse response) {
   if (has_responded_) co_return MakeError(ErrorCode::kInternal, "a response has already started");
   SetResponseHead(response.status, response.headers, response.body.size());
@@ -80,7 +84,8 @@ void HttpExchange::SetResponseHead(int status, const HttpHeaders& headers,
   // botocore misparses the next response on a connection whose expected "100 Continue" was omitted.
   keep_alive_ =
       connection_.head().keep_alive && connection_.IsMessageComplete() && !expects_continue_;
-  pending_head_ = SerializeResponseHead(status, headers, content_length, keep_alive_);
+  pending_head_ = SerializeResponseHead(status, common_headers_.Serialize() + headers.Serialize(),
+                                        content_length, keep_alive_);
   unsent_body_size_ = request_.method == "HEAD" ? 0 : content_length;
 }
 

@@ -39,6 +39,9 @@ class HttpExchange {
   Task<Result<size_t>> ReadBody(MutableByteView destination);
   Task<Result<std::string>> ReadWholeBody(size_t max_size);
 
+  // Adds a field to every final response head that is set afterwards.
+  void AddResponseHeader(std::string name, std::string value);
+
   // Adds Content-Length, and omits the body for a HEAD request.
   Task<Status> Respond(HttpResponse response);
 
@@ -61,6 +64,7 @@ class HttpExchange {
   bool expects_continue_;
   bool has_responded_ = false;
   bool keep_alive_ = false;
+  HttpHeaders common_headers_;
   std::string pending_head_;
   uint64_t unsent_body_size_ = 0;
   Semaphore write_lock_{1};

@@ -62,8 +62,8 @@ Result<S3ListQuery> ParseListQuery(const HttpTarget& target) {
   return query;
 }
 
-HttpResponse MakeListResponse(const std::string& bucket, const HttpTarget& target,
-                              const S3ListQuery& query, const S3ListPage& page) {
+Result<HttpResponse> MakeListResponse(const std::string& bucket, const HttpTarget& target,
+                                      const S3ListQuery& query, const S3ListPage& page) {
   pugi::xml_document document;
   pugi::xml_node root = AppendRootElement(document, "ListBucketResult");
   AppendTextElement(root, "Name", bucket);
@@ -72,6 +72,8 @@ HttpResponse MakeListResponse(const std::string& bucket, const HttpTarget& targe
   AppendTextElement(root, "MaxKeys", std::to_string(query.max_keys));
   if (target.query.contains("encoding-type")) AppendTextElement(root, "EncodingType", "url");
   AppendPagingElements(root, target, page);
+  const bool has_owner =
+      !IsVersion2(target) || ToLowercase(target.GetParameter("fetch-owner")) == "true";
   for (const S3ObjectInfo& object : page.objects) {
     const pugi::xml_node contents = root.append_child("Contents");
     AppendKeyElement(contents, "Key", object.key, target);
@@ -79,9 +81,17 @@ HttpResponse MakeListResponse(const std::string& bucket, const HttpTarget& targe
     AppendTextElement(contents, "ETag", object.etag);
     AppendTextElement(contents, "Size", std::to_string(object.size));
     AppendTextElement(contents, "StorageClass", "STANDARD");
+    if (has_owner) AppendOwnerElement(contents);
   }
   for (const std::string& prefix : page.common_prefixes) {
     AppendKeyElement(root.append_child("CommonPrefixes"), "Prefix", prefix, target);
+  }
+  const pugi::xml_node invalid =
+      root.find_node([](pugi::xml_node node) { return !IsXmlText(node.value()); });
+  if (!invalid.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "XML cannot represent the {} {:?}: list with encoding-type=url",
+                     invalid.parent().name(), invalid.value());
   }
   return MakeXmlResponse(document);
 }

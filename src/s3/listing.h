@@ -22,6 +22,9 @@ struct S3ObjectInfo {
   uint64_t size = 0;
   std::string etag;  // Includes its quotes.
   WallTime modification_time;
+  // Set if a client can have seen other content with a date that is not before `modification_time`.
+  // Date conditions before this time then count as modified.
+  std::optional<WallTime> unmodified_since;
 };
 
 struct S3ListQuery {
@@ -41,8 +44,9 @@ struct S3ListPage {
 
 // The server side, for both versions of the operation.
 Result<S3ListQuery> ParseListQuery(const HttpTarget& target);
-HttpResponse MakeListResponse(const std::string& bucket, const HttpTarget& target,
-                              const S3ListQuery& query, const S3ListPage& page);
+// Without encoding-type=url, fails with kInvalidArgument on a key that XML cannot represent.
+Result<HttpResponse> MakeListResponse(const std::string& bucket, const HttpTarget& target,
+                                      const S3ListQuery& query, const S3ListPage& page);
 
 // The client side, for ListObjectsV2 without a delimiter.
 Result<S3ListPage> ParseListResponse(std::string_view body);

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "http/syntax.h"
 #include "s3/xml.h"
 
 namespace tidepool {
@@ -60,10 +61,11 @@ HttpResponse S3Error::ToResponse() const {
   pugi::xml_document document;
   const pugi::xml_node root = document.append_child("Error");
   AppendTextElement(root, "Code", code);
-  // XML 1.0 cannot represent control characters.
-  std::string text = message;
-  std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, '?');
-  AppendTextElement(root, "Message", text);
+  const auto append_escaped_text = [&](const char* name, const std::string& text) {
+    AppendTextElement(root, name, IsXmlText(text) ? text : EncodeUrlPath(text));
+  };
+  append_escaped_text("Message", message);
+  for (const auto& [name, text] : details) append_escaped_text(name, text);
   return MakeXmlResponse(document, status);
 }
 

@@ -3,6 +3,8 @@
 #include <expected>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "http/message.h"
@@ -24,6 +26,8 @@ struct S3Error {
   int status;
   std::string code;  // Such as "NoSuchKey".
   std::string message;
+  // Further elements of the response, such as RequestId.
+  std::vector<std::pair<const char*, std::string>> details;
 };
 
 template <typename T>

@@ -16,6 +16,7 @@ struct S3Request {
   HttpTarget target;
   std::string bucket;
   std::string key;
+  std::string id;  // The response's x-amz-request-id.
 };
 
 using S3Handler = std::function<Task<S3Status>(HttpExchange&, const S3Request&)>;
@@ -29,10 +30,10 @@ S3Status RejectSubresources(const HttpTarget& target);
 // Returns whether an If-Match or If-None-Match `field` lists `etag` or is "*".
 bool MatchesEtag(std::string_view field, std::string_view etag);
 
-// Evaluates the conditional and Range headers of a GET or HEAD of `object`, and sets the response
-// head, with the extra `headers`. Returns the bytes that the caller must write, which are none for
-// HEAD and for status 304.
-S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const S3ObjectInfo& object,
-                                        HttpHeaders headers = {});
+// Evaluates the conditions, the range, partNumber and the response-* overrides of a GET or HEAD of
+// `object`, which has one part. Sets the response head, with the extra `headers`. Returns the bytes
+// that the caller must write, which are none for HEAD and for status 304.
+S3Result<HttpRange> StartObjectResponse(HttpExchange& exchange, const HttpTarget& target,
+                                        const S3ObjectInfo& object, HttpHeaders headers = {});
 
 }  // namespace tidepool

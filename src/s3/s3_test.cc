@@ -85,12 +85,26 @@ TEST(S3ListingTest, RoundTripsKeysAndTheContinuation) {
   const std::string key = "<a> &+%\x01\xff";
   HttpTarget target{"/bucket", {{"list-type", "2"}, {"encoding-type", "url"}}};
   const S3ListPage page{.objects = {{key, 7, "\"tag\""}}, .continuation = key};
-  const auto parsed = ParseListResponse(MakeListResponse("bucket", target, {}, page).body).value();
+  const auto parsed =
+      ParseListResponse(MakeListResponse("bucket", target, {}, page).value().body).value();
   ASSERT_EQ(parsed.objects.size(), 1);
   EXPECT_EQ(parsed.objects[0].key, key);
   EXPECT_EQ(parsed.objects[0].etag, "\"tag\"");
   target.query["continuation-token"] = parsed.continuation.value();
   EXPECT_EQ(ParseListQuery(target).value().start_after, key);
+}
+
+TEST(S3ListingTest, RequiresUrlEncodingForKeysThatXmlCannotRepresent) {
+  const auto make_response = [](const std::string& key) {
+    return MakeListResponse("bucket", {"/bucket"}, {}, {.objects = {{key}}});
+  };
+  // A control character, invalid UTF-8, a truncated sequence, a surrogate and U+FFFE.
+  for (const char* key : {"\x01", "\xff", "\xc3", "\xed\xa0\x80", "\xef\xbf\xbe"}) {
+    EXPECT_EQ(make_response(key).error().code, ErrorCode::kInvalidArgument);
+  }
+  for (const char* key : {"a\r\n\tb", " ", "]]>&\x7f", "\xf0\x9f\x98\x80"}) {
+    EXPECT_EQ(ParseListResponse(make_response(key).value().body).value().objects.at(0).key, key);
+  }
 }
 
 TEST(S3ListingTest, RejectsAnIncompleteResponse) {

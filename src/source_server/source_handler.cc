@@ -91,7 +91,8 @@ Task<S3Status> SourceHandler::RunOperation(HttpExchange& exchange, const S3Reque
   const std::string key = is_object ? request.bucket + "/" + request.key : request.bucket;
   if (Status status = ValidateSourceKey(key); !status) co_return status;
 
-  if (is_object && IsReadMethod(method)) co_return co_await GetObject(exchange, key, urgency);
+  if (is_object && IsReadMethod(method))
+    co_return co_await GetObject(exchange, request.target, key, urgency);
   if (is_object && method == "PUT") co_return co_await PutObject(exchange, key, urgency);
   if (is_object && method == "DELETE") {
     if (Status status = co_await store_.Delete(key); !status) co_return status;
@@ -102,13 +103,14 @@ Task<S3Status> SourceHandler::RunOperation(HttpExchange& exchange, const S3Reque
   co_return MakeS3Error(405, "MethodNotAllowed", "method {} is not supported", method);
 }
 
-Task<S3Status> SourceHandler::GetObject(HttpExchange& exchange, std::string key, Urgency urgency) {
+Task<S3Status> SourceHandler::GetObject(HttpExchange& exchange, const HttpTarget& target,
+                                        std::string key, Urgency urgency) {
   if (exchange.request().method == "GET") limiter_.counters().read_request_count.Add();
   auto opened = co_await store_.OpenObject(key);
   if (!opened) co_return std::unexpected(opened.error());
   const SourceObject& object = opened->object;
-  const auto range =
-      StartObjectResponse(exchange, {key, object.size, object.version, object.modification_time});
+  const auto range = StartObjectResponse(
+      exchange, target, {key, object.size, object.version, object.modification_time});
   if (!range) co_return std::unexpected(range.error());
   for (uint64_t sent_size = 0; sent_size < range->length; sent_size += kGrantSize) {
     const HttpRange grant{range->offset + sent_size,
@@ -211,8 +213,9 @@ Task<S3Status> SourceHandler::ListObjects(HttpExchange& exchange, const S3Reques
     page.objects.pop_back();
     if (!page.objects.empty()) page.continuation = page.objects.back().key;
   }
-  co_return co_await exchange.Respond(
-      MakeListResponse(request.bucket, request.target, *query, page));
+  auto response = MakeListResponse(request.bucket, request.target, *query, page);
+  if (!response) co_return std::unexpected(response.error());
+  co_return co_await exchange.Respond(*std::move(response));
 }
 
 Task<> SourceHandler::WaitForBytes(RateKind direction, Urgency urgency, uint64_t byte_count) {

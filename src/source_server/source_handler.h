@@ -24,7 +24,8 @@ class SourceHandler {
  private:
   Task<S3Status> HandleRequest(HttpExchange& exchange, const S3Request& request);
   Task<S3Status> RunOperation(HttpExchange& exchange, const S3Request& request, Urgency urgency);
-  Task<S3Status> GetObject(HttpExchange& exchange, std::string key, Urgency urgency);
+  Task<S3Status> GetObject(HttpExchange& exchange, const HttpTarget& target, std::string key,
+                           Urgency urgency);
   Task<Status> SendRange(HttpExchange& exchange, DirectoryStore::OpenedObject& opened,
                          HttpRange range);
   Task<S3Status> PutObject(HttpExchange& exchange, std::string key, Urgency urgency);

@@ -56,7 +56,7 @@ def test_listings_match_a_model(s3, cluster, dataset, operation):
     for _ in range(2):
         cluster.publish(dataset, dict.fromkeys(names, b""))
     keys = [f"{version}/{name}" for version in (1, 2, "latest") for name in names]
-    prefixes = ["", "2", "la", "1/", "latest/a", "2/a/", "1/missing", "3/", "other/"]
+    prefixes = ["", "2", "la", "1/", "latest/a", "2/a/", "1/missing", "other/"]
     for prefix, delimiter, page_size in itertools.product(prefixes, ["", "/"], [1, 3, 4, 1000]):
         pages = s3.get_paginator(operation).paginate(
             Bucket=dataset, Prefix=prefix, Delimiter=delimiter, MaxKeys=page_size
@@ -65,6 +65,16 @@ def test_listings_match_a_model(s3, cluster, dataset, operation):
         assert entries == list_expected_entries(keys, prefix, delimiter), (prefix, page_size)
     assert get_entries(s3.list_objects_v2(Bucket=dataset, StartAfter="2/a/c")) == keys[6:]
     assert s3.list_objects_v2(Bucket=dataset, MaxKeys=0)["KeyCount"] == 0
+
+
+@pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
+@pytest.mark.parametrize("prefix", ["1/", "1/directory/", "3/"])
+def test_listing_a_deleted_or_unpublished_version_fails(s3, cluster, dataset, operation, prefix):
+    for _ in range(2):
+        cluster.publish(dataset, {"directory/key": b""})
+    cluster.run("delete", f"{dataset}@1")
+    with pytest.raises(ClientError, match=f'NoSuchBucket.*no version "{prefix[0]}"'):
+        getattr(s3, operation)(Bucket=dataset, Prefix=prefix)
 
 
 def test_a_listing_of_latest_keeps_its_version(s3, cluster, dataset):
@@ -189,6 +199,40 @@ def test_reopening_at_another_gateway_cannot_mix_versions(gateway, cluster, data
     assert b"2/key" in response.body
     assert b"HEAD" not in response.body
     assert gateway.send_request("GET", f"/{dataset}/2/key", rest).body == b"-new"
+
+
+@pytest.mark.parametrize("is_same_gateway", [False, True])
+def test_deleting_the_newest_version_cannot_mix_versions(
+    gateway, cluster, dataset, is_same_gateway
+):
+    for content in (b"old-old", b"new-new"):
+        cluster.publish(dataset, {"key": content})
+    path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
+    with run_server("gateway", environment=cluster.environment) as other_gateway:
+        first_gateway = gateway if is_same_gateway else other_gateway
+        assert first_gateway.send_request("GET", path).body == b"new-new"
+    cluster.run("delete", f"{dataset}@2")
+    assert gateway.send_request("GET", path, rest).status == 412
+    assert gateway.send_request("GET", path).body == b"old-old"
+
+
+def test_a_date_condition_cannot_hide_a_change_of_latest(gateway, cluster, dataset):
+    """Consecutive versions usually share their second, and a deletion moves the date backwards."""
+    path = f"/{dataset}/latest/key"
+
+    def get_if_modified(previous):
+        condition = {"If-Modified-Since": previous.headers["Last-Modified"]}
+        return gateway.send_request("GET", path, condition)
+
+    cluster.publish(dataset, {"key": b"1"})
+    response = gateway.send_request("GET", path)
+    assert get_if_modified(response).status == 304
+    for content in (b"2", b"3", b"4"):
+        cluster.publish(dataset, {"key": content})
+        response = get_if_modified(response)
+        assert response.body == content
+    cluster.run("delete", f"{dataset}@4")
+    assert get_if_modified(response).body == b"3"
 
 
 def test_if_match_keeps_a_download_in_its_version(gateway, cluster, dataset):

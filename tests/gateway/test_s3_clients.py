@@ -11,11 +11,8 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 import s3fs
-from botocore.exceptions import ClientError
 
-from tests.support.cluster import run_tidepool
 from tests.support.documentation import extract_example
-from tests.support.servers import run_server
 from tests.support.trees import MIB, make_bytes, read_tree
 
 # "large" exceeds the threshold above which the AWS clients download in parallel ranges.
@@ -41,7 +38,11 @@ def test_boto3(s3, bucket):
         assert output.getvalue() == content
 
 
-def test_aws_cli(signed_gateway, bucket, tmp_path):
+@pytest.mark.parametrize("transfer_client", ["classic", "crt"])
+def test_aws_cli(signed_gateway, bucket, tmp_path_factory, tmp_path, monkeypatch, transfer_client):
+    config_path = tmp_path_factory.mktemp("aws") / "config"
+    config_path.write_text(f"[default]\ns3 =\n  preferred_transfer_client = {transfer_client}\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(config_path))
     command = ["aws", "--endpoint-url", signed_gateway.endpoint, "s3"]
     sync = [*command, "sync", f"s3://{bucket}/1", tmp_path]
     assert b"download:" in subprocess.check_output(sync)
@@ -54,6 +55,11 @@ def test_aws_cli(signed_gateway, bucket, tmp_path):
     assert b"read-only" in upload.stderr
 
 
+def make_rclone_command(gateway):
+    options = ["--s3-provider=Other", "--s3-env-auth", f"--s3-endpoint={gateway.endpoint}"]
+    return ["rclone", "--config", os.devnull, *options]
+
+
 @pytest.mark.parametrize("list_version", [1, 2])
 @pytest.mark.parametrize(
     ("gateway_fixture", "version"),
@@ -62,8 +68,8 @@ def test_aws_cli(signed_gateway, bucket, tmp_path):
 def test_rclone(request, gateway_fixture, version, cluster, bucket, tmp_path, list_version):
     gateway = request.getfixturevalue(gateway_fixture)
     command = [
-        *("rclone", "--config", os.devnull, "--s3-provider=Other", "--s3-env-auth"),
-        *(f"--s3-endpoint={gateway.endpoint}", f"--s3-list-version={list_version}"),
+        *make_rclone_command(gateway),
+        f"--s3-list-version={list_version}",
         *("--s3-list-chunk=1", "--multi-thread-cutoff=1M", "--multi-thread-chunk-size=4M"),
     ]
     cluster.publish(bucket, {"large": b"other content"})
@@ -72,6 +78,23 @@ def test_rclone(request, gateway_fixture, version, cluster, bucket, tmp_path, li
     assert read_tree(tmp_path) == OBJECTS
     entries = json.loads(subprocess.check_output([*command, "lsjson", f":s3:{bucket}"]))
     assert [entry["Name"] for entry in entries] == ["1", "2", "3", "latest"]
+
+
+@pytest.mark.parametrize("tool", ["rclone", "aws"])
+def test_synchronizing_a_deleted_version_keeps_the_local_copy(
+    signed_gateway, cluster, dataset, tmp_path, tool
+):
+    for content in (b"1", b"2"):
+        cluster.publish(dataset, {"key": content})
+    cluster.download(f"{dataset}@1", tmp_path)
+    cluster.run("delete", f"{dataset}@1")
+    aws_command = ["aws", "--endpoint-url", signed_gateway.endpoint, "s3"]
+    commands = {
+        "rclone": [*make_rclone_command(signed_gateway), "sync", f":s3:{dataset}/1"],
+        "aws": [*aws_command, "sync", "--delete", f"s3://{dataset}/1"],
+    }
+    assert subprocess.run([*commands[tool], tmp_path]).returncode != 0
+    assert read_tree(tmp_path) == {"key": b"1"}
 
 
 def test_s3fs(signed_gateway, bucket):
@@ -100,6 +123,7 @@ def test_pyarrow_reads_a_parquet_dataset(
     cluster.run("publish", dataset, tmp_path)
     file_system = pyarrow.fs.S3FileSystem(endpoint_override=gateway.endpoint)
     assert pq.read_table(f"{dataset}/{version}", filesystem=file_system) == table
+    assert file_system.get_file_info(f"{dataset}/3").type == pyarrow.fs.FileType.NotFound
 
 
 def test_an_open_pyarrow_file_keeps_its_version(signed_ambiguous_gateway, cluster, dataset):
@@ -125,39 +149,6 @@ def test_an_open_pyarrow_file_fails_once_its_object_changes(signed_gateway, clus
             file.read(3)
         with pytest.raises(OSError, match="HTTP status 412"):
             file.read()
-
-
-def test_signatures_are_required(signed_gateway, make_s3_client, bucket):
-    assert signed_gateway.send_request("GET", f"/{bucket}/1/large").status == 403
-    client = make_s3_client(aws_access_key_id="gateway-key", aws_secret_access_key="wrong")
-    with pytest.raises(ClientError, match="SignatureDoesNotMatch"):
-        client.get_object(Bucket=bucket, Key="1/large")
-
-
-def test_a_presigned_url_grants_one_object(signed_gateway, s3, bucket):
-    url = s3.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "1/large"})
-    path = url.removeprefix(signed_gateway.endpoint)
-    assert signed_gateway.send_request("GET", path).body == OBJECTS["large"]
-    assert signed_gateway.send_request("GET", path.replace("/1/", "/latest/")).status == 403
-
-
-def test_https(cluster, make_s3_client, bucket, tmp_path):
-    run_tidepool("init", tmp_path / "tls")
-    tls = ["--tls-certificate", tmp_path / "tls/node.crt", "--tls-key", tmp_path / "tls/node.key"]
-    with run_server("gateway", *tls, environment=cluster.environment) as server:
-        client = make_s3_client(
-            endpoint_url=f"https://{server.address}", verify=str(tmp_path / "tls/ca.crt")
-        )
-        assert client.get_object(Bucket=bucket, Key="1/large")["Body"].read() == OBJECTS["large"]
-        # Over HTTPS, boto3 sends an aws-chunked body.
-        with pytest.raises(ClientError, match="read-only"):
-            client.put_object(Bucket=bucket, Key="1/new", Body=bytes(MIB))
-
-
-def test_an_address_beyond_loopback_requires_a_key(cluster):
-    result = cluster.run("gateway", "--listen", "192.0.2.1:0", exit_code=None)
-    assert result.returncode != 0
-    assert "--insecure" in result.stderr
 
 
 def test_documentation_example(gateway, cluster, dataset):

@@ -1,0 +1,79 @@
+"""A gateway that keeps running while the cluster loses its catalog or a part of its source."""
+
+import contextlib
+import shutil
+import signal
+import time
+
+from tests.support.cluster import wait_until
+from tests.support.servers import run_server
+
+# Longer than the gateway serves an open version without comparing it with the catalog.
+VALIDATION_INTERVAL_S = 1.1
+
+
+@contextlib.contextmanager
+def keep_paused(server):
+    server.process.send_signal(signal.SIGSTOP)
+    yield
+    server.process.send_signal(signal.SIGCONT)
+
+
+def restore_source(cluster, backup_directory):
+    """Restarts every process, so that no pin tells the cluster which numbers were used."""
+    cluster.stop()
+    for process in cluster.get_processes("source", "etcd"):
+        shutil.rmtree(process.directory / "data")
+    backup_directory.rename(cluster.processes["source"].directory / "data")
+    cluster.start()
+    cluster.run("recover")
+
+
+def test_a_reused_number_does_not_serve_the_lost_version(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+    datasets = ["read-as-latest", "read-by-number"]
+    for dataset in datasets:
+        cluster.publish(dataset, {"key": b"one-one"})
+    cluster.stop()
+    shutil.copytree(cluster.processes["source"].directory / "data", tmp_path / "backup")
+    cluster.start()
+    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+        for dataset in datasets:
+            cluster.publish(dataset, {"key": b"old-old"})
+            lost = gateway.send_request("GET", f"/{dataset}/latest/key")
+            assert lost.body == b"old-old"
+        with keep_paused(gateway):
+            restore_source(cluster, tmp_path / "backup")
+            for dataset in datasets:
+                assert cluster.publish(dataset, {"key": b"new-new"}) == 2
+            time.sleep(VALIDATION_INTERVAL_S)
+
+        assert gateway.send_request("GET", "/read-as-latest/latest/key").body == b"new-new"
+        assert gateway.send_request("GET", "/read-as-latest/2/key").body == b"new-new"
+        wait_until(lambda: gateway.send_request("GET", "/read-by-number/2/key").body == b"new-new")
+        rest = {"Range": "bytes=3-"}
+        for path in ("/read-as-latest/latest/key", "/read-by-number/2/key"):
+            for condition in ({}, {"If-Match": lost.headers["ETag"]}):
+                assert gateway.send_request("GET", path, rest | condition).status == 412
+            condition = {"If-Match": gateway.send_request("HEAD", path).headers["ETag"]}
+            assert gateway.send_request("GET", path, rest | condition).body == b"-new"
+
+
+def test_an_open_version_is_readable_without_the_metadata_service(start_cluster, dataset):
+    cluster = start_cluster(host_count=1)
+    cluster.publish(dataset, {"key": b"text"})
+    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+        assert gateway.send_request("HEAD", f"/{dataset}/1/key").status == 200
+        with contextlib.ExitStack() as stack:
+            for process in cluster.get_processes("meta"):
+                process.pause()
+                stack.callback(process.resume)
+            for _ in range(2):
+                time.sleep(VALIDATION_INTERVAL_S)
+                assert gateway.send_request("GET", f"/{dataset}/1/key").body == b"text"
+
+
+def test_a_missing_blob_is_not_reported_as_a_missing_key(gateway, cluster, dataset):
+    cluster.publish(dataset, {"key": b"text" * 100_000})
+    cluster.list_blobs(dataset)[-1].unlink()
+    assert gateway.send_request("GET", f"/{dataset}/1/key").status == 500
