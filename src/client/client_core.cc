@@ -30,7 +30,13 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
       config_(std::move(config)),
       environment_(std::move(environment)),
       manifest_cache_(config_.manifest_cache),
-      rpc_(runtime, environment_.security, {.max_connection_count = config_.read.max_connections}),
+      rpc_(runtime, environment_.security,
+           {.max_connection_count = config_.read.max_connections,
+            .is_optional =
+                [this](const Address& address) {
+                  return !address.starts_with(kUnixAddressPrefix) &&
+                         !std::ranges::contains(config_.metadata, address);
+                }}),
       meta_(runtime, rpc_,
             {.metadata = config_.metadata,
              .node = config_.GetNodeAddress(),

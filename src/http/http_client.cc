@@ -105,6 +105,7 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
 }
 
 void HttpClient::ReleaseConnection(std::unique_ptr<HttpConnection> connection) {
+  if (runtime_.network().GetConnectionLoad() > kMaxIdleConnectionLoad) return;
   idle_connections_.push_back(std::move(connection));
   if (expiry_task_.empty()) expiry_task_.Spawn(CloseExpiredConnections());
 }

@@ -76,6 +76,9 @@ struct ListenOptions {
   std::shared_ptr<const FileDescriptor> shared_descriptor;
 };
 
+// Above this Network::GetConnectionLoad(), pools close their idle connections.
+inline constexpr double kMaxIdleConnectionLoad = 0.5;
+
 // With credentials, TCP streams are encrypted. Unix streams use TLS only to authenticate.
 class Network {
  public:
@@ -86,6 +89,10 @@ class Network {
   // Refuses an address other than loopback unless `options.security` has TLS or is insecure.
   virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
                                                    ListenOptions options) = 0;
+
+  // Returns the process's outgoing connections as a fraction of their limit, which follows from the
+  // descriptor limit. At 1, Connect() waits for one of them to close.
+  [[nodiscard]] virtual double GetConnectionLoad() const { return 0; }
 };
 
 }  // namespace tidepool

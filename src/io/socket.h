@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "io/address.h"
 #include "io/close_on_fork.h"
+#include "io/connection_slot.h"
 #include "io/reactor.h"
 
 namespace tidepool {
@@ -19,6 +20,9 @@ class Socket {
  public:
   // `address` names the socket in error messages.
   Socket(Reactor& reactor, CloseOnForkDescriptor descriptor, Address address);
+
+  // Keeps `slot` until the socket is closed.
+  void HoldSlot(ConnectionSlot slot) { slot_ = std::move(slot); }
 
   // Both must directly follow an operation that failed with EAGAIN or EINPROGRESS.
   [[nodiscard]] Waiter WaitReadable();
@@ -35,6 +39,7 @@ class Socket {
 
  private:
   Reactor& reactor_;
+  ConnectionSlot slot_;
   CloseOnForkDescriptor descriptor_;
   Readiness readiness_{reactor_, descriptor()};
   // The bytes transferred since the last wait in each direction.

@@ -162,8 +162,11 @@ class SocketNetwork final : public Network {
   SocketNetwork(Reactor& reactor, Clock& clock) : reactor_(reactor), clock_(clock) {}
 
   Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
+    ConnectionSlot slot = TryAcquireConnectionSlot();
+    for (; !slot; slot = TryAcquireConnectionSlot()) co_await clock_.Sleep(kRetryDelay);
     auto socket = co_await ConnectAddress(address);
     if (!socket) co_return std::unexpected(socket.error());
+    (*socket)->HoldSlot(std::move(slot));
     auto stream =
         MakeSocketStream(std::move(*socket), record_buffers_, {.tls = std::move(security.tls)});
     if (const Status status = co_await stream->Handshake(); !status) {
@@ -182,6 +185,8 @@ class SocketNetwork final : public Network {
     return std::make_unique<SocketListener>(reactor_, clock_, record_buffers_, std::move(*socket),
                                             std::move(options));
   }
+
+  [[nodiscard]] double GetConnectionLoad() const override { return GetConnectionSlotUsage(); }
 
  private:
   Task<Result<SocketPtr>> ConnectAddress(const Address& address) {

@@ -16,7 +16,8 @@ NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
       cache_(runtime, context.config.cache,
              {.arena = context.arena, .index = index, .role = context.config.role}),
       rpc_(runtime, context.security,
-           {.max_connection_count = context.config.read.max_connections}),
+           {.max_connection_count = context.config.read.max_connections,
+            .is_optional = [](const Address&) { return true; }}),
       peer_server_(runtime),
       local_server_(runtime) {}
 

@@ -4,15 +4,22 @@
 #include <utility>
 
 namespace tidepool {
+namespace {
+
+// The remaining connections are left to the source and the metadata service, which a client must
+// reach even while stalled cache nodes hold all of these.
+constexpr double kMaxOptionalConnectionLoad = 0.75;
+
+}  // namespace
 
 ClientCallState::~ClientCallState() {
   if (!outcome) connection->CancelCall(*this, {.code = ErrorCode::kCancelled});
 }
 
 ClientConnection::ClientConnection(Runtime& runtime, Address address, Security security,
-                                   Duration connect_timeout)
+                                   Duration connect_timeout, bool is_optional)
     : runtime_(runtime), address_(std::move(address)) {
-  connection_task_.Spawn(RunConnection(std::move(security), connect_timeout));
+  connection_task_.Spawn(RunConnection(std::move(security), connect_timeout, is_optional));
 }
 
 void ClientConnection::StartCall(ClientCallState& call, Method method, Message request) {
@@ -80,9 +87,16 @@ ConnectionProgress ClientConnection::GetProgress() const {
           .last_receive_time = reader_->last_receive_time()};
 }
 
-Task<> ClientConnection::RunConnection(Security security, Duration connect_timeout) {
-  auto stream = co_await WithTimeout(runtime_.clock(), connect_timeout,
-                                     runtime_.network().Connect(address_, std::move(security)));
+Task<> ClientConnection::RunConnection(Security security, Duration connect_timeout,
+                                       bool is_optional) {
+  const auto connect = [&]() -> Task<Result<std::unique_ptr<Stream>>> {
+    if (is_optional && runtime_.network().GetConnectionLoad() >= kMaxOptionalConnectionLoad) {
+      co_return MakeError(ErrorCode::kOverloaded, "connection to {}: RLIMIT_NOFILE is too low",
+                          address_);
+    }
+    co_return co_await runtime_.network().Connect(address_, std::move(security));
+  };
+  auto stream = co_await WithTimeout(runtime_.clock(), connect_timeout, connect());
   if (!stream && stream.error().code == ErrorCode::kDeadlineExceeded) {
     stream = MakeError(ErrorCode::kUnavailable, "connection to {}: {}", address_,
                        stream.error().message);

@@ -29,7 +29,8 @@ struct ClientCallState {
 // Internal to src/rpc.
 class ClientConnection {
  public:
-  ClientConnection(Runtime& runtime, Address address, Security security, Duration connect_timeout);
+  ClientConnection(Runtime& runtime, Address address, Security security, Duration connect_timeout,
+                   bool is_optional);
 
   void StartCall(ClientCallState& call, Method method, Message request);
   void SendUpdate(const ClientCallState& call, Buffer header);
@@ -46,7 +47,7 @@ class ClientConnection {
   [[nodiscard]] TimePoint last_call_time() const { return last_call_time_; }
 
  private:
-  Task<> RunConnection(Security security, Duration connect_timeout);
+  Task<> RunConnection(Security security, Duration connect_timeout, bool is_optional);
   Task<Error> ReceiveFrames();
   Task<Status> ReceivePayload(Frame& frame);
   void DeliverFrame(Frame frame);

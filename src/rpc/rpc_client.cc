@@ -8,10 +8,14 @@
 
 namespace tidepool {
 
-ClientCall::ClientCall(std::unique_ptr<ClientCallState> state) : state_(std::move(state)) {}
+ClientCall::ClientCall(RpcClient& client, std::unique_ptr<ClientCallState> state)
+    : client_(&client), state_(std::move(state)) {}
 ClientCall::ClientCall(ClientCall&&) noexcept = default;
 ClientCall& ClientCall::operator=(ClientCall&&) noexcept = default;
-ClientCall::~ClientCall() = default;
+
+ClientCall::~ClientCall() {
+  if (std::exchange(state_, nullptr)) client_->ScheduleCleanup();
+}
 
 Task<Result<std::optional<Message>>> ClientCall::Receive() {
   ClientCallState& state = *state_;
@@ -30,7 +34,7 @@ void ClientCall::SendUpdate(Buffer header) {
 }
 
 RpcClient::RpcClient(Runtime& runtime, Security security, RpcClientOptions options)
-    : runtime_(runtime), security_(std::move(security)), options_(options) {}
+    : runtime_(runtime), security_(std::move(security)), options_(std::move(options)) {}
 
 RpcClient::~RpcClient() = default;
 
@@ -40,7 +44,7 @@ ClientCall RpcClient::StartCall(const Address& address, Method method, Message r
   state->connection = GetConnection(address);
   state->options = std::move(options);
   state->connection->StartCall(*state, method, std::move(request));
-  return ClientCall(std::move(state));
+  return {*this, std::move(state)};
 }
 
 Task<Result<Message>> RpcClient::CallUnary(Address address, Method method, Message request,
@@ -84,14 +88,29 @@ std::shared_ptr<ClientConnection> RpcClient::GetConnection(const Address& addres
   auto& entry = connections_[address];
   if (entry && !entry->is_closed()) return entry;
   auto connection =
-      std::make_shared<ClientConnection>(runtime_, address, security_, options_.connect_timeout);
+      std::make_shared<ClientConnection>(runtime_, address, security_, options_.connect_timeout,
+                                         options_.is_optional && options_.is_optional(address));
   entry = connection;
   CloseExcessConnections();
   return connection;
 }
 
+bool RpcClient::HasExcessConnections() const {
+  return connections_.size() > options_.max_connection_count ||
+         runtime_.network().GetConnectionLoad() > kMaxIdleConnectionLoad;
+}
+
+// One pass serves all the calls that end together.
+void RpcClient::ScheduleCleanup() {
+  if (!cleanup_.empty() || !HasExcessConnections()) return;
+  cleanup_.Spawn([this]() -> Task<> {
+    CloseExcessConnections();
+    co_return;
+  });
+}
+
 void RpcClient::CloseExcessConnections() {
-  while (connections_.size() > options_.max_connection_count) {
+  while (HasExcessConnections()) {
     auto unused = connections_ |
                   std::views::filter([](const auto& item) { return item.second.use_count() == 1; });
     const auto oldest = std::ranges::min_element(

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/task_group.h"
 #include "io/runtime.h"
 #include "rpc/message.h"
 #include "rpc/method.h"
@@ -12,6 +13,7 @@
 namespace tidepool {
 
 class ClientConnection;
+class RpcClient;
 struct ClientCallState;
 
 // Returns the memory, of exactly `payload_size` bytes, that receives the payload of the reply with
@@ -29,7 +31,7 @@ struct CallOptions {
 // server. It must not outlive its RpcClient.
 class ClientCall {
  public:
-  explicit ClientCall(std::unique_ptr<ClientCallState> state);
+  ClientCall(RpcClient& client, std::unique_ptr<ClientCallState> state);
   ClientCall(ClientCall&&) noexcept;
   ClientCall& operator=(ClientCall&&) noexcept;
   ~ClientCall();
@@ -42,6 +44,7 @@ class ClientCall {
   void SendUpdate(Buffer header);
 
  private:
+  RpcClient* client_;
   std::unique_ptr<ClientCallState> state_;
 };
 
@@ -54,8 +57,12 @@ struct ConnectionProgress {
 
 struct RpcClientOptions {
   Duration connect_timeout = 10s;
-  // Above this count, the least recently used connections without calls are closed.
+  // Above this count or kMaxIdleConnectionLoad, the least recently used connections without calls
+  // are closed.
   size_t max_connection_count = 8192;
+  // Returns whether callers have an alternative to `address`. While the process is short of
+  // descriptors, a call that needs a new connection to such an address fails with kOverloaded.
+  std::function<bool(const Address& address)> is_optional;
 };
 
 // Multiplexes calls over one connection per address, opened on demand. It never retries: when a
@@ -84,13 +91,18 @@ class RpcClient {
   [[nodiscard]] ConnectionProgress GetProgress(const Address& address) const;
 
  private:
+  friend class ClientCall;
+
   std::shared_ptr<ClientConnection> GetConnection(const Address& address);
+  [[nodiscard]] bool HasExcessConnections() const;
+  void ScheduleCleanup();
   void CloseExcessConnections();
 
   Runtime& runtime_;
   Security security_;
   RpcClientOptions options_;
   std::map<Address, std::shared_ptr<ClientConnection>> connections_;
+  TaskGroup cleanup_;
 };
 
 }  // namespace tidepool
