@@ -79,3 +79,22 @@ alternating runs on ten cores, against one cluster:
 
 The cold gain is within the noise: later runs gave 1.6, 1.4 and, as the median of three, 1.0 times
 MinIO's rate.
+
+## `latest` can move backwards
+
+The comparison covered versions 1 to the newest visible one, on the assumption that `latest` only
+grows. After the newest version was deleted, curl joined 1 MiB of version 2 to 7 MiB of version 1.
+
+| Option | Drawback |
+|---|---|
+| Use the gateway's record of opened versions | Empty after a restart or at another gateway, the first design's fault again |
+| Try to open the next number | "Deleted" and "never published" have the same error code, and it costs a request |
+| Return the highest number with the version list (chosen) | One more field, and no further request |
+
+The same assumption was in `If-Modified-Since`: after the deletion the date of `latest` decreases, so a
+poller got 304 and kept the deleted content. Two versions in one second had the same effect. Through
+`latest`, a date now matches only if no other version can have had it.
+
+Not solved: `rclone copy` of `latest/` can take different objects from different versions. A GET after a
+listing is the same request from a copy, which needs the listed version, and from a poller, which is
+promised the newest.

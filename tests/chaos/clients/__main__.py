@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from tests.chaos.checker.promises import RECLAMATION_TIMEOUT_S, Promise
-from tests.chaos.clients import adapters, interrupted, open_loop, publishing, reading
+from tests.chaos.clients import adapters, interfaces, interrupted, open_loop, publishing, reading
 from tests.chaos.clients.recorded_client import RecordedClient, retry_call
 from tests.chaos.history import Recorder
 
@@ -33,6 +33,7 @@ WORKLOADS = {
     "paused_reader": [interrupted.read_after_pause],
     "slice_reader": [interrupted.read_slice_after_pause],
     "adapter_reader": [adapters.read_after_pause],
+    "resuming_s3_reader": [interfaces.resume_download_after_pause],
     "high_rate_reader": [open_loop.read_at_fixed_rate],
     "low_rate_reader": [open_loop.read_at_fixed_rate],
     "interrupted_writer": [interrupted.publish_with_signal],

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import tempfile
 from http import HTTPStatus
@@ -9,8 +10,10 @@ from pathlib import Path
 from urllib.parse import quote
 from xml.etree import ElementTree
 
+from tests.chaos.checker.promises import Promise
 from tests.chaos.clients.recorded_client import parse_command_output
 from tests.chaos.clients.recorded_version import RecordedVersion
+from tests.support.servers import run_server
 from tidepool.errors import ConflictError, create_error
 
 _ERROR_CODES = {
@@ -42,8 +45,6 @@ class GatewayVersion(RecordedVersion):
         prefix = f"{self.number}/"
         listing = self._send_request("GET", f"?list-type=2&prefix={prefix}").body
         entries = ElementTree.fromstring(listing).findall("{*}Contents")
-        if not entries:  # This is how S3 reports a missing prefix. No published version is empty.
-            raise create_error("not_found", f"the prefix {prefix} has no objects")
         return {
             entry.findtext("{*}Key").removeprefix(prefix): int(entry.findtext("{*}Size"))
             for entry in entries
@@ -63,6 +64,35 @@ class GatewayVersion(RecordedVersion):
             code = _ERROR_CODES.get(response.status, "internal")
             raise create_error(code, f"status {response.status}: {response.body}")
         return response
+
+
+def resume_download_after_pause(context, dataset, key):
+    """Starts a download of `latest`, and stops until SIGCONT, by when that version is deleted."""
+    options = ["--config", context.client.config_path, "--threads", 1]
+    path = f"/{dataset}/latest/{key}"
+    with run_server("gateway", *options) as gateway:
+        first = gateway.send_request("GET", path)
+        number = first.getheader("x-amz-meta-tidepool-version")
+        signal.raise_signal(signal.SIGSTOP)
+        with run_server("gateway", *options) as restarted_gateway:
+            resumed = [
+                server.send_request("GET", path, {"Range": "bytes=1-"})
+                for server in (gateway, restarted_gateway)
+            ]
+            listing = restarted_gateway.send_request("GET", f"/{dataset}?prefix={number}/")
+    record_assertion = context.client.recorder.record_assertion
+    for response in resumed:
+        is_refused = response.status == HTTPStatus.PRECONDITION_FAILED
+        record_assertion(
+            Promise.EXACT_BYTES,
+            f"the resumed download (status {response.status}) is refused or keeps its version",
+            is_refused or response.body == first.body[1:],
+        )
+    record_assertion(
+        Promise.EXACT_BYTES,
+        f"the listing of a deleted version (status {listing.status}) fails",
+        listing.status == HTTPStatus.NOT_FOUND,
+    )
 
 
 class MountedVersion(RecordedVersion):

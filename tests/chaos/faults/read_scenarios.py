@@ -16,6 +16,7 @@ from tests.chaos.faults.steps import (
     publish_temporary_dataset,
     read_and_close,
     read_version,
+    run_until_paused,
 )
 from tests.support.trees import MIB
 
@@ -147,6 +148,16 @@ async def corrupt_source_blob(cluster):
         await asyncio.gather(*map(read_and_close, clients, versions))
 
 
+async def delete_latest_during_s3_download(cluster):
+    """A client resumes a download of `latest` without If-Match, at its gateway and at a new one."""
+    client = cluster.clients[0]
+    async with publish_temporary_dataset(cluster) as dataset:
+        await client.publish_objects(dataset, {KEY: MIB})
+        async with run_until_paused(cluster, cluster.hosts[1], "resuming_s3_reader", dataset, KEY):
+            await client.verify_version(dataset, 2)
+            await client.delete_version(dataset, 2)
+
+
 SCENARIOS = [
     lose_every_node,
     fail_owner_mid_stream,
@@ -154,4 +165,5 @@ SCENARIOS = [
     create_opposite_member_lists,
     recreate_cached_dataset,
     corrupt_source_blob,
+    delete_latest_during_s3_download,
 ]
