@@ -1,7 +1,7 @@
 # Wrong answers and leaks of the S3 gateway
 
-Each was reproduced with a real client and default settings. The choices are about correctness, and
-their cost in throughput has not been measured.
+Each occurred with default settings. Of 67 gateway tests that ran against commit 059ee5d, 29 fail
+there, among them the real AWS CRT on an empty object and both `rclone sync` and `aws s3 sync --delete`.
 
 ## A number reused after a restore
 

@@ -48,3 +48,17 @@ infinitely fast mount process would therefore gain at most about 30%, and the co
   `HAVE_STATX`, which matches conda-forge's 3.18.2. Version 3.17.4 answers, so it is pinned.
 - SIGTERM did not unmount, because `fuse_set_signal_handlers` skips signals that already have a
   handler, and the command line installs its own.
+
+## Keys that are not paths
+
+They were omitted with a warning in the mount's log, so `cp -r` and `tar` made an incomplete copy and
+exited with 0.
+
+| Option | Drawback |
+|---|---|
+| Refuse to mount | It needs a scan of the whole manifest, and one key makes a dataset unusable |
+| Fail the directory's listing | The same for `os.listdir`, and imports from S3 can have `a` beside `a/b` |
+| Percent-encode the name | It renames valid keys that contain `%`, and cannot shorten a long name |
+| A prefix of the name, a marker and a hash (chosen) | A lookup of a long name scans the keys that share its first 229 bytes |
+
+The name is computed, so the mount needs no table, and a path without the marker costs one string search.

@@ -80,14 +80,20 @@ int OpenFile(const char* /*path*/, fuse_file_info* /*file*/) { return -ENOSYS; }
 
 int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset,
                   fuse_file_info* /*file*/) {
+  const Version& version = GetMountedVersion();
   const Result<size_t> byte_count =
-      GetMountedVersion().ReadInto(GetRelativePath(path), static_cast<uint64_t>(offset),
-                                   std::as_writable_bytes(std::span(buffer, size)));
+      ResolvePath(version, GetRelativePath(path)).and_then([&](const ResolvedPath& resolved) {
+        return version.ReadInto(resolved.key, static_cast<uint64_t>(offset),
+                                std::as_writable_bytes(std::span(buffer, size)));
+      });
   return byte_count ? static_cast<int>(*byte_count) : ReportError(path, byte_count.error());
 }
 
 int OpenDirectory(const char* path, fuse_file_info* file) {
-  auto cursor = std::make_unique<DirectoryCursor>(GetMountedVersion(), GetRelativePath(path));
+  const Result<ResolvedPath> resolved = ResolvePath(GetMountedVersion(), GetRelativePath(path));
+  if (!resolved) return ReportError(path, resolved.error());
+  auto cursor =
+      std::make_unique<DirectoryCursor>(GetMountedVersion(), GetRelativePath(path), resolved->key);
   file->fh = std::bit_cast<uint64_t>(cursor.release());  // Owned until ReleaseDirectory.
   file->cache_readdir = 1;
   file->keep_cache = 1;

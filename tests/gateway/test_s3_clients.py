@@ -80,6 +80,13 @@ def test_rclone(request, gateway_fixture, version, cluster, bucket, tmp_path, li
     assert [entry["Name"] for entry in entries] == ["1", "2", "3", "latest"]
 
 
+def test_rclone_lists_a_control_character_with_url_encoding(signed_gateway, cluster, dataset):
+    cluster.publish(dataset, {"a\x01": b"text"})
+    command = [*make_rclone_command(signed_gateway), "cat", f":s3:{dataset}/1"]
+    assert b"encoding-type=url" in subprocess.run(command, capture_output=True).stderr
+    assert subprocess.check_output([*command, "--s3-list-url-encode=true"]) == b"text"
+
+
 @pytest.mark.parametrize("tool", ["rclone", "aws"])
 def test_synchronizing_a_deleted_version_keeps_the_local_copy(
     signed_gateway, cluster, dataset, tmp_path, tool

@@ -88,15 +88,34 @@ def test_hundreds_of_files_are_read_at_once(cluster, dataset, mount_version, mou
         )
 
 
-def test_listing_spans_pages_and_omits_keys_that_are_not_paths(
+def test_listing_spans_pages_and_includes_keys_that_are_not_paths(
     publish_objects, mount_version, mountpoint
 ):
     # The names sort between "a" and "a/", so those two are on different pages.
-    valid_keys = [*(f"a.{index}" for index in range(2500)), "a/b", "b/c"]
-    invalid_keys = ["a", "b", "../outside", "/absolute", "b//c", "b/.", "x" * 256]
-    mount_version(publish_objects(dict.fromkeys(valid_keys + invalid_keys, b"1")).dataset)
-    assert len(list(mountpoint.iterdir())) == len(valid_keys)
-    assert read_tree(mountpoint) == dict.fromkeys(valid_keys, b"1")
+    valid_keys = [*(f"a.{index}" for index in range(2500)), "a/b", "b/c", "c~tidepool-0"]
+    invalid_keys = ["a", "b", "../outside", "/absolute", "b//c", "b/", "b/.", "b/./..", "//"]
+    long_keys = ["x" * 256, "x" * 257, "x" * 256 + "/key", "y" * 240, "y" * 240 + "/key"]
+    objects = {key: key.encode() for key in valid_keys + invalid_keys + long_keys}
+    mount_version(publish_objects(objects).dataset)
+    files = read_tree(mountpoint)
+    assert sorted(files.values()) == sorted(objects.values())
+    assert all(files[key] == objects[key] for key in valid_keys)
+    (substitute_path,) = mountpoint.glob("a~tidepool-*")
+    assert substitute_path.read_bytes() == b"a"
+
+
+def test_a_key_with_a_substitute_name_is_never_confused_with_its_origin(
+    publish_objects, mount_version, mountpoint
+):
+    objects = {"a": b"origin", "a/b": b""}
+    process = mount_version(publish_objects(objects).dataset)
+    (path,) = mountpoint.glob("a~tidepool-*")
+    process.terminate()
+    process.wait()
+    mount_version(publish_objects(objects | {path.name: b"literal"}).dataset)
+    assert path.read_bytes() == b"literal"
+    with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        list(mountpoint.iterdir())
 
 
 def test_writes_are_refused(cluster, dataset, mount_version, mountpoint):
