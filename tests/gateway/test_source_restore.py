@@ -20,10 +20,11 @@ def keep_paused(server):
 
 
 def restore_source(cluster, backup_directory):
-    """Restarts every process, so that no pin tells the cluster which numbers were used."""
+    """Erases every disk, so that the cluster cannot know which numbers were used."""
     cluster.stop()
-    for process in cluster.get_processes("source", "etcd"):
-        shutil.rmtree(process.directory / "data")
+    for pattern in ("*/data", "*/state", "*/flash"):
+        for directory in cluster.directory.glob(pattern):
+            shutil.rmtree(directory)
     backup_directory.rename(cluster.processes["source"].directory / "data")
     cluster.start()
     cluster.run("recover")
