@@ -81,8 +81,9 @@ class Draft {
   [[nodiscard]] Status WriteFile(std::string_view key, const std::filesystem::path& path);
 
   // Writes every file below `directory`, following symbolic links, under `key_prefix` plus its
-  // relative path. Files that equal the base version's objects are not uploaded again. After an
-  // error the writer can no longer finish.
+  // relative path. Files that equal the base version's objects are not uploaded again. Fails with
+  // kNotFound if there is no file, and with kConflict if a file has the name of a directory of the
+  // base, or the reverse. After an error the writer can no longer finish.
   [[nodiscard]] Status WriteDirectory(const std::filesystem::path& directory,
                                       std::string_view key_prefix = {},
                                       const ProgressCallback& on_progress = {});
@@ -92,7 +93,7 @@ class Draft {
   [[nodiscard]] Status Import(std::string_view location, const ImportOptions& options = {},
                               const ProgressCallback& on_progress = {});
 
-  // Omits an object of the base version, or one that this writer wrote.
+  // Omits an object of the base version, or one that this writer wrote. Any other key is kNotFound.
   [[nodiscard]] Status Remove(std::string_view key);
 
   // Makes this writer's objects durable and accepts no further writes. Idempotent.

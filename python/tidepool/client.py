@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from tidepool import _native, records
-from tidepool._validation import require_at_least
+from tidepool._validation import require_at_least, require_not_empty
 from tidepool.draft import Draft
 from tidepool.errors import InvalidArgumentError
 from tidepool.version import Version
@@ -22,6 +22,7 @@ def _parse_version_path(path: str) -> tuple[str, int]:
 
 
 def _find_config(config: ConfigPath) -> Path:
+    require_not_empty(config=config)
     return _native.find_client_config(config or "").absolute()
 
 
@@ -43,6 +44,7 @@ class Client:
         caller with that name gets the same version, even after `latest` has changed. With
         `content_id`, a version that has another `Version.content_id` raises `ConflictError`.
         """
+        require_not_empty(pin=pin, content_id=content_id)
         native = self._native.open(*_parse_version_path(path), pin or "", content_id or "")
         return Version(self, native)
 
@@ -71,6 +73,7 @@ class Client:
                 must differ between restarts of a job.
             is_checkpoint: Also fill the caches, so that a restart does not read the source tier.
         """
+        require_not_empty(draft=draft, writer=writer, attempt_token=attempt_token)
         options = _native.PublishOptions()
         options.draft = draft or ""
         options.attempt_token = attempt_token or ""

@@ -50,11 +50,14 @@ class Draft:
         self._native.write_file(key, path)
 
     def write_directory(self, directory: str | os.PathLike[str], prefix: str = "") -> None:
-        """Add every file below `directory`, under `prefix` plus its relative path."""
+        """Add every file below `directory`, under `prefix` plus its relative path.
+
+        A directory without any file raises `NotFoundError`.
+        """
         self._native.write_directory(directory, prefix)
 
     def remove(self, key: str) -> None:
-        """Omit an object of the base version, or one that this writer added."""
+        """Omit an object of the base version, or one that this writer added. It must exist."""
         self._native.remove(key)
 
     def finish(self) -> None:

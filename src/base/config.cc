@@ -19,6 +19,7 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kMaxFileSize = kMiB;
+constexpr ptrdiff_t kMaxDotCount = 4096;
 
 // Returns a value in TOML syntax.
 std::string FormatNode(const toml::node& node) {
@@ -34,6 +35,10 @@ std::string GetQuantityText(const toml::node& node) {
   return node.is_string() ? node.as_string()->get() : FormatNode(node);
 }
 
+std::string_view GetQuoteHint(const toml::node& node) {
+  return node.is_string() ? ", without quotes" : "";
+}
+
 template <typename T>
 Result<T> ConvertExactly(const toml::node& node, std::string_view description) {
   if (std::optional<T> value = node.value_exact<T>()) return *std::move(value);
@@ -41,6 +46,14 @@ Result<T> ConvertExactly(const toml::node& node, std::string_view description) {
 }
 
 }  // namespace
+
+Status CheckTomlNesting(std::string_view text) {
+  const ptrdiff_t dot_count = std::ranges::count(text, '.');
+  if (dot_count <= kMaxDotCount) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the TOML text has {} '.' characters, expected at most {}", dot_count,
+                   kMaxDotCount);
+}
 
 struct ConfigTable::Document {
   std::filesystem::path path;
@@ -98,6 +111,8 @@ Result<ConfigTable> ConfigTable::LoadFile(const std::filesystem::path& path) {
 
 Result<ConfigTable> ConfigTable::ParseText(std::string_view text,
                                            const std::filesystem::path& path) {
+  if (const Status status = CheckTomlNesting(text); !status)
+    return AddContext(status.error(), path.string());
   try {
     return ConfigTable(std::make_shared<Document>(path, toml::parse(text)), "");
   } catch (const toml::parse_error& error) {
@@ -132,7 +147,8 @@ double ConfigTable::GetDouble(std::string_view key, double default_value, double
   const auto convert = [&](const toml::node& node) -> Result<double> {
     const std::optional<double> value = node.value<double>();
     if (value && *value >= min && *value <= max) return *value;
-    return MakeError(ErrorCode::kInvalidArgument, "expected a number from {:g} to {:g}", min, max);
+    return MakeError(ErrorCode::kInvalidArgument, "expected a number from {:g} to {:g}{}", min, max,
+                     GetQuoteHint(node));
   };
   return FindValue<double>(key, convert).value_or(default_value);
 }
@@ -141,7 +157,8 @@ std::optional<int64_t> ConfigTable::FindInteger(std::string_view key, int64_t mi
   return FindValue<int64_t>(key, [&](const toml::node& node) -> Result<int64_t> {
     const std::optional<int64_t> value = node.value_exact<int64_t>();
     if (value && *value >= min && *value <= max) return *value;
-    return MakeError(ErrorCode::kInvalidArgument, "expected an integer from {} to {}", min, max);
+    return MakeError(ErrorCode::kInvalidArgument, "expected an integer from {} to {}{}", min, max,
+                     GetQuoteHint(node));
   });
 }
 

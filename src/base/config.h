@@ -130,4 +130,8 @@ Result<std::invoke_result_t<Parser, ConfigTable&>> ParseConfig(Result<ConfigTabl
   return table->Finish().transform([&] { return std::move(config); });
 }
 
+// toml++ limits the nesting of arrays and inline tables, but recurses once for each part of a
+// dotted key. Call this before it parses `text`: the number of dots bounds that depth.
+Status CheckTomlNesting(std::string_view text);
+
 }  // namespace tidepool

@@ -56,6 +56,12 @@ TEST(ConfigTest, ErrorsNameFileLineKeyAndValue) {
   EXPECT_THAT(message, HasSubstr("node.toml:4: flash.capacity = \"lots\""));
 }
 
+TEST(ConfigTest, QuotedNumberErrorNamesTheQuotes) {
+  ConfigTable table = ParseDocument("threads = '4'");
+  table.GetInteger<uint8_t>("threads", 4, 1);
+  EXPECT_THAT(GetErrorMessage(table), HasSubstr("from 1 to 255, without quotes"));
+}
+
 TEST(ConfigTest, OverridesReplaceAndCreateValues) {
   ConfigTable table = ParseDocument("role = 'host'");
   table.SetString("role", "regional");
@@ -71,6 +77,23 @@ TEST(ConfigTest, RejectsInvalidSyntaxAndUnreadableFiles) {
   EXPECT_THAT(ConfigTable::LoadFile("/missing.toml").error().message, HasSubstr("No such file"));
   EXPECT_THAT(ConfigTable::LoadFile("/").error().message, HasSubstr("Is a directory"));
   EXPECT_THAT(ConfigTable::LoadFile("/dev/zero").error().message, HasSubstr("exceeds 1.00 MiB"));
+}
+
+TEST(ConfigTest, LimitsThePartsOfDottedKeys) {
+  const auto make_key = [](size_t dot_count) {
+    std::string key = "a";
+    for (size_t index = 0; index < dot_count; ++index) key += ".a";
+    return key;
+  };
+  const std::string key = make_key(400'000);
+  for (const std::string& text :
+       {key + " = 1", "[" + key + "]", "[[" + key + "]]", "a = {" + key + " = 1}"}) {
+    EXPECT_THAT(ConfigTable::ParseText(text, "a.toml").error().message,
+                HasSubstr("a.toml: the TOML text has 400000 '.' characters"));
+  }
+  ConfigTable table = ParseDocument("metadata = [{" + make_key(4096) + " = 1}]");
+  table.GetStrings("metadata");
+  EXPECT_THAT(GetErrorMessage(table), HasSubstr("expected an array of strings"));
 }
 
 }  // namespace

@@ -48,6 +48,8 @@ Result<Override> ParseOverride(const std::string& text) {
   if (equals != std::string::npos && std::ranges::contains(kRoles, role)) {
     const std::string key = text.substr(dot + 1, equals - dot - 1);
     const std::string value = text.substr(equals + 1);
+    if (const Status status = CheckTomlNesting(text); !status)
+      return AddContext(status.error(), "--set");
     for (const std::string& literal : {value, std::format("{:?}", value)}) {
       if (auto values = ParseToml(key + '=' + literal)) return Override{role, *std::move(values)};
     }

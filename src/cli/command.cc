@@ -146,8 +146,15 @@ CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::st
       ->check(MakeValidator(ValidateDatasetName));
 }
 
+Status ValidateNotEmpty(std::string_view value) {
+  if (!value.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the value is empty");
+}
+
 CLI::Option* AddPinOption(CLI::App& command, std::string& pin) {
-  return command.add_option("--pin", pin, "Use the version of this named pin")->type_name("NAME");
+  return command.add_option("--pin", pin, "Use the version of this named pin")
+      ->type_name("NAME")
+      ->check(MakeValidator(ValidateNotEmpty));
 }
 
 bool IsInterrupted() { return is_interrupted; }
@@ -168,7 +175,8 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
   command
       .add_option("-c,--config", arguments->options.config_path,
                   "The client.toml (default: $TIDEPOOL_CONFIG, or the cluster of 'tidepool up')")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->check(MakeValidator(ValidateNotEmpty));
   AddJsonFlag(command, arguments->is_json);
   SetAction(command, [arguments, action = std::move(action)] {
     InstallInterruptHandler();

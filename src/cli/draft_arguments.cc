@@ -73,6 +73,8 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
                             ->allow_extra_args(false)
                             ->needs(writer)
                             ->excludes(no_commit);
+  for (CLI::Option* option : {draft, attempt, writer})
+    option->check(MakeValidator(ValidateNotEmpty));
   for (CLI::Option* option : {attempt, writer, no_commit, commit}) option->group("MANY WRITERS");
 }
 

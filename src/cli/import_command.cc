@@ -15,6 +15,12 @@ struct ImportArguments {
 };
 
 Status ImportLocation(Draft& draft, const ImportArguments& arguments) {
+  const size_t writer_count = arguments.draft.committed_writers.size();
+  if (writer_count > 0 && writer_count < arguments.options.shard_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--commit-writers names {} writers, fewer than --shard-count {}", writer_count,
+                     arguments.options.shard_count);
+  }
   std::string location = arguments.location;
   if (!location.empty() && !location.contains("://")) {
     location = std::filesystem::absolute(location).lexically_normal();

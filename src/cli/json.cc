@@ -3,12 +3,20 @@
 #include <format>
 #include <utility>
 
+#include "base/base64.h"
 #include "cli/output.h"
 
 namespace tidepool {
 
 std::string FormatJson(const OutputJson& value) {
   return value.dump(-1, ' ', false, OutputJson::error_handler_t::replace);
+}
+
+OutputJson MakeKeyJson(const std::string& name, const std::string& key) {
+  OutputJson json = {{name, key}};
+  if (FormatJson(json) != json.dump(-1, ' ', false, OutputJson::error_handler_t::ignore))
+    json[name + "_base64"] = EncodeBase64(key);
+  return json;
 }
 
 void PrintResult(bool is_json, const OutputJson& value, std::string_view text) {
@@ -48,9 +56,9 @@ void to_json(OutputJson& json, const VersionInfo& version) {
 }
 
 void to_json(OutputJson& json, const ObjectInfo& object) {
-  json = {{"key", object.key},
-          {"size", object.size},
-          {"checksum", std::format("{:016x}", object.checksum)}};
+  json = MakeKeyJson("key", object.key);
+  json["size"] = object.size;
+  json["checksum"] = std::format("{:016x}", object.checksum);
 }
 
 void to_json(OutputJson& json, const PlannedHop& hop) {

@@ -15,6 +15,9 @@ using OutputJson = nlohmann::ordered_json;
 // Returns one line. Invalid UTF-8 becomes U+FFFD.
 std::string FormatJson(const OutputJson& value);
 
+// Returns an object with the field `name`, and with "NAME_base64" unless `key` is valid UTF-8.
+OutputJson MakeKeyJson(const std::string& name, const std::string& key);
+
 // Prints `value` if `is_json`, and otherwise `text`.
 void PrintResult(bool is_json, const OutputJson& value, std::string_view text);
 void PrintJson(const OutputJson& value);

@@ -52,7 +52,7 @@ Status ListObjects(const VersionContext& context, const std::string& delimiter) 
     is_empty = is_empty && page.objects.empty() && page.common_prefixes.empty();
     if (context.is_json) {
       for (const std::string& prefix : page.common_prefixes)
-        (void)printer.Add({{"prefix", prefix}});
+        (void)printer.Add(MakeKeyJson("prefix", prefix));
       for (const ObjectInfo& object : page.objects) (void)printer.Add(object);
     } else {
       for (const std::string& prefix : page.common_prefixes)

@@ -1,7 +1,10 @@
+#include <filesystem>
+
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/draft_arguments.h"
 #include "cli/progress_bar.h"
+#include "client/directory_scanner.h"
 
 namespace tidepool {
 namespace {
@@ -13,14 +16,31 @@ struct PublishArguments {
   std::vector<std::string> removed_keys;
 };
 
+Status RemoveObject(Draft& draft, const std::string& key, const std::string& prefix,
+                    const std::filesystem::path& directory) {
+  if (Status removed = draft.Remove(key); !removed || !key.starts_with(prefix)) return removed;
+  const std::string path = directory.string() + '/' + key.substr(prefix.size());
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "--remove {:?} contradicts the file {:?}", key,
+                   path);
+}
+
 Status WriteObjects(Draft& draft, const PublishArguments& arguments) {
+  const Result<std::string> prefix = NormalizeKeyPrefix(arguments.key_prefix + '/');
+  if (!prefix) return std::unexpected(prefix.error());
   for (const std::string& key : arguments.removed_keys) {
-    if (Status removed = draft.Remove(key); !removed) return removed;
+    if (Status removed = RemoveObject(draft, key, *prefix, arguments.directory); !removed)
+      return removed;
   }
-  std::string prefix = arguments.key_prefix;
-  if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
+  const bool has_other_changes =
+      !arguments.removed_keys.empty() || arguments.draft.committed_writers.size() > 1;
+  if (has_other_changes && std::filesystem::is_directory(arguments.directory) &&
+      std::filesystem::is_empty(arguments.directory)) {
+    return {};
+  }
   ProgressBar bar("Publishing");
-  return draft.WriteDirectory(arguments.directory, prefix, bar.GetCallback());
+  return draft.WriteDirectory(arguments.directory, *prefix, bar.GetCallback());
 }
 
 }  // namespace
@@ -37,6 +57,7 @@ void AddPublishCommand(CLI::App& app) {
   command
       .add_option("DIRECTORY", arguments->directory,
                   "Each file below it becomes an object, whose key is its relative path")
+      ->check(MakeValidator(ValidateNotEmpty))
       ->required();
   command.add_option("--prefix", arguments->key_prefix, "Put the keys below this key directory");
   command.add_option("--remove", arguments->removed_keys, "Omit an object of the base; repeatable")

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/blob_name.h"
+#include "format/manifest_cursor.h"
 #include "source/manifest_io.h"
 
 namespace tidepool {
@@ -42,7 +43,59 @@ Task<Status> DraftWriter::Write(std::string key, ByteView data) {
 }
 
 Task<Status> DraftWriter::Remove(std::string key) {
-  return AddStoredObject({.key = std::move(key), .is_removal = true});
+  if (Status status = ValidateKey(key).and_then([&] { return CheckWritable(); }); !status)
+    co_return status;
+  Result<bool> exists = co_await HasBaseKey(key);
+  const bool is_in_base = exists.value_or(false);
+  if (exists == false)
+    exists = co_await fragment_.ContainsKey(MakePageLoader(context_.source), key);
+  if (!exists) co_return std::unexpected(exists.error());
+  if (!*exists) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "cannot remove {:?}: neither the base version nor writer {:?} has an "
+                        "object with exactly that key",
+                        key, writer_);
+  }
+  const StoredObject removal{.key = key, .is_removal = true};
+  co_return (co_await AddStoredObject(removal)).transform([&] {
+    if (is_in_base) removed_base_keys_.insert(key);
+  });
+}
+
+Task<Result<bool>> DraftWriter::HasBaseKey(std::string key) {
+  if (!base_) co_return false;
+  const Result<ResolvedExtent> extent = co_await base_->FindExtent(key, 0);
+  if (extent || extent.error().code == ErrorCode::kNotFound) co_return extent.has_value();
+  co_return std::unexpected(extent.error());
+}
+
+Task<Result<std::string>> DraftWriter::FindRetainedBaseKey(std::string prefix) {
+  const PageLoader loader = std::bind_front(&ManifestReader::LoadPage, &*base_);
+  ManifestCursor cursor(loader, base_->root(), /*max_read_ahead=*/0);
+  for (std::string key = prefix;; key += '\0') {
+    if (const Status status = co_await cursor.Seek(key); !status)
+      co_return std::unexpected(status.error());
+    if (cursor.IsAtEnd() || !cursor.GetKey().starts_with(prefix)) co_return "";
+    key = cursor.GetKey();
+    if (!removed_base_keys_.contains(key)) co_return key;
+  }
+}
+
+Task<Status> DraftWriter::CheckPathIsFree(std::string key) {
+  if (!base_) co_return {};
+  Result<std::string> other_key = co_await FindRetainedBaseKey(key + '/');
+  for (size_t slash = key.find('/'); slash != std::string::npos && other_key == "";
+       slash = key.find('/', slash + 1)) {
+    std::string directory = key.substr(0, slash);
+    const Result<bool> exists = co_await HasBaseKey(directory);
+    if (!exists) co_return std::unexpected(exists.error());
+    if (*exists && !removed_base_keys_.contains(directory)) other_key = std::move(directory);
+  }
+  if (!other_key || other_key->empty()) co_return DiscardValue(other_key);
+  co_return MakeError(ErrorCode::kConflict,
+                      "{:?} and the base version's {:?} use one name as a file and as a directory; "
+                      "remove the base version's object first",
+                      key, *other_key);
 }
 
 Result<std::unique_ptr<ObjectBuilder>> DraftWriter::CreateObject(std::string key) {
@@ -94,6 +147,8 @@ Task<Result<std::optional<StoredObject>>> DraftWriter::FindBaseObject(std::strin
       co_return std::nullopt;
     }
     const Extent& extent = resolved->extent;
+    // The original of an import in place may be the very file that is published and then deleted.
+    if (extent.segment->part_size == 0) co_return std::nullopt;
     if (offset == 0) object.segment_offset = extent.segment_offset;
     object.checksum = extent.object_checksum;
     object.segments.push_back(std::make_shared<const Segment>(*extent.segment));
@@ -128,6 +183,11 @@ Task<Status> DraftWriter::Finish() {
 }
 
 Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers) {
+  if (!writers.empty() && !std::ranges::contains(writers, writer_) && !fragment_.IsEmpty()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "writers omits {:?}, the committing writer, whose objects would be lost",
+                        writer_);
+  }
   if (const Status status = co_await Finish(); !status) co_return std::unexpected(status.error());
   if (writers.empty()) writers.push_back(writer_);
   co_return co_await context_.meta.Commit(info_.dataset, info_.attempt, std::move(writers));

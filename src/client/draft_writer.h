@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,8 +36,11 @@ class DraftWriter {
   Task<Status> AddStoredObject(StoredObject object);
   // Completes an imported segment, whose checksums are all inline.
   SegmentPtr StoreImportedSegment(Segment segment);
-  // Returns the base version's object with `key` if it has `size` bytes.
+  // Returns the base version's object with `key` if it has `size` bytes in the source tier.
   Task<Result<std::optional<StoredObject>>> FindBaseObject(std::string key, uint64_t size);
+  // Fails with kConflict if the base version has an object that one directory tree could not hold
+  // together with the file `key`: one below "KEY/", or one whose key is a directory of `key`.
+  Task<Status> CheckPathIsFree(std::string key);
 
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
@@ -48,6 +52,9 @@ class DraftWriter {
   Task<Status> Abort();
 
  private:
+  Task<Result<bool>> HasBaseKey(std::string key);
+  // Returns the base version's first key that starts with `prefix` and was not removed, or "".
+  Task<Result<std::string>> FindRetainedBaseKey(std::string prefix);
   [[nodiscard]] Status CheckWritable() const;
   // Applies backpressure. On success the writer is writable until the caller next suspends.
   Task<Status> WaitUntilWritable();
@@ -59,6 +66,7 @@ class DraftWriter {
   std::string writer_;
   uint64_t job_id_;
   std::optional<ManifestReader> base_;
+  std::set<std::string> removed_base_keys_;
   bool is_writable_ = true;
   size_t incomplete_batch_count_ = 0;
   std::optional<ManifestRoot> finished_fragment_;

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <utility>
 
+#include "client/directory_scanner.h"
 #include "client/task_pool.h"
 #include "io/file_descriptor.h"
 #include "io/file_status.h"
@@ -20,13 +20,6 @@ constexpr size_t kFileConcurrency = 8;
 // Small files are read in batches, because a thread handoff costs more than reading one.
 constexpr size_t kMaxBatchFileCount = 256;
 constexpr size_t kReadSize = kMaxPackedObjectSize;
-
-// A file as it was when its directory was scanned.
-struct InputFile {
-  std::string key;
-  std::string path;
-  FileInfo info;
-};
 
 // Fills `output` from `offset`, and then checks that the file has not changed since the scan.
 Status ReadUnchangedFile(const InputFile& file, uint64_t offset, MutableByteView output) {
@@ -69,52 +62,37 @@ class FilePublisher {
   FilePublisher(DraftWriter& draft, ProgressCounters& progress)
       : draft_(draft), runtime_(draft.context().runtime), progress_(progress) {}
 
-  // Publishes `path`, which must have `expected_type`.
-  Task<Status> Publish(std::string key, std::string path, FileType expected_type) {
+  Task<Status> PublishFile(std::string key, std::string path) {
     const Result<FileInfo> info = co_await runtime_.disk().GetInfo(path);
     if (!info) co_return std::unexpected(info.error());
-    const bool is_directory = expected_type == FileType::kDirectory;
-    if (info->type != expected_type) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a {}", path,
-                          is_directory ? "directory" : "regular file");
+    if (info->type != FileType::kRegular) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file", path);
     }
-    const InputFile input{.key = std::move(key), .path = std::move(path), .info = *info};
-    Task<Status> submit = is_directory ? SubmitDirectory(input) : SubmitFile(input);
-    Status status = co_await submit;
-    if (status) status = co_await SubmitBatch();
-    if (status) status = co_await pool_.Join();
+    const InputFile file{.key = std::move(key), .path = std::move(path), .info = *info};
+    if (Status status = co_await SubmitFile(file); !status) co_return status;
+    co_return co_await JoinWrites();
+  }
+
+  Task<Status> PublishDirectory(std::string directory, std::string key_prefix) {
+    const DirectoryVisitor visitor{
+        .count_file = [this](const InputFile& file) { progress_.AddToTotals(file.info.size); },
+        .visit_file = [this](InputFile file) -> Task<Status> {
+          if (Status status = co_await draft_.CheckPathIsFree(file.key); !status) co_return status;
+          co_return co_await SubmitFile(std::move(file));
+        }};
+    Status status = co_await ScanDirectory(runtime_, directory, key_prefix, visitor);
+    if (status) status = co_await JoinWrites();
     co_return status;
   }
 
  private:
-  // `directory.key` is the prefix of its entries' keys. A cycle of symbolic links ends with an
-  // error when the kernel's limit on links in one path is reached.
-  Task<Status> SubmitDirectory(InputFile directory) {
-    auto entries = co_await runtime_.disk().ListDirectory(directory.path);
-    if (!entries) co_return std::unexpected(entries.error());
-    for (DirectoryEntry& entry : *entries) {
-      if (entry.info.type == FileType::kRegular) progress_.AddToTotals(entry.info.size);
-      if (entry.info.type == FileType::kDirectory) entry.name += '/';
-    }
-    std::ranges::sort(*entries, {}, &DirectoryEntry::name);
-    if (!directory.path.ends_with('/')) directory.path += '/';
-    for (const DirectoryEntry& entry : *entries) {
-      InputFile input{.key = directory.key + entry.name,
-                      .path = directory.path + entry.name,
-                      .info = entry.info};
-      const bool is_directory = entry.info.type == FileType::kDirectory;
-      Task<Status> submit =
-          is_directory ? SubmitDirectory(std::move(input)) : SubmitFile(std::move(input));
-      if (Status status = co_await submit; !status) co_return status;
-    }
-    co_return {};
+  Task<Status> JoinWrites() {
+    Status status = co_await SubmitBatch();
+    if (status) status = co_await pool_.Join();
+    co_return status;
   }
 
   Task<Status> SubmitFile(InputFile file) {
-    if (file.info.type != FileType::kRegular) {
-      co_return MakeError(ErrorCode::kInvalidArgument,
-                          "{:?} is a special file, or a broken or cyclic symbolic link", file.path);
-    }
     if (file.info.size > kMaxPackedObjectSize) {
       co_return co_await pool_.Submit(WriteLargeFile(std::move(file)));
     }
@@ -218,14 +196,16 @@ class FilePublisher {
 Task<Status> PublishFile(DraftWriter& draft, std::string key, std::string path) {
   ProgressCounters progress;
   FilePublisher publisher(draft, progress);
-  co_return co_await publisher.Publish(std::move(key), std::move(path), FileType::kRegular);
+  co_return co_await publisher.PublishFile(std::move(key), std::move(path));
 }
 
 Task<Status> PublishDirectory(DraftWriter& draft, std::string directory, std::string key_prefix,
                               ProgressCounters& progress) {
+  Result<std::string> normalized_prefix = NormalizeKeyPrefix(key_prefix);
+  if (!normalized_prefix) co_return std::unexpected(normalized_prefix.error());
   FilePublisher publisher(draft, progress);
   co_return co_await draft.RunAtomically(
-      publisher.Publish(std::move(key_prefix), std::move(directory), FileType::kDirectory));
+      publisher.PublishDirectory(std::move(directory), *std::move(normalized_prefix)));
 }
 
 }  // namespace tidepool

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/directory_scanner.h"
 #include "client/import_log.h"
 #include "client/task_pool.h"
+#include "source/store_url.h"
 
 namespace tidepool {
 namespace {
@@ -19,6 +21,10 @@ constexpr size_t kWindowSize = kRequestSize * kRequestsPerWindow;
 constexpr size_t kMaxBufferedBytes = size_t{256} << 20;
 // Logging copies drains the uploads, so it is rare.
 constexpr Duration kCopyLogInterval = 30s;
+
+bool IsDirectoryMarker(const SourceObject& object) {
+  return object.key.ends_with('/') && object.size == 0;
+}
 
 class Importer {
  public:
@@ -50,36 +56,58 @@ class Importer {
 
   Task<Status> ImportListing(SourceListing listing) {
     TaskPool pool(kObjectConcurrency);
-    bool is_empty = true;
-    while (!listing.is_finished) {
-      const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
-      if (!page) co_return std::unexpected(page.error());
-      is_empty = is_empty && page->empty();
-      if (Status status = co_await SubmitPage(pool, listing, *page); !status) co_return status;
-    }
-    if (is_empty) {
-      co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}",
-                          listing.store + "/" + listing.prefix);
-    }
-    co_return co_await pool.Join();
+    Task<Status> submit = listing.store.starts_with(kFileScheme)
+                              ? SubmitDirectory(pool, listing)
+                              : SubmitBucketPrefix(pool, listing);
+    Status status = co_await submit;
+    if (status) status = co_await pool.Join();
+    co_return status;
   }
 
-  Task<Status> SubmitPage(TaskPool& pool, const SourceListing& listing,
-                          std::vector<SourceObject> page) {
-    std::erase_if(page, [&](const SourceObject& object) {
-      const bool is_directory_marker = object.key.ends_with('/') && object.size == 0;
-      return is_directory_marker ||
-             ComputeHash64(AsBytes(object.key)) % options_.shard_count != options_.shard_index;
-    });
-    for (const SourceObject& object : page) progress_.AddToTotals(object.size);
-    for (const SourceObject& object : page) {
-      const Original original{.key = object.key.substr(listing.prefix.size()),
-                              .blob = {.store = listing.store, .key = object.key}};
-      Status status = co_await pool.Submit(ImportObject(original));
-      if (status && clock_.Now() >= next_log_time_) status = co_await LogCopies();
-      if (!status) co_return status;
+  Task<Status> SubmitDirectory(TaskPool& pool, const SourceListing& listing) {
+    const DirectoryVisitor visitor{
+        .count_file = [this](const InputFile& file) { CountObject(file.key, file.info.size); },
+        .visit_file = [&](InputFile file) -> Task<Status> {
+          if (Status status = co_await draft_.CheckPathIsFree(file.key); !status) co_return status;
+          co_return co_await SubmitObject(pool, listing, std::move(file.key));
+        }};
+    co_return co_await ScanDirectory(draft_.context().runtime,
+                                     listing.store.substr(kFileScheme.size()) + '/', {}, visitor);
+  }
+
+  Task<Status> SubmitBucketPrefix(TaskPool& pool, SourceListing& listing) {
+    bool is_empty = true;
+    while (!listing.is_finished) {
+      Result<std::vector<SourceObject>> page = co_await source_.List(listing);
+      if (!page) co_return std::unexpected(page.error());
+      std::erase_if(*page, IsDirectoryMarker);
+      is_empty = is_empty && page->empty();
+      for (const SourceObject& object : *page) CountObject(object.key, object.size);
+      for (const SourceObject& object : *page) {
+        if (Status status = co_await SubmitObject(pool, listing, object.key); !status)
+          co_return status;
+      }
     }
-    co_return {};
+    if (!is_empty) co_return {};
+    co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}",
+                        listing.store + "/" + listing.prefix);
+  }
+
+  [[nodiscard]] bool IsInShard(const std::string& key) const {
+    return ComputeHash64(AsBytes(key)) % options_.shard_count == options_.shard_index;
+  }
+
+  void CountObject(const std::string& key, uint64_t size) {
+    if (IsInShard(key)) progress_.AddToTotals(size);
+  }
+
+  Task<Status> SubmitObject(TaskPool& pool, const SourceListing& listing, std::string key) {
+    if (!IsInShard(key)) co_return {};
+    const Original original{.key = key.substr(listing.prefix.size()),
+                            .blob = {.store = listing.store, .key = key}};
+    Status status = co_await pool.Submit(ImportObject(original));
+    if (status && clock_.Now() >= next_log_time_) status = co_await LogCopies();
+    co_return status;
   }
 
   Task<Status> ImportObject(Original original) {

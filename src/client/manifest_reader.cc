@@ -25,6 +25,14 @@ Status ResolveSegmentLink(ResolvedExtent& resolved, ManifestPagePtr table) {
   });
 }
 
+// A missing or short blob is damage. Callers take kNotFound for an absent key, which some replace
+// with a default value, and kOutOfRange for the end of an object.
+std::unexpected<Error> MakeBlobError(Error error, std::string_view context) {
+  if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kOutOfRange)
+    error.code = ErrorCode::kMalformedData;
+  return AddContext(std::move(error), context);
+}
+
 }  // namespace
 
 ChunkSlice ResolvedExtent::GetSlice(uint64_t begin, uint64_t end) const {
@@ -135,7 +143,8 @@ Task<Status> ManifestReader::VisitSlicesSerially(std::string_view key, uint64_t 
     if (!resolved) co_return std::unexpected(resolved.error());
     ChunkSlice slice = resolved->GetSlice(begin, end);
     begin += slice.length;
-    if (Status status = co_await visit(std::move(slice)); !status) co_return status;
+    if (Status status = co_await visit(std::move(slice)); !status)
+      co_return MakeBlobError(status.error(), std::format("key {:?} of {}", key, name_));
   }
   co_return {};
 }
@@ -174,7 +183,7 @@ Task<Result<Buffer>> ManifestReader::ReadPageBytes(const PageReference& referenc
   if (!chunk) co_return std::unexpected(chunk.error());
   Buffer bytes = Buffer::Allocate(reference.length);
   const Status status = co_await read_chunk_(*std::move(chunk), bytes.span());
-  if (!status) co_return AddContext(status.error(), "cannot read the manifest of " + name_);
+  if (!status) co_return MakeBlobError(status.error(), "cannot read the manifest of " + name_);
   co_return bytes;
 }
 

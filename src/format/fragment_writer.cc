@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/manifest_builder.h"
+#include "format/manifest_cursor.h"
 #include "format/manifest_merge.h"
 
 namespace tidepool {
@@ -60,6 +61,25 @@ void FragmentWriter::AddStoredObject(StoredObject object) {
   run_size_ += EstimateMemorySize(object);
   run_.push_back(std::move(object));
   if (run_size_ >= max_run_size_) SpillRun();
+}
+
+Task<Result<bool>> FragmentWriter::ContainsKey(PageLoader loader, std::string key) {
+  if (std::ranges::contains(run_, key, &StoredObject::key)) co_return true;
+  const std::vector<ManifestRoot> runs = spilled_runs_;  // Other tasks may spill meanwhile.
+  if (runs.empty()) co_return false;
+  if (const Status status = co_await uploader_.Flush(); !status) {
+    co_return std::unexpected(status.error());
+  }
+  for (const ManifestRoot& run : runs) {
+    Result<ManifestPagePtr> root = ManifestPage::ParseRoot(run);
+    if (!root) co_return std::unexpected(root.error());
+    ManifestCursor cursor(loader, *std::move(root), /*max_read_ahead=*/0);
+    if (const Status status = co_await cursor.Seek(key); !status) {
+      co_return std::unexpected(status.error());
+    }
+    if (!cursor.IsAtEnd() && cursor.GetKey() == key) co_return true;
+  }
+  co_return false;
 }
 
 Task<Status> FragmentWriter::Flush() {

@@ -36,6 +36,10 @@ class FragmentWriter {
   void AddPackedObject(std::string key, ByteView bytes);
   void AddStoredObject(StoredObject object);
 
+  [[nodiscard]] bool IsEmpty() const { return run_.empty() && spilled_runs_.empty(); }
+  // Returns whether an object or a removal was added for `key`. It may upload the spilled runs.
+  Task<Result<bool>> ContainsKey(PageLoader loader, std::string key);
+
   // Waits until the segments of the objects added so far are complete and durable.
   Task<Status> Flush();
 

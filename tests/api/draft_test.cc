@@ -113,6 +113,21 @@ TEST_F(DraftTest, DirectoryWithAnUnreadableEntryCannotBeCommitted) {
   EXPECT_EQ(GetErrorCode(client_.Open(dataset_)), ErrorCode::kNotFound);
 }
 
+TEST_F(DraftTest, RemovalNeedsAnObjectOfTheBaseOrTheWriter) {
+  PublishAndOpen({{"directory/inherited", "content"}});
+  Draft draft = Unwrap(client_.Publish(dataset_, {.base_version = kLatestVersion}));
+  // These keys exceed one run of the fragment, so the first is spilled and the last is not.
+  constexpr int kKeyCount = 18'000;
+  const auto make_key = [](int index) { return std::format("{:01000}", index); };
+  for (int index = 0; index < kKeyCount; ++index) Unwrap(draft.Write(make_key(index), {}));
+  for (const std::string& key : {std::string("directory"), std::string("0"), make_key(kKeyCount)})
+    EXPECT_EQ(GetErrorCode(draft.Remove(key)), ErrorCode::kNotFound);
+  Unwrap(draft.Remove("directory/inherited"));
+  Unwrap(draft.Remove(make_key(100)));
+  Unwrap(draft.Remove(make_key(kKeyCount - 1)));
+  EXPECT_EQ(Unwrap(draft.Commit()).object_count, kKeyCount - 2);
+}
+
 TEST_F(DraftTest, CheckpointIsCachedByItsWriter) {
   const std::string content = GenerateContent((17 * kMiB) + 1, 1);
   EXPECT_TRUE(ReadObject(PublishAndOpen({{"rank-0", content}}, {.is_checkpoint = true}),

@@ -108,6 +108,14 @@ def test_reused_version_number(history):
     assert history.find_violated_promises() == {Promise.DURABLE_PUBLISH}
 
 
+def test_removal_is_refused_only_for_a_key_that_the_base_lacks(history):
+    history.add_call("begin", attempt="third", draft="third", base=1)
+    history.add_operation("remove", error="not_found", attempt="third", key="absent")
+    assert not history.find_violated_promises()
+    history.add_operation("remove", error="not_found", attempt="third", key="key")
+    assert history.find_violated_promises() == {Promise.DURABLE_PUBLISH}
+
+
 def test_commit_of_a_fenced_attempt(history):
     history.add_draft("old", name="step")
     history.add_draft("new", name="step")

@@ -10,6 +10,7 @@ _DOCUMENTED_ERRORS = {
     "begin": {"not_found", "conflict"},
     "join": {"conflict"},
     "write": {"conflict"},
+    "remove": {"conflict", "not_found"},
     "finish": {"conflict"},
     "commit": {"conflict"},
     "open": {"not_found", "conflict"},

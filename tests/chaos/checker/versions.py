@@ -58,6 +58,9 @@ class PublishedVersions:
                 self._attribute_version(number, draft, observation)
         for version in sorted(self.attempts_by_version):
             self._apply_changes(*version)
+        for removal in history.select_operations("remove"):
+            if removal.error == "not_found":
+                self._check_refused_removal(attempts[removal.arguments["attempt"]], removal)
 
     def get_objects(self, dataset, number):
         """Returns the ExpectedObject of each key. A version that nobody published has none."""
@@ -109,6 +112,11 @@ class PublishedVersions:
             else:
                 objects.pop(change.arguments["key"], None)
         self._objects_by_version[dataset, number] = objects
+
+    def _check_refused_removal(self, attempt, removal):
+        arguments = attempt.begin.arguments
+        if removal.arguments["key"] in self.get_objects(arguments["dataset"], arguments["base"]):
+            self._report_violation("a key of the base version was not found", removal)
 
     def _report_violation(self, description, evidence):
         self.violations.append(Violation(Promise.DURABLE_PUBLISH, description, evidence))

@@ -64,7 +64,8 @@ def _publish_on_base(context, dataset):
     """The oldest version is also the next to be deleted, possibly before its child commits."""
     if numbers := context.client.list_versions(dataset):
         draft = context.client.begin_draft(dataset, base=numbers[0])
-        draft.remove_object(context.random.choice(_OPTIONAL_KEYS))
+        with contextlib.suppress(tidepool.NotFoundError):
+            draft.remove_object(context.random.choice(_OPTIONAL_KEYS))
         draft.write_objects(_draw_sizes(context.random))
         context.wait_interval(0.5)
         draft.commit_version()

@@ -1,0 +1,114 @@
+#include "client/directory_scanner.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "source/directory_listing.h"
+
+namespace tidepool {
+namespace {
+
+// Returns the path of `directory` without symbolic links, and with a trailing slash.
+Result<std::string> ResolveDirectory(const std::string& directory) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(directory, error);
+  if (error) return MakeSystemError(error.value(), std::format("cannot resolve {:?}", directory));
+  return (path / "").string();
+}
+
+Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
+  if (entry.info.type == FileType::kOther) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} is a special file, or a broken or cyclic symbolic link", path);
+  }
+  if (entry.name == kUploadDirectoryName) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is part of a Tidepool source tier", path);
+  }
+  return {};
+}
+
+struct DirectoryScan {
+  Runtime& runtime;
+  DirectoryVisitor visitor;
+  std::vector<std::string> open_directories;  // From ResolveDirectory, outermost first.
+  bool has_files = false;
+
+  // `path` ends with a slash.
+  Task<Status> VisitDirectory(std::string path, std::string key_prefix) {
+    Result<std::string> resolved =
+        co_await runtime.RunBlocking([path] { return ResolveDirectory(path); });
+    if (!resolved) co_return std::unexpected(resolved.error());
+    const auto is_contained = [&](const std::string& open) { return open.starts_with(*resolved); };
+    if (std::ranges::any_of(open_directories, is_contained)) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "{:?} is a cycle of symbolic links: it leads to {:?}, which contains it",
+                          path, *resolved);
+    }
+    Result<std::vector<InputFile>> entries = co_await ListEntries(path, key_prefix);
+    if (!entries) co_return std::unexpected(entries.error());
+    open_directories.push_back(*std::move(resolved));
+    for (InputFile& entry : *entries) {
+      const bool is_directory = entry.info.type == FileType::kDirectory;
+      Task<Status> visit = is_directory ? VisitDirectory(entry.path, entry.key)
+                                        : visitor.visit_file(std::move(entry));
+      if (Status status = co_await visit; !status) co_return status;
+    }
+    open_directories.pop_back();
+    co_return {};
+  }
+
+  // The key and path of a subdirectory end with a slash, which makes the order that of the keys.
+  Task<Result<std::vector<InputFile>>> ListEntries(const std::string& path,
+                                                   const std::string& key_prefix) {
+    auto entries = co_await runtime.disk().ListDirectory(path);
+    if (!entries) co_return std::unexpected(entries.error());
+    std::vector<InputFile> files;
+    for (DirectoryEntry& entry : *entries) {
+      if (const Status valid = ValidateEntry(entry, path + entry.name); !valid)
+        co_return std::unexpected(valid.error());
+      if (entry.info.type == FileType::kDirectory) entry.name += '/';
+      files.push_back(
+          {.key = key_prefix + entry.name, .path = path + entry.name, .info = entry.info});
+      if (entry.info.type != FileType::kRegular) continue;
+      has_files = true;
+      visitor.count_file(files.back());
+    }
+    std::ranges::sort(files, {}, &InputFile::key);
+    co_return files;
+  }
+};
+
+}  // namespace
+
+Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string key_prefix,
+                           DirectoryVisitor visitor) {
+  const Result<FileInfo> info = co_await runtime.disk().GetInfo(directory);
+  if (!info) co_return std::unexpected(info.error());
+  if (info->type != FileType::kDirectory) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a directory", directory);
+  }
+  DirectoryScan scan{.runtime = runtime, .visitor = std::move(visitor)};
+  Status status = co_await scan.VisitDirectory(
+      directory.ends_with('/') ? directory : directory + '/', std::move(key_prefix));
+  if (!status || scan.has_files) co_return status;
+  co_return MakeError(ErrorCode::kNotFound, "no file exists below the directory {:?}", directory);
+}
+
+Result<std::string> NormalizeKeyPrefix(std::string_view key_prefix) {
+  const size_t tail_start = key_prefix.rfind('/') + 1;
+  std::string normalized;
+  for (const auto range : key_prefix.substr(0, tail_start) | std::views::split('/')) {
+    const std::string_view component(range);
+    if (component == "..") {
+      return MakeError(ErrorCode::kInvalidArgument, "the key prefix {:?} has a \"..\" component",
+                       key_prefix);
+    }
+    if (!component.empty() && component != ".") normalized.append(component) += '/';
+  }
+  return normalized.append(key_prefix.substr(tail_start));
+}
+
+}  // namespace tidepool

@@ -1,0 +1,34 @@
+// The one definition of which files a directory contributes to a version.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "io/runtime.h"
+
+namespace tidepool {
+
+// A file as it was when its directory was scanned.
+struct InputFile {
+  std::string key;
+  std::string path;
+  FileInfo info;
+};
+
+struct DirectoryVisitor {
+  // Receives each file of a directory, before any of them is visited.
+  std::function<void(const InputFile&)> count_file;
+  std::function<Task<Status>(InputFile)> visit_file;
+};
+
+// Visits the regular files below `directory` in byte order of their keys, which are `key_prefix`
+// plus the relative path. Symbolic links are followed. Nothing is omitted: a special file, a broken
+// link or a cycle is kInvalidArgument, and a directory without any file is kNotFound.
+Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string key_prefix,
+                           DirectoryVisitor visitor);
+
+// Removes the empty and "." components of `key_prefix`, and refuses "..". A download could not
+// create a file for a key with any of them. The text after the last slash is not a component.
+Result<std::string> NormalizeKeyPrefix(std::string_view key_prefix);
+
+}  // namespace tidepool
