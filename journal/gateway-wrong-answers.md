@@ -49,3 +49,17 @@ such responses carry `Content-Security-Policy: sandbox`.
 ## Found by the new tests
 
 A blob that the source lacked gave 404 `NoSuchKey` for a key that exists. It now gives 500.
+
+## Cost
+
+Warm 16 KiB reads with `wrk`, 16 connections and one gateway thread, in ten alternating runs of 2 s on
+a busy machine (load average 76 on 32 cores):
+
+| Build | Median reads/s | Range |
+|---|--:|--:|
+| 059ee5d | 25,340 | 22,252 to 29,984 |
+| With all of these changes | 23,056 | 18,558 to 28,048 |
+
+The ranges overlap, but the new build was also slower in six of seven earlier pairs with two threads, so
+the 9% may be real. Each request now takes the cache's lock three times instead of once, and formats a
+request id. Their shares have not been measured.
