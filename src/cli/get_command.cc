@@ -28,6 +28,15 @@ DownloadTarget GetDownloadTarget(const ObjectSelection& selection, const fs::pat
   return {.directory = output, .prefix_length = selection.prefix().rfind('/') + 1};
 }
 
+// A file that replaces another must not be open to more users.
+Result<OutputFile> CreateReplacement(const fs::path& directory, const std::string& relative_path) {
+  std::error_code error;
+  const fs::file_status existing = fs::symlink_status(directory / relative_path, error);
+  if (!fs::is_regular_file(existing)) return OutputFile::Create(directory, relative_path);
+  return OutputFile::Create(directory, relative_path,
+                            static_cast<mode_t>(existing.permissions() & fs::perms::all));
+}
+
 Status RunGet(const VersionContext& context, const ObjectSelection& selection,
               const fs::path& output) {
   if (output == "-" || fs::is_other(output)) {
@@ -42,7 +51,7 @@ Status RunGet(const VersionContext& context, const ObjectSelection& selection,
   const auto write_piece = [&](const RangePiece& piece) -> Status {
     if (!piece.status) return piece.status;
     if (!file) {
-      auto created = OutputFile::Create(target.directory, target.GetRelativePath(piece.key));
+      auto created = CreateReplacement(target.directory, target.GetRelativePath(piece.key));
       if (!created) return std::unexpected(created.error());
       file.emplace(std::move(*created));
     }

@@ -1,4 +1,4 @@
-"""Mistakes in a publish or an import fail with their cause, and change no dataset."""
+"""Mistakes in a publish, an import or a download fail with their cause, or do no harm."""
 
 import os
 
@@ -30,6 +30,14 @@ def test_directory_without_files_is_refused(cluster, retained_dataset, tmp_path,
     (tmp_path / "subdirectory").mkdir()
     result = cluster.run(command, retained_dataset, tmp_path, *options, exit_code=3)
     assert "no file exists below" in result.stderr
+    assert cluster.list_versions(retained_dataset) == [1]
+
+
+def test_version_without_objects_is_refused(cluster, client, retained_dataset, tmp_path):
+    with pytest.raises(tidepool.InvalidArgumentError, match="no objects"):
+        client.publish(retained_dataset).commit()
+    removals = [f"--remove={key}" for key in OBJECTS]
+    cluster.run("publish", retained_dataset, tmp_path, "--base=1", *removals, exit_code=2)
     assert cluster.list_versions(retained_dataset) == [1]
 
 
@@ -175,6 +183,12 @@ def test_commit_cannot_omit_the_objects_of_its_own_writer(client, dataset):
     with pytest.raises(tidepool.InvalidArgumentError, match="main"):
         draft.commit(["worker"])
     assert draft.commit(["worker", "main"]).object_count == 2
+
+
+def test_download_keeps_a_replaced_file_private(cluster, retained_dataset, tmp_path):
+    (tmp_path / "file").touch(mode=0o600)
+    assert cluster.download(retained_dataset, tmp_path, umask=0o022) == OBJECTS
+    assert (tmp_path / "file").stat().st_mode & 0o777 == 0o600
 
 
 def test_deeply_dotted_key_is_refused(tmp_path):
