@@ -30,7 +30,7 @@ Status ResolveSegmentLink(ResolvedExtent& resolved, ManifestPagePtr table) {
 std::unexpected<Error> MakeBlobError(Error error, std::string_view context) {
   if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kOutOfRange)
     error.code = ErrorCode::kMalformedData;
-  return AddContext(std::move(error), context);
+  return AddContext(error, context);
 }
 
 }  // namespace

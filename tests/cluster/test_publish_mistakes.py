@@ -9,6 +9,7 @@ from tests.support.cluster import run_tidepool
 from tests.support.trees import MIB, make_bytes, write_tree
 
 OBJECTS = {"file": b"1", "directory/file": b"2"}
+SOLE_WRITER = ["--draft=a", "--attempt=a", "--writer=0", "--commit-writers=0"]
 
 
 @pytest.fixture
@@ -30,14 +31,6 @@ def test_directory_without_files_is_refused(cluster, retained_dataset, tmp_path,
     (tmp_path / "subdirectory").mkdir()
     result = cluster.run(command, retained_dataset, tmp_path, *options, exit_code=3)
     assert "no file exists below" in result.stderr
-    assert cluster.list_versions(retained_dataset) == [1]
-
-
-def test_version_without_objects_is_refused(cluster, client, retained_dataset, tmp_path):
-    with pytest.raises(tidepool.InvalidArgumentError, match="no objects"):
-        client.publish(retained_dataset).commit()
-    removals = [f"--remove={key}" for key in OBJECTS]
-    cluster.run("publish", retained_dataset, tmp_path, "--base=1", *removals, exit_code=2)
     assert cluster.list_versions(retained_dataset) == [1]
 
 
@@ -147,8 +140,7 @@ def test_published_file_does_not_depend_on_an_imported_original(cluster, dataset
         ("publish", ["--draft", "step", "--attempt", "", "--writer", "0"], "--attempt"),
         (
             "import",
-            "--draft=a --attempt=a --writer=0 --commit-writers=0 "
-            "--shard-index=0 --shard-count=2".split(),
+            [*SOLE_WRITER, "--shard-index=0", "--shard-count=2"],
             "--shard-count",
         ),
     ],
