@@ -2,6 +2,7 @@
 
 #include <expected>
 #include <format>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -22,6 +23,11 @@ std::unexpected<Error> AddContext(const Error& error, std::string_view context);
 template <typename T>
 Status DiscardValue(const Result<T>& result) {
   return result.transform([](const T&) {});
+}
+
+template <typename T>
+std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
 }
 
 // Converts the errno value of a file operation. ENOENT and ENOTDIR map to kNotFound, EEXIST to

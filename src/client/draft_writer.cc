@@ -6,6 +6,7 @@
 #include "format/blob_name.h"
 #include "format/manifest_cursor.h"
 #include "source/manifest_io.h"
+#include "source/source_identity.h"
 
 namespace tidepool {
 namespace {
@@ -208,7 +209,18 @@ Task<Status> DraftWriter::WaitUntilWritable() {
   co_return (co_await uploader_.WaitForCapacity()).and_then([&] { return CheckWritable(); });
 }
 
+Task<Status> DraftWriter::CheckSourceOnce() {
+  const Permit permit = co_await source_check_mutex_.Acquire();
+  if (is_source_checked_) co_return {};
+  const Result<SourceConfig> config = ApplySourceLocation(context_.config.source, info_.source);
+  if (!config) co_return std::unexpected(config.error());
+  Status status = co_await CheckSourceIdentity(context_.source, *config, config->identity);
+  is_source_checked_ = status.has_value();
+  co_return status;
+}
+
 Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind kind) {
+  if (Status status = co_await CheckSourceOnce(); !status) co_return status;
   const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_}};
   Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
   if (!status || !info_.is_checkpoint || kind != ChunkKind::kData) co_return status;

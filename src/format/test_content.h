@@ -19,11 +19,6 @@ inline std::string GenerateContent(size_t size, uint64_t seed) {
   return std::string(AsString(std::as_bytes(std::span(words)).first(size)));
 }
 
-template <typename T>
-std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
-
 // Returns the value of `result`, or throws its message.
 template <typename T>
 T Unwrap(Result<T> result) {

@@ -7,6 +7,7 @@
 #include "control/protocol.h"
 #include "format/blob_name.h"
 #include "format/manifest_walk.h"
+#include "meta/collection_precondition.h"
 #include "meta/draft_service.h"
 #include "meta/process_pin_service.h"
 #include "meta/source_records.h"
@@ -85,6 +86,8 @@ Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mod
   if (mode == CollectionMode::kBackground && plan->versions.empty() && plan->attempts.empty())
     co_return {};
   if (Status status = co_await context_.catalog.CompareWithSource(state->name); !status)
+    co_return status;
+  if (Status status = co_await CheckCollectionIsSafe(context_, *state, plan->versions); !status)
     co_return status;
   if (mode != CollectionMode::kDryRun) plan = co_await CommitPlan(*plan);
   if (!plan) co_return std::unexpected(plan.error());

@@ -1,17 +1,21 @@
 #include "meta/draft_service.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <utility>
 
 #include "base/base64.h"
 #include "base/checksum.h"
 #include "format/blob_name.h"
+#include "meta/blob_audit.h"
 #include "meta/version_service.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
 namespace {
+
+constexpr size_t kFragmentAuditConcurrency = 64;
 
 Result<const DraftRecord*> FindOpenDraft(const DatasetState& state, const std::string& attempt) {
   const auto* draft = state.FindRecord<DraftRecord>(attempt);
@@ -112,7 +116,7 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request)
 
   const auto begin_draft = [&](DatasetTransaction& transaction) -> Result<wire::DraftT> {
     const auto encode = [&](const DraftRecord& draft) {
-      return EncodeDraft(transaction.state(), draft, context_.source_location);
+      return EncodeDraft(transaction.state(), draft, context_.SerializeLocation());
     };
     const auto* shared =
         transaction.state().FindLastRecord<DraftRecord>([&](const DraftRecord& draft) {
@@ -135,7 +139,7 @@ Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
   if (!state) co_return std::unexpected(state.error());
   co_return FindOpenDraft(**state, request.attempt).transform([&](const DraftRecord* draft) {
-    return EncodeDraft(**state, *draft, context_.source_location);
+    return EncodeDraft(**state, *draft, context_.SerializeLocation());
   });
 }
 
@@ -218,18 +222,56 @@ Task<Result<std::vector<WriterFragment>>> DraftService::ReadFragments(
   co_return fragments;
 }
 
+Task<Result<MergedManifest>> DraftService::BuildManifest(const DatasetState& state,
+                                                         const DraftRecord& draft,
+                                                         std::vector<WriterFragment> fragments) {
+  BlobAudit audit;
+  const auto store_blob = [&, sink = MakeBlobSink(context_.source)](std::string name, Buffer bytes,
+                                                                    ChunkKind kind) {
+    audit.AddBlob(name);
+    return sink(std::move(name), std::move(bytes), kind);
+  };
+  BlobUploader uploader(store_blob,
+                        GenerateBlobPrefix(state.name, draft.attempt, context_.runtime.random()));
+  const PageLoader loader = context_.MakeBoundedPageLoader();
+  Result<MergedManifest> manifest;
+  std::array tasks = {std::function([&]() -> Task<Status> {
+                        manifest = co_await MergeFragments(context_.runtime, loader, uploader,
+                                                           fragments, GetBaseRoot(state, draft));
+                        co_return DiscardValue(manifest);
+                      }),
+                      std::function([&] {
+                        return ForEachConcurrently(
+                            fragments.size(), kFragmentAuditConcurrency, [&](size_t index) {
+                              return audit.AddManifest(loader, fragments[index].root);
+                            });
+                      })};
+  Status status = co_await ForEachConcurrently(tasks.size(), tasks.size(),
+                                               [&](size_t index) { return tasks[index](); });
+  // The stamp precedes the audit, so a disk that passes the audit is replaced only by one that
+  // fails every later check. It also names an empty or old disk as the cause of a missing blob.
+  if (status || status.error().code == ErrorCode::kNotFound) {
+    const Status stamped = co_await context_.stamps.AdvanceStamp();
+    // Retryable, because another metadata node may reach the current source.
+    if (!stamped) co_return MakeError(ErrorCode::kUnavailable, "{}", stamped.error().message);
+  }
+  if (status) status = co_await audit.CheckBlobsExist(context_.source);
+  if (status) co_return manifest;
+  if (status.error().code != ErrorCode::kNotFound) co_return std::unexpected(status.error());
+  co_return MakeError(ErrorCode::kConflict,
+                      "cannot commit: the cluster's source lacks data of draft '{}', so a writer "
+                      "has used another source or the data was removed: {}",
+                      draft.name, status.error().message);
+}
+
 Task<Status> DraftService::CreateVersion(const DatasetState& state,
                                          const wire::CommitRequestT& request) {
   const Result<const DraftRecord*> draft = FindOpenDraft(state, request.attempt);
   if (!draft) co_return std::unexpected(draft.error());
   Result<std::vector<WriterFragment>> fragments = co_await ReadFragments(request);
   if (!fragments) co_return std::unexpected(fragments.error());
-  BlobUploader uploader(
-      MakeBlobSink(context_.source),
-      GenerateBlobPrefix(request.dataset, request.attempt, context_.runtime.random()));
   const Result<MergedManifest> manifest =
-      co_await MergeFragments(context_.runtime, context_.MakeBoundedPageLoader(), uploader,
-                              std::move(*fragments), GetBaseRoot(state, **draft));
+      co_await BuildManifest(state, **draft, std::move(*fragments));
 
   const auto assign_number = [&](DatasetTransaction& transaction) -> Status {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.

@@ -28,6 +28,9 @@ class DraftService {
 
  private:
   Task<Result<std::vector<WriterFragment>>> ReadFragments(const wire::CommitRequestT& request);
+  // Merges `fragments`, and checks that the source which readers use holds all their blobs.
+  Task<Result<MergedManifest>> BuildManifest(const DatasetState& state, const DraftRecord& draft,
+                                             std::vector<WriterFragment> fragments);
   // Makes the manifest durable, and then assigns the version number if the draft is still open.
   Task<Status> CreateVersion(const DatasetState& state, const wire::CommitRequestT& request);
 

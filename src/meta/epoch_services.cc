@@ -10,6 +10,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kWatermarkInterval = 1s;
+constexpr Duration kSourceCheckInterval = 5s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kCompactionInterval = 10s;
 
@@ -37,9 +38,12 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
 
 Task<Status> EpochServices::Start() {
   Status status = co_await restarts.CheckNewGeneration();
+  if (status) status = co_await context.stamps.Start();
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   tasks_.Spawn(membership.MaintainList());
+  tasks_.Spawn(RunPeriodically("source check", kSourceCheckInterval,
+                               [this] { return context.stamps.CheckSource(); }));
   tasks_.Spawn(restarts.FollowProcesses());
   tasks_.Spawn(
       RunPeriodically("watermark", kWatermarkInterval, [this] { return watermark_.Advance(); }));

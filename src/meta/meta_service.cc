@@ -129,9 +129,13 @@ void MetaService::RegisterMethods() {
   RegisterControlMethod(
       server_, kGetClusterStatus,
       [this](const wire::EmptyT&, const PeerIdentity&) { return GetClusterStatus(); });
-  RegisterControlMethod(server_, kRecoverCatalog, [this](const wire::EmptyT&, const PeerIdentity&) {
-    return RecoverCatalog(*catalog_, *source_, runtime_.random());
-  });
+  RegisterControlMethod(
+      server_, kRecoverCatalog,
+      [this](wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::RecoverReplyT>> {
+        const Status status = co_await CheckSourceIsComplete(*source_, config_.source);
+        if (!status) co_return std::unexpected(status.error());
+        co_return co_await RecoverCatalog(*catalog_, *source_, runtime_.random());
+      });
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {

@@ -171,7 +171,7 @@ Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT grou
       keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
                        : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
   Result<wire::VersionT> plan = co_await update;
-  if (plan) plan->source = context_.source_location;
+  if (plan) plan->source = context_.SerializeLocation();
   co_return plan;
 }
 

@@ -65,10 +65,12 @@ Task<Status> CreateDatasetRecord(SourceStore& source, const EpochRecord& epoch, 
 
 }  // namespace
 
-RecordWriter::RecordWriter(EpochCatalog& catalog, DatasetStore& datasets, SourceStore& source)
+RecordWriter::RecordWriter(EpochCatalog& catalog, DatasetStore& datasets, SourceStore& source,
+                           SourceStamps& stamps)
     : catalog_(catalog),
       datasets_(datasets),
       source_(source),
+      stamps_(stamps),
       batcher_({}, [this](const std::string& dataset, const auto&) -> Task<Status> {
         Status status = co_await CompleteAllChanges(dataset);
         if (!status && !status.error().IsRetryable()) status.error().code = ErrorCode::kUnavailable;
@@ -124,6 +126,7 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
       co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                    [&](size_t index) { return std::move(writes[index]); });
   if (!status) co_return status;
+  if (Status stamped = co_await stamps_.AdvanceStamp(); !stamped) co_return stamped;
   // The catalog cannot show this, because it may have been rolled back to before a recovery.
   co_return co_await catalog_.VerifyEpochIsCurrent();
 }

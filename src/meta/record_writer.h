@@ -5,6 +5,7 @@
 
 #include "meta/dataset_store.h"
 #include "meta/epoch_catalog.h"
+#include "meta/source_stamps.h"
 
 namespace tidepool {
 
@@ -12,7 +13,8 @@ namespace tidepool {
 // them final in the catalog. Any metadata node may do this for any change, any number of times.
 class RecordWriter {
  public:
-  RecordWriter(EpochCatalog& catalog, DatasetStore& datasets, SourceStore& source);
+  RecordWriter(EpochCatalog& catalog, DatasetStore& datasets, SourceStore& source,
+               SourceStamps& stamps);
 
   // Completes every change of `dataset` that was pending at the call, and applies its retention.
   // Errors are retryable, because the changes stay pending.
@@ -31,6 +33,7 @@ class RecordWriter {
   EpochCatalog& catalog_;
   DatasetStore& datasets_;
   SourceStore& source_;
+  SourceStamps& stamps_;
   Batcher<std::monostate, void> batcher_;
 };
 

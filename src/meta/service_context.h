@@ -18,12 +18,15 @@ struct ServiceContext {
   SourceStore& source;
   CatalogClient& etcd;
   EpochCatalog epoch_catalog;
-  VerifiedCatalog catalog{runtime.clock(), epoch_catalog, source};
+  SourceStamps stamps{runtime, config.source, epoch_catalog, source};
+  VerifiedCatalog catalog{runtime.clock(), epoch_catalog, source, stamps};
   DatasetStore datasets{runtime.clock(), catalog};
-  RecordWriter records{epoch_catalog, datasets, source};
-  std::string source_location = SerializeSourceLocation(config.source);
+  RecordWriter records{epoch_catalog, datasets, source, stamps};
 
   [[nodiscard]] const EpochRecord& epoch() const { return epoch_catalog.epoch(); }
+  [[nodiscard]] std::string SerializeLocation() const {
+    return SerializeSourceLocation(config.source, stamps.identity());
+  }
 
   // Source reads retry until they are cancelled. These fail instead, so that a commit or a
   // collection reports a stopped source.

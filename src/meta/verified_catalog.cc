@@ -56,8 +56,11 @@ std::string FindUncollectedVersion(const DatasetState& state, const std::string&
 // One comparison of the records. It has its own cache, since a rollback invalidates older ones.
 class RecordComparison {
  public:
-  RecordComparison(Clock& clock, EpochCatalog& catalog, SourceStore& source)
-      : catalog_(catalog), source_(source), datasets_(clock, catalog) {}
+  RecordComparison(Clock& clock, EpochCatalog& catalog, SourceStore& source, SourceStamps& stamps)
+      : catalog_(catalog),
+        source_(source),
+        datasets_(clock, catalog),
+        records_(catalog, datasets_, source, stamps) {}
 
   Task<Status> Run(const std::string& dataset) {
     // A listed pin is also missing if it was released and its tombstone was erased after the
@@ -102,16 +105,18 @@ class RecordComparison {
   EpochCatalog& catalog_;
   SourceStore& source_;
   DatasetStore datasets_;
-  RecordWriter records_{catalog_, datasets_, source_};
+  RecordWriter records_;
   std::set<std::string> pending_datasets_;
 };
 
 }  // namespace
 
-VerifiedCatalog::VerifiedCatalog(Clock& clock, EpochCatalog& catalog, SourceStore& source)
+VerifiedCatalog::VerifiedCatalog(Clock& clock, EpochCatalog& catalog, SourceStore& source,
+                                 SourceStamps& stamps)
     : clock_(clock),
       catalog_(catalog),
       source_(source),
+      stamps_(stamps),
       verifications_({}, [this](const auto&, const auto& batch) -> Task<Status> {
         const auto is_verified = [&](const auto& entry) {
           return entry->request <= verified_generation_;
@@ -139,7 +144,7 @@ Task<Result<CatalogReply>> VerifiedCatalog::Execute(CatalogTransaction transacti
 
 Task<Status> VerifiedCatalog::CompareWithSource(std::string dataset) {
   Watermark watermark(catalog_, catalog_, source_);
-  RecordComparison records(clock_, catalog_, source_);
+  RecordComparison records(clock_, catalog_, source_, stamps_);
   Status status = co_await catalog_.VerifyEpoch();
   if (status) status = co_await watermark.Verify();
   if (status) status = co_await records.Run(dataset);

@@ -5,6 +5,7 @@
 #include "control/batcher.h"
 #include "io/clock.h"
 #include "meta/epoch_catalog.h"
+#include "meta/source_stamps.h"
 
 namespace tidepool {
 
@@ -13,7 +14,7 @@ namespace tidepool {
 // commit, deletion or named pin. Not thread-safe.
 class VerifiedCatalog final : public Catalog {
  public:
-  VerifiedCatalog(Clock& clock, EpochCatalog& catalog, SourceStore& source);
+  VerifiedCatalog(Clock& clock, EpochCatalog& catalog, SourceStore& source, SourceStamps& stamps);
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
 
@@ -29,6 +30,7 @@ class VerifiedCatalog final : public Catalog {
   Clock& clock_;
   EpochCatalog& catalog_;
   SourceStore& source_;
+  SourceStamps& stamps_;
   Generation latest_generation_ = 0;
   Generation verified_generation_ = 0;
   Batcher<Generation, void> verifications_;

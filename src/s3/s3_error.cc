@@ -32,11 +32,14 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kInvalidArgument, 404, "NoSuchBucket"},
     {ErrorCode::kInvalidArgument, 501, "NotImplemented"},
     {ErrorCode::kOverloaded, 429, "TooManyRequests"},
-    {ErrorCode::kUnavailable, 400, "BadDigest"},
     {ErrorCode::kUnavailable, 400, "ExpiredToken"},
     {ErrorCode::kUnavailable, 408, "RequestTimeout"},
     {ErrorCode::kUnavailable, 409, "ConditionalRequestConflict"},
 });
+
+// How AWS and MinIO reject a body that differs from its declared checksum.
+constexpr auto kChecksumErrorCodes =
+    std::to_array<std::string_view>({"BadDigest", "XAmzContentChecksumMismatch"});
 
 }  // namespace
 
@@ -77,7 +80,12 @@ Error S3Error::ToError() const {
   Error error{status >= 500 ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
               std::format("HTTP status {}", status)};
   if (mapping != kErrorMappings.end()) error.code = mapping->error_code;
-  if (!code.empty()) error.message += std::format(" ({}): {}", code, message);
+  if (std::ranges::contains(kChecksumErrorCodes, code)) error.code = ErrorCode::kChecksumMismatch;
+  if (!code.empty()) {
+    error.message += std::format(" ({}): {}", code, message);
+  } else if (mapping != kErrorMappings.end()) {  // The response to HEAD has no body.
+    error.message += std::format(" ({})", mapping->s3_code);
+  }
   return error;
 }
 

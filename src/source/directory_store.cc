@@ -167,7 +167,10 @@ Task<Status> DirectoryStore::Put(std::string key, std::vector<Buffer> parts,
 Task<Result<SourceObject>> DirectoryStore::Stat(std::string key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
-  const auto info = co_await runtime_.disk().GetInfo(*path);
+  auto info = co_await runtime_.disk().GetInfo(*path);
+  if (GetErrorCode(info) == ErrorCode::kNotFound && co_await RevalidateAncestors(key)) {
+    info = co_await runtime_.disk().GetInfo(*path);
+  }
   co_return DescribeObject(std::move(key), info);
 }
 
@@ -176,6 +179,7 @@ Task<Result<std::vector<SourceObject>>> DirectoryStore::List(SourceListing& list
   if (slash_index != std::string::npos && !GetPath(listing.prefix.substr(0, slash_index))) {
     co_return std::vector<SourceObject>();
   }
+  if (listing.start_after.empty()) std::ignore = co_await RevalidateAncestors(listing.prefix);
   co_return co_await ListFiles(runtime_.disk(), root_, listing);
 }
 
@@ -196,7 +200,21 @@ Task<Status> DirectoryStore::Delete(std::string key) {
 Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_view key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
-  co_return co_await runtime_.disk().Open(*path, read_options_);
+  auto file = co_await runtime_.disk().Open(*path, read_options_);
+  if (GetErrorCode(file) == ErrorCode::kNotFound && co_await RevalidateAncestors(key)) {
+    file = co_await runtime_.disk().Open(*path, read_options_);
+  }
+  co_return file;
+}
+
+// An NFS client remembers for up to a minute that a name does not exist. Opening a directory makes
+// it fetch the directory's attributes, and drop those names if another host has changed it.
+Task<bool> DirectoryStore::RevalidateAncestors(std::string_view key) {
+  for (const std::string& directory : GetAncestors(key) | std::views::reverse) {
+    const auto file = co_await runtime_.disk().Open(directory.empty() ? "/" : directory, {});
+    if (GetErrorCode(file) == ErrorCode::kNotFound) co_return false;
+  }
+  co_return true;
 }
 
 Task<Result<DirectoryStore::OpenedObject>> DirectoryStore::OpenObject(std::string key) {

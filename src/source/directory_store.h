@@ -68,6 +68,8 @@ class DirectoryStore final : public SourceBackend {
   Task<Result<std::unique_ptr<File>>> OpenForReading(std::string_view key);
   // Returns the directories from the one that contains `key` up to the root.
   [[nodiscard]] std::vector<std::string> GetAncestors(std::string_view key) const;
+  // Returns whether the directory of `key` exists.
+  Task<bool> RevalidateAncestors(std::string_view key);
   Task<Status> SyncAncestors(std::string_view key);
 
   Runtime& runtime_;

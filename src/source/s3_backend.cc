@@ -83,15 +83,15 @@ class S3Backend final : public SourceBackend {
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
-    uint64_t checksum = 0;
-    for (const Buffer& part : parts) checksum = ComputeChecksum(part.span(), checksum);
-    Operation operation{"PUT",
-                        GetObjectTarget(key),
-                        {{kChecksumHeader, FormatChecksumHeader(checksum)}},
-                        std::move(parts),
+    HttpHeaders headers = co_await MakeChecksumHeaders(parts, options);
+    Operation operation{"PUT", GetObjectTarget(key), std::move(headers), std::move(parts),
                         options.urgency};
     if (options.if_absent) operation.headers.Add("if-none-match", "*");
-    const Status status = co_await DiscardResponse(Send(std::move(operation)));
+    Status status = co_await DiscardResponse(Send(std::move(operation)));
+    // The body was corrupted in transit, so the upload is repeated.
+    if (GetErrorCode(status) == ErrorCode::kChecksumMismatch && !options.declares_wrong_checksum) {
+      status.error().code = ErrorCode::kUnavailable;
+    }
     if (status || status.error().code != ErrorCode::kConflict) co_return status;
     co_return MakeError(ErrorCode::kAlreadyExists, "the object already exists");
   }
@@ -156,6 +156,20 @@ class S3Backend final : public SourceBackend {
  private:
   [[nodiscard]] HttpTarget GetObjectTarget(const std::string& key) const {
     return {.path = endpoint_.bucket_path + "/" + key};
+  }
+
+  Task<HttpHeaders> MakeChecksumHeaders(std::vector<Buffer> parts, SourcePutOptions options) {
+    if (options.declares_wrong_checksum) parts.push_back(Buffer::FromString("?"));
+    HttpHeaders headers;
+    if (options.checksum == UploadChecksum::kMd5) {
+      auto format_md5 = [parts] { return FormatMd5Header(parts); };
+      headers.Add(kMd5Header, co_await runtime_.RunBlocking(std::move(format_md5)));
+      co_return headers;
+    }
+    uint64_t checksum = 0;
+    for (const Buffer& part : parts) checksum = ComputeChecksum(part.span(), checksum);
+    headers.Add(kChecksumHeader, FormatChecksumHeader(checksum));
+    co_return headers;
   }
 
   // Only `tidepool source` sends heartbeats and understands source_protocol.h.

@@ -14,9 +14,10 @@
 namespace tidepool {
 
 // The serialized location. Credentials and local tuning are deliberately absent.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceIdentity, cluster_id, endpoint_count, stamp)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(S3Config, endpoint, region)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceConfig, endpoints, url, directory,
-                                                import_roots, s3)
+                                                import_roots, s3, identity)
 
 namespace {
 
@@ -36,6 +37,17 @@ void RejectOnError(ConfigTable& table, std::string_view key, const Result<T>& re
 template <typename T>
 void AssignIfEmpty(T& value, const T& default_value) {
   if (value.empty()) value = default_value;
+}
+
+std::string SerializeJson(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <typename T>
+Result<T> ParseJson(std::string_view text, std::string_view description) try {
+  return nlohmann::json::parse(text).get<T>();
+} catch (const nlohmann::json::exception& error) {
+  return MakeError(ErrorCode::kMalformedData, "malformed {}: {}", description, error.what());
 }
 
 S3Config ParseS3Config(ConfigTable& table) {
@@ -92,17 +104,24 @@ std::string DescribeSource(const SourceConfig& config) {
          std::ranges::to<std::string>(std::views::join_with(config.endpoints, ','));
 }
 
-std::string SerializeSourceLocation(const SourceConfig& config) {
-  return nlohmann::json(config).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+std::string SerializeSourceLocation(SourceConfig config, SourceIdentity identity) {
+  config.identity = std::move(identity);
+  return SerializeJson(config);
+}
+
+std::string SerializeSourceIdentity(const SourceIdentity& identity) {
+  return SerializeJson(identity);
+}
+
+Result<SourceIdentity> ParseSourceIdentity(std::string_view text) {
+  return ParseJson<SourceIdentity>(text, "source identity");
 }
 
 Result<SourceConfig> ApplySourceLocation(SourceConfig local, std::string_view location) {
-  SourceConfig shared;
-  try {
-    nlohmann::json::parse(location).get_to(shared);
-  } catch (const nlohmann::json::exception& error) {
-    return MakeError(ErrorCode::kMalformedData, "malformed source location: {}", error.what());
-  }
+  Result<SourceConfig> parsed = ParseJson<SourceConfig>(location, "source location");
+  if (!parsed) return parsed;
+  SourceConfig& shared = *parsed;
+  local.identity = std::move(shared.identity);
   if (!local.has_location()) {
     local.endpoints = std::move(shared.endpoints);
     local.url = std::move(shared.url);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <string>
 #include <string_view>
@@ -23,6 +24,13 @@ struct S3Config {
   std::string secret_access_key;
 };
 
+// What a process expects of the cluster's source. See source_identity.h.
+struct SourceIdentity {
+  std::string cluster_id;  // Empty if the identity is unknown.
+  size_t endpoint_count = 0;
+  std::string stamp;
+};
+
 // The [source] table. At most one of `endpoints`, `url` and `directory` is set.
 struct SourceConfig {
   // `tidepool source` servers. Keys are hashed over the indexes, so the order must never change.
@@ -37,6 +45,9 @@ struct SourceConfig {
   size_t max_concurrency = 128;  // Requests in flight per endpoint and thread.
   Duration retry_timeout = 30s;  // How long operations other than Read retry after a failure.
 
+  SourceIdentity identity;  // Not a setting: a serialized location carries it.
+
+  [[nodiscard]] size_t CountEndpoints() const { return std::max<size_t>(endpoints.size(), 1); }
   [[nodiscard]] bool has_location() const {
     return !endpoints.empty() || !url.empty() || !directory.empty();
   }
@@ -48,8 +59,11 @@ SourceConfig ParseSourceConfig(ConfigTable& table);
 // Returns the location for display, such as "s3://bucket/prefix".
 std::string DescribeSource(const SourceConfig& config);
 
-// Returns what a read plan carries: the location and import roots, without credentials.
-std::string SerializeSourceLocation(const SourceConfig& config);
+// Returns what a read plan carries: the location, import roots and `identity`, but no credentials.
+std::string SerializeSourceLocation(SourceConfig config, SourceIdentity identity = {});
+
+std::string SerializeSourceIdentity(const SourceIdentity& identity);
+Result<SourceIdentity> ParseSourceIdentity(std::string_view text);
 
 // Returns `local` with the settings that it lacks taken from a serialized `location`.
 Result<SourceConfig> ApplySourceLocation(SourceConfig local, std::string_view location);

@@ -4,7 +4,9 @@
 
 #include "base/checksum.h"
 #include "source/directory_store.h"
+#include "source/probing_backend.h"
 #include "source/s3_backend.h"
+#include "source/source_identity.h"
 #include "source/store_url.h"
 
 namespace tidepool {
@@ -17,7 +19,8 @@ SourceEndpoint::SourceEndpoint(Runtime& runtime, std::unique_ptr<SourceBackend> 
       writes(runtime, name, max_concurrency, statistics) {}
 
 SourceEndpoint& StoreRoute::SelectEndpoint(const std::string& key) const {
-  return *endpoints[ComputeHash64(AsBytes(key)) % endpoints.size()];
+  return *endpoints[ParseEndpointIndex(key).value_or(ComputeHash64(AsBytes(key))) %
+                    endpoints.size()];
 }
 
 SourceRouter::SourceRouter(Runtime& runtime, SourceConfig config, Security security)
@@ -59,9 +62,13 @@ Result<StoreRoute> SourceRouter::FindOwnRoute() {
 Result<StoreRoute> SourceRouter::FindBucketRoute(const std::string& url) {
   return ParseStoreUrl(url).and_then([&](const SourceListing& location) {
     const std::string bucket = location.store.substr(kS3Scheme.size());
-    return OpenRoute(
-        location.store, [&] { return OpenBucketBackend(runtime_, config_.s3, bucket); },
-        location.prefix);
+    const auto create_backend = [&] {
+      return OpenBucketBackend(runtime_, config_.s3, bucket).transform([&](auto backend) {
+        // The cluster's own bucket is opened first, and no other is written.
+        return AddWriteProbes(std::move(backend), location.prefix);
+      });
+    };
+    return OpenRoute(location.store, create_backend, location.prefix);
   });
 }
 

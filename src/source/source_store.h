@@ -45,10 +45,15 @@ struct SourceReadOptions {
   TimePoint* silence_start = nullptr;
 };
 
+enum class UploadChecksum : uint8_t { kCrc64, kMd5 };
+
 struct SourcePutOptions {
   // Fails with kAlreadyExists if the key exists, in which case the existing object is durable.
   bool if_absent = false;
   Urgency urgency = {.priority = Priority::kPublish};
+  // Set by AddWriteProbes. A store that rejects a wrong checksum gives kChecksumMismatch.
+  UploadChecksum checksum = UploadChecksum::kCrc64;
+  bool declares_wrong_checksum = false;
 };
 
 // What a backend keeps between the pages of a listing, so that it reads each directory only once.

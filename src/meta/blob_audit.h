@@ -1,0 +1,36 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "format/manifest_page.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// Checks that the source holds a set of blobs. It keeps about 10 bytes a blob, and needs one
+// listing page per 1,000 blobs of a directory. Not thread-safe.
+class BlobAudit {
+ public:
+  void AddBlob(const std::string& name);
+  // Adds every blob that the manifest at `root` references.
+  Task<Status> AddManifest(PageLoader loader, ManifestRoot root);
+
+  // Fails with kNotFound if a blob is missing. Call it once.
+  Task<Status> CheckBlobsExist(SourceStore& source);
+
+ private:
+  struct Directory {
+    boost::unordered_flat_set<uint64_t> name_hashes;
+    std::vector<std::string> first_names;
+  };
+
+  static Task<Status> CheckDirectory(SourceStore& source, std::string prefix, Directory& directory);
+
+  std::map<std::string, Directory, std::less<>> directories_;  // By key prefix.
+};
+
+}  // namespace tidepool

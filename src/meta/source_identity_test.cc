@@ -1,0 +1,190 @@
+// The source is replaced by an empty, old or foreign disk, or lacks blobs.
+
+#include "source/source_identity.h"
+
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+SimInode::Entries CopyEntries(const SimInode::Entries& entries) {
+  SimInode::Entries copy;
+  for (const auto& [name, inode] : entries) {
+    copy[name] = std::make_shared<SimInode>(*inode);
+    copy[name]->entries = CopyEntries(inode->entries);
+  }
+  return copy;
+}
+
+class SourceIdentityTest : public ClusterTest {
+ protected:
+  SimInode::Entries& GetDisk() {
+    return source_machine.file_system().Find(config.source.directory).value()->entries;
+  }
+
+  Result<VersionInfo> Commit(const DraftInfo& draft) {
+    return Run(second.Commit(kDataset, draft.attempt, {"main"}));
+  }
+
+  void RestartMetas() {
+    StartMeta(0);
+    StartMeta(1);
+    simulator.RunFor(1s);
+  }
+
+  // Leaves the catalog and the source as a release without identities wrote them.
+  void RemoveIdentity() {
+    for (MetaNode& node : metas) node.service.reset();
+    ASSERT_EQ(GetDisk().at("control")->entries.erase("endpoints"), 1);
+    ASSERT_EQ(etcd.data.entries.erase("tidepool/source-identity"), 1);
+  }
+
+  void DeleteDataBlob(const DraftInfo& draft) {
+    for (const std::string& blob : ListBlobs()) {
+      if (blob.contains(draft.attempt) && blob.ends_with(".0"))
+        return Require(source->Delete(blob));
+    }
+    FAIL() << "the draft has no data blob";
+  }
+};
+
+TEST_F(SourceIdentityTest, OldDiskRefusesChangesUntilTheCurrentDiskReturns) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  Publish("b");
+  std::swap(GetDisk(), disk);
+  RestartMetas();
+
+  const Result<VersionInfo> refused = Commit(PrepareDraft("c"));
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(refused.error().message, HasSubstr("old disk"));
+  EXPECT_THAT(Run(second.DeleteVersion(kDataset, 1)), FailsWith(ErrorCode::kUnavailable));
+
+  std::swap(GetDisk(), disk);
+  EXPECT_TRUE(IsReadable(2));
+  EXPECT_EQ(Publish("d"), 3);
+}
+
+TEST_F(SourceIdentityTest, RecoveryAcceptsAnOldDisk) {
+  Publish("a");
+  const SimInode::Entries disk = CopyEntries(GetDisk());
+  Publish("b");
+  GetDisk() = disk;
+  Require(second.Recover());
+  simulator.RunFor(2s);
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
+  EXPECT_TRUE(IsReadable(Publish("c")));
+}
+
+TEST_F(SourceIdentityTest, NamesAnEmptyOrForeignDisk) {
+  Publish("a");
+  const SourceIdentity identity =
+      ApplySourceLocation({}, Require(second.Open({kDataset, 1})).source).value().identity;
+  const auto check = [&] { return Run(CheckSourceIdentity(*source, config.source, identity)); };
+  EXPECT_THAT(check(), IsOk());
+  GetDisk().erase("control");
+  EXPECT_THAT(check().error().message, HasSubstr("empty or not mounted"));
+  Require(CreateEndpointIdentity(*source, 0, {"other", 1}));
+  EXPECT_THAT(check().error().message, HasSubstr("belongs to cluster other"));
+}
+
+TEST(SourceIdentityRaceTest, AcknowledgedCommitIsOnTheAcceptedDisk) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    cluster.Publish("a");
+    SimInode::Entries& disk = cluster.source_machine.file_system().Find("/source").value()->entries;
+    // It has the newest stamp, and lacks only the draft's blobs.
+    const SimInode::Entries copy = CopyEntries(disk);
+    const DraftInfo draft = cluster.PrepareDraft("b");
+    const auto version = cluster.InterleaveAtStep(
+        step, cluster.first.Commit(kDataset, draft.attempt, {"main"}), [&] { disk = copy; });
+    if (!version) break;
+    // Either the commit fails, or the replaced disk is refused from then on.
+    const DraftInfo next = cluster.PrepareDraft("c");
+    if (cluster.Run(cluster.second.Commit(kDataset, next.attempt, {"main"}))) {
+      EXPECT_FALSE(version->has_value());
+      for (const uint64_t number : cluster.ListVersionNumbers()) {
+        EXPECT_TRUE(cluster.IsReadable(number));
+      }
+    }
+  }
+}
+
+TEST_F(SourceIdentityTest, CommitNeedsEveryBlob) {
+  for (const size_t writer_count : {1, 300}) {
+    const DraftInfo draft = Require(second.BeginDraft({.dataset = kDataset, .name = "draft"}));
+    std::vector<std::string> writers;
+    for (size_t index = 0; index < writer_count; ++index) {
+      writers.push_back(std::to_string(index));
+      Require(second.FinishWriter(kDataset, draft.attempt, writers.back(),
+                                  WriteFragment(draft, writers.back(), 2)));
+    }
+    DeleteDataBlob(draft);
+    const Result<VersionInfo> version = Run(second.Commit(kDataset, draft.attempt, writers));
+    ASSERT_THAT(version, FailsWith(ErrorCode::kConflict));
+    EXPECT_THAT(version.error().message, HasSubstr("source lacks data"));
+  }
+  EXPECT_EQ(Publish("intact"), 1);
+}
+
+TEST_F(SourceIdentityTest, CollectionKeepsAVersionWhoseSuccessorIsUnreadable) {
+  Publish("a");
+  const ReadPlan plan = Require(second.Open({kDataset, 1}));
+  Require(second.Close(kDataset, plan.pin));
+  Require(second.SetRetention(kDataset, 1));
+  const DraftInfo draft = PrepareDraft("b");
+  ASSERT_THAT(Commit(draft), IsOk());
+  DeleteDataBlob(draft);
+
+  const auto report = Run(second.CollectGarbage(/*is_dry_run=*/false));
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("version 2 is unreadable"));
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+
+  Publish("c");
+  EXPECT_EQ(Collect().version_count, 2);
+}
+
+TEST_F(SourceIdentityTest, AdoptsASourceWithoutIdentity) {
+  Publish("a");
+  RemoveIdentity();
+  const SimInode::Entries disk = CopyEntries(GetDisk());
+  RestartMetas();
+  EXPECT_TRUE(IsReadable(1));
+  EXPECT_EQ(Publish("b"), 2);
+
+  GetDisk() = disk;
+  EXPECT_THAT(Commit(PrepareDraft("c")), FailsWith(ErrorCode::kUnavailable));
+}
+
+TEST_F(SourceIdentityTest, DoesNotAdoptAnOldDisk) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  disk.at("control")->entries.erase("endpoints");
+  Publish("b");
+  RemoveIdentity();
+  std::swap(GetDisk(), disk);
+  RestartMetas();
+  const auto versions = Run(second.ListVersions(kDataset));
+  ASSERT_THAT(versions, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(versions.error().message, HasSubstr("lacks the commit record of tokens@2"));
+
+  std::swap(GetDisk(), disk);
+  simulator.RunFor(1s);
+  EXPECT_TRUE(IsReadable(2));
+}
+
+TEST_F(SourceIdentityTest, StampCountIsBounded) {
+  Publish("a");
+  for (uint64_t count = 1; count <= 1600; ++count) Require(second.SetRetention(kDataset, count));
+  simulator.RunFor(10s);
+  EXPECT_LE(Require(ListSourceKeys(*source, std::string(kEndpointsPrefix))).size(), 1300);
+  EXPECT_EQ(Publish("b"), 2);
+}
+
+}  // namespace
+}  // namespace tidepool

@@ -1,0 +1,168 @@
+#include "meta/source_stamps.h"
+
+#include <format>
+#include <utility>
+
+#include "http/syntax.h"
+#include "meta/dataset_store.h"
+#include "meta/source_records.h"
+#include "source/source_identity.h"
+
+namespace tidepool {
+namespace {
+
+constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
+// Clients and nodes check a stamp that may be a few seconds old.
+constexpr uint64_t kRetainedStampCount = 1024;
+constexpr uint64_t kCleanupInterval = 256;  // In stamps.
+
+}  // namespace
+
+SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
+                           SourceStore& source)
+    : runtime_(runtime),
+      config_(config),
+      catalog_(catalog),
+      source_(source),
+      batcher_({}, [this](const auto&, const auto&) { return AdvanceUntilConfirmed(); }) {}
+
+Task<Status> SourceStamps::Start() {
+  const Result<State> state = co_await ReadState();
+  if (!state || state->sequence != 0) co_return DiscardValue(state);
+  co_return co_await AdvanceStamp();
+}
+
+Task<Status> SourceStamps::CheckSource() {
+  const Result<State> state = co_await ReadState();
+  if (!state) co_return std::unexpected(state.error());
+  co_return co_await CheckState(*state);
+}
+
+Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
+  const Result<CatalogEntry> entry = co_await catalog_.ReadEntry(kSourceIdentityKey);
+  if (!entry) co_return std::unexpected(entry.error());
+  State state{.identity = {catalog_.epoch().cluster_id, config_.CountEndpoints()},
+              .revision = entry->revision};
+  if (entry->value.empty()) co_return state;
+  const Result<SourceIdentity> stored = ParseSourceIdentity(entry->value);
+  if (!stored) co_return std::unexpected(stored.error());
+  // A stamp is "EPOCH_ID/SEQUENCE-RANDOM". A recovery has accepted the source of an earlier epoch.
+  const std::string epoch_prefix = catalog_.epoch().id + "/";
+  if (!stored->stamp.starts_with(epoch_prefix)) co_return state;
+  const std::string_view name = std::string_view(stored->stamp).substr(epoch_prefix.size());
+  state.sequence = ParseDecimal(name.substr(0, name.find('-'))).value_or(0);
+  state.identity = identity_ = *stored;
+  co_return state;
+}
+
+Task<Status> SourceStamps::CheckState(const State& state) {
+  const Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
+  if (status || !status.error().IsRetryable()) last_check_ = status;
+  co_return status;
+}
+
+// The first stamp after the call may have been written earlier by another node. Its successor was
+// not, so no node needs more than two attempts.
+Task<Status> SourceStamps::AdvanceUntilConfirmed() {
+  Result<State> state = co_await ReadState();
+  if (!state) co_return std::unexpected(state.error());
+  for (const uint64_t target_sequence = state->sequence + 2; state->sequence < target_sequence;) {
+    const Status status = co_await WriteNextStamp(*state);
+    if (GetErrorCode(status) != ErrorCode::kAlreadyExists) co_return status;
+    state = co_await ReadState();
+    if (!state) co_return std::unexpected(state.error());
+  }
+  // The other node has proved nothing about the disks that this node writes to.
+  co_return co_await CheckState(*state);
+}
+
+// Fails with kAlreadyExists if another node has advanced the stamp since `state`.
+Task<Status> SourceStamps::WriteNextStamp(const State& state) {
+  if (state.sequence == 0) {
+    if (Status status = co_await AdoptSource(state.identity); !status) co_return status;
+  }
+  const uint64_t sequence = state.sequence + 1;
+  SourceIdentity next = state.identity;
+  // The random part keeps a stamp that was written to an old disk from ever being named.
+  next.stamp = std::format("{}-{:016x}", FormatStampPrefix(sequence), runtime_.random()());
+  const size_t endpoint_count = config_.CountEndpoints();
+  Status status = co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
+    return source_.Put(GetEndpointKey(index, next.stamp), {},
+                       {.urgency = {.priority = Priority::kDemand}});
+  });
+  // Checked after the write, so that a disk that was replaced before the write is detected.
+  if (status) status = co_await CheckState(state);
+  if (!status) co_return status;
+  const Result<CatalogReply> reply =
+      co_await catalog_.Execute({.conditions = {{kSourceIdentityKey, state.revision}},
+                                 .puts = {{kSourceIdentityKey, SerializeSourceIdentity(next)}}});
+  if (!reply) co_return std::unexpected(reply.error());
+  if (!reply->succeeded) co_return MakeError(ErrorCode::kAlreadyExists, "the stamp has advanced");
+  identity_ = std::move(next);
+  if (sequence > kRetainedStampCount && sequence % kCleanupInterval == 0 && cleanup_task_.empty()) {
+    cleanup_task_.Spawn(DeleteStampsBefore(sequence - kRetainedStampCount));
+  }
+  co_return {};
+}
+
+// The source is new, or was written by a release without identities, or a recovery accepted it.
+Task<Status> SourceStamps::AdoptSource(const SourceIdentity& identity) {
+  if (co_await CheckSourceIdentity(source_, config_, identity)) co_return {};
+  if (Status status = co_await CheckLatestVersions(); !status) co_return status;
+  const size_t endpoint_count = config_.CountEndpoints();
+  co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
+    return CreateEndpointIdentity(source_, index, identity);
+  });
+}
+
+// Without a stamp, only the commit records show that a disk is old.
+Task<Status> SourceStamps::CheckLatestVersions() {
+  DatasetStore datasets(runtime_.clock(), catalog_);
+  const auto states = co_await datasets.ReadAllStates();
+  if (!states) co_return std::unexpected(states.error());
+  const auto check_dataset = [&](size_t index) -> Task<Status> {
+    const DatasetState& state = *(*states)[index];
+    const auto* latest = state.FindLastRecord<VersionRecord>(
+        [](const VersionRecord& version) { return version.state == VersionState::kLive; });
+    if (latest == nullptr) co_return {};
+    const auto record =
+        co_await source_.Stat({.key = GetRecordPath(state.name, *latest).Format(catalog_.epoch())});
+    if (GetErrorCode(record) != ErrorCode::kNotFound) co_return DiscardValue(record);
+    co_return MakeError(ErrorCode::kConflict,
+                        "the source lacks the commit record of {}@{}, so one of its disks is empty "
+                        "or old: attach the current disk, or accept the loss",
+                        state.name, latest->number);
+  };
+  co_return co_await ForEachConcurrently(states->size(), kSourceRecordConcurrency, check_dataset);
+}
+
+// The next cleanup deletes what a failed one leaves.
+Task<> SourceStamps::DeleteStampsBefore(uint64_t sequence) {
+  for (size_t index = 0; index < config_.CountEndpoints(); ++index) {
+    const std::string end_key = GetEndpointKey(index, FormatStampPrefix(sequence));
+    const auto keys =
+        co_await ListSourceKeys(source_, GetEndpointKey(index, catalog_.epoch().id + "/"));
+    if (!keys) co_return;
+    for (const std::string& key : *keys) {
+      if (key >= end_key || !co_await source_.Delete(key)) break;
+    }
+  }
+}
+
+std::string SourceStamps::FormatStampPrefix(uint64_t sequence) const {
+  return std::format("{}/{}", catalog_.epoch().id, FormatSequenceNumber(sequence));
+}
+
+Task<Status> CheckSourceIsComplete(SourceStore& source, const SourceConfig& config) {
+  for (size_t index = 0; index < config.CountEndpoints(); ++index) {
+    const auto identity = co_await ReadEndpointIdentity(source, index);
+    if (!identity) co_return std::unexpected(identity.error());
+    if (*identity) co_return co_await CheckSourceIdentity(source, config, **identity);
+  }
+  // Reordered endpoints have the identities under each other's indexes.
+  const auto keys = co_await ListSourceKeys(source, std::string(kEndpointsPrefix));
+  if (!keys || keys->empty()) co_return DiscardValue(keys);
+  co_return MakeError(ErrorCode::kConflict, "the endpoints of the [source] table are reordered");
+}
+
+}  // namespace tidepool

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "control/batcher.h"
+#include "meta/epoch_catalog.h"
+
+namespace tidepool {
+
+// Proves that the source is this cluster's, and has every acknowledged change. A stamp is written
+// to every endpoint (see source_identity.h) and then named in the catalog, so a disk that lacks the
+// catalog's stamp is empty, old or foreign. Such a mismatch is kConflict. Not thread-safe.
+class SourceStamps {
+ public:
+  SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
+               SourceStore& source);
+
+  // Loads the catalog's stamp. Without one, it gives the source its identity and the first stamp.
+  Task<Status> Start();
+
+  // Checks that every endpoint has the catalog's stamp. It does not write.
+  Task<Status> CheckSource();
+
+  // Succeeds once the catalog names a stamp that was written after the call, to disks that had the
+  // previous stamp. A disk that lacks an object written before the call then fails every check.
+  Task<Status> AdvanceStamp() { return batcher_.Submit({}, {}); }
+
+  // The identity with the newest stamp that this node has read or written.
+  [[nodiscard]] const SourceIdentity& identity() const { return identity_; }
+  // The last check that the source answered.
+  [[nodiscard]] const Status& last_check() const { return last_check_; }
+
+ private:
+  struct State {
+    SourceIdentity identity;
+    uint64_t sequence = 0;  // 0 if the epoch has no stamp.
+    Revision revision = 0;
+  };
+
+  Task<Result<State>> ReadState();
+  Task<Status> CheckState(const State& state);
+  Task<Status> AdvanceUntilConfirmed();
+  Task<Status> WriteNextStamp(const State& state);
+  Task<Status> AdoptSource(const SourceIdentity& identity);
+  Task<Status> CheckLatestVersions();
+  Task<> DeleteStampsBefore(uint64_t sequence);
+  [[nodiscard]] std::string FormatStampPrefix(uint64_t sequence) const;
+
+  Runtime& runtime_;
+  const SourceConfig& config_;
+  EpochCatalog& catalog_;
+  SourceStore& source_;
+  SourceIdentity identity_;
+  Status last_check_;
+  TaskGroup cleanup_task_;
+  Batcher<std::monostate, void> batcher_;
+};
+
+// Precedes a recovery, which accepts an old source. It fails with kConflict if only some endpoints
+// have the cluster's identity, because the records on the others would be lost.
+Task<Status> CheckSourceIsComplete(SourceStore& source, const SourceConfig& config);
+
+}  // namespace tidepool

@@ -1,0 +1,91 @@
+#include "source/directory_store.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <set>
+
+#include "sim/simulator.h"
+
+namespace tidepool {
+namespace {
+
+// The negative lookup cache of an NFS client: a name that was not found stays missing until its
+// directory is opened.
+class NegativeCachingRuntime final : public Runtime, Disk {
+ public:
+  explicit NegativeCachingRuntime(SimProcess& process) : process_(process) {}
+
+  Clock& clock() override { return process_.clock(); }
+  Network& network() override { return process_.network(); }
+  Disk& disk() override { return *this; }
+  Random& random() override { return process_.random(); }
+  Task<> RunOnWorker(std::move_only_function<void()> function) override {
+    return process_.RunOnWorker(std::move(function));
+  }
+
+ private:
+  Status LookUpPath(const std::string& path) {
+    std::filesystem::path prefix;
+    for (const auto& name : std::filesystem::path(path)) {
+      prefix /= name;
+      if (!process_.machine().file_system().Find(prefix)) missing_paths_.insert(prefix);
+      if (missing_paths_.contains(prefix)) return MakeSystemError(ENOENT, path);
+    }
+    return {};
+  }
+
+  Task<Result<std::unique_ptr<File>>> Open(std::string path, FileOptions options) override {
+    if (const Status status = LookUpPath(path); !status) co_return std::unexpected(status.error());
+    std::erase_if(missing_paths_, [&](const auto& name) { return name.parent_path() == path; });
+    co_return co_await process_.disk().Open(path, options);
+  }
+  Task<Result<FileInfo>> GetInfo(std::string path) override {
+    if (const Status status = LookUpPath(path); !status) co_return std::unexpected(status.error());
+    co_return co_await process_.disk().GetInfo(path);
+  }
+  Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) override {
+    if (const Status status = LookUpPath(path); !status) co_return std::unexpected(status.error());
+    co_return co_await process_.disk().ListDirectory(path);
+  }
+  Task<Status> CreateDirectories(std::string path) override {
+    return process_.disk().CreateDirectories(path);
+  }
+  Task<Status> Rename(std::string from, std::string to, RenameMode mode) override {
+    return process_.disk().Rename(from, to, mode);
+  }
+  Task<Status> Remove(std::string path) override { return process_.disk().Remove(path); }
+  Task<Status> SyncDirectory(std::string path) override {
+    return process_.disk().SyncDirectory(path);
+  }
+  Task<Result<uint64_t>> GetFreeSpace(std::string path) override {
+    return process_.disk().GetFreeSpace(path);
+  }
+
+  SimProcess& process_;
+  std::set<std::filesystem::path> missing_paths_;
+};
+
+TEST(DirectoryStoreTest, FindsAnObjectThatAnotherHostCreatedAfterAFailedLookup) {
+  Simulator simulator;
+  SimMachine& machine = simulator.AddMachine("nfs");
+  NegativeCachingRuntime client(machine.AddProcess());
+  DirectoryStore reader(client, "/source");
+  DirectoryStore writer(machine.AddProcess(), "/source");
+  ASSERT_TRUE(simulator.Run(writer.PrepareForWrites()));
+  const auto create_after_failed_lookup = [&](const std::string& key) {
+    EXPECT_EQ(GetErrorCode(simulator.Run(reader.Stat(key))), ErrorCode::kNotFound);
+    EXPECT_TRUE(simulator.Run(writer.Put(key, {Buffer::FromString("content")}, {})));
+    return key;
+  };
+
+  EXPECT_TRUE(simulator.Run(reader.Stat(create_after_failed_lookup("control/epochs/1"))));
+  EXPECT_TRUE(simulator.Run(reader.Stat(create_after_failed_lookup("control/epochs/2"))));
+  EXPECT_TRUE(simulator.Run(reader.OpenObject(create_after_failed_lookup("datasets/a/blob"))));
+  create_after_failed_lookup("datasets/b/blob");
+  SourceListing listing{.prefix = "datasets/b/"};
+  EXPECT_EQ(simulator.Run(reader.List(listing)).value().size(), 1);
+}
+
+}  // namespace
+}  // namespace tidepool

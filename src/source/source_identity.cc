@@ -1,0 +1,99 @@
+#include "source/source_identity.h"
+
+#include <format>
+#include <utility>
+
+#include "base/task_group.h"
+#include "http/syntax.h"
+
+namespace tidepool {
+namespace {
+
+constexpr std::string_view kIdentityName = "identity";
+
+std::string DescribeEndpoint(const SourceConfig& config, size_t endpoint_index) {
+  if (config.endpoints.empty()) return std::format("the source {:?}", DescribeSource(config));
+  return std::format("source endpoint {} ({})", endpoint_index, config.endpoints[endpoint_index]);
+}
+
+std::unexpected<Error> MakeCountError(const SourceConfig& config, size_t expected_count) {
+  return MakeError(ErrorCode::kConflict,
+                   "the [source] table has {} endpoints, and the cluster's source has {}",
+                   config.CountEndpoints(), expected_count);
+}
+
+Task<Status> CheckEndpoint(SourceStore& source, const SourceConfig& config,
+                           const SourceIdentity& expected, size_t endpoint_index) {
+  if (!expected.stamp.empty()) {
+    const auto stamp =
+        co_await source.Stat({.key = GetEndpointKey(endpoint_index, expected.stamp)});
+    // A refused HEAD request has no body, so the GET request below obtains the store's reason.
+    if (stamp || stamp.error().IsRetryable()) co_return DiscardValue(stamp);
+  }
+  const auto identity = co_await ReadEndpointIdentity(source, endpoint_index);
+  if (!identity) co_return std::unexpected(identity.error());
+  const std::string endpoint = DescribeEndpoint(config, endpoint_index);
+  if (!*identity) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "{} lacks the identity record of cluster {}: its disk is empty or not "
+                        "mounted, or the [source] table is wrong",
+                        endpoint, expected.cluster_id);
+  }
+  if ((*identity)->cluster_id != expected.cluster_id) {
+    co_return MakeError(ErrorCode::kConflict, "{} belongs to cluster {}, not to cluster {}",
+                        endpoint, (*identity)->cluster_id, expected.cluster_id);
+  }
+  if ((*identity)->endpoint_count != config.CountEndpoints()) {
+    co_return MakeCountError(config, (*identity)->endpoint_count);
+  }
+  if (expected.stamp.empty()) co_return {};
+  co_return MakeError(ErrorCode::kConflict,
+                      "{} lacks changes that the cluster has acknowledged: it is an old disk or a "
+                      "copy of the source",
+                      endpoint);
+}
+
+}  // namespace
+
+std::string GetEndpointKey(size_t endpoint_index, std::string_view name) {
+  return std::format("{}{}/{}", kEndpointsPrefix, endpoint_index, name);
+}
+
+std::optional<size_t> ParseEndpointIndex(std::string_view key) {
+  if (!key.starts_with(kEndpointsPrefix)) return std::nullopt;
+  key.remove_prefix(kEndpointsPrefix.size());
+  return ParseDecimal(key.substr(0, key.find('/')));
+}
+
+Task<Result<std::optional<SourceIdentity>>> ReadEndpointIdentity(SourceStore& source,
+                                                                 size_t endpoint_index) {
+  const Result<Buffer> bytes = co_await source.Get(GetEndpointKey(endpoint_index, kIdentityName));
+  if (!bytes && bytes.error().code == ErrorCode::kNotFound) co_return std::nullopt;
+  co_return bytes.and_then(
+      [](const Buffer& record) { return ParseSourceIdentity(AsString(record.span())); });
+}
+
+Task<Status> CreateEndpointIdentity(SourceStore& source, size_t endpoint_index,
+                                    SourceIdentity identity) {
+  identity.stamp.clear();
+  const Status status =
+      co_await source.Put(GetEndpointKey(endpoint_index, kIdentityName),
+                          std::vector(1, Buffer::FromString(SerializeSourceIdentity(identity))),
+                          {.if_absent = true, .urgency = {.priority = Priority::kDemand}});
+  co_return GetErrorCode(status) == ErrorCode::kAlreadyExists ? Status() : status;
+}
+
+Task<Status> CheckSourceIdentity(SourceStore& source, const SourceConfig& config,
+                                 SourceIdentity expected) {
+  // A metadata node of a release without identities sends none.
+  if (expected.cluster_id.empty()) co_return {};
+  const size_t endpoint_count = config.CountEndpoints();
+  if (endpoint_count != expected.endpoint_count) {
+    co_return MakeCountError(config, expected.endpoint_count);
+  }
+  co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
+    return CheckEndpoint(source, config, expected, index);
+  });
+}
+
+}  // namespace tidepool
