@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import ipaddress
+import logging
 import os
 import socket
 import subprocess
@@ -16,6 +17,8 @@ from bench.harness.layout import Endpoint
 from bench.harness.processes import Command, run_command
 
 Roles = list[tuple[str, int]]
+
+_logger = logging.getLogger(__name__)
 
 
 class Network(ABC):
@@ -65,6 +68,7 @@ class NamespaceNetwork(Network):
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["ip", "address", "add", self._ROUTER_IP, "dev", "lo"], check=True)
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        _enable_packet_steering()
         self._run_count = 0
 
     def assign_endpoints(self, roles: Roles, machine_indexes: list[int]) -> list[Endpoint]:
@@ -178,6 +182,20 @@ def _read_device_counters() -> dict[str, tuple[int, int]]:
         for line in Path("/proc/net/dev").read_text().splitlines()[2:]
     ]
     return {row[0]: (int(row[1]), int(row[9])) for row in rows}
+
+
+def _enable_packet_steering() -> None:
+    """Makes the router process each flow on one CPU, as a network card's receive queues do.
+
+    Otherwise a veth queues each packet on the CPU that sent it, and TCP takes the reordering
+    between those queues for loss. See journal/namespace-network.md.
+    """
+    mask = sum(1 << cpu for cpu in os.sched_getaffinity(0))
+    words = mask.to_bytes((mask.bit_length() + 7) // 8).hex(",", 4)
+    try:
+        Path("/proc/sys/net/core/rps_default_mask").write_text(words)
+    except OSError as error:
+        _logger.warning("links will reorder packets; steering requires Linux 6.3: %s", error)
 
 
 def _enter_private_namespaces() -> None:
