@@ -84,6 +84,38 @@ shares must be recomputed whenever the datasets or the capacities change.
 with 256 KiB (median of three) and 82.4 s with 1 MiB. The 128 KiB run came after the repeated
 measurements and was not tried on `training_job`, so the harness still uses 256 KiB.
 
+## nginx on fast links
+
+The rules above were fitted to links of 25 to 200 MiB/s, and took 50 s for `fast_restore`. This sweep
+used 2 GiB datasets on loopback (24 steps for `fast_shards`). Each figure is one run on a busy machine,
+at a load average of 45 to 78 on 32 cores, so differences below about 30% are noise: one setting took
+5.8 and 8.8 s. Raw TCP took 1.2 s for the restore and 1.3 s for the shards.
+
+**Restore**, without TLS. The old setting (one worker, 256 KiB) took 12.9 s. With four workers:
+
+| Slice | 1 MiB | 4 MiB | 8 MiB | 16 MiB |
+|---|---|---|---|---|
+| No lock timeout | 5.8 s | 3.9 s | 3.4 s | 3.0 s |
+| `proxy_cache_lock_timeout` 100 ms | 5.2 s | 2.9 s | **2.5 s** | 2.6 s |
+
+A request for a slice that another is filling polls only every 500 ms. A shorter lock timeout makes it
+look earlier, but sends it to the source if the fill has not ended. With 8 MiB slices, 30 ms read the
+checkpoint 1.9 times (2.3 s), and 100 and 200 ms once (2.5 s). With TLS, 100 ms read it 1.6 times (6.1 s)
+and 250 ms 1.08 times (5.4 s); 4 MiB slices took 4.8 s, within the noise. The harness uses half the
+smallest read, at most 8 MiB, and twice the source's p99 latency.
+
+**Peer hits:**
+
+| Workers in each instance | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Without TLS | 4.4 s | 3.9 s | 2.9 s | **2.6 s** |
+| With TLS | 8.7 s | 6.5 s | 5.8 s | **5.3 s** |
+
+No gain came from proxy buffers of 64 KiB or 1 MiB, 64 MiB slices, a cache on tmpfs, or an
+`ssl_buffer_size` of 256 KiB. nginx costs 1.8 to 1.9 CPU s/GiB without TLS and 3.4 to 3.8 with it,
+whatever the worker count. Kernel TLS would restore `sendfile`, but this kernel lacks it. The new rules
+apply only where a host has two or more cores and links of at least 1,000 MiB/s.
+
 ## libtorrent
 
 24 hosts, 256 MiB, link floor 10.2 s, 1 MiB pieces, unlimited unchoke slots, TCP only:

@@ -12,8 +12,10 @@ on its own host does not, like a Tidepool client's connection to its node.
 """
 
 import math
+import os
 import subprocess
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, replace
 from itertools import starmap
 from typing import Any
 
@@ -21,14 +23,17 @@ from bench.harness.credentials import SERVER_NAME
 from bench.harness.decoding import decode_value
 from bench.harness.errors import RunError, ScenarioError
 from bench.harness.layout import Endpoint, Port
-from bench.harness.scenario import Scenario
+from bench.harness.scenario import Job, Scenario, Stream
 from bench.harness.settings import select_section
-from bench.harness.testbed import Service, find_program
+from bench.harness.testbed import Service, Testbed, find_program
 from bench.systems.references import DirectSystem
 
 _MIN_SPLIT_SLICE_KIB = 1024
 _MAX_SLICE_KIB = 8192
 _RESTORE_SLICE_KIB = 256
+_FAST_LINK_MIB_S = 1000
+_MAX_WORKER_COUNT = 8
+_MIN_LOCK_TIMEOUT_MS = 200
 _MIN_PEER_TIMEOUT_MS = 25
 _SILENT_FAULT_KINDS = ("pause_cache", "limit_peer_link", "partition", "restart_job")
 _UNLIMITED_TIMEOUT_MS = 3_600_000
@@ -46,6 +51,12 @@ class Tuning:
     has_static_admission: bool = False
     # Capacity that the subset leaves free, in standard deviations of a cache's slice count.
     headroom_sigmas: float = 1.0
+    # A request for a slice that is being filled polls every 500 ms, and after this long bypasses
+    # the cache.
+    lock_timeout_ms: int = _UNLIMITED_TIMEOUT_MS
+    # An instance uses the largest value of any dataset for each of these.
+    buffer_kib: int = 256
+    worker_count: int = 1
 
 
 def _sum_streamed_mib(scenario: Scenario) -> float:
@@ -53,14 +64,18 @@ def _sum_streamed_mib(scenario: Scenario) -> float:
     return sum(part.total_mib for name in names for part in scenario.get_dataset(name).parts)
 
 
-def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
-    """See journal/competing-systems.md for the measurements behind these rules."""
-    uses = [
+def _list_uses(scenario: Scenario, dataset_name: str) -> list[tuple[Job, Stream]]:
+    return [
         (job, stream)
         for job in scenario.jobs
         for stream in job.streams
         if stream.dataset == dataset_name
     ]
+
+
+def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
+    """See journal/competing-systems.md for the measurements behind these rules."""
+    uses = _list_uses(scenario, dataset_name)
     if not uses:  # In a restore, a slow peer is a busy one, and a retry only adds load.
         return Tuning(_RESTORE_SLICE_KIB, _UNLIMITED_TIMEOUT_MS)
     capacity_mib = sum(host.memory_mib + host.flash_mib for host in scenario.list_hosts())
@@ -78,6 +93,31 @@ def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
     )
 
 
+def adapt_to_fast_links(
+    tuning: Tuning, scenario: Scenario, dataset_name: str, cores_per_host: int
+) -> Tuning:
+    """Where the CPU limits a host with several cores, adds workers and enlarges restore slices."""
+    if cores_per_host < 2 or any(
+        0 < group.link_mib_s < _FAST_LINK_MIB_S for group in scenario.hosts
+    ):
+        return tuning
+    tuning = replace(tuning, worker_count=min(2 * cores_per_host, _MAX_WORKER_COUNT))
+    sizes = [
+        job.restore.range_kib
+        for job in scenario.jobs
+        if job.restore and job.restore.dataset == dataset_name
+    ]
+    if not sizes or _list_uses(scenario, dataset_name):
+        return tuning
+    min_read_kib = min((size[0] if isinstance(size, tuple) else size) or math.inf for size in sizes)
+    return replace(
+        tuning,
+        slice_kib=round(max(_RESTORE_SLICE_KIB, min(min_read_kib / 2, _MAX_SLICE_KIB))),
+        # Most fills have ended by then, so the timeout acts as an earlier poll.
+        lock_timeout_ms=round(max(_MIN_LOCK_TIMEOUT_MS, 2 * scenario.source.latency_p99_ms)),
+    )
+
+
 def _choose_peer_timeout_ms(scenario: Scenario, dataset_name: str, prefetch_ms: float) -> int:
     # Timeouts also fire on saturated links, so they are off if prefetch is sufficient.
     silent_faults = [fault for fault in scenario.faults if fault.kind in _SILENT_FAULT_KINDS]
@@ -88,9 +128,24 @@ def _choose_peer_timeout_ms(scenario: Scenario, dataset_name: str, prefetch_ms: 
     return round(max(_MIN_PEER_TIMEOUT_MS, miss_latency_ms, prefetch_ms / 4))
 
 
+def _format_location(dataset_name: str) -> str:
+    return f"location ~ ^/bench/(?<source_index>[0-9]+)/{dataset_name}/"
+
+
 class NginxSystem(DirectSystem):
     has_caches = True
     setting_sections = ("nginx",)
+
+    def __init__(self, testbed: Testbed) -> None:
+        super().__init__(testbed)
+        overrides = select_section(testbed.settings, "nginx")
+        host_counts = Counter(host.machine_index for host in testbed.layout.hosts)
+        cores_per_host = len(os.sched_getaffinity(0)) // max(host_counts.values())
+        self._tunings: dict[str, Tuning] = {}
+        for name in (dataset.name for dataset in testbed.scenario.datasets):
+            tuning = choose_tuning(testbed.scenario, name)
+            tuning = adapt_to_fast_links(tuning, testbed.scenario, name, cores_per_host)
+            self._tunings[name] = decode_value(Tuning, vars(tuning) | overrides, "nginx")
 
     @classmethod
     def check_scenario(cls, scenario: Scenario) -> None:
@@ -130,12 +185,14 @@ class NginxSystem(DirectSystem):
             f"{kind}_temp_path {name}-temporary; "
             for kind in ("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
         )
+        buffer_kib = max(tuning.buffer_kib for tuning in self._tunings.values())
+        worker_count = max(tuning.worker_count for tuning in self._tunings.values())
         config = f"""
             daemon off;
             user root;  # Ignored for other users. The workers need the private scratch directory.
             pid {name}.pid;
             error_log stderr;
-            worker_processes {8 if endpoint.role == "regional" else 1};
+            worker_processes {8 if endpoint.role == "regional" else worker_count};
             events {{ worker_connections 8192; }}
             http {{
                 access_log off;
@@ -146,8 +203,9 @@ class NginxSystem(DirectSystem):
                 {temporary_paths}
                 proxy_http_version 1.1;
                 proxy_read_timeout {_UNLIMITED_TIMEOUT_MS}ms;
-                proxy_buffer_size 256k;
-                proxy_buffers 4 256k;
+                proxy_buffer_size {buffer_kib}k;
+                proxy_buffers 4 {buffer_kib}k;
+                output_buffers 2 {buffer_kib}k;
                 {self._format_tls_directives()}
                 {directives}
             }}
@@ -215,21 +273,14 @@ class NginxSystem(DirectSystem):
         return upstreams
 
     def _format_proxy(self, host: Endpoint) -> str:
-        scenario, hosts = self.testbed.scenario, self.testbed.layout.hosts
-        overrides = select_section(self.testbed.settings, "nginx")
-        tunings = {
-            dataset.name: decode_value(
-                Tuning, vars(choose_tuning(scenario, dataset.name)) | overrides, "nginx"
-            )
-            for dataset in scenario.datasets
-        }
+        hosts, tunings = self.testbed.layout.hosts, self._tunings
         directives = self._format_ring("ring", hosts, Port.PEER, "$uri$slice_range")
         if any(tuning.has_static_admission for tuning in tunings.values()):
             directives += self._format_ring("hosts", hosts, Port.PEER, _SLICE_KEY)
             directives += self._format_lower_tiers()
             directives += "".join(starmap(self._format_admission, enumerate(tunings.values())))
         for port in (Port.PROXY, Port.WARM_UP_PROXY):
-            directives += self._format_proxy_servers(host, port, tunings)
+            directives += self._format_proxy_servers(host, port)
         return directives
 
     def _format_admission(self, dataset_index: int, tuning: Tuning) -> str:
@@ -247,18 +298,18 @@ class NginxSystem(DirectSystem):
                 remaining_basis_points -= basis_points
         return f"split_clients {_SLICE_KEY} $tier{dataset_index} {{ {shares} * source; }}\n"
 
-    def _format_proxy_servers(self, host: Endpoint, port: int, tunings: dict[str, Tuning]) -> str:
+    def _format_proxy_servers(self, host: Endpoint, port: int) -> str:
         """Formats the server that slices reads, and the one that applies static admission.
 
         They are separate because nginx evaluates split_clients once for all slices of a request.
         """
         slicer_locations = router_locations = ""
-        for index, (name, tuning) in enumerate(tunings.items()):
+        for index, (name, tuning) in enumerate(self._tunings.items()):
             timeout_ms = tuning.peer_timeout_ms if port == Port.PROXY else _UNLIMITED_TIMEOUT_MS
             timeouts = f"""
                 proxy_connect_timeout {min(timeout_ms, 5000)}ms;
                 proxy_read_timeout {timeout_ms}ms;"""
-            location = f"location ~ ^/bench/(?<source_index>[0-9]+)/{name}/"
+            location = _format_location(name)
             forwarding = f"{timeouts} {self._format_pass('ring')}"
             if tuning.has_static_admission:
                 forwarding = f"proxy_pass http://router{port};"
@@ -270,8 +321,7 @@ class NginxSystem(DirectSystem):
                         {self._format_pass(f"$tier{index}")}
                     }}"""
             slicer_locations += f"{location} {{ slice {tuning.slice_kib}k; {forwarding} }}\n"
-        common_directives = f"""
-            listen {host.format_listen_address(port)};
+        common_directives = """
             # A slice that times out midway shortens the reply. The reader learns of that only when
             # the connection closes.
             keepalive_timeout 100ms;
@@ -280,11 +330,13 @@ class NginxSystem(DirectSystem):
         return f"""
             upstream router{port} {{ server {host.ip}:{port}; keepalive 64; }}
             server {{
+                listen {host.format_listen_address(port)} reuseport;
                 {common_directives}
                 proxy_set_header Range $slice_range;
                 {slicer_locations}
             }}
             server {{
+                listen {host.format_listen_address(port)};
                 {common_directives}
                 server_name router{port};
                 {router_locations}
@@ -296,6 +348,11 @@ class NginxSystem(DirectSystem):
         if endpoint.role == "host" and self.testbed.layout.regionals:
             fill = self._format_pass("regional") + " error_page 502 504 = @source;"
         capacity_mib = self.get_capacity_mib(endpoint)
+        locations = "".join(
+            f"{_format_location(name)} {{ {fill} "
+            f"proxy_cache_lock_timeout {tuning.lock_timeout_ms}ms; }}\n"
+            for name, tuning in self._tunings.items()
+        )
         transport = "ssl" if self.testbed.credentials else ""
         return f"""
             {self._format_lower_tiers()}
@@ -319,6 +376,6 @@ class NginxSystem(DirectSystem):
                 proxy_set_header Range $http_range;
                 proxy_hide_header X-Tier;
                 add_header X-Tier $tier;
-                location ~ ^/bench/(?<source_index>[0-9]+)/ {{ {fill} }}
+                {locations}
                 location @source {{ {self._format_pass()} }}
             }}"""
