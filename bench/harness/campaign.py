@@ -172,6 +172,7 @@ def _describe_run(testbed: Testbed, contender: Contender) -> Result:
         and SYSTEMS[contender.system_name].uses_credentials,
         "seed": testbed.scenario.seed,
         "host_count": len(testbed.layout.hosts),
+        "host_names": [host.host_name for host in testbed.layout.hosts],
         "network": testbed.network.name,
         "has_link_limits": testbed.network.interface is not None,
         "settings": testbed.settings,
