@@ -126,6 +126,27 @@ def test_state_of_other_content_or_seed_is_refused(version, publish_objects):
         ShardDataset(version, seed=1).load_state_dict(state)
 
 
+def test_subclass_decodes_its_own_samples(version):
+    class FirstTokenDataset(TokenWindowDataset):
+        def decode_sample(self, byte_range, data):
+            return super().decode_sample(byte_range, data)[0]
+
+    dataset = FirstTokenDataset(version, WINDOW_LENGTH, shuffle=False)
+    assert torch.cat(list(DataLoader(dataset, batch_size=8))).tolist() == WINDOW_STARTS
+
+
+def test_dataset_attribute_of_loader_controls_the_position(version):
+    reference = get_window_starts(TokenWindowDataset(version, WINDOW_LENGTH))
+    loader = DataLoader(TokenWindowDataset(version, WINDOW_LENGTH), batch_size=4)
+    next(iter(loader))
+    state = loader.dataset.state_dict()
+    assert get_window_starts(loader) == reference[4:]
+    loader.dataset.set_epoch(0)
+    assert get_window_starts(loader) == reference
+    loader.dataset.load_state_dict(state)
+    assert get_window_starts(loader.dataset) == reference[4:]
+
+
 def test_shard_dataset_yields_each_object(version):
     shards = list(DataLoader(ShardDataset(version), batch_size=None, num_workers=2))
     assert sorted(shards) == [

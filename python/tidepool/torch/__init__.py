@@ -3,7 +3,8 @@
 from tidepool.torch.checkpoint_reader import CheckpointReader
 from tidepool.torch.checkpoint_writer import CheckpointWriter
 from tidepool.torch.datasets import Shard, ShardDataset, TokenWindowDataset
-from tidepool.torch.resumable import DataLoader, ResumableDataset
+from tidepool.torch.loader import DataLoader
+from tidepool.torch.resumable import ResumableDataset
 
 __all__ = [
     "CheckpointReader",

@@ -2,9 +2,11 @@
 
 import bisect
 import hashlib
+import time
 from array import array
-from collections.abc import Iterable
-from itertools import accumulate
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import accumulate, batched, chain, islice, repeat
 from typing import NamedTuple, Unpack
 
 import numpy as np
@@ -15,8 +17,11 @@ from tidepool._validation import require_at_least
 from tidepool.client import connect
 from tidepool.errors import InvalidArgumentError
 from tidepool.records import Range
+from tidepool.torch._permutation import Indexes
 from tidepool.torch.resumable import OrderOptions, ResumableDataset
 from tidepool.version import Version
+
+type _Window = tuple[str, int, int]
 
 
 class _ObjectTable:
@@ -44,7 +49,7 @@ class _ObjectTable:
         self.content_digest = digest.hexdigest()
 
     def get_key(self, index: int) -> str:
-        start, end = self._key_offsets[index : index + 2]
+        start, end = self._key_offsets[index], self._key_offsets[index + 1]
         return self._key_bytes[start:end].decode(errors="surrogateescape")
 
 
@@ -147,3 +152,42 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
 
     def decode_sample(self, byte_range: Range, data: bytes) -> torch.Tensor:
         return torch.from_numpy(np.frombuffer(data, self._dtype).astype(np.int64))
+
+    def _read_samples(self, index_arrays: Iterator[Indexes]) -> Iterator[torch.Tensor]:
+        """Locate, announce, read and decode `concurrency` windows a call."""
+        if (
+            type(self).locate_sample is not TokenWindowDataset.locate_sample
+            or type(self).decode_sample is not TokenWindowDataset.decode_sample
+        ):
+            return super()._read_samples(index_arrays)
+        windows = chain.from_iterable(map(self._locate_windows, index_arrays))
+        batches = self._announce_batches(batched(windows, self._concurrency))
+        return chain.from_iterable(map(self._read_windows, batches))
+
+    def _locate_windows(self, indexes: Indexes) -> Iterator[_Window]:
+        first_windows = np.frombuffer(self._first_windows, dtype=np.uint64)
+        object_indexes = first_windows.searchsorted(indexes, side="right") - 1
+        offsets = self._header_size + (indexes - first_windows[object_indexes]) * self._stride_size
+        keys = map(self._objects.get_key, object_indexes.tolist())
+        return zip(keys, offsets.tolist(), repeat(self._window_size))
+
+    def _announce_batches(
+        self, batches: Iterator[tuple[_Window, ...]]
+    ) -> Iterator[tuple[_Window, ...]]:
+        """Yield `batches`, each announced early with a deadline from the consumer's mean rate."""
+        lookahead_count = -(-self._prefetch_count // self._concurrency)
+        pending = deque(islice(batches, 1))
+        start_time = time.monotonic()
+        yielded_count = 0
+        while pending:
+            interval = (time.monotonic() - start_time) / max(yielded_count, 1)
+            for batch in islice(batches, lookahead_count + 1 - len(pending)):
+                self.version.prefetch(batch, needed_in=interval * len(pending))
+                pending.append(batch)
+            yield pending.popleft()
+            yielded_count += 1
+            pending.extend(() if pending else islice(batches, 1))
+
+    def _read_windows(self, windows: tuple[_Window, ...]) -> Iterator[torch.Tensor]:
+        tokens = np.frombuffer(b"".join(self.version.read_many(windows)), self._dtype)
+        return map(torch.from_numpy, tokens.astype(np.int64).reshape(len(windows), -1))

@@ -1,0 +1,89 @@
+"""A rank of a job under Lightning or Accelerate that prints each batch as a line of JSON.
+
+Usage: framework_job.py FRAMEWORK VERSION OUTPUT_DIRECTORY WORKER_COUNT [PAUSE_STEP]
+
+It resumes from the checkpoint in OUTPUT_DIRECTORY. With PAUSE_STEP, it saves a checkpoint after
+that step, runs one more step and waits to be killed.
+"""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import torch
+
+from tidepool.torch import DataLoader, TokenWindowDataset
+
+EPOCH_COUNT = 3
+BATCH_SIZE = 4
+
+
+def report_batch(step, batch, pause_step):
+    print(json.dumps({"step": step, "tokens": batch.flatten().tolist()}), flush=True)
+    if pause_step and step > pause_step:
+        sys.stdin.read()
+
+
+def run_lightning(loader, checkpoint_path, pause_step):
+    import lightning
+    from lightning.pytorch.plugins.environments import TorchElasticEnvironment
+
+    class Model(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.layer = torch.nn.Linear(1, 1)
+
+        def training_step(self, batch):
+            report_batch(self.global_step + 1, batch, pause_step)
+            return self.layer(batch.float()).mean()
+
+        def on_train_batch_end(self, *_):
+            if self.global_step == pause_step:
+                self.trainer.save_checkpoint(checkpoint_path)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    trainer = lightning.Trainer(
+        accelerator="cpu",
+        devices=2,
+        strategy="ddp",
+        plugins=TorchElasticEnvironment(),
+        max_epochs=EPOCH_COUNT,
+        barebones=True,
+    )
+    trainer.fit(Model(), loader, ckpt_path=checkpoint_path if checkpoint_path.exists() else None)
+
+
+def run_accelerate(loader, checkpoint_path, pause_step):
+    from accelerate import Accelerator, DataLoaderConfiguration
+
+    configuration = DataLoaderConfiguration(use_stateful_dataloader=True)
+    accelerator = Accelerator(cpu=True, dataloader_config=configuration)
+    loader = accelerator.prepare(loader)
+    step = 0
+    if checkpoint_path.exists():
+        accelerator.load_state(checkpoint_path)
+        step = int((checkpoint_path / "step").read_text())
+    while step < EPOCH_COUNT * len(loader):
+        for batch in loader:
+            step += 1
+            report_batch(step, batch, pause_step)
+            if step == pause_step:
+                accelerator.save_state(checkpoint_path)
+                (checkpoint_path / "step").write_text(str(step))
+            accelerator.wait_for_everyone()
+    accelerator.end_training()
+
+
+def main(framework, version, output_directory, worker_count, pause_step=0):
+    os.environ.update(LOCAL_RANK=os.environ["RANK"], LOCAL_WORLD_SIZE="2", GROUP_RANK="0")
+    # Both frameworks create the process group after this.
+    loader = DataLoader(TokenWindowDataset(version, 1), BATCH_SIZE, num_workers=int(worker_count))
+    run_job = {"lightning": run_lightning, "accelerate": run_accelerate}[framework]
+    run_job(loader, Path(output_directory, "checkpoint"), int(pause_step))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

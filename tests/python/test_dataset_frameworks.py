@@ -1,0 +1,258 @@
+"""Datasets under Lightning and Accelerate."""
+
+import itertools
+import json
+import os
+import signal
+from pathlib import Path
+
+import lightning
+import numpy as np
+import pytest
+import torch
+from accelerate.data_loader import prepare_data_loader, skip_first_batches
+from lightning.pytorch.callbacks import ModelCheckpoint
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import tidepool
+from tidepool.torch import DataLoader, TokenWindowDataset
+
+JOB_SCRIPT = Path(__file__).with_name("framework_job.py")
+SAMPLE_COUNT = 30
+EPOCH_COUNT = 3
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore::UserWarning:lightning", "ignore::FutureWarning:lightning"
+)
+
+
+@pytest.fixture
+def version(publish_objects):
+    return publish_objects({"tokens": np.arange(SAMPLE_COUNT, dtype=np.uint16)})
+
+
+def take_batches(loader, batch_count=None):
+    return [batch.flatten().tolist() for batch in itertools.islice(loader, batch_count)]
+
+
+def read_reference_batches(version, batch_size, **options):
+    dataset = TokenWindowDataset(version, 1, **options)
+    epochs = [[int(sample) for sample in dataset] for _ in range(EPOCH_COUNT)]
+    return [list(batch) for epoch in epochs for batch in itertools.batched(epoch, batch_size)]
+
+
+@pytest.mark.parametrize("framework", ["lightning", "accelerate"])
+def test_killed_job_consumes_the_same_samples(version, start_ranks, tmp_path, framework):
+    def start_job(name, *pause_step):
+        return start_ranks(
+            2, JOB_SCRIPT, framework, version.info.path, tmp_path / name, 2, *pause_step
+        )
+
+    def read_steps(process, step_count=None):
+        lines = (line for line in process.stdout if line.startswith("{"))
+        return list(map(json.loads, itertools.islice(lines, step_count)))
+
+    pause_step = 6  # The second of four steps in the second epoch.
+    uninterrupted, killed = start_job("uninterrupted"), start_job("resumed", pause_step)
+    steps_before_kill = [read_steps(process, pause_step + 1) for process in killed]
+    for process in killed:
+        os.killpg(process.pid, signal.SIGKILL)
+    resumed = start_job("resumed")
+
+    tokens_by_epoch = [[] for _ in range(EPOCH_COUNT)]
+    for rank in range(2):
+        expected = read_steps(uninterrupted[rank])
+        assert steps_before_kill[rank] == expected[: pause_step + 1]
+        assert read_steps(resumed[rank]) == expected[pause_step:]
+        assert uninterrupted[rank].wait() == resumed[rank].wait() == 0
+        for step in expected:
+            tokens_by_epoch[(step["step"] - 1) // 4] += step["tokens"]
+    assert all(sorted(tokens) == list(range(SAMPLE_COUNT)) for tokens in tokens_by_epoch)
+    assert len(set(map(tuple, tokens_by_epoch))) == EPOCH_COUNT
+
+
+class RecordingModel(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.layer = torch.nn.Linear(1, 1)
+        self.batches = []
+        self.validation_tokens = {}
+
+    def training_step(self, batch):
+        self.batches.append(batch.flatten().tolist())
+        return self.layer(batch.float()).mean()
+
+    def validation_step(self, batch):
+        if not self.trainer.sanity_checking:
+            self.validation_tokens.setdefault(self.global_step, []).extend(batch.flatten().tolist())
+
+    def predict_step(self, batch):
+        return batch
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters())
+
+
+def create_trainer(output_directory, **options):
+    return lightning.Trainer(
+        accelerator="cpu",
+        default_root_dir=output_directory,
+        max_epochs=EPOCH_COUNT,
+        logger=False,
+        enable_progress_bar=False,
+        enable_model_summary=False,
+        **options,
+    )
+
+
+@pytest.mark.parametrize(
+    "loader_class", [DataLoader, torch.utils.data.DataLoader, StatefulDataLoader]
+)
+@pytest.mark.parametrize("worker_count", [0, 3])
+def test_lightning_trains_on_each_sample_once_an_epoch(
+    version, tmp_path, loader_class, worker_count
+):
+    model = RecordingModel()
+    loader = loader_class(TokenWindowDataset(version, 1), 8, num_workers=worker_count)
+    create_trainer(tmp_path).fit(model, loader)
+    assert model.batches == read_reference_batches(version, 8)
+
+
+@pytest.mark.parametrize("has_validation", [False, True])
+@pytest.mark.parametrize("limit_train_batches", [None, 3])
+@pytest.mark.parametrize("interval", ["every_n_train_steps", "every_n_epochs"])
+def test_lightning_resumes_from_every_checkpoint(
+    version, tmp_path, interval, limit_train_batches, has_validation
+):
+    def fit_model(checkpoint_path=None, **options):
+        model = RecordingModel()
+        loaders = [DataLoader(TokenWindowDataset(version, 1), 8) for _ in range(1 + has_validation)]
+        trainer = create_trainer(tmp_path, limit_train_batches=limit_train_batches, **options)
+        trainer.fit(model, *loaders, ckpt_path=checkpoint_path)
+        for tokens in model.validation_tokens.values():
+            assert sorted(tokens) == list(range(SAMPLE_COUNT))
+        return model.batches
+
+    callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, **{interval: 1})
+    expected = fit_model(callbacks=callback)
+    checkpoint_paths = sorted(tmp_path.glob("step=*.ckpt"))
+    assert len(checkpoint_paths) >= EPOCH_COUNT
+    for path in checkpoint_paths:
+        step = int(path.stem.removeprefix("step="))
+        assert fit_model(path, enable_checkpointing=False) == expected[step:], path.name
+
+
+@pytest.mark.parametrize("loader_class", [torch.utils.data.DataLoader, StatefulDataLoader])
+@pytest.mark.parametrize("worker_count", [0, 3])
+def test_lightning_resumes_other_loaders_exactly_or_refuses(
+    version, tmp_path, loader_class, worker_count
+):
+    def fit_model(checkpoint_path=None, **options):
+        model = RecordingModel()
+        loader = loader_class(TokenWindowDataset(version, 1), 8, num_workers=worker_count)
+        create_trainer(tmp_path, **options).fit(model, loader, ckpt_path=checkpoint_path)
+        return model.batches
+
+    callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=1)
+    expected = fit_model(callbacks=callback)
+    for step in (7, 8):  # Step 8 ends the second epoch.
+        path = tmp_path / f"step={step}.ckpt"
+        if loader_class is StatefulDataLoader and step == 7:
+            assert fit_model(path, enable_checkpointing=False) == expected[step:]
+        else:
+            with pytest.raises(tidepool.ConflictError, match=r"tidepool\.torch\.DataLoader"):
+                fit_model(path, enable_checkpointing=False)
+
+
+@pytest.mark.parametrize("loader_class", [DataLoader, torch.utils.data.DataLoader])
+def test_lightning_reloads_datasets_in_a_new_order(version, tmp_path, loader_class):
+    class ReloadingModel(RecordingModel):
+        def train_dataloader(self):
+            return loader_class(TokenWindowDataset(version, 1), 8)
+
+    model = ReloadingModel()
+    create_trainer(tmp_path, reload_dataloaders_every_n_epochs=1).fit(model)
+    assert model.batches == read_reference_batches(version, 8)
+
+
+def test_lightning_predicts_each_sample_once(version, tmp_path):
+    loader = DataLoader(TokenWindowDataset(version, 1), 8, num_workers=2)
+    predictions = create_trainer(tmp_path).predict(RecordingModel(), loader)
+    assert take_batches(predictions) == read_reference_batches(version, 8)[:4]
+
+
+def prepare_loader(dataset, rank, world_size, worker_count=0, loader_class=DataLoader, **options):
+    loader = loader_class(dataset, 4, num_workers=worker_count)
+    return prepare_data_loader(loader, num_processes=world_size, process_index=rank, **options)
+
+
+@pytest.mark.parametrize(("world_size", "worker_count"), [(1, 0), (2, 0), (2, 2)])
+def test_accelerate_resumes_from_every_step(version, world_size, worker_count):
+    options = {"rank": world_size - 1, "world_size": world_size}
+
+    def create_loader():
+        dataset = TokenWindowDataset(version, 1, **options)
+        return prepare_loader(
+            dataset, **options, worker_count=worker_count, use_stateful_dataloader=True
+        )
+
+    expected = read_reference_batches(version, 4, **options)
+    loader = create_loader()
+    states = [loader.state_dict()]
+    for _ in range(2):
+        for batch in loader:
+            assert batch.flatten().tolist() == expected[len(states) - 1]
+            states.append(loader.state_dict())
+    for step, state in enumerate(states):
+        loader = create_loader()
+        loader.load_state_dict(state)
+        batches = itertools.chain(*[loader] * EPOCH_COUNT)
+        assert take_batches(batches, len(expected) - step) == expected[step:], step
+
+
+@pytest.mark.parametrize("target", ["dataset", "loader"])
+def test_accelerate_resumes_by_skipping_batches(version, target):
+    dataset = TokenWindowDataset(version, 1, rank=1, world_size=2)
+    loader = prepare_loader(dataset, 1, 2)
+    {"dataset": dataset, "loader": loader}[target].set_epoch(1)
+    batches = take_batches(skip_first_batches(loader, 3)) + take_batches(loader)
+    assert batches == read_reference_batches(version, 4, rank=1, world_size=2)[7:]
+
+
+def test_accelerate_keeps_uneven_samples_without_even_batches(version):
+    tokens = []
+    for rank in range(7):
+        dataset = TokenWindowDataset(version, 1, rank=rank, world_size=7, drop_last=False)
+        loader = prepare_loader(dataset, rank, 7, even_batches=False)
+        tokens += itertools.chain(*take_batches(loader))
+    assert sorted(tokens) == list(range(SAMPLE_COUNT))
+
+
+@pytest.mark.parametrize(
+    ("options", "remedy"),
+    [
+        ({"split_batches": True}, "split_batches=False"),
+        ({"loader_class": torch.utils.data.DataLoader}, r"tidepool\.torch\.DataLoader"),
+        ({"loader_class": torch.utils.data.DataLoader, "worker_count": 1}, "world_size=1"),
+    ],
+)
+def test_inexact_accelerate_option_is_refused(version, options, remedy):
+    dataset = TokenWindowDataset(version, 1, rank=0, world_size=2)
+    with pytest.raises(tidepool.ConflictError, match=remedy):
+        take_batches(prepare_loader(dataset, 0, 2, **options))
+
+
+@pytest.mark.parametrize("loader_class", [DataLoader, torch.utils.data.DataLoader])
+def test_dataset_state_is_refused_under_accelerate(version, loader_class):
+    dataset = TokenWindowDataset(version, 1)
+    take_batches(prepare_loader(dataset, 0, 1, loader_class=loader_class), 2)
+    with pytest.raises(tidepool.ConflictError, match="use_stateful_dataloader=True"):
+        dataset.state_dict()
+
+
+def test_epoch_change_after_accelerate_started_reading_is_refused(version):
+    dataset = TokenWindowDataset(version, 1)
+    loader = prepare_loader(dataset, 0, 1, worker_count=1, use_stateful_dataloader=True)
+    dataset.set_epoch(2)
+    with pytest.raises(tidepool.ConflictError, match=r"before Accelerator\.prepare"):
+        take_batches(loader)
