@@ -160,8 +160,12 @@ def test_lightning_resumes_other_loaders_exactly_or_refuses(
         if loader_class is StatefulDataLoader and step == 7:
             assert fit_model(path, enable_checkpointing=False) == expected[step:]
         else:
-            with pytest.raises(tidepool.ConflictError, match=r"tidepool\.torch\.DataLoader"):
+            # After an error in iter(loader), Lightning's teardown raises a RuntimeError as well.
+            with pytest.raises((tidepool.ConflictError, RuntimeError)) as raised:
                 fit_model(path, enable_checkpointing=False)
+            error = raised.value.__context__ if raised.type is RuntimeError else raised.value
+            assert isinstance(error, tidepool.ConflictError)
+            assert "tidepool.torch.DataLoader" in str(error)
 
 
 @pytest.mark.parametrize("loader_class", [DataLoader, torch.utils.data.DataLoader])

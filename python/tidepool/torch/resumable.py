@@ -169,7 +169,7 @@ class ResumableDataset[Sample](IterableDataset[Sample], abc.ABC):
             )
         self._progress.move_cursor(cursor, is_restored=True)
         if loader := find_calling_loader():
-            if not 0 < cursor.position < self.sample_count:
+            if cursor.epoch and not cursor.position:  # The saved pass has reached its end.
                 _refuse_finished_pass(loader)
             self.set_epoch(cursor.epoch)  # torchdata continues a pass even if nothing remains.
 
@@ -244,11 +244,18 @@ class ResumableDataset[Sample](IterableDataset[Sample], abc.ABC):
     def _iterate_tracked(self, loader: CallingLoader, schedule: Schedule) -> Iterator[Sample]:
         self._follow_trainer(loader)
         schedule = self._progress.start_tracked_pass(schedule)
+        if schedule.start.position >= self.sample_count:
+            _refuse_finished_pass(loader)
         samples = self._read_positions(schedule.start.epoch, iter(schedule.get_positions()))
         yield from self._progress.track_pass(schedule, samples, 1, not loader.is_prepared)
 
     def _start_worker_pass(
-        self, loader: CallingLoader, schedule: Schedule, worker_id: int, worker_count: int, worker_seed: int
+        self,
+        loader: CallingLoader,
+        schedule: Schedule,
+        worker_id: int,
+        worker_count: int,
+        worker_seed: int,
     ) -> Iterator[Sample]:
         layout = {
             "world_size": schedule.world_size,
@@ -256,19 +263,13 @@ class ResumableDataset[Sample](IterableDataset[Sample], abc.ABC):
             "num_workers": worker_count,
         }
         self._worker_pass_count += 1
-        if self._worker_pass_count > 1:  # The stack of a persistent worker is that of its first pass.
+        if self._worker_pass_count > 1:  # A persistent worker keeps the stack of its first pass.
             loader = CallingLoader()
         state, self._restored_worker_state = self._restored_worker_state, None
         if state:
             require_same_layout(state.layout or layout, layout)
             state.layout = layout
             schedule = schedule._replace(start=state.start)
-            last_batch_index, last_worker_id = divmod(schedule.count_batches() - 1, worker_count)
-            if (
-                worker_id == last_worker_id
-                and state.sample_count > last_batch_index * schedule.batch_size
-            ):
-                _refuse_finished_pass(loader)
             self._progress.move_cursor(Cursor(state.start.epoch + 1), is_exact=False)
         else:
             self._follow_trainer(loader)
@@ -277,11 +278,22 @@ class ResumableDataset[Sample](IterableDataset[Sample], abc.ABC):
             schedule = self._progress.join_worker_pass(schedule, key, worker_id, worker_count)
             state = _WorkerState(schedule.start, layout)
         self._worker_state = state
+        return self._iterate_worker(loader, schedule, state, worker_id, worker_count)
+
+    def _iterate_worker(
+        self,
+        loader: CallingLoader,
+        schedule: Schedule,
+        state: _WorkerState,
+        worker_id: int,
+        worker_count: int,
+    ) -> Iterator[Sample]:
+        last_round, last_worker_id = divmod(schedule.count_batches() - 1, worker_count)
+        if worker_id == last_worker_id and state.sample_count > last_round * schedule.batch_size:
+            _refuse_finished_pass(loader)
         batch_count, offset = divmod(state.sample_count, schedule.batch_size)
         positions = schedule.iterate_positions(worker_id + batch_count * worker_count, worker_count)
-        return self._count_samples(state, itertools.islice(positions, offset, None))
-
-    def _count_samples(self, state: _WorkerState, positions: Iterator[int]) -> Iterator[Sample]:
+        positions = itertools.islice(positions, offset, None)
         for sample in self._read_positions(state.start.epoch, positions):
             state.sample_count += 1
             yield sample
