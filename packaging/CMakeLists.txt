@@ -1,6 +1,7 @@
 # The shared library and all install rules. The components are:
 #   programs      bin/tidepool
 #   library       libtidepool, its headers and its CMake package
+#   deployment    the files of deploy/ (only on request)
 #   python        the extension module (only on request)
 #   benchmarks    bin/tidepool_bench (only on request)
 #   dependencies  etcd and the shared libraries that the installed files need (only on request)
@@ -39,12 +40,14 @@ if(TIDEPOOL_BUILD_PYTHON)
   install(TARGETS tidepool_python DESTINATION . COMPONENT python EXCLUDE_FROM_ALL)
 endif()
 
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy DESTINATION . USE_SOURCE_PERMISSIONS
+  COMPONENT deployment EXCLUDE_FROM_ALL)
 install(TARGETS tidepool_bench DESTINATION bin COMPONENT benchmarks EXCLUDE_FROM_ALL)
 
 find_package(Python 3.12 REQUIRED COMPONENTS Interpreter)
 install(CODE "
   execute_process(
     COMMAND \"${Python_EXECUTABLE}\" \"${CMAKE_CURRENT_SOURCE_DIR}/bundle_dependencies.py\"
-            \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}\"
+            --nm \"${CMAKE_NM}\" \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}\"
     COMMAND_ERROR_IS_FATAL ANY)"
   COMPONENT dependencies EXCLUDE_FROM_ALL)

@@ -84,7 +84,8 @@ def main() -> None:
 
     output_directory = arguments.output_directory.resolve()
     if arguments.only != "wheel":
-        components = ["programs", "library"] + (["benchmarks"] if arguments.with_benchmarks else [])
+        components = ["programs", "library", "deployment"]
+        components += ["benchmarks"] if arguments.with_benchmarks else []
         print(build_tarball(arguments.build_directory, output_directory, components))
     if arguments.only != "tarball":
         print(build_wheel(arguments.build_directory, output_directory))

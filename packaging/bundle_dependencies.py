@@ -2,6 +2,10 @@
 
 Each copied library gets a unique soname. Otherwise the dynamic loader would substitute any other
 build of the same name that the process has already loaded, such as Python's OpenSSL.
+
+Beside a Python extension, the C++ symbols get unique names too. The loader merges each
+STB_GNU_UNIQUE symbol across all libraries of a process, whatever their sonames, so two copies of
+libstdc++ would share part of their state, such as the indices of locale facets, and crash.
 """
 
 import argparse
@@ -12,6 +16,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 # glibc belongs to the target system, and a process must have only one unwinder (libgcc_s).
@@ -81,6 +86,32 @@ def relink_binary(binary: Path, needed: dict[str, Path], library_directory: Path
     run_command("patchelf", "--set-rpath", f"$ORIGIN/{relative_directory}", binary)
 
 
+def list_defined_symbols(binary: Path, nm_program: str) -> set[str]:
+    output = run_command(nm_program, "--dynamic", "--defined-only", "--portability", binary)
+    # Type A is the name of a symbol version.
+    return set(re.findall(r"^([^@ ]+)\S* [^A] ", output, re.MULTILINE))
+
+
+def rename_cpp_symbols(binaries: list[Path], nm_program: str) -> None:
+    """Add a prefix to each mangled symbol that `binaries` define, and to the C++ runtime's ABI."""
+    symbols = {
+        symbol
+        for binary in binaries
+        for symbol in list_defined_symbols(binary, nm_program)
+        if symbol.startswith("_Z") or binary.name.startswith("libstdc++")
+    }
+    with tempfile.NamedTemporaryFile("w") as name_map:
+        name_map.writelines(f"{symbol} tidepool{symbol}\n" for symbol in symbols)
+        name_map.flush()
+        for binary in binaries:
+            run_command("patchelf", "--rename-dynamic-symbols", name_map.name, binary)
+
+
+def find_binaries(prefix: Path) -> list[Path]:
+    paths = prefix.rglob("*")
+    return [path for path in paths if is_elf_file(path) and path.name not in ETCD_PROGRAMS]
+
+
 def copy_licenses(bundled_files: set[Path], environment: Path, output_directory: Path) -> None:
     """Copy the license texts of the conda packages whose code the installation contains."""
     for record_path in environment.glob("conda-meta/*.json"):
@@ -101,7 +132,9 @@ def copy_licenses(bundled_files: set[Path], environment: Path, output_directory:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prefix", type=Path)
-    prefix = parser.parse_args().prefix.resolve()
+    parser.add_argument("--nm", required=True, help="the nm program of the toolchain")
+    arguments = parser.parse_args()
+    prefix = arguments.prefix.resolve()
     etcd = shutil.which("etcd")
     if etcd is None or shutil.which("patchelf") is None:
         raise SystemExit("etcd and patchelf must be on PATH")
@@ -109,10 +142,12 @@ def main() -> None:
     library_directory = prefix / "lib"
     library_directory.mkdir(exist_ok=True)
     bundled_files = {Path(etcd).resolve()}
-    for binary in list(filter(is_elf_file, prefix.rglob("*"))):
-        if binary.name not in ETCD_PROGRAMS:
-            bundled_files.update(path.resolve() for path in resolve_libraries(binary).values())
-            relink_binary(binary, find_needed_libraries(binary), library_directory)
+    for binary in find_binaries(prefix):
+        bundled_files.update(path.resolve() for path in resolve_libraries(binary).values())
+        relink_binary(binary, find_needed_libraries(binary), library_directory)
+    # libtidepool exchanges C++ objects with its caller, and so must share the caller's symbols.
+    if any(prefix.glob("_native.*.so")):
+        rename_cpp_symbols(find_binaries(prefix), arguments.nm)
     for name in ETCD_PROGRAMS:
         shutil.copy(Path(etcd).with_name(name), prefix / "bin")
     copy_licenses(bundled_files, Path(etcd).resolve().parents[1], prefix / "share/licenses")

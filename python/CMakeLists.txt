@@ -9,7 +9,9 @@ execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir
 find_package(nanobind CONFIG REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
-nanobind_add_module(tidepool_python STABLE_ABI NOMINSIZE NOSTRIP NB_SUPPRESS_WARNINGS ${sources})
+# NB_DOMAIN keeps nanobind's state apart from that of other extensions, which use another libstdc++.
+nanobind_add_module(tidepool_python STABLE_ABI NOMINSIZE NOSTRIP NB_SUPPRESS_WARNINGS
+  NB_DOMAIN tidepool ${sources})
 set_target_properties(tidepool_python PROPERTIES OUTPUT_NAME _native)
 target_link_libraries(tidepool_python PRIVATE tidepool_client)
 target_link_options(tidepool_python PRIVATE LINKER:--exclude-libs,ALL)

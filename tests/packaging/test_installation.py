@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.documentation import extract_example
+from tests.support.trees import read_tree
 
 SOURCE_DIRECTORY = Path(__file__).parents[2]
 BUILD_DIRECTORY = SOURCE_DIRECTORY / "build/release"
@@ -82,6 +83,16 @@ def check_independence_from_build_environment(*binaries):
     assert sys.prefix not in libraries
 
 
+def check_import_orders(package):
+    """The other modules load the environment's libstdc++, and the package loads its own."""
+    environment = os.environ | {"PYTHONPATH": str(package.parent)}
+    for modules in ("tidepool, torch, pyarrow", "tidepool, pyarrow, numpy", "torch, tidepool"):
+        output = run_command(
+            sys.executable, "-c", f"import {modules}; print(tidepool.__file__)", env=environment
+        )
+        assert Path(output.strip()).parent == package
+
+
 def test_wheel(prefix):
     wheel = build_package("wheel", prefix.parent)
     run_command(sys.executable, "-m", "venv", prefix)
@@ -90,6 +101,7 @@ def test_wheel(prefix):
     check_independence_from_build_environment(package / "bin/tidepool", *package.glob("*.so"))
     assert {"py.typed", "_native.pyi"} <= {path.name for path in package.iterdir()}
     assert "[fsspec.specs]" in next(package.parent.glob("tidepool-*/entry_points.txt")).read_text()
+    check_import_orders(package)
     check_command_line_example(prefix)
     check_python_example(prefix)
 
@@ -100,6 +112,7 @@ def test_git_url(prefix):
     run_command(sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", prefix)
     # pip clones into TMPDIR. Relative to that directory, the compiler cache finds its entries.
     environment = os.environ | dict.fromkeys(["TMPDIR", "CCACHE_BASEDIR"], str(prefix.parent))
+    environment.pop("PYTHONPATH", None)  # pip would skip a version that it finds there.
     command = [prefix / "bin/python", "-m", "pip", "install"]
     run_command(*command, *build_arguments, f"git+{SOURCE_DIRECTORY.as_uri()}", env=environment)
     check_command_line_example(prefix)
@@ -115,6 +128,7 @@ def test_tarball(prefix):
         prefix / "bin/tidepool", prefix / "lib/libtidepool.so"
     )
     assert (prefix / "share/licenses/openssl/SPDX").read_text() == "Apache-2.0\n"
+    assert read_tree(prefix / "deploy") == read_tree(SOURCE_DIRECTORY / "deploy")
     run_command(prefix / "bin/etcdctl", "version")
     check_command_line_example(prefix)
     check_cpp_example(prefix)
