@@ -17,7 +17,8 @@ set a shared flag instead, `state_dict()` raises, and `tidepool.torch.DataLoader
 A writable fsspec file system would let PyTorch's `FsspecWriter` run unchanged. But ranks would have
 to join a draft knowing only its path, so a restarted job could mix two attempts. Its items are also
 `torch.save` archives, which are read whole and copied. Our writer passes the attempt through the
-save plan and stores raw elements, which load directly into the tensor.
+save plan and stores raw elements, which load directly into the tensor. That layout was later
+[replaced by PyTorch's own](checkpoint-layout.md).
 
 ## fsspec
 

@@ -32,10 +32,11 @@ def main(action, dataset):
     if action == "save":
         dcp.async_save(state, storage_writer=CheckpointWriter(dataset)).result()
     else:
-        actual = {name: torch.zeros_like(tensor) for name, tensor in state.items()}
-        dcp.load(actual, storage_reader=CheckpointReader(dataset))
-        for name, expected in state.items():
-            assert actual[name].to_local().equal(expected.to_local()), name
+        for reader in (CheckpointReader(dataset), None):  # PyTorch's own reader is the default.
+            actual = {name: torch.zeros_like(tensor) for name, tensor in state.items()}
+            dcp.load(actual, storage_reader=reader, checkpoint_id=f"tidepool://{dataset}@1")
+            for name, expected in state.items():
+                assert actual[name].to_local().equal(expected.to_local()), name
     dist.destroy_process_group()
 
 

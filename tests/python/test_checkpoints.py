@@ -2,13 +2,17 @@ import os
 import signal
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
+from torch.utils._pytree import tree_map_only
 
 import tidepool
+from tests.python.format_1_checkpoint_job import create_state as create_format_1_state
 from tests.support.cluster import wait_until
 from tidepool.torch import CheckpointReader, CheckpointWriter
 
@@ -44,6 +48,92 @@ def test_sharded_async_save_loads_at_another_world_size(client, dataset, start_r
     assert [rank.wait() for rank in start_ranks(3, SHARDED_JOB, "save", dataset)] == [0] * 3
     assert [info.object_count for info in client.list_versions(dataset)] == [3 + 1]
     assert [rank.wait() for rank in start_ranks(2, SHARDED_JOB, "load", dataset)] == [0] * 2
+
+
+def test_checkpoint_of_format_1_loads(client, dataset):
+    with client.publish(dataset) as draft:
+        draft.write_directory(Path(__file__).with_name("checkpoint_format_1"))
+    expected = create_format_1_state()
+    state = tree_map_only(torch.Tensor, torch.zeros_like, expected) | {"step": 0}
+    dcp.load(state, storage_reader=CheckpointReader(dataset))
+    torch.testing.assert_close(state, expected, rtol=0, atol=0)
+
+
+def load_steps(client, dataset):
+    """Returns the item "step" of each version, oldest first."""
+    states = {info.path: {"step": None} for info in client.list_versions(dataset)}
+    for path, state in states.items():
+        dcp.load(state, storage_reader=CheckpointReader(path))
+    return [state["step"] for state in states.values()]
+
+
+class BlockingSavePlanner(dcp.DefaultSavePlanner):
+    """Calls `wait` when its save has a draft, and before it writes."""
+
+    def __init__(self, wait):
+        super().__init__()
+        self.wait = wait
+
+    def finish_plan(self, new_plan):
+        self.wait()
+        return super().finish_plan(new_plan)
+
+
+@pytest.mark.parametrize("draft", [None, "reused-name"])
+def test_overlapping_saves_are_published_in_call_order(client, dataset, draft):
+    writer = CheckpointWriter(dataset, draft=draft)
+    all_started = threading.Event()
+    planners = [BlockingSavePlanner(all_started.wait), None, None]
+    futures = [
+        dcp.async_save({"step": step}, storage_writer=writer, planner=planner)
+        for step, planner in enumerate(planners)
+    ]
+    all_started.set()
+    dcp.save({"step": 3}, storage_writer=CheckpointWriter(dataset, draft=draft))
+    for future in futures:
+        future.result()
+    assert load_steps(client, dataset) == [0, 1, 2, 3]
+
+
+def test_async_save_stores_the_state_at_its_call(dataset):
+    def create_state():
+        sizes = [1, 0, 3, 10 << 20, 7 << 20, 17 << 20, 5]  # Several staging blocks.
+        tensors = {str(size): torch.arange(size, dtype=torch.int32) for size in sizes}
+        return tensors | {"view": tensors["5"][2:], "history": [1]}
+
+    state = create_state()
+    is_modified = threading.Event()
+    planner = BlockingSavePlanner(is_modified.wait)
+    future = dcp.async_save(state, storage_writer=CheckpointWriter(dataset), planner=planner)
+    tree_map_only(torch.Tensor, lambda tensor: tensor.fill_(-1), state)
+    state["history"].append(2)
+    is_modified.set()
+    future.result()
+    dcp.load(state, storage_reader=CheckpointReader(dataset))
+    torch.testing.assert_close(state, create_state(), rtol=0, atol=0)
+
+
+def test_overlapping_saves_keep_their_checkpoint_ids(client, dataset):
+    writer = CheckpointWriter(dataset)
+    futures = [
+        dcp.async_save({"step": step}, storage_writer=writer, checkpoint_id=f"{dataset}-{step}")
+        for step in range(3)
+    ]
+    for step, future in enumerate(futures):
+        future.result()
+        assert load_steps(client, f"{dataset}-{step}") == [step]
+
+
+def test_threads_that_share_a_writer_lose_no_save(client, dataset):
+    writer = CheckpointWriter(dataset)
+    barrier = threading.Barrier(2, timeout=120)
+
+    def save_step(step):
+        dcp.save({"step": step}, storage_writer=writer, planner=BlockingSavePlanner(barrier.wait))
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(save_step, range(2)))
+    assert sorted(load_steps(client, dataset)) == [0, 1]
 
 
 def test_failed_save_publishes_nothing(client, dataset):

@@ -7,7 +7,7 @@ import pytest
 from tests.support.documentation import extract_example
 
 
-@pytest.mark.parametrize("page", ["python.md", "fsspec.md", "pytorch.md"])
+@pytest.mark.parametrize("page", ["python.md", "fsspec.md", "pytorch.md", "checkpoints.md"])
 def test_python_example_runs(page, tmp_path):
     subprocess.run(
         [sys.executable, "-c", extract_example(page, "python")], check=True, cwd=tmp_path

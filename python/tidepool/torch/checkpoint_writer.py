@@ -4,11 +4,17 @@ import dataclasses
 import io
 import os
 import pickle
+import threading
+import uuid
+from collections.abc import Buffer
 from typing import Any
 
+import numpy as np
 import torch
-from torch.distributed.checkpoint.metadata import Metadata
+from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION, DEFAULT_SUFFIX
+from torch.distributed.checkpoint.metadata import Metadata, StorageMeta
 from torch.distributed.checkpoint.planner import SavePlan, SavePlanner
+from torch.distributed.checkpoint.staging import BlockingAsyncStager
 from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
@@ -17,9 +23,12 @@ from tidepool._buffers import BufferLike
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import InvalidArgumentError
 from tidepool.records import VersionInfo
-from tidepool.torch._checkpoint_format import METADATA_KEY
+from tidepool.torch._checkpoint_format import METADATA_KEY, ArrayLayout, create_item_range
+from tidepool.torch._checkpoint_staging import stage_state_dict
 
 _METADATA_WRITER = "metadata"
+# `dcp.async_save` runs each save on a new thread with this name prefix.
+_ASYNC_SAVE_THREAD_PREFIX = "AsyncCheckpointExecutor"
 
 
 def _parse_dataset_name(path: str) -> str:
@@ -33,35 +42,101 @@ def _get_writer_name(rank: int) -> str:
     return f"rank-{rank:05d}"
 
 
-def _get_item_bytes(data: torch.Tensor | io.BytesIO) -> BufferLike:
+def _wait_for_earlier_saves() -> None:
+    """Wait for each `async_save` of this process that started before the caller's save.
+
+    Otherwise an older state could commit last and become `latest`, and the ranks could match the
+    collectives of different saves.
+    """
+    for thread in threading.enumerate():  # In start order.
+        if thread.name.startswith(_ASYNC_SAVE_THREAD_PREFIX):
+            if thread is threading.current_thread():
+                return
+            thread.join()
+
+
+class _ArchiveBuffer(io.BytesIO):
+    """Receives the archive of a contiguous tensor, and omits the elements to avoid their copy."""
+
+    def __init__(self, tensor: torch.Tensor) -> None:
+        super().__init__()
+        self.elements_offset: int | None = None
+        self._address = tensor.data_ptr()
+        self._byte_count = tensor.nbytes
+
+    def write(self, data: Buffer) -> int:
+        if (
+            memoryview(data).nbytes == self._byte_count
+            and np.frombuffer(data, np.uint8).ctypes.data == self._address
+        ):
+            self.elements_offset = self.tell()
+            return self._byte_count
+        return super().write(data)
+
+
+def _is_plain_array(tensor: torch.Tensor) -> bool:
+    """Return whether the dtype, shape and elements of `tensor` are its whole value."""
+    is_wrapper = type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__
+    return tensor.layout == torch.strided and not (
+        is_wrapper or tensor.is_quantized or vars(tensor)
+    )
+
+
+def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[BufferLike], ArrayLayout | None]:
+    """Return the consecutive parts of an item, and its layout if it is a plain tensor."""
     if isinstance(data, io.BytesIO):
-        return data.getbuffer()
-    return data.detach().cpu().resolve_conj().resolve_neg().contiguous()
+        return [data.getbuffer()], None
+    tensor = data.detach().cpu()
+    if is_plain := _is_plain_array(tensor):
+        tensor = tensor.resolve_conj().resolve_neg().contiguous()
+    if tensor.untyped_storage().nbytes() != tensor.nbytes:
+        tensor = tensor.clone()  # `torch.save` stores the whole storage of a view.
+    archive = _ArchiveBuffer(tensor) if is_plain else io.BytesIO()
+    torch.save(tensor, archive)
+    content = archive.getbuffer()
+    if not isinstance(archive, _ArchiveBuffer) or (offset := archive.elements_offset) is None:
+        return [content], None
+    layout = ArrayLayout(offset, tensor.dtype, tensor.shape)
+    return [content[:offset], tensor, content[offset:]], layout
 
 
-class CheckpointWriter(StorageWriter):
+class CheckpointWriter(StorageWriter, BlockingAsyncStager):
     """All ranks write to one draft of `dataset`, which the coordinator commits.
 
     Each save starts a new attempt, so it never contains data of an interrupted one. `draft` is
-    recorded in the version's `VersionInfo`.
+    recorded in the version's `VersionInfo`. Overlapping saves run in the order of their calls.
     """
 
     def __init__(
         self, dataset: str, *, draft: str | None = None, config: ConfigPath = None
     ) -> None:
+        BlockingAsyncStager.__init__(self)
         self.published: VersionInfo | None = None  # Set on the coordinator by a save.
         self._client = connect(config)
         self._dataset = _parse_dataset_name(dataset)
         self._draft_name = draft
-        self._draft_handle = ""
+        # By coordinator thread, since an application's own threads may share a writer.
+        self._draft_handles: dict[int, str] = {}
 
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return str(checkpoint_id).startswith("tidepool://")
 
+    def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
+        return stage_state_dict(state_dict)
+
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        _wait_for_earlier_saves()
         if checkpoint_id:
             self._dataset = _parse_dataset_name(str(checkpoint_id))
+
+    # Without a `checkpoint_id`, this is the first call of a save.
+    def storage_meta(self) -> StorageMeta:
+        _wait_for_earlier_saves()
+        return self._create_storage_meta()
+
+    def _create_storage_meta(self) -> StorageMeta:
+        return StorageMeta(checkpoint_id=f"tidepool://{self._dataset}", save_id=str(uuid.uuid4()))
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         if not kwargs.get("use_collectives", True):
@@ -77,30 +152,38 @@ class CheckpointWriter(StorageWriter):
                 "enable_plan_caching must be False: a cached plan refers to an earlier draft"
             )
         draft = self._client.publish(self._dataset, draft=self._draft_name, is_checkpoint=True)
-        self._draft_handle = draft.handle
+        self._draft_handles[threading.get_ident()] = draft.handle
         return [
-            dataclasses.replace(plan, storage_data=(self._draft_handle, _get_writer_name(rank)))
+            dataclasses.replace(plan, storage_data=(draft.handle, rank))
             for rank, plan in enumerate(plans)
         ]
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
-        draft_handle, writer = plan.storage_data
-        key = f"{writer}.bin"
+        draft_handle, rank = plan.storage_data
+        key = f"__{rank}_0{DEFAULT_SUFFIX}"
         results = []
-        with self._client.join_draft(draft_handle, writer) as draft, draft.open(key) as file:
+        with (
+            self._client.join_draft(draft_handle, _get_writer_name(rank)) as draft,
+            draft.open(key) as file,
+        ):
             for item in plan.items:
                 offset = file.tell()
-                length = file.write(_get_item_bytes(planner.resolve_data(item)))
-                results.append(WriteResult(item.index, length, (key, offset, length)))
+                parts, layout = _serialize_item(planner.resolve_data(item))
+                length = sum(map(file.write, parts))
+                item_range = create_item_range(key, offset, length, layout)
+                results.append(WriteResult(item.index, length, item_range))
         future: Future[list[WriteResult]] = Future()
         future.set_result(results)
         return future
 
     def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
+        metadata.version = CURRENT_DCP_VERSION
+        metadata.storage_meta = self._create_storage_meta()
         metadata.storage_data = {
             result.index: result.storage_data for rank_results in results for result in rank_results
         }
-        draft = self._client.join_draft(self._draft_handle, _METADATA_WRITER)
+        draft_handle = self._draft_handles.pop(threading.get_ident())
+        draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
         draft.write(METADATA_KEY, pickle.dumps(metadata))
         writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
         self.published = draft.commit(writers)
