@@ -11,6 +11,7 @@ order is a Feistel permutation, since an index array for 4e10 windows would take
 Workers read ahead in other processes, so a dataset cannot know what training has consumed. With
 PyTorch's own loader it would report position 0 and a restart would silently repeat data. Workers
 set a shared flag instead, `state_dict()` raises, and `tidepool.torch.DataLoader` counts batches.
+[Other loaders](dataset-epochs.md) later needed more than that.
 
 ## Checkpoint format
 
