@@ -74,6 +74,9 @@ struct ConfigTable::Document {
         messages.push_back(std::format("{}: unknown key {:?}", GetLocation(&node), name));
       } else if (node.is_table()) {
         CollectUnknownKeys(*node.as_table(), name + ".", messages);
+      } else if (node.is_array_of_tables()) {
+        for (size_t index = 0; const toml::node& element : *node.as_array())
+          CollectUnknownKeys(*element.as_table(), std::format("{}[{}].", name, index++), messages);
       }
     }
   }
@@ -230,6 +233,20 @@ ConfigTable ConfigTable::GetTable(std::string_view key) {
     return MakeError(ErrorCode::kInvalidArgument, "expected a table");
   });
   return {document_, std::format("{}{}.", prefix_, key)};
+}
+
+std::vector<ConfigTable> ConfigTable::GetTables(std::string_view key) {
+  const auto count_tables = [&](const toml::node& node) -> Result<size_t> {
+    const toml::array* array = node.as_array();
+    if (array != nullptr && (array->empty() || array->is_array_of_tables())) return array->size();
+    return MakeError(ErrorCode::kInvalidArgument, "expected an array of tables: [[{}]]", key);
+  };
+  const size_t table_count = FindValue<size_t>(key, count_tables).value_or(0);
+  std::vector<ConfigTable> tables;
+  tables.reserve(table_count);
+  for (size_t index = 0; index < table_count; ++index)
+    tables.push_back({document_, std::format("{}{}[{}].", prefix_, key, index)});
+  return tables;
 }
 
 void ConfigTable::Require(std::string_view key) {

@@ -84,6 +84,9 @@ class ConfigTable {
   // Returns an empty table if `key` is absent.
   ConfigTable GetTable(std::string_view key);
 
+  // Returns the elements of an array of tables, which is written as [[KEY]].
+  std::vector<ConfigTable> GetTables(std::string_view key);
+
   // Returns `parse(GetTable(key))`.
   template <typename Parser>
   auto ParseTable(std::string_view key, Parser parse) {

@@ -35,6 +35,17 @@ TEST(ConfigTest, ReadsTypedValuesDespiteByteOrderMarkAndCrlf) {
   EXPECT_EQ(GetErrorMessage(table), "");
 }
 
+TEST(ConfigTest, ReadsAndValidatesArraysOfTables) {
+  ConfigTable table = ParseDocument("[[rules]]\nname = 'a'\n[[rules]]\nnme = 'b'\n[other]\n");
+  std::vector<std::string> names;
+  for (ConfigTable& rule : table.GetTables("rules")) names.push_back(rule.GetString("name"));
+  EXPECT_THAT(names, ElementsAre("a", ""));
+  EXPECT_TRUE(table.GetTables("other").empty());
+  EXPECT_EQ(GetErrorMessage(table),
+            "/etc/tidepool/node.toml:4: unknown key \"rules[1].nme\"\n"
+            "/etc/tidepool/node.toml:5: other = {...}: expected an array of tables: [[other]]");
+}
+
 TEST(ConfigTest, ReportsUnknownKeysInEveryTable) {
   ConfigTable table = ParseDocument("lisen = 'a:1'\n[flash]\nsize = 1\n");
   table.Require("listen");
