@@ -53,6 +53,12 @@ def cluster(start_shared_cluster, tmp_path_factory):
     return start_shared_cluster("--import-root", tmp_path_factory.getbasetemp())
 
 
+@pytest.fixture(scope="session")
+def secure_cluster(start_shared_cluster):
+    """Like `cluster`, with two hosts and mutual TLS."""
+    return start_shared_cluster("--secure", host_count=2)
+
+
 @pytest.fixture
 def dataset():
     """A dataset name that no other test uses. It is also a valid bucket name."""

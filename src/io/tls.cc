@@ -22,6 +22,8 @@ constexpr size_t kMaxEncryptedRecordSize = kRecordSize + SSL3_RT_MAX_ENCRYPTED_O
 constexpr size_t kUnpooledRecordSize = 8 << 10;
 // Consecutive parts share a record if they fit in this size.
 constexpr size_t kGatherSize = 4096;
+// A fatal protocol_version alert. OpenSSL sends no alert to a client that does not use TLS.
+constexpr std::string_view kProtocolAlert("\x15\x03\x03\x00\x02\x02\x46", 7);
 
 // Removes the plaintext of one record from `parts`. Small parts are copied into `scratch`.
 ByteView TakeRecordBytes(std::span<ByteView>& parts, size_t max_size, MutableByteView scratch) {
@@ -124,6 +126,8 @@ Task<Status> TlsSession::Handshake(PeerIdentity& peer) {
     Status status;
     if (ssl_error != SSL_ERROR_NONE && ssl_error != SSL_ERROR_WANT_READ) {
       status = MakeTlsError(ssl_error);
+      if (ssl_error == SSL_ERROR_SSL && SSL_is_server(ssl_.get()) == 1 && pending_records_.empty())
+        pending_records_ = kProtocolAlert;
     }
     // After a failure, the records hold the alert that tells the peer the reason.
     const std::string records = std::exchange(pending_records_, {});
@@ -230,6 +234,8 @@ std::unexpected<Error> TlsSession::MakeTlsError(int ssl_error) {
   const bool is_damaged_record = reason_code == SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC ||
                                  reason_code == SSL_R_SSLV3_ALERT_BAD_RECORD_MAC;
   std::string reason = TakeTlsErrorReason();
+  if (reason_code == SSL_R_WRONG_VERSION_NUMBER && !is_established_)
+    reason = "the peer does not use TLS";
   if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     reason += std::format(" ({})", X509_verify_cert_error_string(result));
   }

@@ -16,6 +16,11 @@ Status ValidatePrefix(const FramePrefix& prefix, const Address& sender) {
   return CheckMessageSize(prefix.header_size, prefix.payload_size);
 }
 
+// A TLS stream starts with the record type of an alert or a handshake, and the major version.
+bool StartsWithTlsRecord(ByteView bytes) {
+  return AsString(bytes).starts_with("\x15\x03") || AsString(bytes).starts_with("\x16\x03");
+}
+
 }  // namespace
 
 Task<Result<Frame>> FrameReader::ReadHeader() {
@@ -58,6 +63,12 @@ Task<Status> FrameReader::ReadBytes(MutableByteView output) {
     const auto size = co_await stream_.ReadSome(bypasses_buffer ? output : buffer_.span());
     if (!size) co_return std::unexpected(size.error());
     if (*size == 0) co_return stream_.MakeClosedError();
+    if (received_bytes_ == 0 && StartsWithTlsRecord(buffer_.span().first(*size))) {
+      co_return MakeError(ErrorCode::kPermissionDenied,
+                          "{} requires TLS, and this process has no credentials: set ca_file, "
+                          "certificate_file and key_file in [security]",
+                          stream_.peer().address);
+    }
     received_bytes_ += *size;
     last_receive_time_ = clock_.Now();
     if (bypasses_buffer) {

@@ -118,6 +118,9 @@ Task<Error> ServerConnection::ReceiveFrames() {
   FrameReader reader(stream_, server_.runtime_.clock());
   while (true) {
     auto frame = co_await reader.ReadHeader();
+    // The reply tells a TLS client that this server does not use TLS. It would retry after a reset.
+    if (GetErrorCode(frame) == ErrorCode::kPermissionDenied && reader.received_bytes() == 0)
+      co_await writer_.Send(MakeErrorFrame(0, frame.error()), FrameWriter::kUrgent);
     if (!frame) co_return frame.error();
     const FramePrefix prefix = frame->prefix;
     const auto call = calls_.find(prefix.call_id);

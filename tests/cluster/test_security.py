@@ -19,10 +19,9 @@ PERMISSION_DENIED = 4
 
 
 @pytest.fixture(scope="session")
-def secure_cluster(start_shared_cluster):
-    cluster = start_shared_cluster("--secure", host_count=2)
-    cluster.publish("tokens", {"shard": CONTENT})
-    return cluster
+def secure_cluster(secure_cluster):
+    secure_cluster.publish("tokens", {"shard": CONTENT})
+    return secure_cluster
 
 
 @pytest.fixture(scope="session")
