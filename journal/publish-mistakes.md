@@ -15,7 +15,7 @@ The rejected options were not built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Finding a cycle | One scan for both commands. It refuses a directory whose real path contains an open one, so no file is uploaded twice | Inode numbers repeat across file systems, and miss `ln -s ..` until its siblings are uploaded. A separate first scan doubles the metadata requests of a large tree |
-| An empty version | Refuse the directory, and refuse the commit | Refusing it only under retention still makes `latest` empty |
+| An empty version | Refuse the directory, and the commit of a sole writer with neither objects nor a base | Refusing it only under retention still makes `latest` empty. Refusing every empty version would forbid removing the last object |
 | Whether a removed key exists | Ask the base, then search the writer's own runs | A set of all written keys makes a writer's memory grow with their number |
 | `--prefix ./x` | Normalize it to `x/` | Refusing such keys everywhere: keys are opaque, and S3 has them |
 | Dotted TOML keys | Limit the dots of a file to 4,096 before parsing | Counting the parts of each key needs a second lexer. A limit for each line does not bound inline tables that span lines |

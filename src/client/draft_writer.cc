@@ -189,6 +189,13 @@ Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers) 
                         "writers omits {:?}, the committing writer, whose objects would be lost",
                         writer_);
   }
+  // Retention would delete a real version in favor of an empty one.
+  const bool is_sole_writer = writers.empty() || writers == std::vector{writer_};
+  if (is_sole_writer && !base_ && fragment_.IsEmpty() && incomplete_batch_count_ == 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "cannot commit draft {:?}: it has no objects and no base version",
+                        info_.name);
+  }
   if (const Status status = co_await Finish(); !status) co_return std::unexpected(status.error());
   if (writers.empty()) writers.push_back(writer_);
   co_return co_await context_.meta.Commit(info_.dataset, info_.attempt, std::move(writers));

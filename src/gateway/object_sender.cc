@@ -47,11 +47,7 @@ Task<Status> SendObjectRange(EventLoop& loop, Semaphore& read_ahead_budget, Http
     }
     Part& part = parts.front();
     if (!part.read.IsDone()) co_await part.finished->Wait();
-    if (auto count = part.read.Wait(); !count) {
-      // The key exists, so a blob that the source lacks must not become NoSuchKey.
-      if (count.error().code == ErrorCode::kNotFound) count.error().code = ErrorCode::kIoError;
-      co_return std::unexpected(count.error());
-    }
+    if (auto count = part.read.Wait(); !count) co_return std::unexpected(count.error());
     if (Status status = co_await exchange.WriteBody(part.buffer.span()); !status) co_return status;
     parts.pop_front();
   }

@@ -34,6 +34,12 @@ def test_directory_without_files_is_refused(cluster, retained_dataset, tmp_path,
     assert cluster.list_versions(retained_dataset) == [1]
 
 
+def test_draft_without_objects_is_refused(cluster, client, retained_dataset):
+    with pytest.raises(tidepool.InvalidArgumentError, match="no objects"):
+        client.publish(retained_dataset).commit()
+    assert cluster.list_versions(retained_dataset) == [1]
+
+
 def test_writer_with_an_empty_directory_does_not_finish(cluster, dataset, tmp_path):
     shared = ["--draft=step", "--attempt=first"]
     cluster.run("publish", dataset, tmp_path, *shared, "--writer=1", "--no-commit", exit_code=3)
