@@ -55,6 +55,7 @@ TEST_F(ForkTest, ChildDestroysInheritedHandlesWithoutAffectingTheParent) {
   }));
   EXPECT_EQ(read.Wait(), buffer.size());
   EXPECT_EQ(CountPins(), 1);
+  Unwrap(draft->Write("key", {}));
   EXPECT_TRUE(draft->Commit());
 }
 
