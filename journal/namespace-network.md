@@ -47,6 +47,10 @@ gap to loopback is partly BBR's pacing, as the last row shows.
   Tidepool's excess of received bytes is its own.
 - From 400 MiB/s the raw TCP reference was too slow, which flattered any ratio to it. nginx and `direct`
   were not measured, and may have suffered likewise.
-- Tidepool itself reached 6 to 8 GiB/s before the change. Why it escaped was not isolated.
+- Tidepool itself reached 6 to 8 GiB/s before the change. It replaces BBR with CUBIC, which explains
+  only a part of that.
+- The references keep the system's congestion control. On loopback, raw TCP took 1.36 and 1.48 s with
+  BBR and 1.16 and 1.17 s with CUBIC, so on a BBR machine Tidepool's ratio to it looks about a fifth
+  better than with equal settings. This was left unchanged, because the targets were set against it.
 - Steering costs CPU: in the four runs on fast links Tidepool's CPU per GiB rose by 6 to 17%. Compare CPU
   figures with an older commit through `--other-build`, not with numbers from the older harness.
