@@ -5,10 +5,10 @@ add_custom_target(tidepool_schemas)
 # "NAME/X_generated.h", and the *_test.cc files form the executable NAME_test.
 function(tidepool_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB schemas CONFIGURE_DEPENDS *.fbs)
-  list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "(_test|main|/testing/[a-z_]+)\\.cc$")
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})

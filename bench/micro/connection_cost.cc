@@ -23,7 +23,7 @@
 #include "node/shard_runner.h"
 #include "peer_setup.h"
 #include "read/protocol.h"
-#include "read/router.h"
+#include "read/routing/router.h"
 
 namespace tidepool {
 namespace {

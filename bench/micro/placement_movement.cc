@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "control/member_cache.h"
 #include "control/protocol.h"
-#include "read/placement.h"
+#include "read/routing/placement.h"
 
 namespace tidepool {
 namespace {

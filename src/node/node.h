@@ -8,8 +8,8 @@
 #include "control/process_identity.h"
 #include "io/runtime.h"
 #include "node/node_config.h"
-#include "read/placement.h"
 #include "read/read_stats.h"
+#include "read/routing/placement.h"
 
 namespace tidepool {
 

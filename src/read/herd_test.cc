@@ -31,7 +31,7 @@ class HerdTest : public ReadFixture {
 INSTANTIATE_TEST_SUITE_P(Seeds, HerdTest, testing::Values(1, 2));
 
 TEST_P(HerdTest, EveryRelayModeDeliversOneCopyToEachHost) {
-  for (const RelayMode mode : {RelayMode::kTree, RelayMode::kRadix, RelayMode::kRedirect}) {
+  for (const RelayMode mode : {RelayMode::kTree, RelayMode::kRedirect}) {
     StartHerd(mode);
     EXPECT_LT(RestoreCheckpoint(), 1.15);
   }

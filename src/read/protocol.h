@@ -57,6 +57,12 @@ struct LocalHitReport {
 Buffer SerializeHitReport(const LocalHitReport& report);
 Result<LocalHitReport> ParseHitReport(ByteView header);
 
+inline wire::FetchReplyT MakeReply(wire::ReplyKind kind) {
+  wire::FetchReplyT reply;
+  reply.kind = kind;
+  return reply;
+}
+
 inline BlockRange GetReplyBlocks(const wire::FetchReplyT& reply) {
   return {reply.first_block, uint32_t{reply.first_block} + reply.block_count};
 }

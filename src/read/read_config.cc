@@ -7,16 +7,12 @@ namespace tidepool {
 
 ReadEngineConfig ParseReadEngineConfig(ConfigTable& table) {
   ReadEngineConfig config;
-  config.hedging = table.GetChoice("hedging", config.hedging,
-                                   {{"progress", HedgingMode::kProgress},
-                                    {"percentile", HedgingMode::kPercentile},
-                                    {"none", HedgingMode::kNone}});
+  config.hedging =
+      table.GetChoice("hedging", config.hedging,
+                      {{"progress", HedgingMode::kProgress}, {"none", HedgingMode::kNone}});
   config.hedge_budget = table.GetDouble("hedge_budget", config.hedge_budget, 0, 1);
   config.relay = table.GetChoice("relay", config.relay,
-                                 {{"tree", RelayMode::kTree},
-                                  {"radix", RelayMode::kRadix},
-                                  {"redirect", RelayMode::kRedirect},
-                                  {"none", RelayMode::kNone}});
+                                 {{"tree", RelayMode::kTree}, {"redirect", RelayMode::kRedirect}});
   config.max_inflight_bytes = table.GetSize("max_inflight_bytes", config.max_inflight_bytes);
   if (config.max_inflight_bytes < kChunkSize) {
     table.Reject("max_inflight_bytes", "must be at least 1 MiB");

@@ -9,23 +9,18 @@ class ConfigTable;
 
 enum class HedgingMode : uint8_t {
   kProgress,
-  // Hedges a request that is older than the 95th percentile of request durations. It is off because
-  // it spends the budget on requests that are only queued; turn it on to reproduce the comparison
-  // in journal/hedging.md.
-  kPercentile,
   // Only failover, which saves the hedged bytes but leaves a stall of 300 ms for each paused peer.
   // Turn it on if every read is prefetched and source bytes are billed. See journal/hedging.md.
   kNone,
 };
 
-// How a chunk that many hosts read at once is distributed. On equal hosts the modes other than
-// kTree are slower. Turn on kRedirect if one connection cannot fill half a link; the others exist
-// to reproduce the comparison in journal/restart-herd.md.
+// How a chunk that many hosts read at once is distributed.
 enum class RelayMode : uint8_t {
-  kTree,      // Redirects; then a double binary tree of the hosts that read the same bytes.
-  kRadix,     // Redirects; then radix-2 trees of those hosts, with striped roots.
-  kRedirect,  // The owner redirects to earlier requesters. No host relays bytes it does not read.
-  kNone,      // The owner serves every host.
+  kTree,  // Redirects; then a double binary tree of the hosts that read the same bytes.
+  // Only redirects to earlier requesters, so no host relays bytes that it does not read. It is off
+  // because it is slower on equal hosts and reads more from the source. Turn it on if one
+  // connection cannot fill half a link. See journal/restart-herd.md.
+  kRedirect,
 };
 
 // The [read] table. Limits apply to one engine: a client process or a node shard.

@@ -12,9 +12,9 @@
 #include "cache/block_mask.h"
 #include "format/chunk.h"
 #include "format/members.h"
-#include "read/placement.h"
 #include "read/read_config.h"
 #include "read/read_stats.h"
+#include "read/routing/placement.h"
 #include "source/urgency.h"
 
 namespace tidepool {
@@ -63,7 +63,8 @@ struct RouteHop {
 // not retryable, and are cancelled by destruction, which must precede that of the engine.
 class ReadEngine {
  public:
-  ReadEngine(Runtime& runtime, const ReadEngineConfig& config, ReadEngineDependencies dependencies);
+  ReadEngine(Runtime& runtime, const ReadEngineConfig& config,
+             const ReadEngineDependencies& dependencies);
   ~ReadEngine();
 
   // Requests in progress keep their route.

@@ -1,0 +1,89 @@
+#include "read/fetch/chunk_transfer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cache/chunk_cache.h"
+
+namespace tidepool {
+
+ChunkTransfer::ChunkTransfer(TransferTable& table, ChunkPtr chunk)
+    : table_(table),
+      chunk_(std::move(chunk)),
+      accepts_shared_memory_(table.accepts_shared_memory_) {
+  if (table.cache_ != nullptr) handle_ = table.cache_->Open(chunk_);
+}
+
+ChunkTransfer::~ChunkTransfer() { table_.transfers_.erase(chunk_->key); }
+
+BlockMask ChunkTransfer::GetAvailableBlocks() const {
+  BlockMask blocks = handle_ ? handle_->GetPresentBlocks() : 0;
+  for (const BlockRun& run : runs_) blocks |= ToBlockMask(run.blocks);
+  return blocks;
+}
+
+BlockMask ChunkTransfer::GetFlashBlocks() const {
+  return handle_ && accepts_flash_ ? handle_->GetFlashBlocks() : 0;
+}
+
+BlockRun ChunkTransfer::GetRun(BlockMask blocks, uint32_t max_block_count) const {
+  BlockRange range = GetFirstRun(blocks);
+  range.end = std::min(range.end, range.begin + max_block_count);
+  for (const BlockRun& run : runs_) {
+    if (range.begin < run.blocks.begin) {
+      range.end = std::min(range.end, run.blocks.begin);
+    } else if (range.begin < run.blocks.end) {
+      range.end = std::min(range.end, run.blocks.end);
+      if (run.bytes.empty()) return {range, {}, run.tier};
+      const size_t offset = range.byte_offset() - run.blocks.byte_offset();
+      return {range, run.bytes.Slice(offset, chunk_->GetByteCount(range)), run.tier};
+    }
+  }
+  Buffer bytes = cache_handle()->GetBytes(range);
+  range.end = range.begin + CountBlocks(bytes.size());
+  return {range, std::move(bytes), Tier::kMemory};
+}
+
+void ChunkTransfer::RecordOwnerRead(BlockMask blocks) {
+  while (handle_ && blocks != 0) is_retained_ |= handle_->RecordRead(PopFirstRun(blocks));
+}
+
+Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {
+  const Buffer bytes = handle_ ? handle_->TryAllocate(blocks) : Buffer();
+  return bytes.empty() ? Buffer::Allocate(chunk_->GetByteCount(blocks)) : bytes;
+}
+
+void ChunkTransfer::AddRun(BlockRun run, const std::string& server_name) {
+  if (handle_) handle_->Commit(run.blocks, run.bytes);
+  runs_.push_back(std::move(run));
+  server_name_ = server_name;
+  changed_.NotifyAll();
+}
+
+void ChunkTransfer::RejectSharedMemory() {
+  accepts_shared_memory_ = false;
+  std::erase_if(runs_, [](const BlockRun& run) { return run.bytes.empty(); });
+  changed_.NotifyAll();
+}
+
+void ChunkTransfer::AddFetch(const std::shared_ptr<UpstreamFetch>& fetch) {
+  std::erase_if(fetches_, [](const auto& entry) { return entry.expired(); });
+  fetches_.push_back(fetch);
+}
+
+std::vector<std::shared_ptr<UpstreamFetch>> ChunkTransfer::GetFetches() const {
+  std::vector<std::shared_ptr<UpstreamFetch>> fetches;
+  for (const auto& entry : fetches_) {
+    if (auto fetch = entry.lock()) fetches.push_back(std::move(fetch));
+  }
+  return fetches;
+}
+
+TransferPtr TransferTable::OpenTransfer(ChunkPtr chunk) {
+  std::weak_ptr<ChunkTransfer>& entry = transfers_[chunk->key];
+  TransferPtr transfer = entry.lock();
+  if (!transfer) entry = transfer = std::make_shared<ChunkTransfer>(*this, std::move(chunk));
+  return transfer;
+}
+
+}  // namespace tidepool

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/sync.h"
+#include "cache/chunk_handle.h"
+#include "read/tier.h"
+
+namespace tidepool {
+
+class TransferTable;
+class UpstreamFetch;
+
+// Consecutive verified blocks.
+struct BlockRun {
+  BlockRange blocks;
+  Buffer bytes;  // Empty if the blocks are in the shared memory of the host's node, unverified.
+  Tier tier = Tier::kMemory;
+};
+
+// A chunk while requests use it: the blocks that are available, and the fetches of the others. It
+// pins the chunk in the cache, and keeps on the heap the blocks for which the cache has no space,
+// so an available block stays available and nothing ever waits for memory.
+class ChunkTransfer {
+ public:
+  ChunkTransfer(TransferTable& table, ChunkPtr chunk);
+  ChunkTransfer(ChunkTransfer&&) = delete;
+  ~ChunkTransfer();
+
+  [[nodiscard]] const Chunk& chunk() const { return *chunk_; }
+  // Null in a client.
+  [[nodiscard]] const ChunkHandle* cache_handle() const { return handle_ ? &*handle_ : nullptr; }
+  // Notified when blocks arrive, and when a fetch makes progress, changes its level or ends.
+  Signal& changed() { return changed_; }
+
+  [[nodiscard]] BlockMask GetAvailableBlocks() const;
+  [[nodiscard]] BlockMask GetFlashBlocks() const;
+  // Returns a run of at most `max_block_count` of the available `blocks`, starting with the first.
+  [[nodiscard]] BlockRun GetRun(BlockMask blocks, uint32_t max_block_count = kBlocksPerChunk) const;
+
+  // Counts a read of `blocks` for eviction. Only owners call it, so each tier retains one copy.
+  void RecordOwnerRead(BlockMask blocks);
+  // Whether the cache retains any block of such a read.
+  [[nodiscard]] bool is_retained() const { return is_retained_; }
+
+  // Returns memory that receives `blocks`, from the cache if possible.
+  [[nodiscard]] Buffer AllocateBlocks(BlockRange blocks) const;
+  void AddRun(BlockRun run, const std::string& server_name);
+  // The node that delivered the latest run, or empty.
+  [[nodiscard]] const std::string& server_name() const { return server_name_; }
+
+  // After a failed read of flash or of shared memory, these exclude it from this transfer.
+  void RejectFlash() { accepts_flash_ = false; }
+  void RejectSharedMemory();
+  [[nodiscard]] bool accepts_shared_memory() const { return accepts_shared_memory_; }
+
+  void AddFetch(const std::shared_ptr<UpstreamFetch>& fetch);
+  [[nodiscard]] std::vector<std::shared_ptr<UpstreamFetch>> GetFetches() const;
+
+ private:
+  TransferTable& table_;
+  ChunkPtr chunk_;
+  std::optional<ChunkHandle> handle_;
+  std::vector<BlockRun> runs_;
+  std::string server_name_;
+  bool is_retained_ = false;
+  bool accepts_flash_ = true;
+  bool accepts_shared_memory_;
+  std::vector<std::weak_ptr<UpstreamFetch>> fetches_;
+  Signal changed_;
+};
+
+using TransferPtr = std::shared_ptr<ChunkTransfer>;
+
+// Gives concurrent requests for one chunk the same transfer. It must outlive the transfers.
+class TransferTable {
+ public:
+  explicit TransferTable(ChunkCache* cache) : cache_(cache) {}
+
+  TransferPtr OpenTransfer(ChunkPtr chunk);
+
+  // Applies to later transfers.
+  void set_accepts_shared_memory(bool accepts) { accepts_shared_memory_ = accepts; }
+
+ private:
+  friend class ChunkTransfer;
+
+  ChunkCache* cache_;
+  bool accepts_shared_memory_ = false;
+  std::unordered_map<ChunkKey, std::weak_ptr<ChunkTransfer>> transfers_;
+};
+
+}  // namespace tidepool

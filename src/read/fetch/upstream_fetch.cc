@@ -1,0 +1,299 @@
+#include "read/fetch/upstream_fetch.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "read/fetch/receive_buffer.h"
+#include "read/fetch/source_reader.h"
+#include "read/routing/routing.h"
+
+namespace tidepool {
+namespace {
+
+// A timer that fires later than this shows that this process was paused or starved of CPU.
+constexpr Duration kMaxTimerLateness = 2ms;
+constexpr Duration kMaxGracePeriod = 50ms;
+// While the source does not answer, the cache tiers are tried again at this interval.
+constexpr Duration kCacheRetryInterval = 2s;
+
+// Converts the tier that a server reports to the tier as seen from this host.
+Tier GetObservedTier(HopKind kind, Tier reported) {
+  if (kind == HopKind::kTreeParent || kind == HopKind::kRedirectParent) return Tier::kPeer;
+  if (kind == HopKind::kHostNode || reported > Tier::kFlash) return reported;
+  return kind == HopKind::kRegional ? Tier::kRegional : Tier::kPeer;
+}
+
+// Returns whether a node got `error` from the source, so that other caches would get it too.
+bool IsSourceError(const Error& error) {
+  return error.code == ErrorCode::kChecksumMismatch || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kConflict || error.code == ErrorCode::kOutOfRange;
+}
+
+}  // namespace
+
+UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer,
+                             BlockRange blocks, int max_level, Urgency urgency)
+    : dependencies_(dependencies),
+      transfer_(std::move(transfer)),
+      blocks_(ToBlockMask(blocks)),
+      urgency_(urgency),
+      route_(
+          dependencies.routing.PlanRoute(transfer_->chunk(), CountMaskBytes(blocks_), max_level)),
+      monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
+  if (IsOnFlash()) {
+    tasks_.Spawn(ReadFlash());
+    return;
+  }
+  StartNextAttempt();
+  tasks_.Spawn(MonitorProgress());
+}
+
+int UpstreamFetch::GetLevel() const {
+  int level = attempts_.empty() || is_reading_source() ? kSourceLevel : kReaderLevel;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.request) level = std::min(level, attempt.hop.level);
+  }
+  return level;
+}
+
+void UpstreamFetch::SampleProgress() {
+  for (Attempt& attempt : attempts_) {
+    if (!attempt.request) continue;
+    attempt.request->SampleConnection();
+    progress_time_ = std::max(progress_time_, attempt.request->progress_time());
+  }
+}
+
+TimePoint UpstreamFetch::GetProgressTime() {
+  SampleProgress();
+  if (!is_reading_source()) return progress_time_;
+  const TimePoint response_time = dependencies_.source.GetLastResponseTime(transfer_->chunk());
+  return std::max(progress_time_, std::min(response_time, source_silence_start_));
+}
+
+void UpstreamFetch::RaiseToDemand() {
+  if (std::exchange(urgency_.priority, Priority::kDemand) == Priority::kDemand) return;
+  urgency_.needed_at = dependencies_.clock.Now();
+  demanded_.Set();
+  for (Attempt& attempt : attempts_) {
+    if (attempt.request) attempt.request->RaiseToDemand();
+  }
+}
+
+BlockMask UpstreamFetch::GetMissingBlocks() const {
+  return blocks_ & ~transfer_->GetAvailableBlocks();
+}
+
+void UpstreamFetch::StartNextAttempt() {
+  if (GetMissingBlocks() == 0) {
+    Finish({});
+    return;
+  }
+  StallDetector& stalls = dependencies_.stalls;
+  while (std::optional<Hop> hop = route_.PopHop(stalls.download_backlog())) {
+    if (stalls.health().IsSuspected(hop->address)) continue;
+    StartNodeAttempt(std::move(*hop));
+    return;
+  }
+  StartSourceAttempt();
+}
+
+void UpstreamFetch::StartNodeAttempt(Hop hop) {
+  Attempt& attempt = attempts_.emplace_back(std::move(hop), dependencies_.clock.Now());
+  attempt.latency_class = dependencies_.stalls.ClassifyHop(attempt.hop);
+  monitor_.RecordAttemptStart(attempt.hop);
+  SendRequest(attempt);
+  tasks_.Spawn(RunNodeAttempt(attempt));
+  attempts_changed_.NotifyAll();
+}
+
+void UpstreamFetch::StartSourceAttempt() {
+  if (!is_reading_source()) source_attempt_.Spawn(ReadSource());
+}
+
+void UpstreamFetch::Finish(Status status) {
+  tasks_.CancelAll();
+  source_attempt_.CancelAll();
+  monitor_.RecordFetchEnd();
+  for (Attempt& attempt : attempts_) {
+    if (attempt.request && attempt.is_stalled) {
+      attempt.request->SampleConnection();
+      monitor_.RecordLostAttempt(attempt.latency_class, attempt.hop,
+                                 attempt.request->GetStallStartTime());
+    }
+    attempt.End();
+  }
+  is_finished_ = true;
+  status_ = std::move(status);
+  transfer_->changed().NotifyAll();
+}
+
+// After a failure, the subscriptions find their blocks missing and start another fetch.
+Task<> UpstreamFetch::ReadFlash() {
+  while (const BlockMask missing = GetMissingBlocks()) {
+    const BlockRange run = GetFirstRun(missing);
+    Result<Buffer> bytes = co_await transfer_->cache_handle()->LoadFromFlash(run);
+    if (!bytes) {
+      transfer_->RejectFlash();
+      break;
+    }
+    transfer_->AddRun({run, std::move(*bytes), Tier::kFlash}, {});
+  }
+  Finish({});
+}
+
+Task<> UpstreamFetch::ReadSource() {
+  const auto read_blocks = [&](BlockMask blocks) {
+    return dependencies_.source.ReadBlocks(*transfer_, blocks, urgency_, demanded_,
+                                           source_silence_start_);
+  };
+  // On congested links, a report of progress is often still in transit. One block keeps this node's
+  // waiters from timing out too, and the rest is read only if no report arrives.
+  if (has_timed_out_ && monitor_.is_bulk()) {
+    const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
+    if (co_await read_blocks(ToBlockMask({block, block + 1}))) {
+      co_await dependencies_.clock.Sleep(dependencies_.stalls.GetMaxStatusDelay());
+    }
+  }
+  Finish(co_await read_blocks(blocks_));
+}
+
+void UpstreamFetch::SendRequest(Attempt& attempt) {
+  const Hop& hop = attempt.hop;
+  const Chunk& chunk = transfer_->chunk();
+  wire::FetchRequestT request =
+      MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
+  route_.PrepareRequest(hop, request, attempt.edge);
+  if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {
+    request.mode = wire::FetchMode::ReadShared;
+  }
+  auto allocate_payload = [&chunk, buffer = ReceiveBuffer(*transfer_, request.blocks)](
+                              ByteView header, size_t) mutable {
+    const auto reply = ParseFetchReply(header, chunk);
+    return reply && reply->block_count > 0 ? buffer.TakeBlocks(GetReplyBlocks(*reply)) : Buffer();
+  };
+  attempt.request.emplace(dependencies_, chunk, hop, request, std::move(allocate_payload));
+}
+
+Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
+  if (!attempt.request) co_return;
+  const Status status = co_await ReceiveReplies(attempt, *attempt.request);
+  SampleProgress();
+  attempt.End();
+  if (!status) {
+    LogDebug("fetch from a node failed",
+             {{"address", attempt.hop.address}, {"error", status.error().message}});
+    dependencies_.stats.failover_bytes.Add(CountMaskBytes(GetMissingBlocks()));
+    if (IsSourceError(status.error())) {
+      // Only the source itself can fail a read.
+      route_.SkipToSource();
+    } else {
+      dependencies_.stalls.health().Suspect(attempt.hop.address);
+    }
+  }
+  if (&attempt == &attempts_.back() || !HasNodeAttempt() || GetMissingBlocks() == 0) {
+    StartNextAttempt();
+  }
+  transfer_->changed().NotifyAll();
+}
+
+Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& request) {
+  const Hop& hop = attempt.hop;
+  for (bool is_first = true; GetMissingBlocks() != 0; is_first = false) {
+    auto received = co_await request.ReceiveReply();
+    if (!received) co_return std::unexpected(received.error());
+    std::optional<NodeReply>& reply = *received;
+    if (!reply) co_return Status{};
+    const wire::FetchReplyT& fields = reply->fields;
+    if (is_first && fields.kind != wire::ReplyKind::Declined) {
+      dependencies_.stalls.RecordFirstReply(attempt.latency_class, attempt.start_time);
+    }
+    if (route_.HandleReply(hop, fields)) co_return Status{};
+    attempt.edge.is_parent_waiting = fields.kind == wire::ReplyKind::Waiting;
+    if (fields.block_count > 0) {
+      const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
+      transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
+    }
+    HandleProgress(fields);
+  }
+  dependencies_.stalls.health().RecordSuccess(hop.address);
+  route_.RecordCompletion(hop);
+  co_return Status{};
+}
+
+void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
+  const TimePoint now = dependencies_.clock.Now();
+  if (reply.kind == wire::ReplyKind::Waiting) monitor_.RecordWaitingStatus();
+  SampleProgress();
+  // When the caches recover from a timeout, their waiters must not all keep reading the source.
+  if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > now) {
+    has_timed_out_ = false;
+    source_attempt_.CancelAll();
+    attempts_changed_.NotifyAll();
+  }
+  transfer_->changed().NotifyAll();
+}
+
+Task<> UpstreamFetch::MonitorProgress() {
+  Clock& clock = dependencies_.clock;
+  while (!is_finished_) {
+    const TimePoint check_time =
+        is_reading_source() ? CheckSourceAttempt(clock.Now()) : CheckCacheAttempts();
+    co_await WaitUntil(clock, check_time, attempts_changed_);
+    // The time in which this process did not run counts against no node, and the replies that
+    // arrived in it are read first.
+    if (const Duration lateness = clock.Now() - check_time; lateness > kMaxTimerLateness) {
+      monitor_.RecordOwnPause(lateness, progress_time_);
+      co_await clock.Sleep(std::min(lateness, kMaxGracePeriod));
+    }
+  }
+}
+
+TimePoint UpstreamFetch::CheckCacheAttempts() {
+  AttemptProgress progress{.progress_time = GetProgressTime(),
+                           .missing_bytes = CountMaskBytes(GetMissingBlocks())};
+  for (const Attempt& attempt : attempts_) {
+    if (!attempt.request) continue;
+    progress.stall_start_time =
+        std::max(progress.stall_start_time, attempt.request->GetStallStartTime());
+  }
+  const StallDecision decision = monitor_.GetNextAction(attempts_.back().hop, progress);
+  if (decision.action == StallAction::kWait) return decision.check_time;
+
+  attempts_.back().is_stalled |= decision.is_stalled;
+  has_timed_out_ = decision.action == StallAction::kReadSource;
+  if (has_timed_out_) {
+    StartSourceAttempt();
+  } else {
+    StartNextAttempt();
+  }
+  return dependencies_.clock.Now();
+}
+
+TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
+  const TimePoint retry_time =
+      std::max(monitor_.observation_time(), GetProgressTime()) + kCacheRetryInterval;
+  if (now < retry_time) return retry_time;
+  if (!HasNodeAttempt()) {
+    attempts_.clear();
+    route_.Restart();
+    StartNextAttempt();
+  }
+  // A fetch that depends on no other host holds up all readers of the chunk, and the alternate may
+  // still reach the source.
+  const bool waits_for_host = std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+    return attempt.request && attempt.hop.kind != HopKind::kRegional;
+  });
+  if (!waits_for_host) {
+    if (auto hop = route_.FindAlternateHop()) StartNodeAttempt(std::move(*hop));
+  }
+  return now + kCacheRetryInterval;
+}
+
+bool UpstreamFetch::HasNodeAttempt() const {
+  return std::ranges::any_of(attempts_,
+                             [](const Attempt& attempt) { return attempt.request.has_value(); });
+}
+
+}  // namespace tidepool

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/task_group.h"
+#include "read/fetch/chunk_transfer.h"
+#include "read/fetch/node_request.h"
+#include "read/routing/fetch_route.h"
+#include "read/stall/progress_monitor.h"
+
+namespace tidepool {
+
+// Gets a range of a chunk's blocks into its transfer by trying the hops of a route. The next hop
+// starts when the current one fails, declines or stalls. Stalled attempts keep running, and all end
+// when the last block arrives.
+//
+// The subscriptions that wait for a fetch own it together, so it outlives the one that started it.
+class UpstreamFetch {
+ public:
+  // Uses only hops below `max_level`, or flash if it holds all of `blocks`.
+  UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer, BlockRange blocks,
+                int max_level, Urgency urgency);
+  UpstreamFetch(UpstreamFetch&&) = delete;
+
+  [[nodiscard]] BlockMask blocks() const { return blocks_; }
+  // Returns the lowest level of the hops that it waits for. A redirect raises it.
+  [[nodiscard]] int GetLevel() const;
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  // The source's error, which applies to the blocks that have not arrived.
+  [[nodiscard]] const Status& status() const { return status_; }
+
+  // Returns when the fetch last had evidence of progress, or kNever.
+  TimePoint GetProgressTime();
+  void RaiseToDemand();
+
+ private:
+  struct Attempt {
+    Hop hop;
+    TimePoint start_time;
+    LatencyClass latency_class = LatencyClass::kPeer;
+    std::optional<NodeRequest> request;  // Set while the attempt runs.
+    TreeEdges::Request edge;
+    bool is_stalled = false;
+
+    void End() {
+      request.reset();
+      edge.unlink();
+    }
+  };
+
+  [[nodiscard]] BlockMask GetMissingBlocks() const;
+  [[nodiscard]] bool IsOnFlash() const { return (blocks_ & ~transfer_->GetFlashBlocks()) == 0; }
+  [[nodiscard]] bool HasNodeAttempt() const;
+  [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
+  void StartNextAttempt();
+  void StartNodeAttempt(Hop hop);
+  void StartSourceAttempt();
+  void Finish(Status status);
+
+  Task<> ReadFlash();
+  Task<> ReadSource();
+  void SendRequest(Attempt& attempt);
+  Task<> RunNodeAttempt(Attempt& attempt);
+  Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
+  void HandleProgress(const wire::FetchReplyT& reply);
+
+  void SampleProgress();
+  Task<> MonitorProgress();
+  // Each starts another attempt if one is due, and returns when to check again.
+  TimePoint CheckCacheAttempts();
+  TimePoint CheckSourceAttempt(TimePoint now);
+
+  const FetchDependencies& dependencies_;
+  TransferPtr transfer_;
+  BlockMask blocks_;
+  Urgency urgency_;
+  Event demanded_;
+
+  FetchRoute route_;
+  std::list<Attempt> attempts_;  // On nodes, in the order of their start.
+
+  ProgressMonitor monitor_;
+  TimePoint progress_time_ = kNever;
+  TimePoint source_silence_start_ = kNoDeadline;
+  bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
+  bool is_finished_ = false;
+  Status status_;
+  Signal attempts_changed_;
+  TaskGroup source_attempt_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,44 @@
+#include "read/flow/read_window.h"
+
+#include <algorithm>
+
+namespace tidepool {
+namespace {
+
+// A window grows by the size of each faster fetch, and shrinks by that of each slower one.
+constexpr Duration kGrowthLatency = 200ms;
+constexpr Duration kShrinkLatency = 400ms;
+}  // namespace
+
+ReadWindow::ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size)
+    : clock_(clock),
+      max_job_size_(std::min(max_job_size, total_size / 2)),
+      min_job_size_(std::min(max_job_size / 4, max_job_size_)),
+      total_(clock, total_size) {}
+
+Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_count,
+                                               Event& demanded) {
+  Slot slot{.job = GetJobWindow(urgency.job_id), .byte_count = byte_count};
+  FairQueue& queue = urgency.priority == Priority::kDemand ? slot.job->reads : slot.job->prefetches;
+  slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded);
+  slot.total_permit = co_await total_.Acquire(urgency, byte_count, &demanded);
+  slot.start_time = clock_.Now();
+  co_return slot;
+}
+
+void ReadWindow::RecordCompletion(const Slot& slot) {
+  JobWindow& job = *slot.job;
+  const Duration latency = clock_.Now() - slot.start_time;
+  if (latency < kGrowthLatency) job.size = std::min(job.size + slot.byte_count, max_job_size_);
+  if (latency > kShrinkLatency) job.size -= std::min(slot.byte_count, job.size - min_job_size_);
+  job.reads.SetCapacity(job.size);
+  job.prefetches.SetCapacity(job.size / 2);
+}
+
+std::shared_ptr<ReadWindow::JobWindow> ReadWindow::GetJobWindow(uint64_t job_id) {
+  if (const auto job = jobs_.find(job_id); job != jobs_.end()) return job->second;
+  std::erase_if(jobs_, [](const auto& job) { return job.second.use_count() == 1; });
+  return jobs_[job_id] = std::make_shared<JobWindow>(clock_, min_job_size_);
+}
+
+}  // namespace tidepool

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "base/sync.h"
+#include "source/fair_queue.h"
+
+namespace tidepool {
+
+// Limits the bytes that local reads fetch concurrently. Each job has a window of its own, so one
+// that waits for a saturated source does not delay the hits of another.
+//
+// A job's window follows the latency of its fetches. On a saturated link a larger window adds only
+// queueing, in which TCP, not the deadline, decides what arrives first.
+class ReadWindow {
+ private:
+  struct JobWindow {
+    JobWindow(Clock& clock, uint64_t size)
+        : size(size), reads(clock, size), prefetches(clock, size / 2) {}
+
+    uint64_t size;
+    FairQueue reads;
+    FairQueue prefetches;  // Half as large, and separate so that demand reads never wait for them.
+  };
+
+ public:
+  struct Slot {
+    std::shared_ptr<JobWindow> job;
+    FairQueue::Permit job_permit;
+    FairQueue::Permit total_permit;
+    uint64_t byte_count = 0;
+    TimePoint start_time;
+  };
+
+  ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size);
+
+  // Setting `demanded` raises a waiting request to Priority::kDemand.
+  Task<Slot> AcquireSlot(Urgency urgency, uint64_t byte_count, Event& demanded);
+  void RecordCompletion(const Slot& slot);
+
+ private:
+  std::shared_ptr<JobWindow> GetJobWindow(uint64_t job_id);
+
+  Clock& clock_;
+  uint64_t max_job_size_;
+  uint64_t min_job_size_;
+  FairQueue total_;
+  std::map<uint64_t, std::shared_ptr<JobWindow>> jobs_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,43 @@
+#include "read/flow/reservation_table.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tidepool {
+namespace {
+
+// How long unread blocks are reserved after they were due. The cache may keep them longer.
+constexpr Duration kGracePeriod = 3s;
+
+}  // namespace
+
+std::shared_ptr<BufferReservation> ReservationTable::AddReservation(const ChunkKey& key,
+                                                                    BlockMask blocks,
+                                                                    TimePoint needed_at) {
+  const TimePoint now = clock_.Now();
+  auto reservation = std::make_shared<BufferReservation>(blocks);
+  reservations_.emplace(key, reservation.get());
+  tasks_.Spawn(KeepUntilReleased(key, reservation,
+                                 std::clamp(needed_at, now, now + kMaxLeadTime) + kGracePeriod));
+  return reservation;
+}
+
+void ReservationTable::RecordRead(const ChunkKey& key, BlockMask blocks) {
+  const auto [begin, end] = reservations_.equal_range(key);
+  for (BufferReservation* reservation : std::ranges::subrange(begin, end) | std::views::values) {
+    reservation->unread_blocks &= ~blocks;
+    if (reservation->unread_blocks == 0) reservation->released.Set();
+  }
+}
+
+Task<> ReservationTable::KeepUntilReleased(ChunkKey key,
+                                           std::shared_ptr<BufferReservation> reservation,
+                                           TimePoint expiry_time) {
+  co_await WaitUntil(clock_, expiry_time, reservation->released);
+  reservation->released.Set();
+  const auto [begin, end] = reservations_.equal_range(key);
+  reservations_.erase(std::find_if(
+      begin, end, [&](const auto& entry) { return entry.second == reservation.get(); }));
+}
+
+}  // namespace tidepool

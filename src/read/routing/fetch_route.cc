@@ -1,0 +1,146 @@
+#include "read/routing/fetch_route.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "read/routing/routing.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kMaxRedirectHopCount = 2;
+
+wire::FetchMode GetFetchMode(HopKind kind) {
+  switch (kind) {
+    case HopKind::kTreeParent:
+      return wire::FetchMode::Relay;
+    case HopKind::kDirectory:
+      return wire::FetchMode::Locate;
+    case HopKind::kRedirectParent:
+      return wire::FetchMode::Join;
+    default:
+      return wire::FetchMode::Read;
+  }
+}
+
+}  // namespace
+
+std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
+  if (stage_ == Stage::kBeforeHostNode) {
+    stage_ = Stage::kUnplanned;
+    if (std::optional<Hop> hop = routing_.router_.FindHostNodeHop(chunk_.key)) return hop;
+  }
+  if (stage_ == Stage::kUnplanned) PlanHops(download_backlog);
+  if (hops_.empty()) return std::nullopt;
+  Hop hop = std::move(hops_.back());
+  hops_.pop_back();
+  return hop;
+}
+
+void FetchRoute::PlanHops(uint64_t download_backlog) {
+  if (!relay_plan_.uses_tree && max_level_ >= kFirstTreeLevel) {
+    relay_plan_ = routing_.tracker_.PlanFetch(chunk_, byte_count_, routing_.clock_.Now());
+    routing_.discovery_.SampleChunk(chunk_, byte_count_, /*is_shared=*/false);
+  }
+  hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
+  std::ranges::reverse(hops_);
+  AvoidCongestedEdge(download_backlog);
+  stage_ = Stage::kPlanned;
+}
+
+// The substitute is asked like a redirect parent, so it declines instead of fetching the chunk.
+void FetchRoute::AvoidCongestedEdge(uint64_t download_backlog) {
+  if (hops_.size() < 2 || hops_.back().kind != HopKind::kTreeParent ||
+      !routing_.tree_edges_.IsCongested(hops_.back().node_name, download_backlog)) {
+    return;
+  }
+  Hop substitute = hops_[hops_.size() - 2];
+  if (substitute.level < kOwnerLevel) return;
+  substitute.kind = HopKind::kRedirectParent;
+  substitute.accepts_redirect = false;
+  hops_.push_back(std::move(substitute));
+}
+
+void FetchRoute::SkipToSource() {
+  hops_.clear();
+  stage_ = Stage::kPlanned;
+}
+
+void FetchRoute::Restart() { stage_ = Stage::kBeforeHostNode; }
+
+std::optional<Hop> FetchRoute::FindAlternateHop() const {
+  if (max_level_ <= kRegionalLevel) return std::nullopt;
+  return routing_.router_.FindAlternateHop(chunk_.key);
+}
+
+bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) {
+  if (reply.kind == wire::ReplyKind::Redirect || reply.kind == wire::ReplyKind::Herd) {
+    FollowRedirect(server, reply);
+    return true;
+  }
+  if (reply.kind != wire::ReplyKind::Declined) return false;
+  if (server.kind == HopKind::kTreeParent) {
+    routing_.tracker_.RecordDecline(chunk_, routing_.clock_.Now());
+  }
+  return true;
+}
+
+void FetchRoute::RecordCompletion(const Hop& server) {
+  if (server.kind == HopKind::kTreeParent) {
+    routing_.tracker_.RenewHerd(chunk_, routing_.clock_.Now());
+  }
+}
+
+void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
+  if (max_level_ < kFirstTreeLevel) return;
+  const TimePoint now = routing_.clock_.Now();
+  if (reply.kind == wire::ReplyKind::Herd) {
+    routing_.tracker_.RecordHerd(chunk_, nullptr, now);
+    if (!std::exchange(relay_plan_, {.uses_tree = true}).uses_tree) stage_ = Stage::kUnplanned;
+    return;
+  }
+  if (!std::exchange(server.accepts_redirect, false)) return;
+  const HopKind server_kind = server.kind;
+  if (server_kind != HopKind::kDirectory) hops_.push_back(std::move(server));
+  for (const auto& relay :
+       reply.relays | std::views::take(kMaxRedirectHopCount) | std::views::reverse) {
+    auto hop = routing_.router_.FindRedirectHop(chunk_.key, server_kind, relay->name, relay->depth);
+    if (!hop) continue;
+    hops_.push_back(std::move(*hop));
+    routing_.tracker_.RecordRedirect(chunk_, relay->name, now);
+  }
+  routing_.discovery_.SampleChunk(chunk_, byte_count_, /*is_shared=*/true);
+}
+
+void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,
+                                TreeEdges::Request& edge) const {
+  if (hop.kind == HopKind::kTreeParent) {
+    edge.parent_name = hop.node_name;
+    edge.byte_count = CountMaskBytes(request.blocks);
+    routing_.tree_edges_.AddRequest(edge);
+  }
+
+  const ReaderGroupTracker& tracker = routing_.tracker_;
+  const TimePoint now = routing_.clock_.Now();
+  request.level = static_cast<uint8_t>(hop.level);
+  request.mode = GetFetchMode(hop.kind);
+  request.knows_herd = relay_plan_.uses_tree;
+  request.is_cohort = relay_plan_.cohort != nullptr;
+  request.is_hot = tracker.IsHot(chunk_, now);
+  if (hop.accepts_bypass) {
+    request.accepts_bypass = true;
+    request.is_hot |= tracker.IsServingRestore(chunk_, now);
+    request.knows_herd = tracker.IsClusterHerd(chunk_, now);
+  }
+  if (hop.accepts_redirect) {
+    request.accepts_redirect = true;
+    if (routing_.router_.node_role()) request.relay_name = routing_.router_.node_name();
+    request.preferred_relay = tracker.latest_relay();
+    request.upload_backlog = routing_.upload_backlog_;
+    request.rack_id = routing_.router_.rack_id();
+    request.is_tree_root = hop.is_tree_root;
+  }
+}
+
+}  // namespace tidepool

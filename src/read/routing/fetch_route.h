@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "read/protocol.h"
+#include "read/routing/router.h"
+#include "read/routing/tree_edges.h"
+
+namespace tidepool {
+
+class Routing;
+
+// The nodes that one fetch has yet to try, as planned by the Router and changed by redirects.
+class FetchRoute {
+ public:
+  // See Routing::PlanRoute.
+  FetchRoute(Routing& routing, const Chunk& chunk, uint64_t byte_count, int max_level)
+      : routing_(routing), chunk_(chunk), byte_count_(byte_count), max_level_(max_level) {}
+
+  // Removes and returns the next node, or nothing if only the source remains. `download_backlog`
+  // is the size of the engine's unfinished requests to nodes.
+  std::optional<Hop> PopHop(uint64_t download_backlog);
+  void SkipToSource();
+  void Restart();
+
+  // Returns the second-ranked host, unless waiting for it could form a cycle.
+  [[nodiscard]] std::optional<Hop> FindAlternateHop() const;
+
+  // Sets the fields of `request` that depend on `hop`, and counts it until `edge` is destroyed.
+  void PrepareRequest(const Hop& hop, wire::FetchRequestT& request, TreeEdges::Request& edge) const;
+
+  // Applies a `reply` of `server`, and returns whether it is a refusal, which ends the request.
+  bool HandleReply(const Hop& server, const wire::FetchReplyT& reply);
+
+  // Records that `server` delivered the last block.
+  void RecordCompletion(const Hop& server);
+
+ private:
+  // The host's node serves almost every fetch of a client, so later hops are planned on demand.
+  enum class Stage : uint8_t { kBeforeHostNode, kUnplanned, kPlanned };
+
+  void PlanHops(uint64_t download_backlog);
+
+  // If the next hop is a congested tree edge, first asks the backup, or the owner if there is none.
+  void AvoidCongestedEdge(uint64_t download_backlog);
+  void FollowRedirect(Hop server, const wire::FetchReplyT& reply);
+
+  Routing& routing_;
+  const Chunk& chunk_;
+  uint64_t byte_count_;
+  int max_level_;
+  Stage stage_ = Stage::kBeforeHostNode;
+  RelayPlan relay_plan_;
+  std::vector<Hop> hops_;  // The next one is last.
+};
+
+}  // namespace tidepool

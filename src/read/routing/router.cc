@@ -1,0 +1,213 @@
+#include "read/routing/router.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "read/routing/relay_tree.h"
+
+namespace tidepool {
+namespace {
+
+static_assert(kFirstTreeLevel + kMaxTreeDepth < kHostNodeLevel);
+
+// Values of Hop::source_distance. Every requester ranks above the nodes that it can wait for.
+constexpr double kTreeRootDistance = 0.15;
+constexpr double kPeerDistance = 0.45;
+constexpr double kRedirectDistance = 0.6;
+constexpr double kGroupRedirectDistance = 0.7;
+constexpr double kDistancePerRedirect = 0.025;
+constexpr double kLeafDistance = 0.85;
+
+constexpr size_t kMinGroupSize = 32;
+
+// In a large cluster, a directory has as many members as there are groups.
+size_t GetGroupSize(size_t host_count) {
+  return std::max(kMinGroupSize, static_cast<size_t>(std::sqrt(host_count)));
+}
+
+const Address& SelectShardAddress(const std::vector<Address>& addresses, const ChunkKey& key) {
+  return addresses[GetShardIndex(key, addresses.size())];
+}
+
+// Returns `hop` with the name and address of `member`.
+std::optional<Hop> ResolveHop(const Member* member, const ChunkKey& key, Hop hop) {
+  if (member == nullptr || !member->is_available) return std::nullopt;
+  hop.node_name = member->name;
+  hop.address = SelectShardAddress(member->addresses, key);
+  return hop;
+}
+
+}  // namespace
+
+Router::Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role)
+    : relay_mode_(relay_mode), node_name_(std::move(node_name)), node_role_(node_role) {}
+
+void Router::SetPlacement(PlacementPtr placement) {
+  placement_ = std::move(placement);
+  LocateHost();
+}
+
+void Router::SetHostNode(std::string name, std::vector<Address> addresses) {
+  if (!name.empty()) node_name_ = std::move(name);
+  host_node_addresses_ = std::move(addresses);
+  LocateHost();
+}
+
+void Router::LocateHost() {
+  host_index_ = placement_->FindHostIndex(node_name_);
+  if (!host_index_) return;
+  rack_id_ = static_cast<uint32_t>(ComputeHash64(AsBytes(placement_->hosts()[*host_index_]->rack)));
+}
+
+std::vector<Hop> Router::PlanPeerHops(const Chunk& chunk, int max_level,
+                                      const RelayPlan& plan) const {
+  std::vector<Hop> route;
+  if (node_role_ == NodeRole::kRegional) return route;
+  const double node_distance = AppendCacheHops(route, chunk, max_level, plan);
+  std::erase_if(route, [&](const Hop& hop) { return hop.level >= max_level; });
+  for (Hop& hop : route) hop.source_distance = node_role_ ? node_distance : 1;
+  return route;
+}
+
+std::vector<Hop> Router::PlanRoute(const Chunk& chunk) const {
+  std::vector<Hop> route = PlanPeerHops(chunk, kReaderLevel, {});
+  if (auto hop = FindHostNodeHop(chunk.key)) route.insert(route.begin(), std::move(*hop));
+  route.push_back({.kind = HopKind::kSource});
+  return route;
+}
+
+double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
+                               const RelayPlan& plan) const {
+  const ChunkKey& key = chunk.key;
+  const Member* regional = placement_->FindOwner(key, NodeRole::kRegional);
+  const auto [owner, alternate] =
+      max_level > kOwnerLevel ? placement_->RankMembers(key, NodeRole::kHost) : RankedMembers{};
+  if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
+    AppendHop(route, regional, key,
+              {.kind = HopKind::kRegional,
+               .level = kRegionalLevel,
+               .accepts_bypass = node_role_.has_value()});
+    return 0;
+  }
+
+  const bool accepts_redirect = max_level >= kFirstTreeLevel;
+  const std::optional<double> tree_depth =
+      plan.uses_tree ? AppendTreeHops(route, chunk, plan.cohort.get()) : std::nullopt;
+  if (plan.uses_directory && accepts_redirect && host_count() > kMinGroupSize) {
+    if (auto hop = FindDirectoryHop(key)) route.push_back(std::move(*hop));
+  }
+  AppendHop(route, owner, key,
+            {.kind = HopKind::kOwner,
+             .level = kOwnerLevel,
+             .accepts_redirect = accepts_redirect,
+             .is_tree_root = tree_depth == 0.0 && !plan.cohort});
+  Hop fallback{
+      .kind = HopKind::kRegional, .level = kRegionalLevel, .accepts_redirect = accepts_redirect};
+  AppendHop(route, regional, key, fallback);
+  fallback.kind = HopKind::kAlternate;
+  AppendHop(route, alternate, key, fallback);
+  return tree_depth ? std::lerp(kTreeRootDistance, kLeafDistance, *tree_depth) : kPeerDistance;
+}
+
+std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
+                                             const Cohort* cohort) const {
+  if (!host_index_) return std::nullopt;
+  const auto hosts = cohort != nullptr ? std::span(cohort->hosts) : placement_->hosts();
+  const size_t own_index = cohort != nullptr ? cohort->own_index : *host_index_;
+  const std::vector<TreeParent> parents = GetBinaryTreeParents(chunk, own_index, hosts.size());
+  for (const TreeParent& parent : parents) {
+    AppendHop(route, hosts[parent.host_index], chunk.key,
+              {.kind = HopKind::kTreeParent, .level = kFirstTreeLevel + parent.depth});
+  }
+  return parents.empty() ? 0 : parents.front().child_depth_fraction;
+}
+
+void Router::AppendHop(std::vector<Hop>& route, const Member* member, const ChunkKey& key,
+                       Hop hop) const {
+  if (auto resolved = ResolvePeerHop(member, key, std::move(hop))) {
+    route.push_back(std::move(*resolved));
+  }
+}
+
+std::optional<Hop> Router::ResolvePeerHop(const Member* member, const ChunkKey& key,
+                                          Hop hop) const {
+  const bool has_own_node = node_role_ || !host_node_addresses_.empty();
+  if (member != nullptr && has_own_node && member->name == node_name_) return std::nullopt;
+  return ResolveHop(member, key, std::move(hop));
+}
+
+std::optional<Hop> Router::FindOwnerHop(const ChunkKey& key, NodeRole role) const {
+  return ResolveHop(placement_->FindOwner(key, role), key,
+                    role == NodeRole::kHost
+                        ? Hop{.kind = HopKind::kOwner, .level = kOwnerLevel}
+                        : Hop{.kind = HopKind::kRegional, .level = kRegionalLevel});
+}
+
+std::optional<Hop> Router::FindRedirectHop(const ChunkKey& key, HopKind server_kind,
+                                           std::string_view name, int depth) const {
+  const bool is_in_group = server_kind == HopKind::kDirectory;
+  const int first_level = is_in_group ? kFirstGroupRedirectLevel : kFirstRedirectLevel;
+  const double distance = std::min(
+      (is_in_group ? kGroupRedirectDistance : kRedirectDistance) + (depth * kDistancePerRedirect),
+      is_in_group ? kLeafDistance : kGroupRedirectDistance - kDistancePerRedirect);
+  return ResolveHop(placement_->FindMember(name), key,
+                    {.kind = HopKind::kRedirectParent,
+                     .level = first_level + std::min(depth, kMaxRedirectDepth),
+                     .source_distance = distance});
+}
+
+std::optional<Hop> Router::FindAlternateHop(const ChunkKey& key) const {
+  return ResolvePeerHop(placement_->RankMembers(key, NodeRole::kHost).alternate, key,
+                        {.kind = HopKind::kAlternate, .level = kRegionalLevel});
+}
+
+// A directory waits for no fetch, so it has the lowest level of a node.
+std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& key) const {
+  if (!host_index_) return std::nullopt;
+  const size_t first_index = *host_index_ - (*host_index_ % GetGroupSize(host_count()));
+  return ResolvePeerHop(
+      FindAvailableHost(first_index), key,
+      {.kind = HopKind::kDirectory, .level = kRegionalLevel, .accepts_redirect = true});
+}
+
+std::optional<Hop> Router::FindCoordinatorHop(const ChunkKey& key) const {
+  return ResolvePeerHop(FindAvailableHost(0), key, {.kind = HopKind::kDirectory});
+}
+
+const Member* Router::FindAvailableHost(size_t first_index) const {
+  const auto hosts = placement_->hosts().subspan(first_index);
+  const auto host = std::ranges::find_if(hosts, &Member::is_available);
+  return host == hosts.end() ? nullptr : *host;
+}
+
+std::vector<Hop> Router::GetNeighborHops() const {
+  std::vector<Hop> hops;
+  if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree) return hops;
+  if (auto hop = FindDirectoryHop({}).or_else([&] { return FindCoordinatorHop({}); })) {
+    hops.push_back(std::move(*hop));
+  }
+  for (const uint64_t offset : {0U, kChunkSize}) {
+    const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
+    if (parents.empty()) continue;
+    AppendHop(hops, placement_->hosts()[parents.front().host_index], {},
+              {.kind = HopKind::kTreeParent});
+  }
+  return hops;
+}
+
+std::optional<Hop> Router::FindHostNodeHop(const ChunkKey& key) const {
+  if (host_node_addresses_.empty()) return std::nullopt;
+  return Hop{.kind = HopKind::kHostNode,
+             .level = kHostNodeLevel,
+             .node_name = node_name_,
+             .address = SelectShardAddress(host_node_addresses_, key),
+             .source_distance = 1};
+}
+
+bool Router::IsOwner(const ChunkKey& key) const {
+  const Member* owner = placement_->FindOwner(key, NodeRole::kHost);
+  return owner == nullptr || owner->name == node_name_;
+}
+
+}  // namespace tidepool

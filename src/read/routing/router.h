@@ -1,0 +1,142 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "read/read_config.h"
+#include "read/routing/placement.h"
+
+namespace tidepool {
+
+// A level bounds a hop's distance from the source. A request carries the level of its hop, and the
+// server waits only for fetches with a lower level. Waits therefore form no cycle, whatever member
+// lists the nodes have.
+inline constexpr int kSourceLevel = 0;  // Also local flash.
+inline constexpr int kRegionalLevel = 1;
+inline constexpr int kOwnerLevel = 2;
+inline constexpr int kFirstRedirectLevel = 3;
+// Above the owner's redirects, because the first requester of a group may follow one of those.
+inline constexpr int kFirstGroupRedirectLevel = 66;
+inline constexpr int kFirstTreeLevel = 128;
+inline constexpr int kHostNodeLevel = 255;
+inline constexpr int kReaderLevel = 256;
+inline constexpr int kMaxRedirectDepth = kFirstTreeLevel - kFirstGroupRedirectLevel - 1;
+
+enum class HopKind : uint8_t {
+  kHostNode,
+  kTreeParent,
+  kDirectory,  // Sends no blocks: it names a host of the same group that requested them earlier.
+  kRedirectParent,
+  kOwner,
+  kRegional,
+  kAlternate,  // The second-ranked host, which coalesces if the owner and regional node fail.
+  kSource,
+};
+
+struct Hop {
+  HopKind kind = HopKind::kSource;
+  int level = kSourceLevel;
+  std::string node_name;
+  Address address;
+  bool accepts_redirect = false;
+  bool accepts_bypass = false;  // Reading the source instead would lose no coalescing.
+  bool is_tree_root = false;    // The requester is the root of the cluster's relay tree.
+  // The requester's rank among those that wait for a chunk, from 0 at the owner to 1 at a client.
+  double source_distance = 0;
+};
+
+// Hosts that read the same bytes at the same time, and have relay trees of their own.
+struct Cohort {
+  PlacementPtr placement;            // Owns the members.
+  std::vector<const Member*> hosts;  // In tree order.
+  size_t own_index = 0;
+};
+
+using CohortPtr = std::shared_ptr<const Cohort>;
+
+// With fewer than 8 hosts, owners share the uploads evenly enough.
+constexpr bool UsesTrees(RelayMode mode, size_t host_count) {
+  return mode == RelayMode::kTree && host_count >= 8;
+}
+
+// Returns whether so many readers use the trees of the whole cluster, with the others as relays.
+constexpr bool IsMostOfCluster(size_t reader_count, size_t host_count) {
+  return reader_count > host_count * 3 / 4;
+}
+
+// The hops that precede the owner.
+struct RelayPlan {
+  bool uses_directory = false;
+  bool uses_tree = false;
+  CohortPtr cohort;  // The hosts of the tree; null for the whole cluster.
+};
+
+// Chooses the hops of a fetch. It performs no I/O.
+//
+// Consecutive hosts form groups. The first available host of a group is its directory, and that of
+// the cluster is the coordinator of each ReaderGroupDiscovery.
+class Router {
+ public:
+  // `node_role` is empty in a client, where `node_name` names the node of the client's host.
+  Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role);
+
+  void SetPlacement(PlacementPtr placement);
+  void SetHostNode(std::string name, std::vector<Address> addresses);
+
+  // Returns the hops to other machines' nodes below `max_level`, in the order in which to try them.
+  [[nodiscard]] std::vector<Hop> PlanPeerHops(const Chunk& chunk, int max_level,
+                                              const RelayPlan& plan) const;
+  // Returns every hop of a read that is not relayed, from the host's node to the source.
+  [[nodiscard]] std::vector<Hop> PlanRoute(const Chunk& chunk) const;
+
+  // Each returns nothing if the node does not exist or is unavailable.
+  [[nodiscard]] std::optional<Hop> FindOwnerHop(const ChunkKey& key, NodeRole role) const;
+  [[nodiscard]] std::optional<Hop> FindRedirectHop(const ChunkKey& key, HopKind server_kind,
+                                                   std::string_view name, int depth) const;
+  [[nodiscard]] std::optional<Hop> FindHostNodeHop(const ChunkKey& key) const;
+  // These also return nothing if the node is this host's.
+  [[nodiscard]] std::optional<Hop> FindAlternateHop(const ChunkKey& key) const;
+  [[nodiscard]] std::optional<Hop> FindDirectoryHop(const ChunkKey& key) const;
+  [[nodiscard]] std::optional<Hop> FindCoordinatorHop(const ChunkKey& key) const;
+
+  // Returns the few hosts that this one contacts first in a herd of a cluster with several groups.
+  [[nodiscard]] std::vector<Hop> GetNeighborHops() const;
+
+  // Returns whether this host owns the chunk.
+  [[nodiscard]] bool IsOwner(const ChunkKey& key) const;
+  [[nodiscard]] const std::string& node_name() const { return node_name_; }
+  [[nodiscard]] std::optional<NodeRole> node_role() const { return node_role_; }
+  [[nodiscard]] RelayMode relay_mode() const { return relay_mode_; }
+  [[nodiscard]] bool has_host_node() const { return !host_node_addresses_.empty(); }
+  [[nodiscard]] size_t host_count() const { return placement_->hosts().size(); }
+  [[nodiscard]] std::optional<size_t> host_index() const { return host_index_; }
+  [[nodiscard]] uint32_t rack_id() const { return rack_id_; }
+  [[nodiscard]] const PlacementPtr& placement() const { return placement_; }
+
+ private:
+  void LocateHost();
+  [[nodiscard]] const Member* FindAvailableHost(size_t first_index) const;
+  // Both ignore a `member` that is null, unavailable or this host's node.
+  std::optional<Hop> ResolvePeerHop(const Member* member, const ChunkKey& key, Hop hop) const;
+  void AppendHop(std::vector<Hop>& route, const Member* member, const ChunkKey& key, Hop hop) const;
+  // Returns this host's depth in the chunk's tree as a fraction of the height, if it has one.
+  std::optional<double> AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
+                                       const Cohort* cohort) const;
+  // Returns the source distance of a node with this route.
+  double AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
+                         const RelayPlan& plan) const;
+
+  RelayMode relay_mode_;
+  std::string node_name_;
+  std::optional<NodeRole> node_role_;
+  std::vector<Address> host_node_addresses_;
+  PlacementPtr placement_ = std::make_shared<Placement>();
+  std::optional<size_t> host_index_;  // In Placement::hosts().
+  uint32_t rack_id_ = 0;
+};
+
+}  // namespace tidepool

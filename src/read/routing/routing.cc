@@ -1,0 +1,104 @@
+#include "read/routing/routing.h"
+
+#include <functional>
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kNeighborProbeInterval = 3s;
+
+// With a larger backlog, a regional node limits the rate of a cold restore and is bypassed. That
+// leaves an owner with the only copy, so a herd of the whole cluster, which needs only one host's
+// rate, may first queue most of a read window.
+constexpr uint64_t kMaxRestoreBacklog = uint64_t{4} * kChunkSize;
+constexpr uint64_t kMaxClusterHerdBacklog = uint64_t{10} * kChunkSize;
+
+Admission Refuse(wire::ReplyKind kind) { return {.refusal = MakeReply(kind)}; }
+
+}  // namespace
+
+Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
+                 const RoutingOptions& options)
+    : clock_(runtime.clock()),
+      stats_(stats),
+      router_(options.relay_mode, options.node_name, options.node_role),
+      tracker_(options.max_unread_relay_bytes),
+      discovery_(clock_, rpc, router_, tracker_),
+      owner_redirector_(options.relay_mode, runtime.random()),
+      directory_redirector_(options.relay_mode, runtime.random()) {
+  if (options.node_role) neighbor_probes_.Spawn(ProbeNeighborsPeriodically(hints));
+}
+
+void Routing::RegisterMethods(RpcServer& server) {
+  server.RegisterUnary(kCensusMethod, {Role::kNode},
+                       std::bind_front(&ReaderGroupDiscovery::HandleRequest, &discovery_));
+}
+
+Task<> Routing::ProbeNeighborsPeriodically(HintSender& hints) {
+  while (true) {
+    co_await clock_.Sleep(kNeighborProbeInterval);
+    for (const Hop& hop : router_.GetNeighborHops()) hints.SendHint(hop.address, kProbeMethod, {});
+  }
+}
+
+bool Routing::IsOwnerRequest(const FetchRequest& request) const {
+  const wire::FetchRequestT& fields = request.fields;
+  return (fields.mode == wire::FetchMode::Read || fields.mode == wire::FetchMode::Warm) &&
+         (fields.level == kOwnerLevel || router_.node_role() == NodeRole::kRegional);
+}
+
+Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability availability) {
+  const Chunk& chunk = *request.chunk;
+  const TimePoint now = clock_.Now();
+  switch (request.fields.mode) {
+    case wire::FetchMode::Join:
+      if (!availability.is_covered) return Refuse(wire::ReplyKind::Declined);
+      discovery_.SampleChunk(chunk, CountMaskBytes(request.fields.blocks), /*is_shared=*/true);
+      return {};
+    case wire::FetchMode::Locate:
+      if (tracker_.IsClusterHerd(chunk, now)) return Refuse(wire::ReplyKind::Herd);
+      return {directory_redirector_.RouteRequest(request, router_.host_count(), now)
+                  .value_or(MakeReply(wire::ReplyKind::Declined))};
+    case wire::FetchMode::Relay:
+      return AdmitRelay(request, availability.is_covered);
+    default:
+      break;
+  }
+
+  if (IsOwnerRequest(request)) {
+    if (request.fields.is_hot) tracker_.RecordHotRequest(chunk, now);
+    if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
+  }
+  auto redirect = owner_redirector_.RouteRequest(request, router_.host_count(), now);
+  if (redirect) stats_.redirected_requests.Add();
+  return {std::move(redirect)};
+}
+
+Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
+  const Chunk& chunk = *request.chunk;
+  const TimePoint now = clock_.Now();
+  const RelayDecision decision =
+      is_covered ? RelayDecision::kForward : tracker_.DecideRelay(chunk, now);
+  if (decision == RelayDecision::kDecline) return Refuse(wire::ReplyKind::Declined);
+  if (request.fields.is_cohort) {
+    tracker_.RenewHerd(chunk, now);
+  } else {
+    tracker_.RecordHerd(chunk, nullptr, now);
+  }
+  return {.expects_local_read = decision == RelayDecision::kForwardAndHold};
+}
+
+bool Routing::ShouldBeBypassed(const FetchRequest& request, BlockAvailability availability) const {
+  if (!request.fields.accepts_bypass || availability.is_covered) return false;
+  const uint64_t max_backlog =
+      request.fields.knows_herd ? kMaxClusterHerdBacklog : kMaxRestoreBacklog;
+  return !availability.is_retained || (upload_backlog_ >= max_backlog &&
+                                       tracker_.IsServingRestore(*request.chunk, clock_.Now()));
+}
+
+bool Routing::ShouldMoveToTree(const FetchRequest& request) const {
+  return request.fields.mode == wire::FetchMode::Join && !request.fields.knows_herd &&
+         tracker_.IsClusterHerd(*request.chunk, clock_.Now());
+}
+
+}  // namespace tidepool

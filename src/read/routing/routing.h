@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+
+#include "io/runtime.h"
+#include "read/hint_sender.h"
+#include "read/protocol.h"
+#include "read/read_stats.h"
+#include "read/routing/fetch_route.h"
+#include "read/routing/reader_group_discovery.h"
+#include "read/routing/reader_group_tracker.h"
+#include "read/routing/redirector.h"
+#include "read/routing/router.h"
+#include "read/routing/tree_edges.h"
+#include "read/scoped_count.h"
+
+namespace tidepool {
+
+struct RoutingOptions {
+  RelayMode relay_mode = RelayMode::kTree;
+  std::string node_name;
+  std::optional<NodeRole> node_role;  // Empty in a client.
+  uint64_t max_unread_relay_bytes = 0;
+};
+
+// What a node has of the blocks that a peer requests.
+struct BlockAvailability {
+  bool is_covered = false;   // Every block is cached or being fetched.
+  bool is_retained = false;  // The cache keeps them afterwards.
+};
+
+struct Admission {
+  std::optional<wire::FetchReplyT> refusal;  // The last reply, if the node sends no blocks.
+  bool expects_local_read = false;           // This host reads the relayed blocks soon.
+};
+
+// Decides where an engine sends its fetches, and which requests of peers it serves. It owns the
+// placement and all state about hosts that read the same bytes. Not thread-safe.
+class Routing {
+ public:
+  Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
+          const RoutingOptions& options);
+
+  void RegisterMethods(RpcServer& server);
+  Router& router() { return router_; }
+
+  // The route uses only hops below `max_level`. `chunk` must outlive it.
+  FetchRoute PlanRoute(const Chunk& chunk, uint64_t byte_count, int max_level) {
+    return {*this, chunk, byte_count, max_level};
+  }
+
+  // Returns whether `request` asks this node as the chunk's owner in its tier.
+  [[nodiscard]] bool IsOwnerRequest(const FetchRequest& request) const;
+  Admission AdmitRequest(const FetchRequest& request, BlockAvailability availability);
+
+  // The first hosts of a herd get most redirects, so they pass their children on to the tree.
+  [[nodiscard]] bool ShouldMoveToTree(const FetchRequest& request) const;
+
+  // Counts the bytes of an admitted request, which make this node a costlier relay.
+  [[nodiscard]] ScopedCount TrackUpload(uint64_t byte_count) {
+    return {upload_backlog_, byte_count};
+  }
+  void RecordLocalRead(const ChunkKey& key) { tracker_.RecordLocalRead(key, clock_.Now()); }
+
+ private:
+  friend class FetchRoute;
+
+  Admission AdmitRelay(const FetchRequest& request, bool is_covered);
+
+  // Returns whether the requester, an owner, should read the source instead of this regional node.
+  [[nodiscard]] bool ShouldBeBypassed(const FetchRequest& request,
+                                      BlockAvailability availability) const;
+
+  // Keeps the connections to Router::GetNeighborHops() open, so that a herd need not wait for them.
+  Task<> ProbeNeighborsPeriodically(HintSender& hints);
+
+  Clock& clock_;
+  ReadStats& stats_;
+  Router router_;
+  ReaderGroupTracker tracker_;
+  ReaderGroupDiscovery discovery_;
+  Redirector owner_redirector_;
+  Redirector directory_redirector_;
+  TreeEdges tree_edges_;
+  uint64_t upload_backlog_ = 0;
+  TaskGroup neighbor_probes_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,154 @@
+#include "read/serve/local_reader.h"
+
+#include <algorithm>
+#include <boost/scope/scope_exit.hpp>
+#include <utility>
+
+#include "read/activity.h"
+#include "read/protocol.h"
+
+namespace tidepool {
+namespace {
+
+Task<Result<Tier>> WaitForRelease(BufferReservation& reservation) {
+  co_await reservation.released.Wait();
+  co_return Tier::kMemory;
+}
+
+}  // namespace
+
+LocalReader::LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
+                         ReadStats& stats, ActivityRecorder* activity)
+    : clock_(clock),
+      fetcher_(fetcher),
+      routing_(routing),
+      flow_(flow),
+      stats_(stats),
+      activity_(activity),
+      reservations_(clock) {}
+
+void LocalReader::SetSharedMemoryReader(SharedMemoryReader read_shared) {
+  read_shared_ = std::move(read_shared);
+  fetcher_.SetAcceptsSharedMemory(read_shared_ != nullptr);
+}
+
+Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end) {
+  const TimePoint start_time = clock_.Now();
+  const Status status = co_await FetchWithinWindow(subscription);
+  RecordRead(subscription.chunk().key, subscription.blocks());
+  if (!status) co_return status;
+  RecordDelivery(subscription, begin, end, start_time);
+  RecordActivity(subscription, start_time);
+  co_return status;
+}
+
+Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
+                               Urgency urgency) {
+  const uint64_t end = offset + destination.size();
+  if (end > chunk->length) {
+    co_return MakeError(ErrorCode::kOutOfRange, "bytes [{}, {}) exceed a chunk of {} bytes", offset,
+                        end, chunk->length);
+  }
+  if (destination.empty()) co_return Status{};
+  const BlockRange blocks{offset / kBlockSize, static_cast<uint32_t>(CountBlocks(end))};
+  Subscription subscription =
+      fetcher_.Subscribe(std::move(chunk), ToBlockMask(blocks), kReaderLevel, urgency);
+  Status status = co_await FetchBlocks(subscription, offset, end);
+  while (status && !CopyBlocks(subscription, offset, destination)) {
+    subscription.transfer()->RejectSharedMemory();
+    status = co_await subscription.WaitForBlocks();
+  }
+  co_return status;
+}
+
+// The reservation exists while the prefetch is queued, so a read that overtakes the prefetch
+// cancels it.
+Task<Result<Tier>> LocalReader::Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency) {
+  const auto reservation = reservations_.AddReservation(chunk->key, blocks, urgency.needed_at);
+  boost::scope::scope_exit release([&] { reservation->released.Set(); });
+  const Result<Tier> tier = co_await WhenAny(
+      FillReservation(*reservation, std::move(chunk), urgency), WaitForRelease(*reservation));
+  release.set_active(!tier);
+  co_return tier;
+}
+
+Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, ChunkPtr chunk,
+                                                Urgency urgency) {
+  const BlockMask blocks = reservation.unread_blocks;
+  if (blocks == 0) co_return Tier::kMemory;
+  reservation.permit =
+      co_await flow_.AcquirePermit(FlowQueue::kPrefetchBuffer, urgency, CountMaskBytes(blocks));
+  Subscription subscription = fetcher_.Subscribe(std::move(chunk), blocks, kReaderLevel, urgency);
+  reservation.pin = subscription.transfer();
+  const Status status = co_await FetchWithinWindow(subscription);
+  co_return status.transform([&] { return subscription.GetSlowestTier(); });
+}
+
+void LocalReader::ReserveRelayedBlocks(const Subscription& subscription) {
+  reservations_.AddReservation(subscription.chunk().key, subscription.blocks(), clock_.Now())->pin =
+      subscription.transfer();
+}
+
+void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
+  routing_.RecordLocalRead(key);
+  reservations_.RecordRead(key, blocks);
+}
+
+Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
+  const uint64_t missing_bytes = CountMaskBytes(subscription.GetMissingBlocks());
+  std::optional<ReadWindow::Slot> slot;
+  if (missing_bytes > 0) {
+    slot = co_await flow_.read_window().AcquireSlot(subscription.urgency(), missing_bytes,
+                                                    subscription.demanded());
+  }
+  if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk().key)) {
+    subscription.transfer()->RecordOwnerRead(subscription.blocks());
+  }
+  const Status status = co_await subscription.WaitForBlocks();
+  if (slot && status) flow_.read_window().RecordCompletion(*slot);
+  co_return status;
+}
+
+void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
+                                 TimePoint start_time) {
+  if (subscription.chunk().kind != ChunkKind::kData) return;
+
+  for (BlockMask blocks = subscription.blocks(); blocks != 0;) {
+    const BlockRun run = subscription.PopRun(blocks);
+    stats_.delivered_bytes(run.tier).Add(std::min(end, run.blocks.end * kBlockSize) -
+                                         std::max(begin, run.blocks.byte_offset()));
+  }
+  stats_.demand_latency.Record(clock_.Now() - start_time);
+}
+
+void LocalReader::RecordActivity(const Subscription& subscription, TimePoint start_time) {
+  if (activity_ == nullptr) return;
+  const Chunk& chunk = subscription.chunk();
+  const std::string& server = subscription.transfer()->server_name();
+  // The host's node records the reads that it serves.
+  if (server == routing_.router().node_name() && routing_.router().has_host_node()) return;
+  const TimePoint now = clock_.Now();
+  activity_->RecordRead(now, subscription.GetSlowestTier(), server,
+                        chunk.kind == ChunkKind::kData ? CountMaskBytes(subscription.blocks()) : 0,
+                        now - start_time);
+}
+
+bool LocalReader::CopyBlocks(const Subscription& subscription, uint32_t offset,
+                             MutableByteView destination) {
+  for (BlockMask blocks = subscription.blocks(); blocks != 0;) {
+    const BlockRun run = subscription.PopRun(blocks);
+    const size_t size =
+        std::min<size_t>(destination.size(), (run.blocks.end * kBlockSize) - offset);
+    if (!run.bytes.empty()) {
+      std::copy_n(run.bytes.data() + (offset - run.blocks.byte_offset()), size, destination.data());
+    } else if (!read_shared_ ||
+               !read_shared_(subscription.chunk(), offset, destination.first(size))) {
+      return false;
+    }
+    offset += size;
+    destination = destination.subspan(size);
+  }
+  return true;
+}
+
+}  // namespace tidepool

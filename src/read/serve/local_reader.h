@@ -1,0 +1,54 @@
+#pragma once
+
+#include "read/activity.h"
+#include "read/fetch/fetcher.h"
+#include "read/flow/flow_control.h"
+#include "read/flow/reservation_table.h"
+#include "read/read_engine.h"
+#include "read/routing/routing.h"
+
+namespace tidepool {
+
+// Runs the reads and prefetches that originate on this host, within a window of bytes. Requests of
+// peers never enter it, so a full window cannot deadlock two hosts.
+class LocalReader {
+ public:
+  // `activity` is optional.
+  LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow, ReadStats& stats,
+              ActivityRecorder* activity);
+
+  void SetSharedMemoryReader(SharedMemoryReader read_shared);
+
+  // Waits until the blocks of `subscription` are available, and counts their part of the chunk's
+  // bytes [begin, end) as delivered.
+  Task<Status> FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end);
+
+  // See ReadEngine::Read and ReadEngine::Prefetch.
+  Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination, Urgency urgency);
+  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency);
+
+  // Keeps the blocks that `subscription` relays to a peer, because this host reads them soon.
+  void ReserveRelayedBlocks(const Subscription& subscription);
+  void RecordRead(const ChunkKey& key, BlockMask blocks);
+
+ private:
+  Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
+                                     Urgency urgency);
+  Task<Status> FetchWithinWindow(Subscription& subscription);
+  void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
+                      TimePoint start_time);
+  void RecordActivity(const Subscription& subscription, TimePoint start_time);
+  // Returns false if a block is no longer in the shared memory of the host's node.
+  bool CopyBlocks(const Subscription& subscription, uint32_t offset, MutableByteView destination);
+
+  Clock& clock_;
+  Fetcher& fetcher_;
+  Routing& routing_;
+  FlowControl& flow_;
+  ReadStats& stats_;
+  ActivityRecorder* activity_;
+  SharedMemoryReader read_shared_;
+  ReservationTable reservations_;
+};
+
+}  // namespace tidepool

@@ -1,0 +1,116 @@
+#include "read/serve/peer_server.h"
+
+#include <boost/scope/defer.hpp>
+#include <utility>
+
+#include "base/serialization.h"
+#include "read/serve/replies.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kAbandonedFetchTimeout = 5s;
+// With a bandwidth limit, small replies keep every requester supplied.
+constexpr uint32_t kMaxLimitedReplyBlocks = 4;
+
+}  // namespace
+
+PeerServer::PeerServer(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
+                       LocalReader& local_reader, ReadStats& stats, double bandwidth)
+    : clock_(clock),
+      fetcher_(fetcher),
+      routing_(routing),
+      flow_(flow),
+      local_reader_(local_reader),
+      stats_(stats),
+      upload_limit_(bandwidth),
+      unqueued_status_(clock),
+      flash_queue_{FlowQueue::kPeerFlashHits, StatusReporter(clock)},
+      miss_queue_{FlowQueue::kPeerMisses, StatusReporter(clock)} {}
+
+Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
+                               Subscription& subscription) {
+  ChunkTransfer& transfer = *subscription.transfer();
+  if (routing_.IsOwnerRequest(request)) transfer.RecordOwnerRead(subscription.blocks());
+  const Admission admission = routing_.AdmitRequest(
+      request, {.is_covered = subscription.IsCovered(), .is_retained = transfer.is_retained()});
+  if (admission.refusal) {
+    call.SetLastReply({Serialize(*admission.refusal)}, kNoDeadline);
+    co_return Status{};
+  }
+  if (admission.expects_local_read) local_reader_.ReserveRelayedBlocks(subscription);
+
+  const uint64_t requested_bytes = CountMaskBytes(subscription.blocks());
+  const ScopedCount upload = routing_.TrackUpload(requested_bytes);
+  const boost::scope::defer_guard on_exit([&] { FinishRetainedFetch(request, subscription); });
+
+  LoadQueue* queue = SelectQueue(request, subscription);
+  StatusReporter::Registration registration(queue != nullptr ? queue->status : unqueued_status_,
+                                            call, subscription);
+  if (queue != nullptr) {
+    registration.ReportWaiting();
+    registration.HoldPermit(co_await flow_.AcquirePermit(
+        queue->window, subscription.urgency(), requested_bytes, &subscription.demanded()));
+  }
+  if (request.fields.mode == wire::FetchMode::Warm) co_return co_await subscription.WaitForBlocks();
+  co_return co_await StreamBlocks(call, request, subscription, registration);
+}
+
+void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscription& ended) {
+  if (request.fields.level != kOwnerLevel || !ended.transfer()->is_retained() ||
+      (ended.GetMissingBlocks() & ~ended.transfer()->GetFlashBlocks()) == 0 ||
+      abandoned_fetches_.size() >= flow_.max_job_bytes() / kChunkSize) {
+    return;
+  }
+  auto subscription = std::make_shared<Subscription>(fetcher_.Subscribe(
+      request.chunk, ended.blocks(), kOwnerLevel,
+      Urgency{.priority = Priority::kPrefetch, .job_id = request.urgency.job_id}));
+  std::ignore =
+      subscription->StartMissingFetches();  // Joins the fetches before `ended` releases them.
+  abandoned_fetches_.Spawn([this, subscription]() -> Task<> {
+    std::ignore =
+        co_await WithTimeout(clock_, kAbandonedFetchTimeout, subscription->WaitForBlocks());
+  });
+}
+
+PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
+                                               const Subscription& subscription) {
+  const BlockMask missing = subscription.GetMissingBlocks();
+  if (missing == 0 || request.fields.level > kOwnerLevel) return nullptr;
+  if ((missing & ~subscription.transfer()->GetFlashBlocks()) == 0) return &flash_queue_;
+  return subscription.IsCovered() ? nullptr : &miss_queue_;
+}
+
+Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
+                                      Subscription& subscription,
+                                      StatusReporter::Registration& registration) {
+  // A small reply is joined with the end of the call. A large one keeps its permit until it is
+  // sent.
+  const bool is_small = CountSetBlocks(subscription.blocks()) <= kMaxReplyBlocks;
+  for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
+    const TimePoint now = clock_.Now();
+    if (routing_.ShouldMoveToTree(request)) {
+      call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
+      break;
+    }
+    const Result<BlockMask> missing = subscription.StartMissingFetches();
+    if (!missing) co_return std::unexpected(missing.error());
+    BlockMask available = unsent & ~*missing;
+    if (available == 0) {
+      registration.ReportWaiting();
+      co_await subscription.transfer()->changed().Wait();
+      continue;
+    }
+    registration.RecordSend();
+    BlockRun run = subscription.PopRun(
+        available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : kMaxReplyBlocks);
+    unsent &= ~ToBlockMask(run.blocks);
+    const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
+    if (send_time > now) co_await clock_.SleepUntil(send_time);
+    stats_.peer_sent_bytes.Add(run.bytes.size());
+    co_await SendRun(call, std::move(run), is_small && unsent == 0, subscription.urgency());
+  }
+  co_return Status{};
+}
+
+}  // namespace tidepool

@@ -1,0 +1,44 @@
+#include "read/serve/replies.h"
+
+#include <utility>
+
+#include "base/serialization.h"
+
+namespace tidepool {
+namespace {
+
+Message EncodeRun(BlockRun run) {
+  wire::FetchReplyT reply =
+      MakeReply(run.bytes.empty() ? wire::ReplyKind::SharedBlocks : wire::ReplyKind::Blocks);
+  reply.first_block = static_cast<uint8_t>(run.blocks.begin);
+  reply.block_count = static_cast<uint8_t>(run.blocks.size());
+  reply.tier = std::to_underlying(run.tier);
+  return {Serialize(reply), std::move(run.bytes)};
+}
+
+}  // namespace
+
+Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency) {
+  // A prefetch that is already due yields to demand reads, but does not starve.
+  const TimePoint deadline = urgency.needed_at + (std::to_underlying(urgency.priority) * 100ms);
+  if (is_last) {
+    call.SetLastReply(EncodeRun(std::move(run)), deadline);
+  } else {
+    co_await call.Send(EncodeRun(std::move(run)), deadline);
+  }
+}
+
+void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription) {
+  BlockRun announced;
+  for (BlockMask blocks = subscription.blocks(); blocks != 0;) {
+    const BlockRun run = subscription.PopRun(blocks);
+    if (run.blocks.begin != announced.blocks.end || run.tier != announced.tier) {
+      if (!announced.blocks.empty()) call.Notify(EncodeRun(announced).header);
+      announced = {.blocks = run.blocks, .tier = run.tier};
+    }
+    announced.blocks.end = run.blocks.end;
+  }
+  call.Notify(EncodeRun(announced).header);
+}
+
+}  // namespace tidepool

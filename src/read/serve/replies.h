@@ -1,0 +1,18 @@
+// The replies of the fetch protocol's server side.
+#pragma once
+
+#include "read/fetch/subscription.h"
+#include "read/protocol.h"
+#include "rpc/rpc_server.h"
+
+namespace tidepool {
+
+// Sends `run` and waits until the socket accepts it. If `is_last`, it returns at once, and `run` is
+// sent together with the end of the call.
+Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency);
+
+// Tells a local client that the blocks of `subscription` are in shared memory, with one reply for
+// each run of one tier.
+void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription);
+
+}  // namespace tidepool
