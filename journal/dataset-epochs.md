@@ -63,6 +63,7 @@ workers could move on together, but Lightning sometimes discards that iterator, 
 Token windows are now located with NumPy, and announced, read and decoded 32 at a time. CPU time of the calling
 thread in µs a sample: 16,384 shuffled windows of 2,048 `uint16` tokens in the host's memory, no workers, median
 (worst) of five alternating runs on a busy machine. Each column is one process.
+`python -m bench.interfaces.token_windows` runs these loops.
 
 | Loop | Before | After |
 |---|---|---|

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import multiprocessing
 import os
 import signal
 from pathlib import Path
@@ -24,6 +25,16 @@ EPOCH_COUNT = 3
 pytestmark = pytest.mark.filterwarnings(
     "ignore::UserWarning:lightning", "ignore::FutureWarning:lightning"
 )
+
+
+@pytest.fixture(autouse=True)
+def stop_loader_workers():
+    """Ends the workers of iterators in reference cycles, whose collection waits 5 s for each."""
+    earlier_children = set(multiprocessing.active_children())
+    yield
+    for worker in set(multiprocessing.active_children()) - earlier_children:
+        worker.terminate()
+        worker.join()
 
 
 @pytest.fixture
