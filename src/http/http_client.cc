@@ -79,9 +79,11 @@ Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request) {
 
 Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
   Clock& clock = runtime_.clock();
-  auto stream =
-      co_await WithTimeout(clock, options_.connect_timeout,
-                           runtime_.network().Connect(options_.address, options_.security));
+  Network& network = runtime_.network();
+  auto connect = options_.proxy ? ConnectThroughProxy(network, *options_.proxy, options_.address,
+                                                      options_.security)
+                                : network.Connect(options_.address, options_.security);
+  auto stream = co_await WithTimeout(clock, options_.connect_timeout, std::move(connect));
   if (!stream) co_return std::unexpected(stream.error());
   ++opened_connection_count_;
   co_return std::make_unique<HttpConnection>(

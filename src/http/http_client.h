@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "http/http_proxy.h"
 #include "http/message.h"
 #include "io/runtime.h"
 
@@ -19,7 +20,8 @@ class HttpConnection;
 struct HttpClientOptions {
   Address address;
   Security security;
-  std::string host;  // The Host header. Defaults to `address`.
+  std::string host;                // The Host header. Defaults to `address`.
+  std::optional<HttpProxy> proxy;  // Needs `security.tls`.
   Duration connect_timeout = 3s;
   // A request fails with kDeadlineExceeded once no byte has been sent or received for this long.
   Duration idle_timeout = 10s;

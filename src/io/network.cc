@@ -2,6 +2,10 @@
 
 namespace tidepool {
 
+Task<Status> Stream::StartTls(Security /*security*/, Address /*server_address*/) {
+  co_return MakeError(ErrorCode::kInvalidArgument, "the stream does not support TLS");
+}
+
 Task<Status> Stream::ReadExactly(MutableByteView buffer) {
   while (!buffer.empty()) {
     const auto size = co_await ReadSome(buffer);

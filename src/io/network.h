@@ -45,6 +45,8 @@ class Stream {
   virtual Task<Status> WriteParts(std::span<const ByteView> parts) = 0;
   // Authenticates an accepted stream; a server calls it first. Connect() has already called it.
   virtual Task<Status> Handshake() = 0;
+  // Starts TLS with `server_address` on a connected plaintext stream, such as a proxy's tunnel.
+  virtual Task<Status> StartTls(Security security, Address server_address);
   // Valid after the handshake.
   [[nodiscard]] virtual const PeerIdentity& peer() const = 0;
 

@@ -32,9 +32,9 @@ class SocketStream final : public Stream {
  public:
   SocketStream(std::unique_ptr<Socket> socket, RecordBufferPool& record_buffers,
                SocketStreamOptions options)
-      : socket_(std::move(socket)), options_(std::move(options)) {
+      : socket_(std::move(socket)), record_buffers_(record_buffers), options_(std::move(options)) {
     peer_.address = socket_->address();
-    if (options_.tls) tls_.emplace(*options_.tls, *socket_, record_buffers, options_.is_server);
+    if (options_.tls) CreateTlsSession(socket_->address());
   }
 
   Task<Result<size_t>> ReadSome(MutableByteView buffer) override {
@@ -61,10 +61,20 @@ class SocketStream final : public Stream {
     co_return co_await ReceiveGreeting();
   }
 
+  Task<Status> StartTls(Security security, Address server_address) override {
+    options_.tls = std::move(security.tls);
+    CreateTlsSession(server_address);
+    return Handshake();
+  }
+
   [[nodiscard]] const PeerIdentity& peer() const override { return peer_; }
 
  private:
   [[nodiscard]] bool IsUnix() const { return peer_.address.starts_with(kUnixAddressPrefix); }
+
+  void CreateTlsSession(const Address& peer_address) {
+    tls_.emplace(*options_.tls, *socket_, record_buffers_, options_.is_server, peer_address);
+  }
 
   Status SendGreeting() {
     GreetingMessage message;
@@ -107,6 +117,7 @@ class SocketStream final : public Stream {
   }
 
   std::unique_ptr<Socket> socket_;
+  RecordBufferPool& record_buffers_;
   SocketStreamOptions options_;
   std::optional<TlsSession> tls_;
   PeerIdentity peer_;

@@ -101,7 +101,7 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers,
-                       bool is_server)
+                       bool is_server, const Address& peer_address)
     : socket_(socket), buffers_(buffers), ssl_(SSL_new(context.get()), SSL_free) {
   BIO* bio = BIO_new(GetBioMethod());
   BIO_set_data(bio, this);
@@ -111,7 +111,7 @@ TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPo
     return;
   }
   SSL_set_connect_state(ssl_.get());
-  if (const auto server = ParseHostPort(socket.address()); server && context.checks_host_name()) {
+  if (const auto server = ParseHostPort(peer_address); server && context.checks_host_name()) {
     const char* host = server->host.c_str();
     if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host) == 1) return;
     SSL_set1_host(ssl_.get(), host);

@@ -33,7 +33,8 @@ std::string TakeTlsErrorReason();
 // cannot raise SIGPIPE. `socket` and `buffers` must outlive the session.
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers, bool is_server);
+  TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers, bool is_server,
+             const Address& peer_address);
   TlsSession(TlsSession&&) = delete;
 
   // Performs the handshake without reading past its end, and sets `peer.name` and `peer.roles`.

@@ -126,4 +126,18 @@ Result<S3ListPage> ParseListResponse(std::string_view body) {
   return page;
 }
 
+Result<std::vector<std::string>> ParseVersionIds(std::string_view body, std::string_view key) {
+  pugi::xml_document document;
+  const bool is_xml = document.load_buffer(body.data(), body.size());
+  const pugi::xml_node root = document.child("ListVersionsResult");
+  if (!is_xml || root.empty()) {
+    return MakeError(ErrorCode::kMalformedData, "the response is not a ListVersionsResult");
+  }
+  std::vector<std::string> version_ids;
+  for (const pugi::xml_node entry : root.children()) {
+    if (entry.child_value("Key") == key) version_ids.emplace_back(entry.child_value("VersionId"));
+  }
+  return version_ids;
+}
+
 }  // namespace tidepool

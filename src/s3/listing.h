@@ -51,4 +51,7 @@ Result<HttpResponse> MakeListResponse(const std::string& bucket, const HttpTarge
 // The client side, for ListObjectsV2 without a delimiter.
 Result<S3ListPage> ParseListResponse(std::string_view body);
 
+// Returns the ids of the versions and delete markers of `key` in a ListObjectVersions response.
+Result<std::vector<std::string>> ParseVersionIds(std::string_view body, std::string_view key);
+
 }  // namespace tidepool

@@ -33,6 +33,8 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kInvalidArgument, 501, "NotImplemented"},
     {ErrorCode::kOverloaded, 429, "TooManyRequests"},
     {ErrorCode::kUnavailable, 400, "ExpiredToken"},
+    {ErrorCode::kUnavailable, 400, "TokenRefreshRequired"},
+    {ErrorCode::kPermissionDenied, 400, "InvalidToken"},
     {ErrorCode::kUnavailable, 408, "RequestTimeout"},
     {ErrorCode::kUnavailable, 409, "ConditionalRequestConflict"},
 });

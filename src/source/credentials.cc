@@ -9,18 +9,22 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <future>
 #include <memory>
 #include <mutex>
 #include <utility>
 
 #include "base/log.h"
+#include "http/syntax.h"
 
 namespace tidepool {
 namespace {
 
 constexpr Duration kMaxReloadInterval = 5min;
 constexpr Duration kMinReloadInterval = 1s;
+constexpr Duration kMaxRetryDelay = 8s;
+constexpr Duration kInstanceMetadataTimeout = 30s;
 constexpr Duration kThreadJoinTimeout = 1s;
 
 using CredentialsPromise = std::promise<Result<ExpiringCredentials>>;
@@ -30,8 +34,17 @@ auto TakeOwnership(T* pointer, Release release) {
   return std::unique_ptr<T, Release>(pointer, release);
 }
 
+// The chain reports only that every provider failed, so the environment decides whether to retry.
 std::unexpected<Error> MakeChainError(int error_code) {
-  return MakeError(ErrorCode::kPermissionDenied,
+  for (const char* name : {"AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+                           "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"}) {
+    if (std::getenv(name) == nullptr) continue;
+    return MakeError(ErrorCode::kOverloaded, "cannot get AWS credentials through {}: {}", name,
+                     aws_error_str(error_code));
+  }
+  const char* is_disabled = std::getenv("AWS_EC2_METADATA_DISABLED");
+  const bool uses_metadata = is_disabled == nullptr || ToLowercase(is_disabled) != "true";
+  return MakeError(uses_metadata ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                    "no AWS credentials in [source.s3] or the default provider chain: {}",
                    aws_error_str(error_code));
 }
@@ -108,44 +121,61 @@ Result<ExpiringCredentials> LoadDefaultCredentials() {
 }
 
 CredentialsCache::CredentialsCache(Runtime& runtime, Loader loader)
-    : runtime_(runtime), loader_(std::move(loader)) {}
+    : runtime_(runtime), loader_(std::move(loader)), backoff_(kMinReloadInterval, kMaxRetryDelay) {}
 
 Task<Result<S3Credentials>> CredentialsCache::GetCredentials() {
-  if (runtime_.clock().Now() >= reload_time_) StartReload();
+  const TimePoint now = runtime_.clock().Now();
+  if (now >= reload_time_) StartReload(now);
   if (!HasValidCredentials()) co_await reload_task_.Join();
-  if (!cached_) co_return std::unexpected(last_error_);
   if (HasValidCredentials()) co_return cached_->credentials;
-  // A provider that worked before is expected to recover, so the error is retryable.
-  reload_time_ = std::min(reload_time_, runtime_.clock().Now() + kMinReloadInterval);
-  co_return MakeError(ErrorCode::kUnavailable, "{}", last_error_.message);
+  if (last_load_) {
+    reload_time_ = std::min(reload_time_, now + kMinReloadInterval);
+    co_return MakeError(ErrorCode::kUnavailable, "the AWS credentials have expired");
+  }
+  Error error = last_load_.error();
+  if (cached_) {
+    error.code = ErrorCode::kUnavailable;  // A provider that worked before is expected to recover.
+  } else if (error.code == ErrorCode::kUnavailable &&
+             now - first_failure_time_ >= kInstanceMetadataTimeout) {
+    error.code = ErrorCode::kPermissionDenied;
+  }
+  co_return std::unexpected(std::move(error));
 }
 
-Task<bool> CredentialsCache::ReplaceCredentials(S3Credentials rejected) {
-  if (cached_ && cached_->credentials == rejected) StartReload();
-  co_await reload_task_.Join();
-  co_return cached_ && cached_->credentials != rejected;
+Task<Result<bool>> CredentialsCache::ReplaceCredentials(S3Credentials rejected) {
+  if (cached_->credentials == rejected) {
+    StartReload(last_load_ ? last_load_time_ + kMinReloadInterval : reload_time_);
+    co_await reload_task_.Join();
+  }
+  if (cached_->credentials != rejected) co_return true;
+  if (last_load_ || !last_load_.error().IsRetryable()) co_return false;
+  co_return std::unexpected(last_load_.error());
 }
 
 bool CredentialsCache::HasValidCredentials() const {
   return cached_ && runtime_.clock().GetWallTime() < cached_->expiration_time;
 }
 
-void CredentialsCache::StartReload() {
-  if (reload_task_.empty()) reload_task_.Spawn(Reload());
+void CredentialsCache::StartReload(TimePoint start_time) {
+  if (reload_task_.empty()) reload_task_.Spawn(Reload(start_time));
 }
 
-Task<> CredentialsCache::Reload() {
+Task<> CredentialsCache::Reload(TimePoint start_time) {
+  Clock& clock = runtime_.clock();
+  if (start_time > clock.Now()) co_await clock.SleepUntil(start_time);
   auto loaded = co_await runtime_.RunBlocking(loader_);
-  Duration interval = kMinReloadInterval;
+  last_load_ = DiscardValue(loaded);
+  last_load_time_ = clock.Now();
   if (loaded) {
-    const Duration lifetime = loaded->expiration_time - runtime_.clock().GetWallTime();
-    interval = std::clamp(lifetime / 2, kMinReloadInterval, kMaxReloadInterval);
+    const Duration lifetime = loaded->expiration_time - clock.GetWallTime();
+    reload_time_ = clock.Now() + std::clamp(lifetime / 2, kMinReloadInterval, kMaxReloadInterval);
     cached_ = std::move(*loaded);
-  } else {
-    last_error_ = loaded.error();
-    if (cached_) LogWarning("cannot refresh AWS credentials", {{"error", last_error_.message}});
+    backoff_ = Backoff(kMinReloadInterval, kMaxRetryDelay);
+    co_return;
   }
-  reload_time_ = runtime_.clock().Now() + interval;
+  first_failure_time_ = std::min(first_failure_time_, clock.Now());
+  reload_time_ = clock.Now() + backoff_.GetNextDelay(runtime_.random());
+  if (cached_) LogWarning("cannot refresh AWS credentials", {{"error", loaded.error().message}});
 }
 
 }  // namespace tidepool

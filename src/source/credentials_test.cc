@@ -10,7 +10,8 @@ namespace {
 class CredentialsCacheTest : public ::testing::Test {
  protected:
   Result<ExpiringCredentials> LoadCredentials() {
-    if (key_id_.empty()) return MakeError(ErrorCode::kPermissionDenied, "the provider failed");
+    ++load_count_;
+    if (key_id_.empty()) return MakeError(error_code_, "the provider failed");
     return ExpiringCredentials{{key_id_}, process_.clock().GetWallTime() + 1h};
   }
 
@@ -23,6 +24,8 @@ class CredentialsCacheTest : public ::testing::Test {
   Simulator simulator_;
   SimProcess& process_ = simulator_.AddMachine("host").AddProcess();
   std::string key_id_ = "first";
+  ErrorCode error_code_ = ErrorCode::kPermissionDenied;
+  int load_count_ = 0;
   CredentialsCache cache_{process_, [this] { return LoadCredentials(); }};
 };
 
@@ -54,9 +57,33 @@ TEST_F(CredentialsCacheTest, ReportsMissingCredentials) {
 
 TEST_F(CredentialsCacheTest, ReplacesRejectedCredentials) {
   EXPECT_EQ(GetKeyId(), "first");
-  EXPECT_FALSE(simulator_.Run(cache_.ReplaceCredentials({"first"})));
+  EXPECT_EQ(simulator_.Run(cache_.ReplaceCredentials({"first"})), false);
+  key_id_.clear();
+  error_code_ = ErrorCode::kOverloaded;
+  EXPECT_EQ(GetErrorCode(simulator_.Run(cache_.ReplaceCredentials({"first"}))), error_code_);
   key_id_ = "second";
-  EXPECT_TRUE(simulator_.Run(cache_.ReplaceCredentials({"first"})));
+  EXPECT_EQ(simulator_.Run(cache_.ReplaceCredentials({"first"})), true);
+}
+
+TEST_F(CredentialsCacheTest, BacksOffFromAThrottledEndpoint) {
+  key_id_.clear();
+  error_code_ = ErrorCode::kOverloaded;
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(GetKeyId().error().IsRetryable());
+    simulator_.RunFor(100ms);
+  }
+  EXPECT_LE(load_count_, 30);
+  key_id_ = "first";
+  simulator_.RunFor(8s);
+  EXPECT_EQ(GetKeyId(), "first");
+}
+
+TEST_F(CredentialsCacheTest, StopsWaitingForAnInstanceMetadataServiceThatNeverAnswered) {
+  key_id_.clear();
+  error_code_ = ErrorCode::kUnavailable;
+  EXPECT_TRUE(GetKeyId().error().IsRetryable());
+  simulator_.RunFor(31s);
+  EXPECT_EQ(GetKeyId().error().code, ErrorCode::kPermissionDenied);
 }
 
 }  // namespace

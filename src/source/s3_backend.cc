@@ -3,16 +3,15 @@
 #include <algorithm>
 #include <boost/scope/defer.hpp>
 #include <format>
+#include <optional>
+#include <ranges>
 #include <utility>
 
 #include "base/checksum.h"
-#include "http/http_client.h"
 #include "http/syntax.h"
 #include "s3/checksum_header.h"
 #include "s3/listing.h"
-#include "s3/s3_error.h"
-#include "s3/signature.h"
-#include "source/credentials.h"
+#include "source/s3_client.h"
 #include "source/s3_endpoint.h"
 #include "source/source_protocol.h"
 #include "source/stall_policy.h"
@@ -21,16 +20,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kStallCheckInterval = 50ms;
-
-struct Operation {
-  std::string method;
-  HttpTarget target;
-  HttpHeaders headers;
-  std::vector<Buffer> body;
-  Urgency urgency;
-  std::function<void()> on_response_head;
-  bool needs_new_connection = false;
-};
+constexpr size_t kVersionPageSize = 16;
 
 // The state of one read, shared by its original request and a reissued one.
 struct RangeTransfer {
@@ -52,28 +42,21 @@ struct RangeTransfer {
   TaskGroup stall_monitor;
 };
 
-Task<Status> DiscardResponse(Task<Result<HttpResponseStream>> request) {
-  auto response = co_await request;
-  if (!response) co_return std::unexpected(response.error());
-  co_return DiscardValue(co_await response->ReadWholeBody());
-}
-
 class S3Backend final : public SourceBackend {
  public:
-  // Without `credentials`, the server is a `tidepool source`.
-  S3Backend(Runtime& runtime, S3Endpoint endpoint, Security security,
-            std::unique_ptr<CredentialsCache> credentials)
+  S3Backend(Runtime& runtime, const S3Endpoint& endpoint, HttpClientOptions options,
+            std::unique_ptr<CredentialsCache> credentials, bool removes_versions)
       : runtime_(runtime),
-        endpoint_(std::move(endpoint)),
-        credentials_(std::move(credentials)),
-        client_(runtime, {endpoint_.address, std::move(security), endpoint_.host}) {}
+        bucket_path_(endpoint.bucket_path),
+        removes_versions_(removes_versions),
+        client_(runtime, std::move(options), endpoint.region, std::move(credentials)) {}
 
   Task<Status> Read(BackendRead read) override {
     RangeTransfer transfer{.read = std::move(read)};
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
     RecordActivity(transfer);
     transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
-    if (IsSourceServer()) {
+    if (client_.IsSourceServer()) {
       transfer.ReportSilence(TimePoint());  // Sending the request is no evidence that it arrives.
     } else {
       transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
@@ -84,10 +67,10 @@ class S3Backend final : public SourceBackend {
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     HttpHeaders headers = co_await MakeChecksumHeaders(parts, options);
-    Operation operation{"PUT", GetObjectTarget(key), std::move(headers), std::move(parts),
-                        options.urgency};
+    S3Operation operation{"PUT", GetObjectTarget(key), std::move(headers), std::move(parts),
+                          options.urgency};
     if (options.if_absent) operation.headers.Add("if-none-match", "*");
-    Status status = co_await DiscardResponse(Send(std::move(operation)));
+    Status status = DiscardValue(co_await client_.Send(std::move(operation)));
     // The body was corrupted in transit, so the upload is repeated.
     if (GetErrorCode(status) == ErrorCode::kChecksumMismatch && !options.declares_wrong_checksum) {
       status.error().code = ErrorCode::kUnavailable;
@@ -97,7 +80,10 @@ class S3Backend final : public SourceBackend {
   }
 
   Task<Result<SourceObject>> Stat(std::string key) override {
-    const auto response = co_await Send({"HEAD", GetObjectTarget(key)});
+    const auto response = co_await client_.OpenStream({"HEAD", GetObjectTarget(key)});
+    if (GetErrorCode(response) == ErrorCode::kPermissionDenied && !client_.IsSourceServer()) {
+      co_return co_await ExplainDenial(std::move(key), response.error());
+    }
     if (!response) co_return std::unexpected(response.error());
     const HttpHeaders& headers = response->headers();
     const auto size = ParseDecimal(headers.Get("content-length"));
@@ -120,7 +106,7 @@ class S3Backend final : public SourceBackend {
     target.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", listing.prefix}};
     if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
     HttpHeaders headers;
-    if (IsSourceServer()) {
+    if (client_.IsSourceServer()) {
       if (listing.cursor.id == 0) listing.cursor.id = runtime_.random()();
       headers.Add(kListingHeader, std::to_string(listing.cursor.id));
     }
@@ -129,9 +115,9 @@ class S3Backend final : public SourceBackend {
     while (objects.size() < listing.page_size) {
       target.query["max-keys"] =
           std::to_string(std::min(listing.page_size - objects.size(), kMaxS3PageSize));
-      auto response = co_await Send({"GET", target, headers});
+      const auto response = co_await client_.Send({"GET", target, headers});
       if (!response) co_return std::unexpected(response.error());
-      auto page = (co_await response->ReadWholeBody()).and_then(ParseListResponse);
+      auto page = ParseListResponse(response->body);
       if (!page) co_return std::unexpected(page.error());
       for (S3ObjectInfo& object : page->objects) {
         objects.push_back(
@@ -143,10 +129,25 @@ class S3Backend final : public SourceBackend {
     co_return objects;
   }
 
+  // In a versioned bucket a plain DELETE frees nothing, and hides the object from later listings.
   Task<Status> Delete(std::string key) override {
-    const Status status = co_await DiscardResponse(Send(
-        {.method = "DELETE", .target = GetObjectTarget(key), .urgency = {Priority::kPublish}}));
-    co_return !status && status.error().code == ErrorCode::kNotFound ? Status() : status;
+    if (removes_versions_ && !is_versioned_) {
+      const Result<SourceObject> object = co_await Stat(key);
+      if (object) is_versioned_ = object->is_versioned;
+      if (!object && object.error().code != ErrorCode::kNotFound) co_return DiscardValue(object);
+    }
+    if (!is_versioned_.value_or(false)) {
+      const Result<HttpResponse> response = co_await SendDelete(GetObjectTarget(key));
+      if (!response) co_return DiscardValue(response);
+      if (!removes_versions_ || response->headers.Get("x-amz-delete-marker") != "true")
+        co_return {};
+      is_versioned_ = true;
+    }
+    const Status status = co_await DeleteVersions(std::move(key));
+    if (GetErrorCode(status) != ErrorCode::kPermissionDenied) co_return status;
+    co_return AddContext(status.error(),
+                         "a versioned bucket needs s3:ListBucketVersions and "
+                         "s3:DeleteObjectVersion, or source.s3.keep_deleted_versions");
   }
 
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
@@ -155,7 +156,52 @@ class S3Backend final : public SourceBackend {
 
  private:
   [[nodiscard]] HttpTarget GetObjectTarget(const std::string& key) const {
-    return {.path = endpoint_.bucket_path + "/" + key};
+    return {.path = bucket_path_ + "/" + key};
+  }
+
+  // S3 refuses a request for a missing key unless the caller may list the whole bucket. A listing
+  // of the key's prefix needs less, and its refusal has a body that names the cause.
+  Task<std::unexpected<Error>> ExplainDenial(std::string key, Error denial) {
+    SourceListing listing{.prefix = key, .page_size = 1};
+    const auto objects = co_await List(listing);
+    if (objects && (objects->empty() || objects->front().key != key)) {
+      co_return MakeError(ErrorCode::kNotFound, "the object does not exist");
+    }
+    if (objects) co_return std::unexpected(std::move(denial));
+    if (!objects.error().message.contains("AccessDenied"))
+      co_return std::unexpected(objects.error());
+    denial.message += "; without s3:ListBucket, that is also the status of a missing object";
+    co_return std::unexpected(std::move(denial));
+  }
+
+  Task<Result<HttpResponse>> SendDelete(HttpTarget target) {
+    auto response = co_await client_.Send(
+        {.method = "DELETE", .target = std::move(target), .urgency = {Priority::kPublish}});
+    if (GetErrorCode(response) == ErrorCode::kNotFound) co_return HttpResponse();
+    co_return response;
+  }
+
+  // The versions of `key` precede those of longer keys in a listing.
+  Task<Status> DeleteVersions(std::string key) {
+    HttpTarget listing = GetObjectTarget("");
+    listing.query = {
+        {"versions", ""}, {"prefix", key}, {"max-keys", std::to_string(kVersionPageSize)}};
+    for (size_t count = kVersionPageSize; count == kVersionPageSize;) {
+      const auto version_ids =
+          (co_await client_.Send({"GET", listing})).and_then([&](const HttpResponse& response) {
+            return ParseVersionIds(response.body, key);
+          });
+      if (!version_ids) co_return std::unexpected(version_ids.error());
+      // Oldest first, so that an interrupted deletion leaves the object listed.
+      for (const std::string& version_id : *version_ids | std::views::reverse) {
+        HttpTarget target = GetObjectTarget(key);
+        target.query["versionId"] = version_id;
+        if (const auto deleted = co_await SendDelete(target); !deleted)
+          co_return DiscardValue(deleted);
+      }
+      count = version_ids->size();
+    }
+    co_return {};
   }
 
   Task<HttpHeaders> MakeChecksumHeaders(std::vector<Buffer> parts, SourcePutOptions options) {
@@ -172,13 +218,11 @@ class S3Backend final : public SourceBackend {
     co_return headers;
   }
 
-  // Only `tidepool source` sends heartbeats and understands source_protocol.h.
-  [[nodiscard]] bool IsSourceServer() const { return !credentials_; }
-
   void RecordActivity(RangeTransfer& transfer) {
     transfer.activity_time = runtime_.clock().Now();
-    transfer.ReportSilence(IsSourceServer() ? transfer.activity_time
-                                            : stall_policy_.GetStallTime(transfer.activity_time));
+    transfer.ReportSilence(client_.IsSourceServer()
+                               ? transfer.activity_time
+                               : stall_policy_.GetStallTime(transfer.activity_time));
   }
 
   // Requests the missing bytes on a new connection if `transfer` stalls while the store responds
@@ -206,12 +250,12 @@ class S3Backend final : public SourceBackend {
     transfer.finished.NotifyAll();
   }
 
-  [[nodiscard]] Operation MakeRangeOperation(const BackendRead& read, uint64_t begin,
-                                             uint64_t end) const {
-    Operation operation{.method = "GET",
-                        .target = GetObjectTarget(read.key),
-                        .headers = {{"range", std::format("bytes={}-{}", begin, end - 1)}},
-                        .urgency = read.urgency};
+  [[nodiscard]] S3Operation MakeRangeOperation(const BackendRead& read, uint64_t begin,
+                                               uint64_t end) const {
+    S3Operation operation{.method = "GET",
+                          .target = GetObjectTarget(read.key),
+                          .headers = {{"range", std::format("bytes={}-{}", begin, end - 1)}},
+                          .urgency = read.urgency};
     if (read.version.starts_with(kVersionIdPrefix)) {
       operation.target.query["versionId"] = read.version.substr(kVersionIdPrefix.size());
     } else if (!read.version.empty()) {
@@ -229,11 +273,11 @@ class S3Backend final : public SourceBackend {
       transfer.CancelOtherRequest(is_reissue);
       RecordActivity(transfer);
     };
-    Operation operation = MakeRangeOperation(read, begin, end);
+    S3Operation operation = MakeRangeOperation(read, begin, end);
     operation.on_response_head = record_activity;
     operation.needs_new_connection = is_reissue;
     const TimePoint start_time = runtime_.clock().Now();
-    auto response = co_await Send(std::move(operation));
+    auto response = co_await client_.OpenStream(std::move(operation));
     if (!response) co_return std::unexpected(response.error());
     stall_policy_.RecordResponse(runtime_.clock().Now() - start_time, runtime_.clock().Now());
     const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
@@ -252,45 +296,11 @@ class S3Backend final : public SourceBackend {
     co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
   }
 
-  // Returns the response only if its status is 2xx.
-  Task<Result<HttpResponseStream>> Send(Operation operation) {
-    if (!IsSourceServer()) return SendSigned(std::move(operation));
-    operation.headers.Add("prefer", "processing");
-    AddUrgencyHeaders(operation.headers, operation.urgency, runtime_.clock().Now());
-    return SendRequest({std::move(operation.method), FormatHttpTarget(operation.target),
-                        std::move(operation.headers), std::move(operation.body),
-                        std::move(operation.on_response_head)});
-  }
-
-  Task<Result<HttpResponseStream>> SendSigned(Operation operation) {
-    for (bool is_first_attempt = true;; is_first_attempt = false) {
-      const auto credentials = co_await credentials_->GetCredentials();
-      if (!credentials) co_return std::unexpected(credentials.error());
-      const SigningContext context{*credentials, endpoint_.host, endpoint_.region,
-                                   runtime_.clock().GetWallTime()};
-      auto response = co_await SendRequest(
-          {operation.method, FormatHttpTarget(operation.target),
-           SignRequest(operation.method, operation.target, operation.headers, context),
-           operation.body, operation.on_response_head, operation.needs_new_connection});
-      // The credentials may have been rotated since they were cached.
-      const bool is_denied = !response && response.error().code == ErrorCode::kPermissionDenied;
-      if (!is_denied || !is_first_attempt) co_return response;
-      if (!co_await credentials_->ReplaceCredentials(*credentials)) co_return response;
-    }
-  }
-
-  Task<Result<HttpResponseStream>> SendRequest(HttpRequest request) {
-    auto response = co_await client_.OpenStream(std::move(request));
-    if (!response || response->status() < 300) co_return response;
-    const auto body = co_await response->ReadWholeBody();
-    co_return std::unexpected(
-        S3Error::ParseResponse(response->status(), body.value_or("")).ToError());
-  }
-
   Runtime& runtime_;
-  S3Endpoint endpoint_;
-  std::unique_ptr<CredentialsCache> credentials_;
-  HttpClient client_;
+  std::string bucket_path_;
+  bool removes_versions_;
+  std::optional<bool> is_versioned_;  // Of the bucket. Deletions find it out.
+  S3Client client_;
   StallPolicy stall_policy_;
 };
 
@@ -305,20 +315,22 @@ CredentialsCache::Loader SelectCredentialsLoader(const S3Config& config) {
 
 std::unique_ptr<SourceBackend> OpenServerBackend(Runtime& runtime, Address address,
                                                  Security security) {
-  S3Endpoint endpoint{.address = std::move(address),
-                      .bucket_path = std::format("/{}", kSourceBucket)};
-  return std::make_unique<S3Backend>(runtime, std::move(endpoint), std::move(security), nullptr);
+  return std::make_unique<S3Backend>(runtime,
+                                     S3Endpoint{.bucket_path = std::format("/{}", kSourceBucket)},
+                                     HttpClientOptions{std::move(address), std::move(security)},
+                                     nullptr, /*removes_versions=*/false);
 }
 
 Result<std::unique_ptr<SourceBackend>> OpenBucketBackend(Runtime& runtime, const S3Config& config,
                                                          const std::string& bucket) {
   auto endpoint = ResolveS3Endpoint(config, bucket);
   if (!endpoint) return std::unexpected(endpoint.error());
-  auto security = endpoint->uses_tls ? LoadPublicTls(config.ca_file) : Security();
-  if (!security) return std::unexpected(security.error());
+  auto options = MakeS3ClientOptions(config, *endpoint);
+  if (!options) return std::unexpected(options.error());
   return std::make_unique<S3Backend>(
-      runtime, std::move(*endpoint), std::move(*security),
-      std::make_unique<CredentialsCache>(runtime, SelectCredentialsLoader(config)));
+      runtime, *endpoint, std::move(*options),
+      std::make_unique<CredentialsCache>(runtime, SelectCredentialsLoader(config)),
+      !config.keep_deleted_versions);
 }
 
 }  // namespace tidepool

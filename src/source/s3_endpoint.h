@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "http/http_client.h"
 #include "io/address.h"
 #include "source/source_config.h"
 
@@ -18,5 +19,8 @@ struct S3Endpoint {
 };
 
 Result<S3Endpoint> ResolveS3Endpoint(const S3Config& config, const std::string& bucket);
+
+// Loads the trusted certificates and selects the proxy.
+Result<HttpClientOptions> MakeS3ClientOptions(const S3Config& config, const S3Endpoint& endpoint);
 
 }  // namespace tidepool

@@ -15,7 +15,7 @@ namespace tidepool {
 
 // The serialized location. Credentials and local tuning are deliberately absent.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceIdentity, cluster_id, endpoint_count, stamp)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(S3Config, endpoint, region)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(S3Config, endpoint, virtual_hosted, region)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceConfig, endpoints, url, directory,
                                                 import_roots, s3, identity)
 
@@ -54,11 +54,15 @@ S3Config ParseS3Config(ConfigTable& table) {
   S3Config config{
       .endpoint = table.GetString(
           "endpoint", GetEnvironmentVariable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"})),
+      .virtual_hosted = table.GetBool("virtual_hosted"),
       .region =
           table.GetString("region", GetEnvironmentVariable({"AWS_REGION", "AWS_DEFAULT_REGION"})),
       .ca_file = table.GetPath("ca_file", GetEnvironmentVariable({"AWS_CA_BUNDLE"})),
       .access_key_id = table.GetString("access_key_id"),
-      .secret_access_key = table.GetString("secret_access_key")};
+      .secret_access_key = table.GetString("secret_access_key"),
+      .keep_deleted_versions = table.GetBool("keep_deleted_versions"),
+      .proxy_url = GetEnvironmentVariable({"https_proxy", "HTTPS_PROXY"}),
+      .proxy_excluded_hosts = GetEnvironmentVariable({"no_proxy", "NO_PROXY"})};
   RejectOnError(table, "endpoint", ResolveS3Endpoint(config, "bucket"));
   if (!config.access_key_id.empty()) table.Require("secret_access_key");
   if (!config.secret_access_key.empty()) table.Require("access_key_id");
@@ -129,8 +133,10 @@ Result<SourceConfig> ApplySourceLocation(SourceConfig local, std::string_view lo
     // The reader's AWS_ENDPOINT_URL and AWS_REGION may describe an unrelated store.
     std::swap(local.s3.endpoint, shared.s3.endpoint);
     std::swap(local.s3.region, shared.s3.region);
+    std::swap(local.s3.virtual_hosted, shared.s3.virtual_hosted);
   }
   AssignIfEmpty(local.import_roots, shared.import_roots);
+  if (local.s3.endpoint.empty()) local.s3.virtual_hosted = shared.s3.virtual_hosted;
   AssignIfEmpty(local.s3.endpoint, shared.s3.endpoint);
   AssignIfEmpty(local.s3.region, shared.s3.region);
   return local;

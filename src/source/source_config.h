@@ -16,12 +16,18 @@ class ConfigTable;
 
 // The [source.s3] table: how to reach the buckets of `url` and `import_roots`.
 struct S3Config {
-  std::string endpoint;  // "http[s]://HOST[:PORT]", addressed in path style. Empty for AWS.
-  std::string region;    // Defaults to us-east-1.
-  std::string ca_file;   // Defaults to the system's trust store.
+  std::string endpoint;         // "http[s]://HOST[:PORT]". Empty for AWS.
+  bool virtual_hosted = false;  // Addresses a bucket at `endpoint` as BUCKET.HOST.
+  std::string region;           // Defaults to us-east-1.
+  std::string ca_file;          // Defaults to the system's trust store.
   // If these are empty, credentials come from the default AWS provider chain and are refreshed.
   std::string access_key_id;
   std::string secret_access_key;
+  // In a versioned bucket, a deletion only adds a delete marker, and frees nothing.
+  bool keep_deleted_versions = false;
+  // The values of HTTPS_PROXY and NO_PROXY.
+  std::string proxy_url;
+  std::string proxy_excluded_hosts;
 };
 
 // What a process expects of the cluster's source. See source_identity.h.

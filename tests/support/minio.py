@@ -16,9 +16,9 @@ SECRET_KEY = "tidepool-test-secret"
 REGION = "us-east-1"
 
 
-def create_certificates(directory, host):
-    """Gives MinIO a certificate for `host`, and returns the path of its authority's."""
-    run_tidepool("init", directory / "tls", "--host", host)
+def create_certificates(directory, *hosts):
+    """Gives MinIO a certificate for `hosts`, and returns the path of its authority's."""
+    run_tidepool("init", directory / "tls", *(f"--host={host}" for host in hosts))
     (directory / "certificates").mkdir()
     (directory / "tls/node.crt").rename(directory / "certificates/public.crt")
     (directory / "tls/node.key").rename(directory / "certificates/private.key")
@@ -28,11 +28,12 @@ def create_certificates(directory, host):
 class Minio:
     """Runs MinIO on a loopback address of its own until stop()."""
 
-    def __init__(self, directory, *, use_tls=False):
+    def __init__(self, directory, *, use_tls=False, domain="", host_names=()):
+        """A bucket is also served as BUCKET.`domain`. The certificate includes `host_names`."""
         host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
         self.address = f"{host}:16900"
         self.endpoint = f"{'https' if use_tls else 'http'}://{self.address}"
-        self.ca_file = create_certificates(directory, host) if use_tls else None
+        self.ca_file = create_certificates(directory, host, *host_names) if use_tls else None
         # What an AWS client, Tidepool included, needs in order to use this server.
         self.environment = {
             "AWS_ENDPOINT_URL": self.endpoint,
@@ -43,6 +44,7 @@ class Minio:
         server_environment = {
             "MINIO_ROOT_USER": ACCESS_KEY,
             "MINIO_ROOT_PASSWORD": SECRET_KEY,
+            "MINIO_DOMAIN": domain,
             "MINIO_BROWSER": "off",
             "MINIO_UPDATE": "off",
             "MINIO_CALLHOME_ENABLE": "off",

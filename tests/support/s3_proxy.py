@@ -56,17 +56,25 @@ class ProxyServer(ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
+def serve_in_background(server):
+    """Yields the address of a `socketserver` server, and then closes it."""
+    with server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield "{}:{}".format(*server.server_address)
+        finally:
+            server.shutdown()
+
+
+@contextlib.contextmanager
 def run_s3_proxy(minio, modify_request):
     """Yields the environment of a client that uses the proxy.
 
     `modify_request(request)` may change `request.headers`, `request.path` and `request.body`, or
     return a status and an S3 error code to refuse the request.
     """
-    with ProxyServer(("127.0.0.1", 0), ForwardingHandler) as server:
-        server.upstream = minio.address
-        server.modify_request = modify_request
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield minio.environment | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}"}
-        finally:
-            server.shutdown()
+    server = ProxyServer(("127.0.0.1", 0), ForwardingHandler)
+    server.upstream = minio.address
+    server.modify_request = modify_request
+    with serve_in_background(server) as address:
+        yield minio.environment | {"AWS_ENDPOINT_URL": f"http://{address}"}

@@ -1,0 +1,144 @@
+"""An S3 source with the credentials, permissions, versioning and network path of AWS."""
+
+import contextlib
+import itertools
+import json
+import select
+import socket
+import socketserver
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, fetch_response
+from tests.support.minio import run_minio
+from tests.support.s3_proxy import create_public_bucket, run_s3_proxy, serve_in_background
+from tests.support.trees import MIB, make_bytes
+
+CONTENT = make_bytes(MIB)
+
+
+class CredentialHandler(BaseHTTPRequestHandler):
+    """A container credential endpoint, which issues `server.token` unless it is throttled."""
+
+    def do_GET(self):
+        credentials = {
+            "AccessKeyId": "key",
+            "SecretAccessKey": "secret",
+            "Token": self.server.token,
+            "Expiration": "2100-01-01T00:00:00Z",
+        }
+        is_throttled = time.monotonic() < self.server.throttled_until
+        body = b"" if is_throttled else json.dumps(credentials).encode()
+        self.send_response_only(429 if is_throttled else 200)
+        self.send_header("content-length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_credentials_are_rotated_and_their_endpoint_is_throttled(start_cluster, minio):
+    endpoint = ThreadingHTTPServer(("127.0.0.1", 0), CredentialHandler)
+    endpoint.token, endpoint.throttled_until = "first", 0
+
+    def check_token(request):
+        if request.headers["x-amz-security-token"] != endpoint.token:
+            return 400, "ExpiredToken"
+        del request.headers["x-amz-security-token"]
+        return None
+
+    with serve_in_background(endpoint) as address, run_s3_proxy(minio, check_token) as environment:
+        environment |= {
+            "AWS_ACCESS_KEY_ID": "",
+            "AWS_SECRET_ACCESS_KEY": "",
+            "AWS_CONTAINER_CREDENTIALS_FULL_URI": f"http://{address}/",
+        }
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": b"1"})
+
+        # The cached token has not reached its expiration time, so only a refusal replaces it.
+        endpoint.token = "second"
+        cluster.publish("model", {"weights": CONTENT})
+
+        endpoint.throttled_until = time.monotonic() + 3
+        assert cluster.run_json("verify", "model")["damaged_count"] == 0
+
+
+def test_commit_succeeds_where_a_missing_key_is_denied(start_cluster, minio):
+    """AWS answers so if s3:ListBucket is limited to a prefix."""
+    denial_counter = itertools.count()
+
+    def deny_missing_key(request):
+        is_object_read = request.command in ("GET", "HEAD") and "?" not in request.path
+        if is_object_read and fetch_response(minio.address, "HEAD", request.path).status == 404:
+            next(denial_counter)
+            return 403, "AccessDenied"
+        return None
+
+    with run_s3_proxy(minio, deny_missing_key) as environment:
+        source = f"s3://{create_public_bucket(minio)}/pool"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": CONTENT})
+        assert cluster.run("cat", "model/weights").stdout == CONTENT
+        assert next(denial_counter) > 0
+
+
+@pytest.mark.parametrize("keeps_versions", [False, True])
+def test_collection_frees_the_bytes_of_a_versioned_bucket(start_cluster, minio, keeps_versions):
+    bucket, client = minio.create_bucket(), minio.make_client()
+    cluster = start_cluster(
+        *("--source", f"s3://{bucket}", WITHOUT_BACKGROUND_COLLECTION),
+        f"--set=meta.source.s3.keep_deleted_versions={str(keeps_versions).lower()}",
+        host_count=0,
+        environment=minio.environment,
+    )
+    cluster.publish("model", {"weights": CONTENT})
+    client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    cluster.publish("model", {"weights": CONTENT})
+    cluster.run("delete", "model@1")
+    cluster.run("delete", "model@2")
+
+    assert cluster.run_json("gc")["freed_bytes"] == 2 * len(CONTENT)
+
+    listing = client.list_object_versions(Bucket=bucket, Prefix="datasets/model/")
+    expected_count = 2 if keeps_versions else 0
+    assert len(listing.get("Versions", [])) == expected_count
+    assert len(listing.get("DeleteMarkers", [])) == expected_count
+
+
+class TunnelHandler(BaseHTTPRequestHandler):
+    """Connects every tunnel to `server.upstream`, so the requested name needs no DNS record."""
+
+    def do_CONNECT(self):
+        self.server.targets.add((self.path, self.headers["proxy-authorization"]))
+        with socket.create_connection(self.server.upstream) as upstream:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            peers = {upstream: self.connection, self.connection: upstream}
+            with contextlib.suppress(ConnectionError):
+                while data := (ready := select.select(peers, [], [])[0][0]).recv(MIB):
+                    peers[ready].sendall(data)
+
+
+def test_virtual_hosted_bucket_through_a_proxy(start_cluster, tmp_path):
+    options = {"use_tls": True, "domain": "s3.test", "host_names": ["pool.s3.test"]}
+    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), TunnelHandler)
+    proxy.daemon_threads = True
+    with run_minio(tmp_path / "minio", **options) as minio, serve_in_background(proxy) as address:
+        proxy.upstream, proxy.targets = tuple(minio.address.split(":")), set()
+        minio.make_client().create_bucket(Bucket="pool")
+        environment = minio.environment | {
+            "AWS_ENDPOINT_URL": "https://s3.test",
+            "AWS_CA_BUNDLE": "",
+            "SSL_CERT_FILE": minio.ca_file,
+            "https_proxy": f"http://user:password@{address}",
+            "no_proxy": "",
+        }
+        settings = [f"--set={role}.source.s3.virtual_hosted=true" for role in ("meta", "regional")]
+        cluster = start_cluster(
+            "--source", "s3://pool", *settings, host_count=0, environment=environment
+        )
+        cluster.publish("model", {"weights": CONTENT})
+        assert cluster.run("cat", "model/weights").stdout == CONTENT
+        assert proxy.targets == {("pool.s3.test:443", "Basic dXNlcjpwYXNzd29yZA==")}
