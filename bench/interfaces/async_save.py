@@ -23,7 +23,7 @@ from tests.support.trees import MIB
 from tidepool.torch import CheckpointReader, CheckpointWriter
 
 STEP_DURATION_S = 0.05
-TENSOR_SIZE = 64 * MIB
+
 
 type Step = Callable[[], object]
 
@@ -83,8 +83,10 @@ def measure_save(state: dict[str, torch.Tensor], writer: dcp.StorageWriter, step
 
 
 def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
-    tensor_count = arguments.size_mib * MIB // TENSOR_SIZE
-    state = {str(index): torch.rand(TENSOR_SIZE // 4) for index in range(tensor_count)}
+    tensor_count = arguments.size_mib // arguments.tensor_mib
+    state = {
+        str(index): torch.rand(arguments.tensor_mib * MIB // 4) for index in range(tensor_count)
+    }
     columns = ["call", "save", "CPU", "median step", "worst step"]
     print(f"{'step':10}{'writer (times in ms)':20}" + "".join(f"{name:>12}" for name in columns))
     for kind in arguments.step_kinds or STEP_KINDS:
@@ -105,8 +107,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step_kinds", nargs="*", choices=STEP_KINDS)
     parser.add_argument("--size-mib", type=int, default=4096)
+    parser.add_argument("--tensor-mib", type=int, default=16)
     parser.add_argument("--repeat", type=int, default=3)
-    parser.add_argument("--threads", type=int, default=4, help="PyTorch's thread count")
+    parser.add_argument("--threads", type=int, default=1, help="PyTorch's thread count")
     arguments = parser.parse_args()
     torch.set_num_threads(arguments.threads)
     warnings.filterwarnings("ignore", "torch.distributed is disabled")

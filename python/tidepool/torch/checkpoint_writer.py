@@ -1,6 +1,7 @@
 """Saves a `torch.distributed.checkpoint` as one atomically published version."""
 
 import dataclasses
+import functools
 import io
 import os
 import pickle
@@ -19,14 +20,16 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from tidepool import _native
-from tidepool._buffers import BufferLike
-from tidepool.client import ConfigPath, connect
+from tidepool._buffers import get_buffer
+from tidepool.client import Client, ConfigPath, connect
 from tidepool.errors import InvalidArgumentError
 from tidepool.records import VersionInfo
 from tidepool.torch._checkpoint_format import METADATA_KEY, ArrayLayout, create_item_range
 from tidepool.torch._checkpoint_staging import stage_state_dict
 
 _METADATA_WRITER = "metadata"
+_WRITE_BUFFER_SIZE = 1 << 20  # Each write to a draft is a round trip to the I/O thread.
+_ITEM_ALIGNMENT = 64  # An archive aligns its elements to this, relative to its own start.
 # `dcp.async_save` runs each save on a new thread with this name prefix.
 _ASYNC_SAVE_THREAD_PREFIX = "AsyncCheckpointExecutor"
 
@@ -40,6 +43,12 @@ def _parse_dataset_name(path: str) -> str:
 
 def _get_writer_name(rank: int) -> str:
     return f"rank-{rank:05d}"
+
+
+@functools.lru_cache(maxsize=4)
+def _get_upload_client(shared_client: Client) -> Client:
+    """Return a second client, so that uploads do not delay the I/O thread of the job's reads."""
+    return Client(shared_client.config_path)
 
 
 def _wait_for_earlier_saves() -> None:
@@ -82,7 +91,7 @@ def _is_plain_array(tensor: torch.Tensor) -> bool:
     )
 
 
-def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[BufferLike], ArrayLayout | None]:
+def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[Buffer], ArrayLayout | None]:
     """Return the consecutive parts of an item, and its layout if it is a plain tensor."""
     if isinstance(data, io.BytesIO):
         return [data.getbuffer()], None
@@ -97,7 +106,7 @@ def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[BufferLike], 
     if not isinstance(archive, _ArchiveBuffer) or (offset := archive.elements_offset) is None:
         return [content], None
     layout = ArrayLayout(offset, tensor.dtype, tensor.shape)
-    return [content[:offset], tensor, content[offset:]], layout
+    return [content[:offset], get_buffer(tensor), content[offset:]], layout
 
 
 class CheckpointWriter(StorageWriter, BlockingAsyncStager):
@@ -112,7 +121,7 @@ class CheckpointWriter(StorageWriter, BlockingAsyncStager):
     ) -> None:
         BlockingAsyncStager.__init__(self)
         self.published: VersionInfo | None = None  # Set on the coordinator by a save.
-        self._client = connect(config)
+        self._client = _get_upload_client(connect(config))
         self._dataset = _parse_dataset_name(dataset)
         self._draft_name = draft
         # By coordinator thread, since an application's own threads may share a writer.
@@ -166,12 +175,15 @@ class CheckpointWriter(StorageWriter, BlockingAsyncStager):
             self._client.join_draft(draft_handle, _get_writer_name(rank)) as draft,
             draft.open(key) as file,
         ):
+            stream = io.BufferedWriter(file, _WRITE_BUFFER_SIZE)
             for item in plan.items:
-                offset = file.tell()
+                stream.write(bytes(-stream.tell() % _ITEM_ALIGNMENT))
+                offset = stream.tell()
                 parts, layout = _serialize_item(planner.resolve_data(item))
-                length = sum(map(file.write, parts))
+                length = sum(map(stream.write, parts))
                 item_range = create_item_range(key, offset, length, layout)
                 results.append(WriteResult(item.index, length, item_range))
+            stream.flush()
         future: Future[list[WriteResult]] = Future()
         future.set_result(results)
         return future
