@@ -136,6 +136,12 @@ def test_threads_that_share_a_writer_lose_no_save(client, dataset):
     assert sorted(load_steps(client, dataset)) == [0, 1]
 
 
+def test_unsupported_torch_is_refused():
+    script = "import torch; torch.__version__ = '2.9.1+cu128'; import tidepool.torch"
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert "requires PyTorch 2.13 or later, found 2.9.1+cu128" in result.stderr
+
+
 def test_failed_save_publishes_nothing(client, dataset):
     state = {"valid": torch.ones(3), "without_data": torch.ones(3, device="meta")}
     with pytest.raises(dcp.CheckpointException):

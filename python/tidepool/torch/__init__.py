@@ -1,5 +1,6 @@
 """PyTorch datasets and `torch.distributed.checkpoint` storage on Tidepool."""
 
+from tidepool.torch import _torch_version  # noqa: F401
 from tidepool.torch.checkpoint_reader import CheckpointReader
 from tidepool.torch.checkpoint_writer import CheckpointWriter
 from tidepool.torch.datasets import Shard, ShardDataset, TokenWindowDataset
