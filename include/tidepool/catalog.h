@@ -54,6 +54,9 @@ struct CollectionReport {
   uint64_t draft_count = 0;
   uint64_t blob_count = 0;
   uint64_t freed_bytes = 0;
+  // Deleted versions that remain, because a pin, an open draft or one of `awaited_hosts` holds them.
+  uint64_t held_version_count = 0;
+  std::vector<std::string> awaited_hosts;
 };
 
 struct RecoveryReport {
@@ -87,8 +90,8 @@ struct ClusterStatus {
   std::string cluster_id;
   std::string source;
   bool needs_recovery = false;  // The catalog does not match the source.
-  // Hosts that have not reported their pins since a recovery, or a restart of a majority of etcd.
-  // Until they do, or an operator releases them, older versions are not collected.
+  // Hosts that have not reported their pins since a recovery, or a restart or election in etcd.
+  // Until they do, or an operator releases them, the versions that they may hold are not collected.
   std::vector<std::string> awaited_hosts;
   std::vector<NodeInfo> nodes;
   std::vector<ClientInfo> clients;  // At most the 4,096 most recent reports.

@@ -72,6 +72,8 @@ class CollectionReport:
     draft_count: int
     blob_count: int
     freed_bytes: int
+    held_version_count: int  # Deleted versions that a pin, a draft or an awaited host holds.
+    awaited_hosts: list[str]
 
 
 @dataclass(frozen=True)

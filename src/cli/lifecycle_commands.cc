@@ -46,6 +46,17 @@ Status RunRetention(const CommandContext& context, const std::string& dataset,
   });
 }
 
+std::string DescribeHeldVersions(const CollectionReport& report) {
+  if (report.held_version_count == 0) return {};
+  const std::string count = FormatCount(report.held_version_count, "deleted version");
+  if (report.awaited_hosts.empty())
+    return std::format("\nKept {} for pins and open drafts; see 'tidepool pin list'", count);
+  return std::format(
+      "\nKept {}, waiting for {::?} to report their pins. If a host has no reader, run 'tidepool "
+      "pin release --host NAME'",
+      count, report.awaited_hosts);
+}
+
 Status RunCollection(const CommandContext& context, bool is_dry_run) {
   return context.client.CollectGarbage(is_dry_run).transform([&](const CollectionReport& report) {
     PrintResult(context.is_json,
@@ -53,11 +64,13 @@ Status RunCollection(const CommandContext& context, bool is_dry_run) {
                  {"version_count", report.version_count},
                  {"draft_count", report.draft_count},
                  {"blob_count", report.blob_count},
-                 {"freed_bytes", report.freed_bytes}},
-                std::format("{} {} in {}, from {} and {}", is_dry_run ? "Would free" : "Freed",
+                 {"freed_bytes", report.freed_bytes},
+{"held_version_count", report.held_version_count},
+{"awaited_hosts", report.awaited_hosts}},
+                std::format("{} {} in {}, from {} and {}{}", is_dry_run ? "Would free" : "Freed",
                             FormatSize(report.freed_bytes), FormatCount(report.blob_count, "blob"),
                             FormatCount(report.version_count, "deleted version"),
-                            FormatCount(report.draft_count, "abandoned draft")));
+                            FormatCount(report.draft_count, "abandoned draft"), DescribeHeldVersions(report)));
   });
 }
 

@@ -27,7 +27,7 @@ class HostAgentImpl final : public HostAgent {
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
         activity_sender_(rpc, options_.metadata),
-        pins_(runtime, service_, {.host = options_.member.name, .boot_ids = {boot_id_}}),
+        pins_(runtime, service_, {.host = options_.member.name, .boot_ids = {boot_id_}, .processes = options_.processes}),
         boot_file_(
             runtime.disk(), options_.state_directory, "boots.state",
             [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),
@@ -41,7 +41,8 @@ class HostAgentImpl final : public HostAgent {
     const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
     pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history);
     boot_file_.StartSave();
-    co_await membership_.LoadAndStart();
+    pin_file_.StartSave();
+    co_await membership_.LoadAndStart(pins_.id());
     tasks_.Spawn(MonitorHolders());
     tasks_.Spawn(SynchronizePins());
   }

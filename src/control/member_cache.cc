@@ -52,8 +52,8 @@ bool MemberCache::ApplyUpdate(wire::MemberUpdateT update) {
   if (update.base_number != 0) base = list_->members;
   std::vector<Member> members = MergeMembers(base, std::move(update.members));
   if (update.member_count.value_or(members.size()) != members.size()) {
-    // A rollback of the catalog has reused list numbers. The next request gets the whole list.
-    cluster_id_.clear();
+    // A rollback of the catalog has reused list numbers.
+    Invalidate();
     return false;
   }
   for (size_t index = 0; index < update.member_count.value_or(0); ++index)

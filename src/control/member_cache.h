@@ -26,6 +26,8 @@ class MemberCache {
   Buffer GetSerializedUpdate(const wire::MemberRequestT& request);
 
   [[nodiscard]] const MemberListPtr& list() const { return list_; }
+  // Makes the next request fetch the whole list, and accept it whatever its number.
+  void Invalidate() { cluster_id_.clear(); }
 
  private:
   [[nodiscard]] Buffer SerializeUpdate(uint64_t base_number) const;

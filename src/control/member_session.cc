@@ -16,6 +16,8 @@ constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
 constexpr Duration kMaxHeartbeatRetryDelay = 2s;
 constexpr Duration kMemberFetchTimeout = 10s;
 constexpr Duration kSaveDelayPerMember = 1ms;
+// A list that no metadata node reaches for this long was lost in a rollback of the catalog.
+constexpr Duration kListRollbackTimeout = 10s;
 constexpr Duration kLeaveTimeout = 2s;
 constexpr Duration kSilenceBeforeReconnect = 10s;
 
@@ -32,7 +34,9 @@ MemberSession::MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions 
       member_file_(runtime.disk(), options_.state_directory, "members.state",
                    [this] { return members_.GetSerializedUpdate({}); }) {}
 
-Task<> MemberSession::LoadAndStart() {
+Task<> MemberSession::LoadAndStart(std::string session_id) {
+  session_id_ = std::move(session_id);
+  list_confirmation_time_ = clock_.Now();
   members_.ApplyUpdate(co_await member_file_.Load<wire::MemberUpdateT>());
   tasks_.Spawn([this]() -> Task<> {
     if (members_.list()->number != 0) NotifyMembersChanged();
@@ -94,12 +98,18 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
   wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(options_.member)),
                              .boot_id = boot_id_,
                              .metrics_address = options_.metrics_address,
-                             .member_list_number = list_number};
+                             .member_list_number = list_number,
+.session_id = session_id_};
   if (options_.get_activity) heartbeat.activity = options_.get_activity();
   const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
       address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
   if (!reply) co_return std::unexpected(reply.error());
   on_reply_(reply->round_id);
+  if (reply->member_list_number >= members_.list()->number) list_confirmation_time_ = clock_.Now();
+  if (clock_.Now() - list_confirmation_time_ > kListRollbackTimeout) {
+    members_.Invalidate();
+    has_fetched_members_ = false;
+  }
   // The first request also replaces a saved list of another cluster.
   if (member_fetch_.empty() && (list_number == 0 || !has_fetched_members_ ||
                                 reply->member_list_number > members_.list()->number)) {

@@ -17,7 +17,8 @@ class MemberSession {
   MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options,
                 std::function<void(uint64_t round_id)> on_reply);
 
-  Task<> LoadAndStart();
+  // Heartbeats keep the pin session `session_id` active.
+  Task<> LoadAndStart(std::string session_id);
   // See HostAgent for both.
   Task<> WaitUntilJoined();
   Task<> Leave();
@@ -42,7 +43,9 @@ class MemberSession {
   HostAgentOptions options_;
   std::function<void(uint64_t)> on_reply_;
   std::string boot_id_;
+  std::string session_id_;
   MemberCache members_;
+  TimePoint list_confirmation_time_;  // When a metadata node last had a list at least as new.
   bool has_fetched_members_ = false;
   Signal members_fetched_;
   StateFile member_file_;

@@ -24,7 +24,8 @@ PinSession::PinSession(Runtime& runtime, MetaChannel& service, Options options)
     : clock_(runtime.clock()),
       service_(service),
       options_(std::move(options)),
-      id_prefix_(std::format("{:016x}-", runtime.random()())),
+      id_(std::format("{:016x}", runtime.random()())),
+      id_prefix_(id_ + "-"),
       opens_(
           {.max_weight = kMaxPinsPerRequest},
           [this](const std::string&, const OpenBatcher::Batch& batch) { return OpenBatch(batch); }),
@@ -43,7 +44,6 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   group.id = id_prefix_ + std::to_string(++group_count_);
   group.host = options_.host;
   group.is_direct = options_.is_direct;
-  group.round_id = round_id_;
   group.holders.resize(batch.size());
   for (uint32_t index = 0; index < batch.size(); ++index) {
     group.holders[index] = batch[index]->request.holders.front();
@@ -57,6 +57,7 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
 
   group.version = version->number;
   group.content_id = version->content_id;
+  group.round_id = version->round_id;
   for (const auto& [entry, holder] : std::views::zip(batch, group.holders)) {
     entry->reply = PinnedVersion{*version, FormatProcessPinName(group.id, holder.index)};
     if (entry->is_cancelled) StartRelease(group, holder);
@@ -99,14 +100,15 @@ void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT&
 }
 
 Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
+  std::set<std::string> ended_ids;
   while (true) {
-    wire::HostPinsT request{
-        .host = options_.host, .boot_ids = options_.boot_ids, .round_id = round_id_};
+    wire::HostPinsT request{.host = options_.host, .boot_ids = options_.boot_ids, .round_id = round_id_,
+                            .session_id = id_, .ended_session_ids = {std::from_range, ended_ids}};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
       if (group.round_id != round_id_) request.groups.push_back(group);
     }
     // The reply to an older open may still deliver a pin that only the lost catalog held.
-    request.is_complete = is_complete_ && std::ranges::none_of(pending_opens_ | std::views::values,
+    request.is_complete = std::ranges::none_of(pending_opens_ | std::views::values,
                                                                [&](const PendingOpen& open) {
                                                                  return open.round_id != round_id_;
                                                                });
@@ -118,8 +120,17 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
         group->second.round_id = round_id_;
       }
     }
-    co_return reply;
+    for (const wire::SessionT& session : reply->awaited_sessions) {
+      if (HasEnded(session)) ended_ids.insert(session.id);
+    }
+    if (ended_ids.size() == request.ended_session_ids.size()) co_return reply;
   }
+}
+
+bool PinSession::HasEnded(const wire::SessionT& session) const {
+  if (options_.processes == nullptr) return false;
+  if (session.boot_id != options_.boot_ids.back()) return true;
+  return !session.process.empty() && options_.processes->HasExited(DecodeHolder(session.process.front()));
 }
 
 Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
@@ -143,7 +154,6 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
     }
   }
   for (const std::string& id : adopted_ids) settled_groups_.AddThrough(id);
-  is_complete_ = is_complete_ || (catalog->is_complete && !options_.is_direct);
   co_return direct_groups;
 }
 
@@ -156,25 +166,27 @@ void PinSession::ReleaseFormerHolders(const wire::PinGroupT& group) {
 
 wire::HostPinsT PinSession::ExportState() const {
   return {.host = options_.host,
+          .boot_ids = {options_.boot_ids.back()},
           .round_id = round_id_,
           .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
-          .is_complete = is_complete_,
-          .settled_groups = settled_groups_.sequences()};
+          .settled_groups = settled_groups_.sequences(),
+ .session_id = id_};
 }
 
 void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {
   constexpr size_t kMaxBootCount = 8;
   if (state.host == options_.host) {
     round_id_ = state.round_id;
-    is_complete_ = state.is_complete;
+    if (state.boot_ids == options_.boot_ids && !state.session_id.empty()) {
+      id_ = std::move(state.session_id);
+      id_prefix_ = std::format("{}-{}", id_, id_prefix_);
+    }
     settled_groups_ = SettledGroups(std::move(state.settled_groups));
     for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
   }
   if (boot_history.host != options_.host || boot_history.boot_ids.empty()) return;
   const std::string boot_id = std::exchange(options_.boot_ids, boot_history.boot_ids).back();
   if (boot_id == options_.boot_ids.back()) return;
-  // The machine has rebooted, so no process holds a pin, whatever happened to `state`.
-  is_complete_ = true;
   options_.boot_ids.push_back(boot_id);
   if (options_.boot_ids.size() > kMaxBootCount) options_.boot_ids.erase(options_.boot_ids.begin());
 }

@@ -21,13 +21,17 @@ struct PinnedVersion {
 };
 
 // The process pins that one node, or one client without a node, holds in the catalog. Concurrent
-// opens of one version share a request and a catalog record. Not thread-safe.
+// opens of one version share a request and a catalog record.
+//
+// A session knows every pin that was taken under its id, so it can report them all after etcd has
+// lost some. A node that loses its state therefore starts a new session. Not thread-safe.
 class PinSession {
  public:
   struct Options {
     std::string host;
     std::vector<std::string> boot_ids;  // Of this machine, with the current one last.
     bool is_direct = false;
+    const ProcessTable* processes = nullptr;  // Proves the end of other sessions. Null if direct.
   };
 
   PinSession(Runtime& runtime, MetaChannel& service, Options options);
@@ -53,6 +57,7 @@ class PinSession {
 
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
+  [[nodiscard]] const std::string& id() const { return id_; }
   [[nodiscard]] uint64_t round_id() const { return round_id_; }
 
  private:
@@ -66,18 +71,20 @@ class PinSession {
   Task<Status> OpenBatch(const OpenBatcher::Batch& batch);
   void SettleOpen(const std::string& group_id);
   Task<Status> ReleaseBatch(const std::string& dataset, const ReleaseBatcher::Batch& batch);
-  // Repeats the exchange until the request and the reply have the same pin round.
+  // Repeats the exchange until the request and the reply have the same pin round, and every
+  // awaited session that has ended on this machine is reported.
   Task<Result<wire::HostPinsT>> ExchangePins();
+  [[nodiscard]] bool HasEnded(const wire::SessionT& session) const;
   // Releases the holders of the catalog's `group` that this session does not hold.
   void ReleaseFormerHolders(const wire::PinGroupT& group);
 
   Clock& clock_;
   MetaChannel& service_;
   Options options_;
+  std::string id_;
   std::string id_prefix_;  // Of the groups that this object creates.
   uint64_t group_count_ = 0;
   uint64_t round_id_ = 0;
-  bool is_complete_ = false;
   std::map<std::string, wire::PinGroupT> groups_;
   std::map<std::string, PendingOpen> pending_opens_;  // By group id.
   SettledGroups settled_groups_;

@@ -126,6 +126,10 @@ struct ProcessPinName {
 std::string FormatProcessPinName(std::string_view group_id, uint32_t index);
 std::optional<ProcessPinName> ParseProcessPinName(std::string_view name);
 
+inline std::string_view GetSessionId(std::string_view group_id) {
+  return group_id.substr(0, group_id.find('-'));
+}
+
 std::unexpected<Error> MakeMissingPinError(std::string_view dataset, std::string_view pin);
 
 // Returns the VersionInfo::content_id of the version with the serialized `manifest_root`.

@@ -58,6 +58,8 @@ struct CatalogTransaction {
   std::vector<KeyRange> reads;
   std::vector<CatalogEntry> puts;
   std::vector<KeyRange> deletes;
+
+  [[nodiscard]] bool IsReadOnly() const { return puts.empty() && deletes.empty(); }
 };
 
 struct CatalogReply {
@@ -82,16 +84,18 @@ class Catalog {
   Task<Result<CatalogEntry>> ReadEntry(std::string key);
 
   // Visits the keys below `prefix` in order and in pages. It is not a snapshot, but it visits
-  // every key that exists for the whole scan.
-  Task<Status> ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit);
+  // every key that exists for the whole scan and was last written at `min_revision` or later.
+  Task<Status> ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit,
+                          Revision min_revision = 0);
 };
 
 struct ServerProcesses {
   size_t member_count = 0;
   // One for each member that has just served a linearizable read. A restart changes it.
   std::vector<std::string> ids;
+  uint64_t term = 0;  // The highest Raft term that they reported. An election changes it.
 
-  [[nodiscard]] bool IsMajority(size_t count) const { return 2 * count > member_count; }
+  [[nodiscard]] bool HasMajority() const { return 2 * ids.size() > member_count; }
 };
 
 // The connection to the cluster that stores a catalog.

@@ -8,8 +8,8 @@
 namespace tidepool {
 
 inline constexpr const char* kClusterKey = "tidepool/cluster";
-inline constexpr const char* kWatermarkKey = "tidepool/watermark";
-inline constexpr const char* kPinRoundKey = "tidepool/pin-round";
+inline constexpr const char* kFenceKey = "tidepool/roster-fence";
+inline constexpr const char* kAbsentKey = "tidepool/absent";  // Never written.
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
 
 // Each function returns the prefix of its keys if the last argument is omitted.
@@ -17,15 +17,10 @@ inline std::string GetMemberKey(std::string_view name = {}) {
   return std::format("tidepool/members/{}", name);
 }
 
-inline std::string GetAwaitedHostKey(std::string_view host = {}) {
-  return std::format("tidepool/awaited-hosts/{}", host);
-}
-
 inline std::string GetDatasetHeadKey(std::string_view dataset = {}) {
   return std::format("tidepool/heads/{}", dataset);
 }
 
-inline constexpr const char* kRecordedHostsPrefix = "tidepool/recorded-hosts/";
 inline constexpr const char* kAllRecordsPrefix = "tidepool/records/";
 inline constexpr const char* kAllPinGroupsPrefix = "tidepool/pins/";
 inline constexpr const char* kAllWritersPrefix = "tidepool/writers/";

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/base64.h"
-#include "control/protocol.h"
 #include "format/blob_name.h"
 #include "format/manifest_walk.h"
 #include "meta/collection_precondition.h"
@@ -16,8 +15,6 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kDeleteConcurrency = 16;
-constexpr Duration kHostReportTimeout = 3 * kHeartbeatInterval;
-constexpr Duration kHostReportPollInterval = 100ms;
 
 bool IsHeldByRecord(const DatasetState& state, uint64_t version) {
   const auto is_pin = [&](const NamedPinRecord& pin) {
@@ -34,6 +31,21 @@ bool IsHeldByRecord(const DatasetState& state, uint64_t version) {
 bool WasPinnedSince(const DatasetState& snapshot, const VersionRecord& deleted_version) {
   return deleted_version.late_pin_count !=
          snapshot.FindVersion(deleted_version.number)->late_pin_count;
+}
+
+// Returns whether an awaited session may hold `version`, and adds the hosts of those to `report`.
+bool ReportLostPins(const Roster& roster, const std::string& dataset, const VersionRecord& version,
+                    wire::CollectReplyT& report) {
+  bool may_be_held = false;
+  for (const wire::SessionT& session : roster.sessions | std::views::values) {
+    if (!roster.MayHoldLostPin(session, dataset, version)) continue;
+    may_be_held = true;
+    const std::string host = GetHolderName(session);
+    const auto position = std::ranges::lower_bound(report.awaited_hosts, host);
+    if (position == report.awaited_hosts.end() || *position != host)
+      report.awaited_hosts.insert(position, host);
+  }
+  return may_be_held;
 }
 
 // `current` was read after a blob of `attempt` was listed. An attempt of this epoch that it does
@@ -81,11 +93,16 @@ Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
 
 Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mode,
                                        wire::CollectReplyT& report) {
-  Result<Plan> plan = co_await ProposePlan(state);
+  if (state->generation != context_.catalog.latest_generation()) {
+    const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(state->name);
+    if (!current) co_return std::unexpected(current.error());
+    state = *current;
+  }
+  Result<Plan> plan = co_await ProposePlan(state, report);
   if (!plan) co_return std::unexpected(plan.error());
   if (mode == CollectionMode::kBackground && plan->versions.empty() && plan->attempts.empty())
     co_return {};
-  if (Status status = co_await context_.catalog.CompareWithSource(state->name); !status)
+  if (Status status = co_await context_.verifier.CompareDataset(state->name); !status)
     co_return status;
   if (Status status = co_await CheckCollectionIsSafe(context_, *state, plan->versions); !status)
     co_return status;
@@ -99,7 +116,7 @@ Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mod
   co_return co_await FinishPlan(*plan);
 }
 
-Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state) {
+Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report) {
   Plan plan(state);
   for (const DraftRecord& draft : state->GetRecords<DraftRecord>()) {
     const Result<bool> is_abandoned = co_await IsAbandoned(state->name, draft);
@@ -108,51 +125,44 @@ Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state) {
   }
   std::set<uint64_t> candidates;
   for (const VersionRecord& version : state->GetRecords<VersionRecord>()) {
-    if (version.state == VersionState::kDeleted && !IsHeldByRecord(*state, version.number))
-      candidates.insert(version.number);
+    if (version.state != VersionState::kDeleted) continue;
+    ++report.held_version_count;
+    if (!IsHeldByRecord(*state, version.number)) candidates.insert(version.number);
   }
   if (candidates.empty()) co_return plan;
-  if (const Status status = co_await RemovePinnedVersions(*state, candidates); !status)
+  if (const Status status = co_await RemovePinnedVersions(*state, candidates, report); !status)
     co_return std::unexpected(status.error());
+  report.held_version_count -= candidates.size();
   plan.versions.merge(candidates);
   co_return plan;
 }
 
 Task<Status> Collector::RemovePinnedVersions(const DatasetState& state,
-                                             std::set<uint64_t>& versions) {
-  while (true) {
-    const uint64_t round_id = restarts_.round_id();
-    // A host restores its pins before it stops being awaited, so the reads are in reverse order.
-    const Result<bool> have_hosts_reported = co_await WaitForHostReports();
-    if (!have_hosts_reported) co_return std::unexpected(have_hosts_reported.error());
-    const Status status = co_await ScanPinGroups(
-        context_.catalog, state.name,
-        [&](const wire::PinGroupT& group) { versions.erase(group.version); });
-    if (!status) co_return status;
+                                             std::set<uint64_t>& versions,
+                                             wire::CollectReplyT& report) {
+  const auto erase_pinned = [&](const wire::PinGroupT& group) { versions.erase(group.version); };
+  Status status = co_await ScanPinGroups(context_.catalog, state.name, erase_pinned);
+  while (status && !versions.empty()) {
+    status = co_await rounds_.CheckNewGeneration();
+    if (status) status = co_await rounds_.WaitForReports();
+    if (!status) break;
+    // A session restores its pins before it stops being awaited, so the reads are in reverse order.
+    const Roster roster = context_.roster.current();
+    status = co_await ScanPinGroups(context_.catalog, state.name, erase_pinned);
+    if (!status) break;
     const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(state.name);
     if (!current) co_return std::unexpected(current.error());
     std::erase_if(versions, [&](uint64_t number) {
       const VersionRecord* version = (*current)->FindVersion(number);
       return version == nullptr || WasPinnedSince(state, *version) ||
-             (version->is_recovered && !*have_hosts_reported);
+             ReportLostPins(roster, state.name, *version, report);
     });
-    if (versions.empty()) co_return {};
+    if (versions.empty()) break;
     // Checked last, because a rollback at any time before it invalidates the reads above.
-    const Result<uint64_t> current_round_id = co_await restarts_.CheckProcesses();
-    if (!current_round_id || *current_round_id == round_id)
-      co_return DiscardValue(current_round_id);
+    const Result<uint64_t> round_id = co_await rounds_.CheckRound();
+    if (!round_id || *round_id == roster.header.round_id) co_return DiscardValue(round_id);
   }
-}
-
-Task<Result<bool>> Collector::WaitForHostReports() {
-  Clock& clock = context_.runtime.clock();
-  while (true) {
-    const Result<AwaitedHosts> hosts = co_await ReadAwaitedHosts(context_.catalog);
-    if (!hosts) co_return std::unexpected(hosts.error());
-    if (hosts->empty()) co_return true;
-    if (clock.Now() >= restarts_.round_start_time() + kHostReportTimeout) co_return false;
-    co_await clock.Sleep(kHostReportPollInterval);
-  }
+  co_return status;
 }
 
 Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const DraftRecord& draft) {
@@ -192,7 +202,8 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
       AbortAttempt(transaction, draft, "aborted after draft_timeout without an upload");
   };
   const auto start_collecting = [&](DatasetTransaction& transaction, const VersionRecord& version) {
-    if (version.state == VersionState::kDeleted && !WasPinnedSince(*proposal.state, version)) {
+    if (version.state == VersionState::kDeleted && !WasPinnedSince(*proposal.state, version) &&
+        transaction.state().generation == proposal.state->generation) {
       transaction.SetRecordState(version, VersionState::kCollecting);
     }
   };
@@ -279,6 +290,9 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, co
   const auto sweep_page = [&](std::vector<SourceObject> page) -> Task<Status> {
     const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(plan.state->name);
     if (!current) co_return std::unexpected(current.error());
+    // A rollback repeats attempt numbers, so HasBegunSince could miss a new attempt.
+    if ((*current)->generation != plan.state->generation)
+      co_return MakeError(ErrorCode::kUnavailable, "etcd restarted or failed during the sweep");
     std::erase_if(page, std::bind_front(is_retained, std::cref(**current)));
     report.blob_count += page.size();
     for (const SourceObject& blob : page) report.freed_bytes += blob.size;

@@ -7,7 +7,7 @@
 
 #include "control/control_generated.h"
 #include "meta/mark_set.h"
-#include "meta/restart_monitor.h"
+#include "meta/pin_rounds.h"
 #include "meta/service_context.h"
 
 namespace tidepool {
@@ -29,8 +29,8 @@ enum class CollectionMode : uint8_t {
 // may run at once.
 class Collector {
  public:
-  Collector(ServiceContext& context, RestartMonitor& restarts)
-      : context_(context), restarts_(restarts) {}
+  Collector(ServiceContext& context, PinRounds& rounds)
+      : context_(context), rounds_(rounds) {}
 
   // An error in one dataset is returned after the others have been collected.
   Task<Result<wire::CollectReplyT>> Collect(CollectionMode mode);
@@ -55,11 +55,9 @@ class Collector {
 
   Task<Status> CollectDataset(DatasetStatePtr state, CollectionMode mode,
                               wire::CollectReplyT& report);
-  Task<Result<Plan>> ProposePlan(DatasetStatePtr state);
+  Task<Result<Plan>> ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report);
   // Removes the versions that have a process pin, or may have one that the catalog lost.
-  Task<Status> RemovePinnedVersions(const DatasetState& state, std::set<uint64_t>& versions);
-  // Returns whether no host is awaited. Early in a pin round, it waits for the running hosts.
-  Task<Result<bool>> WaitForHostReports();
+  Task<Status> RemovePinnedVersions(const DatasetState& state, std::set<uint64_t>& versions, wire::CollectReplyT& report);
   Task<Result<bool>> IsAbandoned(const std::string& dataset, const DraftRecord& draft);
   // Makes the decisions permanent in the catalog and the source, and returns those that still held.
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
@@ -70,7 +68,7 @@ class Collector {
   Task<Status> FinishPlan(const Plan& plan);
 
   ServiceContext& context_;
-  RestartMonitor& restarts_;
+  PinRounds& rounds_;
   Semaphore lock_{1};                                    // Bounds memory to one mark set.
   std::map<std::string, DraftProgress> draft_progress_;  // Of the open attempts.
   uint64_t freed_bytes_ = 0;

@@ -46,6 +46,34 @@ TEST_F(ContentIdTest, HostDoesNotRegisterItsPinOnOtherContent) {
   EXPECT_THAT(ListPins(), testing::IsEmpty());
 }
 
+TEST_F(ContentIdTest, NumberThatAPinHolderKnowsIsNotUsedAgain) {
+  Host& host = AddHost("host");
+  Publish("first");
+  simulator.RunFor(1s);
+  const SourceBackup backup = BackUpSource();
+  Require(AddReader(host, 100).Open({kDataset, Publish("lost")}));
+  RestoreSource(backup);
+  Require(client.Recover());
+  host.StopNode();
+  etcd.Restart({});
+  StartMeta(0);
+  StartMeta(1);
+  Require(client.Recover());
+  EXPECT_EQ(Publish("new"), 3);
+  EXPECT_THAT(ListVersionNumbers(), testing::ElementsAre(1, 3));
+}
+
+TEST_F(ContentIdTest, NumberThatTheReplacedCatalogKnowsIsNotUsedAgain) {
+  Publish("first");
+  const SourceBackup backup = BackUpSource();
+  Publish("lost");
+  const CatalogData catalog = etcd.data;
+  RestoreSource(backup);
+  etcd.Restart(catalog);
+  Require(client.Recover());
+  EXPECT_EQ(Publish("new"), 3);
+}
+
 TEST_F(ContentIdTest, SurvivesRecovery) {
   Publish("first");
   const std::string content_id = Require(client.Open({kDataset})).version.content_id;

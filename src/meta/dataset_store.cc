@@ -1,5 +1,7 @@
 #include "meta/dataset_store.h"
 
+#include <algorithm>
+
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -7,18 +9,13 @@ namespace {
 
 constexpr size_t kKeyBatchConcurrency = 8;
 
-DatasetStatePtr MakeEmptyState(const std::string& dataset, Generation generation = 0) {
-  auto state = std::make_shared<DatasetState>();
-  state->name = dataset;
-  state->generation = generation;
-  return state;
-}
-
 }  // namespace
 
-DatasetStore::DatasetStore(Clock& clock, Catalog& catalog)
+DatasetStore::DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache, DatasetVerifier* verifier)
     : clock_(clock),
       catalog_(catalog),
+      cache_(cache),
+      verifier_(verifier),
       record_updates_({}, std::bind_front(&DatasetStore::RunBatch, this)),
       key_updates_({kMaxKeysPerTransaction, kKeyBatchConcurrency},
                    std::bind_front(&DatasetStore::RunBatch, this)),
@@ -33,22 +30,15 @@ Task<Result<DatasetStatePtr>> DatasetStore::ReadState(std::string dataset) {
 }
 
 Task<Result<std::vector<DatasetStatePtr>>> DatasetStore::ReadAllStates() {
-  const std::string prefix = GetDatasetHeadKey();
-  std::map<std::string, Revision> revisions;
-  const Status status = co_await catalog_.ScanPrefix(prefix, [&](CatalogEntry& head) -> Status {
-    revisions[head.key.substr(prefix.size())] = head.revision;
-    return {};
-  });
-  if (!status) co_return std::unexpected(status.error());
-  const Result<CatalogReply> current = co_await catalog_.Execute({});
-  if (!current) co_return std::unexpected(current.error());
-  std::vector<DatasetStatePtr> states;
-  for (const auto& [dataset, revision] : revisions) {
-    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision, current->generation);
-    if (!state) co_return std::unexpected(state.error());
-    states.push_back(std::move(*state));
+  while (true) {
+    const Result<CatalogReply> reply = co_await ExecuteVerified({}, {});
+    if (!reply) co_return std::unexpected(reply.error());
+    Result<std::vector<DatasetStatePtr>> states = co_await cache_.ReadAllStates();
+    const auto is_verified = [&](const DatasetStatePtr& state) {
+      return state->generation <= reply->generation;
+    };
+    if (!states || std::ranges::all_of(*states, is_verified)) co_return states;
   }
-  co_return states;
 }
 
 Task<Status> DatasetStore::RunBatch(const std::string& dataset, Entries batch) {
@@ -66,7 +56,7 @@ Task<Status> DatasetStore::RunBatch(const std::string& dataset, Entries batch) {
 }
 
 Task<Status> DatasetStore::RunInsertBatch(const std::string& dataset, Entries batch) {
-  DatasetStatePtr cached = GetCachedState(dataset);
+  DatasetStatePtr cached = cache_.GetState(dataset);
   // The change may have been acknowledged since, and then lost its last step in a rollback.
   if (cached->HasPendingChanges()) co_return co_await RunBatch(dataset, batch);
   std::map<std::string, CatalogEntry> absent_entries;
@@ -95,9 +85,9 @@ size_t DatasetStore::ApplyOperations(Entries batch, DatasetTransaction& transact
 
 Task<Result<bool>> DatasetStore::CommitTransaction(DatasetTransaction& transaction) {
   const Result<CatalogReply> reply =
-      co_await catalog_.Execute(transaction.MakeCatalogTransaction());
+      co_await ExecuteVerified(transaction.snapshot()->name, transaction.MakeCatalogTransaction());
   if (!reply) co_return std::unexpected(reply.error());
-  if (reply->succeeded) CacheState(transaction.Finish(reply->revision));
+  if (reply->succeeded) cache_.PutState(transaction.Finish(reply->revision));
   co_return reply->succeeded;
 }
 
@@ -108,11 +98,12 @@ Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(const std::strin
     for (const std::string& key : entry->request.keys) query.reads.push_back({.begin = key});
   }
   while (true) {
-    const Result<CatalogReply> reply = co_await catalog_.Execute(query);
+    const Result<CatalogReply> reply = co_await ExecuteVerified(dataset, query);
     if (!reply) co_return std::unexpected(reply.error());
     const Revision revision = reply->GetEntry(0).revision;
-    Result<DatasetStatePtr> state = co_await RefreshState(dataset, revision, reply->generation);
+    Result<DatasetStatePtr> state = co_await cache_.RefreshState(dataset, reply->GetEntry(0), reply->generation);
     if (!state) co_return std::unexpected(state.error());
+    if ((*state)->generation != reply->generation) continue;
     // The keys and the records must be from one point in time.
     if ((*state)->revision != revision && query.reads.size() > 1) continue;
     std::map<std::string, CatalogEntry> entries;
@@ -123,47 +114,17 @@ Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(const std::strin
   }
 }
 
-Task<Result<DatasetStatePtr>> DatasetStore::RefreshState(const std::string& dataset,
-                                                         Revision revision, Generation generation) {
-  DatasetStatePtr base = GetCachedState(dataset);
-  if (base->generation < generation) base = MakeEmptyState(dataset, generation);
-  if (base->revision >= revision) co_return base;
+Task<Result<CatalogReply>> DatasetStore::ExecuteVerified(const std::string& dataset,
+                                                         CatalogTransaction transaction) {
+  if (verifier_ == nullptr) co_return co_await catalog_.Execute(std::move(transaction));
   while (true) {
-    const Result<CatalogReply> reply = co_await catalog_.Execute(
-        {.reads = {{.begin = GetDatasetHeadKey(dataset)},
-                   MakePrefixRange(GetRecordKey(dataset), base->revision + 1)}});
-    if (!reply) co_return std::unexpected(reply.error());
-    const Result<DatasetHead> head = DecodeRecord<DatasetHead>(reply->GetEntry(0).value);
-    if (!head) co_return std::unexpected(head.error());
-    if (base->revision != 0 &&
-        (head->erase_count != base->head.erase_count || reply->generation != base->generation)) {
-      base = MakeEmptyState(dataset);
-      continue;
-    }
-    auto state = std::make_shared<DatasetState>(*base);
-    state->revision = reply->GetEntry(0).revision;
-    state->generation = reply->generation;
-    state->head = *head;
-    state->encoded_head = reply->GetEntry(0).value;
-    for (const CatalogEntry& entry : reply->reads[1]) {
-      if (const Status status = state->LoadRecord(entry); !status)
-        co_return AddContext(status.error(), entry.key);
-    }
-    CacheState(state);
-    co_return state;
-  }
-}
-
-DatasetStatePtr DatasetStore::GetCachedState(const std::string& dataset) const {
-  const auto cached = cache_.find(dataset);
-  return cached == cache_.end() ? MakeEmptyState(dataset) : cached->second;
-}
-
-void DatasetStore::CacheState(DatasetStatePtr state) {
-  DatasetStatePtr& cached = cache_[state->name];
-  if (!cached || std::tie(cached->generation, cached->revision) <
-                     std::tie(state->generation, state->revision)) {
-    cached = std::move(state);
+    const Generation verified_generation = verifier_->GetVerifiedGeneration(dataset);
+    Result<CatalogReply> reply = co_await catalog_.Execute(transaction);
+    if (!reply || reply->generation <= verified_generation) co_return reply;
+    if (const Status status = co_await verifier_->Verify(dataset, reply->generation); !status)
+      co_return std::unexpected(status.error());
+    // A read is repeated, because the verification may have completed an acknowledged change.
+    if (!transaction.IsReadOnly()) co_return reply;
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <span>
 #include <string>
 #include <type_traits>
@@ -10,9 +9,19 @@
 
 #include "control/batcher.h"
 #include "io/clock.h"
-#include "meta/dataset_state.h"
+#include "meta/dataset_cache.h"
 
 namespace tidepool {
+
+// Decides when a dataset in the catalog may be used. An empty `dataset` stands for all of them.
+class DatasetVerifier {
+ public:
+  virtual ~DatasetVerifier() = default;
+
+  [[nodiscard]] virtual Generation GetVerifiedGeneration(const std::string& dataset) const = 0;
+  // Succeeds once GetVerifiedGeneration() has reached `generation`. It may change the dataset.
+  virtual Task<Status> Verify(std::string dataset, Generation generation) = 0;
+};
 
 // Runs linearizable operations on datasets with optimistic concurrency: read a snapshot, apply a
 // batch of operations to it, and write their changes if nothing that was read has changed.
@@ -25,7 +34,8 @@ class DatasetStore {
   template <typename Operation>
   using OperationResult = std::invoke_result_t<Operation, DatasetTransaction&>;
 
-  DatasetStore(Clock& clock, Catalog& catalog);
+  // With a `verifier`, no operation returns before it has verified the dataset.
+  DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache, DatasetVerifier* verifier = nullptr);
 
   // For operations that change up to `write_count` records. Their batches run one at a time.
   template <typename Operation>
@@ -67,8 +77,6 @@ class DatasetStore {
 
   Task<Result<DatasetStatePtr>> ReadState(std::string dataset);
   Task<Result<std::vector<DatasetStatePtr>>> ReadAllStates();
-  // Returns the last state that was read or written, which may be outdated.
-  [[nodiscard]] DatasetStatePtr GetCachedState(const std::string& dataset) const;
 
  private:
   struct Request {
@@ -97,14 +105,12 @@ class DatasetStore {
   static size_t ApplyOperations(Entries batch, DatasetTransaction& transaction);
   // Returns false after a conflict.
   Task<Result<bool>> CommitTransaction(DatasetTransaction& transaction);
-  // Returns the state at `revision`, which was read in `generation`, or a later one.
-  Task<Result<DatasetStatePtr>> RefreshState(const std::string& dataset, Revision revision,
-                                             Generation generation);
-  void CacheState(DatasetStatePtr state);
+  Task<Result<CatalogReply>> ExecuteVerified(const std::string& dataset, CatalogTransaction transaction);
 
   Clock& clock_;
   Catalog& catalog_;
-  std::map<std::string, DatasetStatePtr> cache_;
+  DatasetCache& cache_;
+  DatasetVerifier* verifier_;
   RequestBatcher record_updates_;
   RequestBatcher key_updates_;
   RequestBatcher key_inserts_;

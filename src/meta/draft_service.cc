@@ -287,7 +287,8 @@ Task<Status> DraftService::CreateVersion(const DatasetState& state,
                                         .object_count = manifest->totals.object_count,
                                         .total_bytes = manifest->totals.byte_count,
                                         .is_checkpoint = (*draft)->is_checkpoint,
-                                        .published_at_ms = transaction.now_ms()});
+                                        .published_at_ms = transaction.now_ms(),
+.round_id = context_.round_id()});
     return {};
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number);

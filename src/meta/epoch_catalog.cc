@@ -76,34 +76,62 @@ Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& so
   }
 }
 
-EpochCatalog::EpochCatalog(CatalogClient& catalog, SourceStore& source, ClusterRecord cluster)
+EpochCatalog::EpochCatalog(CatalogClient& catalog, SourceStore& source, RosterStore& roster, ClusterRecord cluster)
     : catalog_(catalog),
       source_(source),
+      roster_(roster),
       cluster_(std::move(cluster)),
       cluster_condition_{.key = kClusterKey, .value = EncodeRecord(cluster_)} {}
 
 Task<Result<CatalogReply>> EpochCatalog::Execute(CatalogTransaction transaction) {
   if (ended_.is_set()) co_return EndEpoch();
-  if (is_outdated_) co_return co_await MarkOutdated("detected by an earlier transaction");
+  if (!outdated_evidence_.empty()) co_return co_await MarkOutdated(outdated_evidence_);
   const bool is_unconditional = transaction.conditions.empty();
-  const Revision min_revision = latest_revision_;
   transaction.conditions.push_back(cluster_condition_);
-  Result<CatalogReply> reply = co_await catalog_.Execute(std::move(transaction));
+  transaction.reads.push_back({.begin = kFenceKey});
+  Result<CatalogReply> reply = co_await ExecuteInOrder(std::move(transaction));
   if (!reply) co_return reply;
-  if (reply->revision < min_revision) {
-    co_return co_await MarkOutdated(
-        std::format("its revision decreased from {} to {}", min_revision, reply->revision));
-  }
   if (!reply->succeeded && is_unconditional) co_return EndEpoch();
   latest_revision_ = std::max(latest_revision_, reply->revision);
+  latest_generation_ = std::max(latest_generation_, reply->generation);
+  if (reply->succeeded) {
+    const Revision fence_revision = reply->GetEntry(reply->reads.size() - 1).revision;
+    latest_fence_ = std::max(latest_fence_, FencePosition(reply->generation, fence_revision));
+    reply->reads.pop_back();
+  }
   co_return reply;
 }
 
+Task<Result<CatalogReply>> EpochCatalog::ExecuteInOrder(CatalogTransaction transaction) {
+  const Revision min_revision = latest_revision_;
+  Result<CatalogReply> reply = co_await catalog_.Execute(transaction);
+  if (reply && reply->revision < min_revision && transaction.IsReadOnly()) {
+    // With a write, the transaction passes through the Raft log.
+    transaction.deletes.push_back({.begin = kAbsentKey});
+    reply = co_await catalog_.Execute(std::move(transaction));
+  }
+  if (!reply || reply->revision >= min_revision) co_return reply;
+  co_return co_await MarkOutdated(
+      std::format("its revision decreased from {} to {}", min_revision, reply->revision));
+}
+
+Task<Status> EpochCatalog::ExcludeStaleReads() {
+  co_return DiscardValue(co_await Execute({.deletes = {{.begin = kAbsentKey}}}));
+}
+
+Task<Status> EpochCatalog::RaiseFence() {
+  const CatalogEntry fence{kFenceKey, "1"};  // Only its revision counts.
+  co_return DiscardValue(co_await Execute({.puts = {fence}}));
+}
+
 Task<Status> EpochCatalog::VerifyEpochIsCurrent() {
-  const Result<Buffer> successor = co_await source_.Get(GetEpochPath(epoch().number + 1));
-  if (successor) co_return EndEpoch();
-  if (successor.error().code == ErrorCode::kNotFound) co_return {};
-  co_return std::unexpected(successor.error());
+  if (Status status = co_await roster_.Refresh(); !status) co_return status;
+  co_return co_await CheckRosterEpoch();
+}
+
+Task<Status> EpochCatalog::CheckRosterEpoch() {
+  if (roster_.current().header.epoch_number <= epoch().number) co_return {};
+  co_return co_await MarkOutdated("a recovery has started a later epoch");
 }
 
 Task<Status> EpochCatalog::VerifyEpoch() {
@@ -118,11 +146,12 @@ Task<Status> EpochCatalog::VerifyEpoch() {
 }
 
 Task<std::unexpected<Error>> EpochCatalog::MarkOutdated(std::string evidence) {
-  LogError("the catalog has lost writes; run `tidepool recover`", {{"evidence", evidence}});
-  is_outdated_ = true;
+  outdated_evidence_ = evidence;
   const Result<CatalogReply> reply = co_await catalog_.Execute(
       {.conditions = {cluster_condition_},
        .puts = {{kClusterKey, EncodeRecord(ClusterRecord{ClusterState::kOutdated, epoch()})}}});
+  if (reply && reply->succeeded)
+    LogError("the catalog is older than the source; run `tidepool recover`", {{"evidence", evidence}});
   co_return reply ? EndEpoch() : std::unexpected(reply.error());
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <string>
+#include <utility>
 
 #include "base/random.h"
 #include "base/sync.h"
 #include "meta/catalog.h"
 #include "meta/records.h"
+#include "meta/roster.h"
 #include "source/source_store.h"
 
 namespace tidepool {
@@ -18,37 +20,53 @@ Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord prev
 Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& source,
                                          Random& random);
 
+// The generation and the revision of the last EpochCatalog::RaiseFence() that a reply has shown.
+using FencePosition = std::pair<Generation, Revision>;
+
 // The catalog during one epoch. Every transaction is conditional on the cluster record, so nothing
 // reads or writes a catalog that was emptied, replaced or found to be outdated.
-// A revision that decreases marks it as outdated. VerifiedCatalog detects the other rollbacks.
+// No reply is older than one that preceded its request: a stale read is repeated, and a write that
+// gets an older revision marks the catalog as outdated.
 class EpochCatalog final : public Catalog {
  public:
-  EpochCatalog(CatalogClient& catalog, SourceStore& source, ClusterRecord cluster);
+  EpochCatalog(CatalogClient& catalog, SourceStore& source, RosterStore& roster, ClusterRecord cluster);
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
 
   // Fails if etcd was restored from a snapshot, or the source has another epoch.
   Task<Status> VerifyEpoch();
-  // Fails if a recovery has started the next epoch, whose records omit all later writes of this
-  // one.
+  // Reads the roster, and fails if a recovery has claimed it for a later epoch, whose records omit
+  // all later writes of this one.
   Task<Status> VerifyEpochIsCurrent();
+  // The same for the cached roster.
+  Task<Status> CheckRosterEpoch();
+  // Afterwards, no read is older than the call, even if etcd serves stale reads.
+  Task<Status> ExcludeStaleReads();
+  // Tells every node whose transaction follows that the roster has fewer active sessions.
+  Task<Status> RaiseFence();
   // Stops every metadata node from using the catalog until a recovery. Returns the error to report.
   Task<std::unexpected<Error>> MarkOutdated(std::string evidence);
 
   [[nodiscard]] const EpochRecord& epoch() const { return cluster_.epoch; }
   [[nodiscard]] Revision latest_revision() const { return latest_revision_; }
+  [[nodiscard]] Generation latest_generation() const { return latest_generation_; }
+  [[nodiscard]] FencePosition latest_fence() const { return latest_fence_; }
   // Set when the epoch has ended. All later transactions fail.
   Event& ended() { return ended_; }
 
  private:
+  Task<Result<CatalogReply>> ExecuteInOrder(CatalogTransaction transaction);
   std::unexpected<Error> EndEpoch();
 
   CatalogClient& catalog_;
   SourceStore& source_;
+  RosterStore& roster_;
   ClusterRecord cluster_;
   CatalogCondition cluster_condition_;
   Revision latest_revision_ = 0;
-  bool is_outdated_ = false;
+  Generation latest_generation_ = 0;
+  FencePosition latest_fence_;
+  std::string outdated_evidence_;
   Event ended_;
 };
 

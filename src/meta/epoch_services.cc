@@ -5,12 +5,15 @@
 
 #include "base/log.h"
 #include "control/protocol.h"
+#include "meta/takeover.h"
 
 namespace tidepool {
 namespace {
 
-constexpr Duration kWatermarkInterval = 1s;
+constexpr Duration kGenerationPollInterval = 200ms;
 constexpr Duration kSourceCheckInterval = 5s;
+constexpr Duration kRoundCheckInterval = 5s;
+constexpr Duration kFreezeInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kCompactionInterval = 10s;
 
@@ -34,19 +37,32 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
               .config = config,
               .source = source,
               .etcd = etcd,
-              .epoch_catalog = {etcd, source, {ClusterState::kReady, std::move(epoch)}}} {}
+              .initial_epoch = std::move(epoch)} {}
 
-Task<Status> EpochServices::Start() {
-  Status status = co_await restarts.CheckNewGeneration();
+Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
+  Status status = co_await context.catalog.VerifyEpochIsCurrent();
+  if (status) status = co_await context.catalog.VerifyEpoch();
   if (status) status = co_await context.stamps.Start();
+  // Later rounds start in the background, so that a node can start while the source is full.
+  if (status && context.roster.current().header.round_epoch_id != context.epoch().id)
+    status = DiscardValue(co_await rounds.CheckRound());
+  if (status) status = co_await ReserveVersionNumbers(context, std::move(used_numbers));
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   tasks_.Spawn(membership.MaintainList());
   tasks_.Spawn(RunPeriodically("source check", kSourceCheckInterval,
                                [this] { return context.stamps.CheckSource(); }));
-  tasks_.Spawn(restarts.FollowProcesses());
+  tasks_.Spawn(RunPeriodically("verification", kGenerationPollInterval,
+                               [this] { return context.verifier.VerifyAll(); }));
+  tasks_.Spawn(RunPeriodically("pin round", kGenerationPollInterval,
+                               [this] { return rounds.CheckNewGeneration(); }));
+  tasks_.Spawn(RunPeriodically("etcd process check", kRoundCheckInterval, [this]() -> Task<Status> {
+    co_return DiscardValue(co_await rounds.CheckRound());
+  }));
   tasks_.Spawn(
-      RunPeriodically("watermark", kWatermarkInterval, [this] { return watermark_.Advance(); }));
+      RunPeriodically("roster poll", kRosterPollInterval, [this] { return sessions.PollRoster(); }));
+  tasks_.Spawn(RunPeriodically("session freezing", kFreezeInterval,
+                               [this] { return freezer.FreezeIdleSessions(); }));
   tasks_.Spawn(
       RunPeriodically("roll-forward", kRollForwardInterval, [this] { return RollForwardAll(); }));
   tasks_.Spawn(RunPeriodically("tombstone expiry", kTombstoneLifetime,
@@ -64,12 +80,14 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   const Result<Member> member =
       Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
+  wire::SessionT session{.id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};
   const uint64_t known_number = heartbeat.member_list_number;
   if (const Status status = membership.RecordHeartbeat(*member, std::move(heartbeat)); !status)
     co_return std::unexpected(status.error());
-  if (member->role == NodeRole::kHost) hosts.RecordHostInBackground(member->name);
+  if (member->role == NodeRole::kHost && ValidateLabel("session id", session.id))
+    sessions.ActivateInBackground(std::move(session));
   const uint64_t list_number = co_await membership.WaitForChange(known_number);
-  co_return wire::HeartbeatReplyT{.round_id = restarts.round_id(),
+  co_return wire::HeartbeatReplyT{.round_id = context.round_id(),
                                   .member_list_number = list_number};
 }
 
@@ -125,7 +143,7 @@ Task<Status> EpochServices::CollectInBackground() {
 // released pins also slow down etcd's scans.
 Task<Status> EpochServices::CompactCatalog() {
   const Revision revision =
-      std::exchange(next_compaction_revision_, context.epoch_catalog.latest_revision());
+      std::exchange(next_compaction_revision_, context.catalog.latest_revision());
   if (revision == compacted_revision_) co_return {};
   const Status status = co_await context.etcd.Compact(revision);
   if (status) compacted_revision_ = revision;

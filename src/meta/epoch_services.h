@@ -8,8 +8,9 @@
 #include "meta/host_pin_service.h"
 #include "meta/named_pin_service.h"
 #include "meta/process_pin_service.h"
+#include "meta/session_freezer.h"
+#include "meta/used_numbers.h"
 #include "meta/version_service.h"
-#include "meta/watermark.h"
 
 namespace tidepool {
 
@@ -23,21 +24,22 @@ class EpochServices {
   EpochServices(Runtime& runtime, const MetaConfig& config, CatalogClient& etcd,
                 SourceStore& source, EpochRecord epoch);
 
-  // Verifies the catalog against the source, loads the caches and starts the background work.
-  Task<Status> Start();
+  // Loads the roster and the members, reserves `used_numbers`, and starts the background work.
+  Task<Status> Start(UsedNumbers used_numbers);
 
   Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
 
   ServiceContext context;
   Membership membership{context};
-  HostRegistry hosts{context};
-  RestartMonitor restarts{context};
+  PinRounds rounds{context};
+  SessionRegistry sessions{context, rounds};
+  SessionFreezer freezer{context, membership, rounds, sessions};
   DraftService drafts{context};
   VersionService versions{context};
-  ProcessPinService process_pins{context, hosts};
-  HostPinService host_pins{context, membership, hosts, restarts, process_pins};
+  ProcessPinService process_pins{context, rounds, sessions};
+  HostPinService host_pins{context, membership, sessions, process_pins};
   NamedPinService named_pins{context, membership};
-  Collector collector{context, restarts};
+  Collector collector{context, rounds};
 
  private:
   Task<> RunPeriodically(std::string_view name, Duration interval,
@@ -48,7 +50,6 @@ class EpochServices {
   Task<Status> CollectInBackground();
   Task<Status> CompactCatalog();
 
-  Watermark watermark_{context.catalog, context.epoch_catalog, context.source};
   std::vector<DatasetStatePtr> previous_states_;
   Revision compacted_revision_ = 0;
   Revision next_compaction_revision_ = 0;

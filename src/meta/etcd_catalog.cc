@@ -67,8 +67,12 @@ class EtcdCatalog final : public CatalogClient {
     TaskGroup probes;
     for (EtcdMember& member : members_) {
       probes.Spawn([&]() -> Task<> {
-        if (co_await WithTimeout(clock_, kProbeTimeout + GetAttemptTimeout(), member.Send(read)))
-          processes.ids.push_back(member.process_id());
+        const Result<std::string> body =
+            co_await WithTimeout(clock_, kProbeTimeout + GetAttemptTimeout(), member.Send(read));
+        const Result<EtcdReply> reply = body.and_then(std::bind_back(DecodeTransactionReply, 0));
+        if (!reply) co_return;
+        processes.ids.push_back(member.process_id());
+        processes.term = std::max(processes.term, reply->raft_term);
       });
     }
     co_await probes.Join();

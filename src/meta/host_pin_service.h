@@ -8,7 +8,6 @@
 
 #include "meta/membership.h"
 #include "meta/process_pin_service.h"
-#include "meta/restart_monitor.h"
 
 namespace tidepool {
 
@@ -16,8 +15,7 @@ namespace tidepool {
 // which is also its report in a pin round, and their release by an operator.
 class HostPinService {
  public:
-  HostPinService(ServiceContext& context, const Membership& membership, HostRegistry& hosts,
-                 RestartMonitor& restarts, ProcessPinService& pins);
+  HostPinService(ServiceContext& context, const Membership& membership, SessionRegistry& sessions, ProcessPinService& pins);
 
   Task<Result<wire::HostPinsT>> SynchronizePins(wire::HostPinsT request, const PeerIdentity& peer);
   Task<Status> ReleaseHost(wire::HostRequestT request);
@@ -29,20 +27,15 @@ class HostPinService {
     Generation generation = 0;
     // By boot id and node name. The name is empty for direct pins.
     std::map<std::pair<std::string, std::string>, std::vector<wire::PinGroupT>> groups;
-    AwaitedHosts awaited_hosts;
-    uint64_t round_id = 0;
-    Revision round_revision = 0;
   };
 
   Task<Status> RefreshIndex();
-  // Stops awaiting `host`, which has registered all of its pins in the round `round_id`.
-  Task<Status> AcceptReport(const std::string& host, uint64_t round_id);
-  Task<Status> StopAwaitingHost(const std::string& host, std::vector<CatalogCondition> conditions);
+  // Records the report of the calling session, and the sessions that it has proved to have ended.
+  Task<Status> AcceptReport(const wire::HostPinsT& request, const PeerIdentity& peer);
 
   ServiceContext& context_;
   const Membership& membership_;
-  HostRegistry& hosts_;
-  RestartMonitor& restarts_;
+  SessionRegistry& sessions_;
   ProcessPinService& pins_;
   PinIndex index_;
   TimePoint next_scan_time_;

@@ -54,7 +54,7 @@ MemberHead MakeInitialMemberHead(uint64_t epoch_number) {
 }
 
 Task<Status> Membership::Refresh() {
-  const Result<CatalogEntry> entry = co_await context_.epoch_catalog.ReadEntry(kMemberHeadKey);
+  const Result<CatalogEntry> entry = co_await context_.catalog.ReadEntry(kMemberHeadKey);
   if (entry) last_refresh_time_ = context_.runtime.clock().Now();
   if (!entry || entry->revision == head_revision_) co_return DiscardValue(entry);
   co_return co_await ReadChanges();
@@ -63,7 +63,7 @@ Task<Status> Membership::Refresh() {
 Task<Status> Membership::ReadChanges() {
   const Revision initial_revision = head_revision_;
   for (Revision base_revision = initial_revision;; base_revision = 0) {
-    const Result<CatalogReply> reply = co_await context_.epoch_catalog.Execute(
+    const Result<CatalogReply> reply = co_await context_.catalog.Execute(
         {.reads = {{.begin = kMemberHeadKey}, MakePrefixRange(GetMemberKey(), base_revision + 1)}});
     if (!reply) co_return std::unexpected(reply.error());
     last_refresh_time_ = context_.runtime.clock().Now();
@@ -173,7 +173,7 @@ Task<Result<bool>> Membership::WriteChanges() {
   if (change_count == 0) co_return false;
   transaction.puts.push_back({kMemberHeadKey, EncodeRecord(head)});
   const Result<CatalogReply> reply =
-      co_await context_.epoch_catalog.Execute(std::move(transaction));
+      co_await context_.catalog.Execute(std::move(transaction));
   if (!reply) co_return std::unexpected(reply.error());
   if (reply->succeeded)
     LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});
@@ -258,6 +258,12 @@ bool Membership::IsStale(const wire::PinGroupT& group) const {
   const auto node = nodes_.find(group.host);
   return node == nodes_.end() || node->second.heartbeat.boot_id != boot_id ||
          !IsRecent(node->second.heartbeat_time.value_or(Duration::zero()));
+}
+
+bool Membership::IsAvailable(const std::string& name) const {
+  const auto node = nodes_.find(name);
+  return node != nodes_.end() && IsListed(node->second.listed.member) &&
+         node->second.listed.member.is_available;
 }
 
 size_t Membership::CountMembers(bool is_available) const {

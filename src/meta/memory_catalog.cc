@@ -73,10 +73,12 @@ Task<Status> MemoryCatalog::TransmitMessage(double loss_probability) {
 Task<Result<CatalogReply>> MemoryCatalog::Execute(CatalogTransaction transaction) {
   Status status = co_await TransmitMessage(server_.request_loss_probability);
   if (!status) co_return std::unexpected(status.error());
-  Result<CatalogReply> reply = server_.data.Apply(transaction);
+  const bool is_stale = server_.stale_data && transaction.IsReadOnly();
+  Result<CatalogReply> reply = (is_stale ? *server_.stale_data : server_.data).Apply(transaction);
+  if (is_stale) server_.stale_data.reset();
   if (reply) {
     reply->generation =
-        std::ranges::fold_left(server_.restart_counts, 1 + failure_count_, std::plus());
+        std::ranges::fold_left(server_.restart_counts, server_.term + failure_count_, std::plus());
   }
   status = co_await TransmitMessage(server_.reply_loss_probability);
   if (!status) co_return std::unexpected(status.error());
@@ -89,6 +91,7 @@ Task<ServerProcesses> MemoryCatalog::ListServerProcesses() {
     if (co_await TransmitMessage(server_.request_loss_probability))
       processes.ids.push_back(std::format("{}/{}", index, server_.restart_counts[index]));
   }
+  processes.term = server_.term;
   co_return processes;
 }
 

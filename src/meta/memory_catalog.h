@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -33,8 +34,18 @@ struct MemoryCatalogServer {
     for (size_t& count : restart_counts) ++count;
   }
 
+  // Elects a member whose log is `content`, with the vote of one that restarted on an old disk and
+  // has stopped again. Every member that answers has kept running.
+  void ElectLaggingMember(CatalogData content) {
+    data = std::move(content);
+    ++term;
+  }
+
   CatalogData data;
   std::array<size_t, 3> restart_counts{};  // Of each member.
+  uint64_t term = 1;
+  // Answers the next read-only transaction, as a member may after a pause.
+  std::optional<CatalogData> stale_data;
   // Requests and replies are each delayed by a uniformly distributed time up to this.
   Duration max_delay = 1ms;
   double request_loss_probability = 0;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kEpochRetryDelay = 200ms;
 constexpr Duration kCatalogSilenceTimeout = 3s;
+constexpr Duration kOptionalStepTimeout = 2s;
 
 Result<wire::EmptyT> ToReply(const Status& status) {
   return status.transform([] { return wire::EmptyT{}; });
@@ -129,13 +130,9 @@ void MetaService::RegisterMethods() {
   RegisterControlMethod(
       server_, kGetClusterStatus,
       [this](const wire::EmptyT&, const PeerIdentity&) { return GetClusterStatus(); });
-  RegisterControlMethod(
-      server_, kRecoverCatalog,
-      [this](wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::RecoverReplyT>> {
-        const Status status = co_await CheckSourceIsComplete(*source_, config_.source);
-        if (!status) co_return std::unexpected(status.error());
-        co_return co_await RecoverCatalog(*catalog_, *source_, runtime_.random());
-      });
+  RegisterControlMethod(server_, kRecoverCatalog, [this](const wire::EmptyT&, const PeerIdentity&) {
+    return Recover();
+  });
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
@@ -149,18 +146,52 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     status.needs_recovery = true;
     co_return status;
   }
-  // The status is needed most while etcd members are down, which can fail this check.
-  std::ignore = co_await services->restarts.CheckNewGeneration();
-  const Result<AwaitedHosts> awaited_hosts = co_await ReadAwaitedHosts(services->context.catalog);
-  if (!awaited_hosts) co_return std::unexpected(awaited_hosts.error());
+  if (const auto reply = co_await services->context.catalog.Execute({}); !reply)
+    co_return std::unexpected(reply.error());
+  // The status is needed most while etcd members or the source are down, which fails these steps.
+  std::vector<Task<Status>> steps;
+  steps.push_back(services->context.verifier.VerifyAll());
+  steps.push_back(services->rounds.CheckNewGeneration());
+  steps.push_back(services->context.roster.Refresh());
+  for (Task<Status>& step : steps) step = WithTimeout(runtime_.clock(), kOptionalStepTimeout, std::move(step));
+  std::ignore = co_await WhenAll(std::move(steps));
   // Another metadata node may have listed a node, which then reports that it is ready.
   if (Status refreshed = co_await services->membership.Refresh(); !refreshed)
     co_return std::unexpected(refreshed.error());
   status.cluster_id = services->context.epoch().cluster_id;
-  status.awaited_hosts.assign_range(*awaited_hosts | std::views::keys);
+  status.awaited_hosts = services->context.roster.current().ListAwaitedHosts();
   status.nodes = services->membership.GetNodeStatuses();
   status.clients = client_activity_.GetReports();
   co_return status;
+}
+
+Task<Result<wire::RecoverReplyT>> MetaService::Recover() {
+  Clock& clock = runtime_.clock();
+  if (const Status status = co_await CheckSourceIsComplete(*source_, config_.source); !status)
+    co_return std::unexpected(status.error());
+  const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(*source_);
+  if (!previous) co_return std::unexpected(previous.error());
+  const EpochRecord old_epoch = previous->value_or(EpochRecord{});
+  const Result<wire::RecoverReplyT> report = co_await RecoverCatalog(
+      runtime_, *catalog_, *source_, used_numbers_by_cluster_[old_epoch.cluster_id]);
+  if (!report) co_return report;
+  const TimePoint deadline = clock.Now() + config_.source.retry_timeout;
+  while (!services_ || services_->context.epoch().number <= old_epoch.number) {
+    if (clock.Now() >= deadline) co_return report;
+    co_await clock.Sleep(kEpochRetryDelay / 4);
+  }
+  // The reports name the versions that an older source has lost, before a publish reuses a number.
+  const std::shared_ptr<EpochServices> services = services_;
+  if (co_await services->rounds.CheckNewGeneration())
+    std::ignore = co_await services->rounds.WaitForReports();
+  co_return report;
+}
+
+Task<> MetaService::PrepareToStop() {
+  const std::shared_ptr<EpochServices> services = services_;
+  if (!services) co_return;
+  std::ignore = co_await WithTimeout(runtime_.clock(), kOptionalStepTimeout,
+                                     services->freezer.FreezeIdleSessions(/*is_stopping=*/true));
 }
 
 std::unexpected<Error> MetaService::MakeStartupError() const {
@@ -183,13 +214,15 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   if (!epoch) co_return std::unexpected(epoch.error());
   const auto services =
       std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch);
-  if (const Status status = co_await services->Start(); !status)
+  UsedNumbers& used_numbers = used_numbers_by_cluster_[epoch->cluster_id];
+  if (const Status status = co_await services->Start(used_numbers); !status)
     co_return std::unexpected(status.error());
   LogInfo("serving",
           {{"address", address_}, {"cluster", epoch->cluster_id}, {"epoch", epoch->number}});
   services_ = services;
-  co_await services->context.epoch_catalog.ended().Wait();
+  co_await services->context.catalog.ended().Wait();
   services_.reset();
+  CollectUsedNumbers(services->context.cache, used_numbers);
   co_return MakeError(ErrorCode::kUnavailable, "the catalog was emptied, restored or recovered");
 }
 
@@ -220,9 +253,9 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                     {{"state", is_available ? "available" : "unavailable"}});
   }
   writer.AddGauge("tidepool_meta_awaited_hosts", "Hosts whose pins collection waits for.",
-                  services_->restarts.awaited_host_count());
+                  services_->context.roster.current().ListAwaitedHosts().size());
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",
-                  services_->context.epoch_catalog.latest_revision());
+                  services_->context.catalog.latest_revision());
   writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",
                     services_->collector.freed_bytes());
 }
@@ -231,8 +264,10 @@ Status RunMeta(const MetaConfig& config) {
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   Task<> shutdown = loop->WaitForShutdownSignal();
   const Result<std::unique_ptr<MetaService>> service = loop->Run(MetaService::Start(*loop, config));
-  if (service) loop->Run(std::move(shutdown));
-  return DiscardValue(service);
+  if (!service) return std::unexpected(service.error());
+  loop->Run(std::move(shutdown));
+  loop->Run((*service)->PrepareToStop());
+  return {};
 }
 
 }  // namespace tidepool

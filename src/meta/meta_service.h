@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/metrics.h"
@@ -7,6 +8,7 @@
 #include "control/protocol.h"
 #include "meta/catalog.h"
 #include "meta/meta_config.h"
+#include "meta/used_numbers.h"
 #include "rpc/rpc_server.h"
 #include "source/source_store.h"
 
@@ -33,6 +35,10 @@ class MetaService {
 
   [[nodiscard]] const Address& address() const { return address_; }
 
+  // Precedes a graceful stop. Afterwards, a restart of etcd awaits no process that has only
+  // recently opened without a node. It ends within 2 s.
+  Task<> PrepareToStop();
+
  private:
   Status OpenAndListen();
   void RegisterMethods();
@@ -41,6 +47,8 @@ class MetaService {
   void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
                            Function function);
   Task<Result<wire::ClusterStatusT>> GetClusterStatus();
+  // Returns once this node serves the new epoch, and the running hosts have reported.
+  Task<Result<wire::RecoverReplyT>> Recover();
   [[nodiscard]] std::unexpected<Error> MakeStartupError() const;
   // Runs the services of each epoch until it ends.
   Task<> FollowEpochs();
@@ -57,6 +65,8 @@ class MetaService {
   std::shared_ptr<EpochServices> services_;
   // Why `services_` is null. kConflict means that the catalog needs a recovery.
   Error startup_error_{ErrorCode::kUnavailable, "the metadata node is starting"};
+  // Of earlier epochs.
+  std::map<std::string, UsedNumbers> used_numbers_by_cluster_;
   Address address_;
   Counter request_count_;
   Counter failure_count_;

@@ -118,39 +118,38 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query) {
       list.pins = {EncodeNamedPin(**state, *pin)};
     co_return list;
   }
-  std::vector<std::string> datasets = {query.dataset};
-  if (query.dataset.empty()) {
-    const auto states = co_await context_.datasets.ReadAllStates();
-    if (!states) co_return std::unexpected(states.error());
-    datasets.assign_range(*states | std::views::transform(&DatasetState::name));
+  const auto states = co_await ReadStates(query.dataset);
+  if (!states) co_return std::unexpected(states.error());
+  for (const DatasetStatePtr& state : *states) {
+    for (const NamedPinRecord& pin : state->GetRecords<NamedPinRecord>()) {
+      if (!pin.IsTombstone()) list.pins.push_back(EncodeNamedPin(*state, pin));
+    }
   }
-  for (const std::string& dataset : datasets) {
-    if (const Status status = co_await AppendPins(dataset, list.pins); !status)
-      co_return std::unexpected(status.error());
-  }
+  const auto append_group = [&](const wire::PinGroupT& group) {
+    const DatasetStatePtr state = context_.cache.GetState(group.dataset);
+    for (const wire::HolderT& holder : group.holders) {
+      list.pins.push_back({.dataset = group.dataset,
+                           .version = group.version,
+                           .name = FormatProcessPinName(group.id, holder.index),
+                           .holder = std::format("{} pid {}", GetHolderName(group), holder.pid),
+                           .is_stale = membership_.IsStale(group),
+                           .held_bytes = GetVersionBytes(*state, group.version),
+                           .created_at_ms = group.created_at_ms});
+    }
+  };
+  if (Status status = co_await ScanPinGroups(context_.catalog, query.dataset, append_group); !status)
+    co_return std::unexpected(status.error());
   std::erase_if(list.pins, [&](const wire::PinT& pin) {
     return !query.name.empty() && pin.name != query.name;
   });
+  std::ranges::stable_sort(list.pins, {}, &wire::PinT::dataset);
   co_return list;
 }
 
-Task<Status> NamedPinService::AppendPins(const std::string& dataset,
-                                         std::vector<wire::PinT>& pins) {
-  const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
-  if (!state) co_return std::unexpected(state.error());
-  for (const NamedPinRecord& pin : (*state)->GetRecords<NamedPinRecord>()) {
-    if (!pin.IsTombstone()) pins.push_back(EncodeNamedPin(**state, pin));
-  }
-  co_return co_await ScanPinGroups(context_.catalog, dataset, [&](const wire::PinGroupT& group) {
-    for (const wire::HolderT& holder : group.holders) {
-      pins.push_back({.dataset = dataset,
-                      .version = group.version,
-                      .name = FormatProcessPinName(group.id, holder.index),
-                      .holder = std::format("{} pid {}", GetReportingHost(group), holder.pid),
-                      .is_stale = membership_.IsStale(group),
-                      .held_bytes = GetVersionBytes(**state, group.version),
-                      .created_at_ms = group.created_at_ms});
-    }
+Task<Result<std::vector<DatasetStatePtr>>> NamedPinService::ReadStates(const std::string& dataset) {
+  if (dataset.empty()) co_return co_await context_.datasets.ReadAllStates();
+  co_return (co_await context_.datasets.ReadState(dataset)).transform([](DatasetStatePtr state) {
+    return std::vector{std::move(state)};
   });
 }
 

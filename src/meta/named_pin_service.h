@@ -23,7 +23,8 @@ class NamedPinService {
   Task<Result<wire::PinListT>> ListPins(wire::PinQueryT query);
 
  private:
-  Task<Status> AppendPins(const std::string& dataset, std::vector<wire::PinT>& pins);
+  // An empty `dataset` selects all.
+  Task<Result<std::vector<DatasetStatePtr>>> ReadStates(const std::string& dataset);
 
   ServiceContext& context_;
   const Membership& membership_;

@@ -6,6 +6,7 @@
 #include "base/base64.h"
 #include "control/protocol.h"
 #include "meta/named_pin_service.h"
+#include "meta/used_numbers.h"
 #include "meta/version_service.h"
 
 namespace tidepool {
@@ -49,7 +50,7 @@ Result<const VersionRecord*> FindPinnedVersion(const DatasetState& state, uint64
 }
 
 Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction,
-                                           const wire::PinGroupT& request) {
+                                           const wire::PinGroupT& request, bool has_lost_parent) {
   const DatasetState& state = transaction.state();
   if (!request.named_pin.empty()) {
     const NamedPinRecord* pin = state.FindNamedPin(request.named_pin);
@@ -62,7 +63,7 @@ Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction
   }
   const std::optional<ProcessPinName> parent = ParseProcessPinName(request.parent_pin);
   const auto* named_parent = state.FindRecord<NamedPinRecord>(request.parent_pin);
-  if ((parent && HasPin(transaction, *parent, request.version)) ||
+  if (has_lost_parent || (parent && HasPin(transaction, *parent, request.version)) ||
       (named_parent != nullptr && named_parent->version == request.version)) {
     return FindPinnedVersion(state, request.version);
   }
@@ -89,13 +90,13 @@ void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
   transaction.PutRecord(changed);
 }
 
-Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group) {
+Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group, bool has_lost_parent) {
   // A retry gets the version of the first attempt, even if `latest` has moved.
   const Result<wire::PinGroupT> existing =
       DecodeGroup(transaction.GetValue(GetPinGroupKey(group.dataset, group.id)));
   const Result<const VersionRecord*> version =
       existing ? FindPinnedVersion(transaction.state(), existing->version)
-               : SelectVersion(transaction, group);
+               : SelectVersion(transaction, group, has_lost_parent);
   if (!version) return std::unexpected(version.error());
   wire::VersionT plan = EncodeVersion(group.dataset, **version);
   plan.manifest_root = DecodeBase64((*version)->manifest_root_base64);
@@ -136,14 +137,9 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
                             });
 }
 
-Task<Status> ProcessPinService::AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer) {
-  if (Status valid = AuthorizeGroup(group, peer); !valid) co_return valid;
-  co_return co_await hosts_.RecordHost(GetReportingHost(group));
-}
-
 Task<Status> ProcessPinService::WaitForNamedPin(const std::string& dataset,
                                                 const std::string& name) {
-  const DatasetStatePtr cached = context_.datasets.GetCachedState(dataset);
+  const DatasetStatePtr cached = context_.cache.GetState(dataset);
   const NamedPinRecord* pin = cached->FindNamedPin(name);
   if (pin != nullptr && pin->state != NamedPinState::kCreating) co_return {};
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
@@ -157,16 +153,47 @@ Task<Status> ProcessPinService::WaitForNamedPin(const std::string& dataset,
 
 Task<Result<wire::VersionT>> ProcessPinService::OpenVersion(wire::PinGroupT group,
                                                             const PeerIdentity& peer) {
-  Status status = co_await AdmitGroup(group, peer);
+  Status status = AuthorizeGroup(group, peer);
   if (status && !group.named_pin.empty())
     status = co_await WaitForNamedPin(group.dataset, group.named_pin);
   if (!status) co_return std::unexpected(status.error());
 
+  Result<wire::VersionT> plan;
+  const auto pin_version = [&]() -> Task<Status> {
+    const uint64_t round_id = context_.round_id();
+    plan = co_await PinVersion(group, /*has_lost_parent=*/false);
+    if (GetErrorCode(plan) == ErrorCode::kNotFound && ParseProcessPinName(group.parent_pin)) {
+      // The second attempt also finds a parent that its host has registered meanwhile.
+      const Result<bool> has_lost_parent = co_await MayHaveLostParent(group);
+      if (!has_lost_parent) co_return std::unexpected(has_lost_parent.error());
+      plan = co_await PinVersion(group, *has_lost_parent);
+    }
+    if (plan) plan->round_id = round_id;
+    co_return DiscardValue(plan);
+  };
+  status = co_await sessions_.RunWhileActive(DescribeSession(group), pin_version);
+  co_return status.and_then([&] { return std::move(plan); });
+}
+
+Task<Result<bool>> ProcessPinService::MayHaveLostParent(const wire::PinGroupT& request) {
+  Status status = co_await rounds_.CheckNewGeneration();
+  if (!status) co_return std::unexpected(status.error());
+  const DatasetStatePtr state = context_.cache.GetState(request.dataset);
+  const VersionRecord* version = state->FindVersion(request.version);
+  const Roster& roster = context_.roster.current();
+  const wire::SessionT* session =
+      roster.FindSession(GetSessionId(ParseProcessPinName(request.parent_pin)->group_id));
+  co_return version != nullptr && session != nullptr &&
+      roster.MayHoldLostPin(*session, request.dataset, *version);
+}
+
+Task<Result<wire::VersionT>> ProcessPinService::PinVersion(const wire::PinGroupT& group,
+                                                           bool has_lost_parent) {
   std::vector<std::string> keys = {GetPinGroupKey(group.dataset, group.id)};
   if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
     keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
   }
-  const auto create_pins = std::bind_back(CreatePins, std::cref(group));
+  const auto create_pins = std::bind_back(CreatePins, std::cref(group), has_lost_parent);
   Task<Result<wire::VersionT>> update =
       keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
                        : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
@@ -202,17 +229,39 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
   co_return {};
 }
 
-Task<Status> ProcessPinService::RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer) {
-  if (Status admitted = co_await AdmitGroup(group, peer); !admitted) co_return admitted;
+Task<Status> ProcessPinService::RestoreGroups(std::string session_id,
+                                              std::vector<wire::PinGroupT> groups,
+                                              std::string boot_id, const PeerIdentity& peer) {
+  if (groups.empty()) co_return {};
+  for (wire::PinGroupT& group : groups) {
+    if (Status valid = AuthorizeGroup(group, peer); !valid) co_return valid;
+  }
+  wire::SessionT session = DescribeSession(groups.front());
+  if (ValidateLabel("session id", session_id)) session.id = std::move(session_id);
+  session.boot_id = std::move(boot_id);
+  co_return co_await sessions_.RunWhileActive(std::move(session), [&] {
+    return ForEachConcurrently(groups.size(), kMaxPinsPerRequest,
+                               [&](size_t index) { return RestoreGroup(groups[index], peer); });
+  });
+}
+
+Task<Status> ProcessPinService::RestoreGroup(const wire::PinGroupT& group,
+                                             const PeerIdentity& peer) {
   const std::string key = GetPinGroupKey(group.dataset, group.id);
   const auto restore_pins = [&](DatasetTransaction& transaction) -> Status {
     const auto version = FindPinnedVersion(transaction.state(), group.version);
-    if (version && IsSameContent(group, **version) && (*version)->is_recovered &&
+    if (version && IsSameContent(group, **version) && (*version)->round_id < context_.round_id() &&
         transaction.GetValue(key).empty())
       PutGroup(transaction, group, **version);
     return {};
   };
-  co_return co_await context_.datasets.UpdateKeys(group.dataset, {key}, restore_pins);
+  const Status status = co_await context_.datasets.UpdateKeys(group.dataset, {key}, restore_pins);
+  // Other clients may only read, so their word does not change a dataset.
+  if (!status || !peer.roles.Contains(Role::kNode) ||
+      group.version <= context_.cache.GetState(group.dataset)->head.last_version) {
+    co_return status;
+  }
+  co_return co_await ReserveVersionNumber(context_, group.dataset, group.version);
 }
 
 }  // namespace tidepool

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-#include "meta/host_registry.h"
+#include "meta/session_registry.h"
 
 namespace tidepool {
 
@@ -16,22 +16,28 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
 // commit and deletion. See control/protocol.h for the operations.
 class ProcessPinService {
  public:
-  ProcessPinService(ServiceContext& context, HostRegistry& hosts)
-      : context_(context), hosts_(hosts) {}
+  ProcessPinService(ServiceContext& context, PinRounds& rounds, SessionRegistry& sessions)
+      : context_(context), rounds_(rounds), sessions_(sessions) {}
 
   Task<Result<wire::VersionT>> OpenVersion(wire::PinGroupT group, const PeerIdentity& peer);
   Task<Status> ReleasePins(wire::ReleaseRequestT request, const PeerIdentity& peer);
-  // Registers `group` again, if its version predates the current pin round and still exists.
-  Task<Status> RestoreGroup(wire::PinGroupT group, const PeerIdentity& peer);
+  // Registers the `groups` of one session again, if their versions predate the current pin round
+  // and still exist.
+  Task<Status> RestoreGroups(std::string session_id, std::vector<wire::PinGroupT> groups,
+                             std::string boot_id, const PeerIdentity& peer);
 
  private:
-  Task<Status> AdmitGroup(wire::PinGroupT& group, const PeerIdentity& peer);
+  Task<Status> RestoreGroup(const wire::PinGroupT& group, const PeerIdentity& peer);
+  // Returns whether the parent pin of `request` may exist although the catalog lacks it.
+  Task<Result<bool>> MayHaveLostParent(const wire::PinGroupT& request);
+  Task<Result<wire::VersionT>> PinVersion(const wire::PinGroupT& group, bool has_lost_parent);
   // Completes the creation of the pin `name`, or fails if it is missing. A job's first opens share
   // one read here, where their transactions would each read a key only to fail.
   Task<Status> WaitForNamedPin(const std::string& dataset, const std::string& name);
 
   ServiceContext& context_;
-  HostRegistry& hosts_;
+  PinRounds& rounds_;
+  SessionRegistry& sessions_;
 };
 
 }  // namespace tidepool

@@ -27,9 +27,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ClusterState, {{ClusterState::kRecovering, "recover
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole,
                              {{NodeRole::kHost, "host"}, {NodeRole::kRegional, "regional"}})
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VersionRecord, number, state, attempt, draft, writers_digest,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, attempt, draft, writers_digest,
                                    manifest_root_base64, object_count, total_bytes, is_checkpoint,
-                                   published_at_ms, delete_request_id, late_pin_count, is_recovered)
+                                   published_at_ms, delete_request_id, late_pin_count, round_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DraftRecord, attempt, state, name, token, base_version,
                                    is_checkpoint, created_at_ms, abort_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
@@ -43,9 +43,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, member, list_number,
                                                 description_number)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostListRecord, hosts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PinRoundRecord, id, trusted_processes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WatermarkRecord, number)
 // NOLINTEND
 
 template <typename Record>
@@ -76,9 +73,6 @@ template struct RecordCodec<EpochRecord>;
 template struct RecordCodec<ClusterRecord>;
 template struct RecordCodec<MemberHead>;
 template struct RecordCodec<MemberRecord>;
-template struct RecordCodec<HostListRecord>;
-template struct RecordCodec<PinRoundRecord>;
-template struct RecordCodec<WatermarkRecord>;
 
 std::string FormatSequenceNumber(uint64_t number) { return std::format("{:012}", number); }
 

@@ -47,8 +47,8 @@ struct VersionRecord {
   std::string delete_request_id;
   // Counts the pins taken after the deletion, so that they conflict with a running collector.
   uint64_t late_pin_count = 0;
-  // Predates the current pin round, so it may have process pins that the catalog has lost.
-  bool is_recovered = false;
+  // A pin round that began before the commit. No pin on the version is older than that round.
+  uint64_t round_id = 0;
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {
@@ -162,20 +162,6 @@ struct MemberRecord {
   [[nodiscard]] uint64_t GetDescriptionNumber() const {
     return description_number != 0 ? description_number : list_number;
   }
-};
-
-struct HostListRecord {
-  std::vector<std::string> hosts;
-};
-
-// A pin round is a period in which the catalog has lost no process pin. See RestartMonitor.
-struct PinRoundRecord {
-  uint64_t id = 0;  // Random, because a rollback would repeat a sequence number.
-  std::vector<std::string> trusted_processes;  // ServerProcesses::ids, newest first.
-};
-
-struct WatermarkRecord {
-  uint64_t number = 0;
 };
 
 // Records are JSON objects with a "format" field. These are defined for every record above.

@@ -10,13 +10,14 @@
 namespace tidepool {
 namespace {
 
-// Also checks that the record keeps every field of `text`.
+// Also checks that the record keeps every field of `text`, except one that is no longer used.
 template <typename Record>
 Record DecodeStoredRecord(std::string_view text) {
   const Record record = DecodeRecord<Record>(text).value();
   const auto encoded = nlohmann::json::parse(EncodeRecord(record));
   nlohmann::json merged = encoded;
   merged.merge_patch(nlohmann::json::parse(text));
+  merged.erase("is_recovered");
   EXPECT_EQ(merged, encoded);
   return record;
 }
@@ -42,9 +43,6 @@ TEST(RecordsTest, ReadsSourceRecordsOfVersion1AtTheirStoredPaths) {
   const auto epoch = DecodeStoredRecord<EpochRecord>(
       R"({"format":1,"cluster_id":"f1","id":"e1","number":2,"unlogged_revision_count":0})");
   EXPECT_EQ(GetEpochPath(epoch.number), "control/epochs/000000000002");
-  EXPECT_THAT(DecodeStoredRecord<HostListRecord>(R"({"format":1,"hosts":["host-2"]})").hosts,
-              testing::ElementsAre("host-2"));
-  EXPECT_EQ(DecodeStoredRecord<WatermarkRecord>(R"({"format":1,"number":22})").number, 22);
 }
 
 TEST(RecordsTest, ReadsCatalogRecordsThatLackOptionalFields) {
@@ -59,7 +57,7 @@ TEST(RecordsTest, ReadsCatalogRecordsThatLackOptionalFields) {
 }
 
 TEST(RecordsTest, RefusesANewerFormat) {
-  EXPECT_EQ(DecodeRecord<WatermarkRecord>(R"({"format":2,"number":22})").error().code,
+  EXPECT_EQ(DecodeRecord<VersionRecord>(R"({"format":2,"number":22})").error().code,
             ErrorCode::kMalformedData);
 }
 

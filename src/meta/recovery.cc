@@ -7,12 +7,9 @@
 #include <utility>
 
 #include "control/protocol.h"
-#include "format/blob_name.h"
-#include "meta/host_registry.h"
 #include "meta/membership.h"
-#include "meta/restart_monitor.h"
 #include "meta/source_records.h"
-#include "tidepool/dataset_path.h"
+#include "meta/takeover.h"
 
 namespace tidepool {
 namespace {
@@ -23,23 +20,20 @@ class CatalogBuilder {
   CatalogBuilder(SourceStore& source, EpochRecord old_epoch, EpochRecord new_epoch)
       : source_(source), old_epoch_(std::move(old_epoch)), new_epoch_(std::move(new_epoch)) {}
 
-  Task<Status> Build(const PinRoundRecord& pin_round) {
+  Task<Status> Build() {
     auto paths = co_await ListRecordPaths(source_, old_epoch_, {});
     if (!paths) co_return std::unexpected(paths.error());
     std::erase_if(*paths, [](const RecordPath& path) { return path.kind == DraftRecord::kKind; });
-    Status status =
+    const Status status =
         co_await ForEachConcurrently(paths->size(), kSourceRecordConcurrency, [&](size_t index) {
           const RecordPath& path = (*paths)[index];
           if (path.kind == VersionRecord::kKind) return CopyRecord<VersionRecord>(path);
           if (path.kind == NamedPinRecord::kKind) return CopyRecord<NamedPinRecord>(path);
           return CopyRecord<RetentionRecord>(path);
         });
-    if (status) status = co_await CopyHosts();
-    if (status) status = co_await AddDatasetsWithBlobs();
     for (const auto& [dataset, head] : heads_)
       entries_.push_back({GetDatasetHeadKey(dataset), EncodeRecord(head)});
     entries_.push_back({kMemberHeadKey, EncodeRecord(MakeInitialMemberHead(new_epoch_.number))});
-    entries_.push_back({kPinRoundKey, EncodeRecord(pin_round)});
     // Written last, because it declares the catalog complete.
     entries_.push_back(
         {kClusterKey, EncodeRecord(ClusterRecord{ClusterState::kActivating, new_epoch_})});
@@ -71,7 +65,6 @@ class CatalogBuilder {
       version.state = VersionState::kCollected;
       version.manifest_root_base64.clear();
     }
-    version.is_recovered = true;
     entries_.push_back({GetKeyOfRecord(dataset, version), EncodeRecord(version)});
   }
 
@@ -89,32 +82,6 @@ class CatalogBuilder {
     retention.is_pending = true;
     if (retention.sequence > heads_[dataset].retention.sequence)
       heads_[dataset].retention = retention;
-  }
-
-  Task<Status> CopyHosts() {
-    const Result<std::set<std::string>> hosts = co_await ReadKnownHosts(source_, old_epoch_);
-    if (!hosts) co_return std::unexpected(hosts.error());
-    for (const std::string& host : *hosts) entries_.push_back({GetAwaitedHostKey(host), host});
-    co_return co_await WriteSourceRecord(source_, GetHostListPath(new_epoch_, kAwaitedHostsBatch),
-                                         HostListRecord{std::ranges::to<std::vector>(*hosts)});
-  }
-
-  // A dataset whose first draft never committed has no record, but its blobs must be collected.
-  Task<Status> AddDatasetsWithBlobs() {
-    SourceListing listing{.prefix = std::string(kDatasetsPrefix), .page_size = 1};
-    while (!listing.is_finished) {
-      const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
-      if (!page) co_return std::unexpected(page.error());
-      if (page->empty()) continue;
-      const std::string path = page->front().key.substr(kDatasetsPrefix.size());
-      const std::string dataset = path.substr(0, path.find('/'));
-      if (ValidateDatasetName(dataset)) heads_.try_emplace(dataset);
-      // Attempt ids are hexadecimal, so "z" follows all of the dataset's blobs.
-      listing = {.prefix = listing.prefix,
-                 .start_after = std::max(page->front().key, GetDatasetPrefix(dataset) + "z"),
-                 .page_size = 1};
-    }
-    co_return {};
   }
 
   SourceStore& source_;
@@ -146,42 +113,64 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
   return *source_epoch;
 }
 
+// Returns whether the catalog with the cluster record `stored` is the one that serves `epoch`.
+Task<Result<bool>> IsServingCatalog(CatalogClient& catalog, const CatalogEntry& stored,
+                                    const EpochRecord& epoch) {
+  if (stored.value != EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})) co_return false;
+  // The original of a restored snapshot may still be running.
+  co_return (co_await catalog.CountUnloggedRevisions()).transform([&](Revision unlogged_count) {
+    return unlogged_count <= epoch.unlogged_revision_count;
+  });
+}
+
 }  // namespace
 
-Task<Result<wire::RecoverReplyT>> RecoverCatalog(CatalogClient& catalog, SourceStore& source,
-                                                 Random& random) {
+Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient& catalog,
+                                                 SourceStore& source, UsedNumbers& used_numbers) {
+  Random& random = runtime.random();
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
   if (!stored) co_return std::unexpected(stored.error());
   const Result<std::optional<EpochRecord>> source_epoch = co_await ReadCurrentEpoch(source);
   if (!source_epoch) co_return std::unexpected(source_epoch.error());
   const Result<EpochRecord> old_epoch = CheckRecoverable(*stored, *source_epoch);
   if (!old_epoch) co_return std::unexpected(old_epoch.error());
+  const Result<bool> is_serving = co_await IsServingCatalog(catalog, *stored, *old_epoch);
+  if (!is_serving) co_return std::unexpected(is_serving.error());
+  RosterStore roster(source);
+  if (!*is_serving) {
+    if (Status status = co_await RequestTakeover(runtime.clock(), roster, *old_epoch); !status)
+      co_return std::unexpected(status.error());
+  }
+  // A catalog that cannot be read must not prevent its own replacement.
+  DatasetCache old_datasets(catalog);
+  std::ignore = co_await old_datasets.ReadAllStates();
+  CollectUsedNumbers(old_datasets, used_numbers);
   const Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
   if (!new_epoch) co_return std::unexpected(new_epoch.error());
 
-  // Nothing is acknowledged in the old epoch after this transaction, so its records are complete.
   // Old data may hold process pins that were released since, so the hosts register theirs again.
   const ClusterRecord cluster{ClusterState::kRecovering, *new_epoch};
   const CatalogTransaction fence{.conditions = {{kClusterKey, stored->revision}},
                                  .puts = {{kClusterKey, EncodeRecord(cluster)}},
-                                 .deletes = {{.begin = kWatermarkKey},
-                                             MakePrefixRange(GetDatasetHeadKey()),
-                                             MakePrefixRange(GetAwaitedHostKey()),
-                                             MakePrefixRange(kRecordedHostsPrefix),
-                                             MakePrefixRange(kAllRecordsPrefix),
+                                 .deletes = {MakePrefixRange(GetDatasetHeadKey()),
+MakePrefixRange(kAllRecordsPrefix),
                                              MakePrefixRange(kAllPinGroupsPrefix),
                                              MakePrefixRange(kAllWritersPrefix)}};
   Result<CatalogReply> reply = co_await catalog.Execute(fence);
   // Its transactions fail if a concurrent recovery has taken over.
-  EpochCatalog new_catalog(catalog, source, cluster);
+  EpochCatalog new_catalog(catalog, source, roster, cluster);
   if (reply) reply = co_await new_catalog.Execute({});
   if (!reply) co_return std::unexpected(reply.error());
 
-  const Result<PinRoundRecord> pin_round = co_await MakePinRound(catalog, random);
-  if (!pin_round) co_return std::unexpected(pin_round.error());
+  // No catalog acknowledges a change in the old epoch after this, so its records are complete.
+  Status status = co_await roster.Update([&](Roster& next) {
+    if (next.header.epoch_number >= cluster.epoch.number) return false;
+    next.header.epoch_number = cluster.epoch.number;
+    return true;
+  });
   CatalogBuilder builder(source, *old_epoch, cluster.epoch);
-  if (const Status status = co_await builder.Build(*pin_round); !status)
-    co_return std::unexpected(status.error());
+  if (status) status = co_await builder.Build();
+  if (!status) co_return std::unexpected(status.error());
   for (const auto chunk : builder.entries() | std::views::chunk(kMaxKeysPerTransaction)) {
     reply = co_await new_catalog.Execute({.puts = std::ranges::to<std::vector>(chunk)});
     if (!reply) co_return std::unexpected(reply.error());

@@ -1,16 +1,18 @@
 #pragma once
 
-#include "base/random.h"
 #include "control/control_generated.h"
+#include "io/runtime.h"
 #include "meta/catalog.h"
+#include "meta/used_numbers.h"
 #include "source/source_store.h"
 
 namespace tidepool {
 
 // Rebuilds `catalog` from the records in `source` and starts a new epoch. Open drafts are lost.
-// Versions are not collected until every known host has reported its process pins. An interrupted
-// recovery changes nothing that the next one needs. Another cluster's catalog is refused.
-Task<Result<wire::RecoverReplyT>> RecoverCatalog(CatalogClient& catalog, SourceStore& source,
-                                                 Random& random);
+// An interrupted recovery changes nothing that the next one needs. It refuses another cluster's
+// catalog, and a source that a running cluster uses. It adds the version numbers of the replaced
+// catalog to `used_numbers`.
+Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient& catalog,
+                                                 SourceStore& source, UsedNumbers& used_numbers);
 
 }  // namespace tidepool

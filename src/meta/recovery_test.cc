@@ -99,7 +99,7 @@ TEST_F(RecoveryTest, SecondRecoveryWaitsForAHostThatReportedToTheFirstUntilItReb
   EXPECT_EQ(Collect().version_count, 1);
 }
 
-TEST_F(RecoveryTest, HostsThatCannotEnumerateTheirPinsNeedAnOperator) {
+TEST_F(RecoveryTest, NodeThatLostItsStateWithTheCatalogNeedsAnOperator) {
   Host& host = AddHost("host");
   Publish("a");
   const ReadPlan direct_plan = Require(client.Open({kDataset}));
@@ -111,12 +111,11 @@ TEST_F(RecoveryTest, HostsThatCannotEnumerateTheirPinsNeedAnOperator) {
   StartNode(host);
   Require(client.Recover());
   simulator.RunFor(1min);
-  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts,
-              ElementsAre("direct:client", "host"));
+  // The live client without a node has reported.
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, ElementsAre("host"));
   EXPECT_EQ(Collect().version_count, 0);
 
   Require(client.ReleaseHost("host"));
-  Require(client.ReleaseHost("direct:client"));
   // The live client has registered its pin again, and keeps it.
   EXPECT_EQ(Collect().version_count, 1);
   EXPECT_TRUE(IsIntact(direct_plan.manifest_root));
@@ -147,13 +146,70 @@ TEST_F(RecoveryTest, NodeThatNeverSawTheLostWritesDetectsThemAfterTheOutage) {
   EXPECT_TRUE(Require(first.GetClusterStatus()).needs_recovery);
 }
 
-TEST_F(RecoveryTest, WatermarkDetectsASnapshotThatLacksOnlyAProcessPin) {
+TEST_F(RecoveryTest, HandleOpensADeletedVersionWhileTheHostOfItsPinIsAwaited) {
+  Host& host = AddHost("host");
   Publish("a");
-  const CatalogData snapshot = etcd.data;
-  Require(client.Open({kDataset}));
-  simulator.RunFor(2s);
-  RestoreCatalog(snapshot);
-  ExpectCollectionToBeRefused();
+  const ReadPlan parent = Require(AddReader(host, 100).Open({kDataset}));
+  Delete(1);
+  host.StopNode();
+  RestoreCatalog({});
+  Require(client.Recover());
+  simulator.RunFor(2min);
+  EXPECT_THAT(Run(client.Open({.dataset = kDataset, .version = 1, .parent_pin = "process-0-1.0"})),
+              FailsWith(ErrorCode::kNotFound));
+  const ReadPlan child =
+      Require(client.Open({.dataset = kDataset, .version = 1, .parent_pin = parent.pin}));
+  Require(client.ReleaseHost("host"));
+  Collect();
+  EXPECT_TRUE(IsIntact(child.manifest_root));
+}
+
+// A second cluster, of one metadata node, on the same source.
+class TwoClusterTest : public RecoveryTest {
+ protected:
+  TwoClusterTest() {
+    Publish("a");
+    SimProcess& process = simulator.AddMachine("other").AddProcess();
+    config.listen = "other:7600";
+    other_service = Require(MetaService::Start(
+        process, config,
+        {std::make_unique<MemoryCatalog>(process, other_etcd),
+         std::make_unique<InterceptedSource>(*source, other_breakpoint)}));
+  }
+
+  MemoryCatalogServer other_etcd;
+  Breakpoint other_breakpoint;
+  std::unique_ptr<MetaService> other_service;
+  MetaClient& other_client = AddClient(client_machine, {.metadata = {"other:7600"}});
+};
+
+TEST_F(TwoClusterTest, RecoveryRefusesTheSourceOfARunningCluster) {
+  const Result<RecoveryReport> report = Run(other_client.Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("a running cluster"));
+  EXPECT_THAT(other_etcd.data.entries, IsEmpty());
+
+  other_etcd.Restart(etcd.data);
+  other_etcd.data.StartNewLog();
+  EXPECT_THAT(Run(other_client.Recover()), FailsWith(ErrorCode::kConflict));
+  EXPECT_TRUE(IsReadable(Publish("b")));
+}
+
+TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
+  Host& host = AddHost("host");
+  MetaClient& reader = AddReader(host, 100);
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  for (MetaNode& node : metas) node.process.SetPaused(true);
+  Require(other_client.Recover());
+  Require(other_client.DeleteVersion(kDataset, 1));
+  EXPECT_THAT(Require(other_client.CollectGarbage(false)).awaited_hosts, ElementsAre("host"));
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+
+  const auto stale_plan = Start(reader.Open({kDataset}));
+  simulator.RunFor(100ms);
+  for (MetaNode& node : metas) node.process.SetPaused(false);
+  EXPECT_THAT(Await(stale_plan), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
 }
 
 TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {
@@ -168,7 +224,7 @@ TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {
   EXPECT_TRUE(IsReadable(1));
 }
 
-TEST_F(RecoveryTest, RecordsDetectASnapshotThatTheWatermarkMisses) {
+TEST_F(RecoveryTest, RecordsDetectASnapshotThatLacksACommit) {
   const DraftInfo draft = PrepareDraft("a");
   const CatalogData snapshot = etcd.data;
   Require(client.Commit(kDataset, draft.attempt, {"main"}));

@@ -93,11 +93,9 @@ class RollbackTest : public ClusterTest {
     simulator.RunFor(3s);
   }
 
-  // The metadata nodes lose their memory, and the source loses the watermark, as if its writes had
-  // been delayed.
+  // The metadata nodes lose their memory of the revision.
   void RollBackWithoutEvidence(const CatalogData& snapshot) {
     for (MetaNode& node : metas) node.service.reset();
-    Require(source->Delete(GetWatermarkPath(*Require(ReadCurrentEpoch(*source)))));
     etcd.Restart(snapshot);
     StartMeta(0);
     StartMeta(1);
@@ -183,18 +181,139 @@ TEST_F(RollbackTest, SecondRollbackToTheSameDisksLosesNoPin) {
   }
 }
 
-TEST_F(RollbackTest, OnlyARestartOfAMajorityAwaitsADeadHost) {
+TEST_F(RollbackTest, ElectionOfALaggingMemberLosesNoPin) {
+  const CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  host.process.SetPaused(true);
+  for (MetaNode& node : metas) node.service.reset();
+  etcd.ElectLaggingMember(snapshot);
+  StartMeta(0);
+  StartMeta(1);
+  Delete(1);
+  const CollectionReport report = Collect();
+  EXPECT_EQ(report.held_version_count, 1);
+  EXPECT_THAT(report.awaited_hosts, ElementsAre("host"));
+
+  host.process.SetPaused(false);
+  simulator.RunFor(3s);
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plan.pin)));
+  ExpectVersionToSurviveCollection(plan);
+}
+
+TEST_F(RollbackTest, RestartOfAMetadataNodeAwaitsNoHost) {
   host.StopNode();
-  for (size_t& count : etcd.restart_counts) {
-    ++count;
-    StartMeta(0);
-    StartMeta(1);
+  StartMeta(0);
+  StartMeta(1);
+  Delete(1);
+  EXPECT_EQ(Collect().version_count, 1);
+}
+
+TEST_F(RollbackTest, HostThatWasLostEarlierHoldsOnlyItsOwnVersion) {
+  Publish("b");
+  const CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(reader.Open({kDataset, 1}));
+  host.StopNode();
+  other_host.StopNode();
+  simulator.RunFor(2min);
+  etcd.Restart(etcd.data);
+  simulator.RunFor(3s);
+  EXPECT_THAT(ListAwaitedHosts(), IsEmpty());
+
+  RollBackWithoutEvidence(snapshot);
+  Delete(1);
+  Delete(2);
+  EXPECT_EQ(Collect().version_count, 1);
+  EXPECT_THAT(ListAwaitedHosts(), ElementsAre("host"));
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
+TEST_F(RollbackTest, HostThatNeverReportsDoesNotHoldLaterVersionsInLaterRounds) {
+  host.StopNode();
+  etcd.Restart(etcd.data);
+  simulator.RunFor(1min);
+  Delete(1);
+  Delete(Publish("later"));
+  etcd.Restart(etcd.data);
+  const CollectionReport report = Collect();
+  EXPECT_EQ(report.version_count, 1);
+  EXPECT_THAT(report.awaited_hosts, ElementsAre("host"));
+
+  Require(second.ReleaseHost("host"));
+  simulator.RunFor(3s);
+  etcd.Restart(etcd.data);
+  EXPECT_EQ(Collect().version_count, 1);
+}
+
+TEST_F(RollbackTest, NodeProvesTheExitOfAClientThatBypassedIt) {
+  // The client has the host's boot id, and a link of its own that can be cut.
+  MetaClient& direct = AddClient(simulator.AddMachine("container"),
+                                 {.metadata = addresses, .process = {"boot-host", 1, 200}});
+  Require(direct.Close(kDataset, Require(direct.Open({kDataset})).pin));
+  simulator.network().Block("container", "*");
+  RollBackWithoutEvidence(etcd.data);
+  Delete(1);
+  EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:container"));
+  host.processes.exited_pids = {200};
+  simulator.RunFor(11s);
+  EXPECT_EQ(Collect().version_count, 1);
+}
+
+TEST_F(RollbackTest, FinishedClientWithoutANodeIsNotAwaited) {
+  for (const bool is_graceful_stop : {false, true}) {
+    const std::string name = std::format("laptop-{}", is_graceful_stop);
+    MetaClient& direct = AddClient(simulator.AddMachine(name), {.metadata = {addresses[0]}});
+    Require(direct.Close(kDataset, Require(direct.Open({kDataset})).pin));
+    simulator.network().Block(name, "*");
+    is_graceful_stop ? Run(metas[0].service->PrepareToStop()) : simulator.RunFor(6s);
+    RollBackWithoutEvidence(etcd.data);
+    simulator.RunFor(3s);
     EXPECT_THAT(ListAwaitedHosts(), IsEmpty());
   }
-  ++etcd.restart_counts[0];
-  ++etcd.restart_counts[1];
-  simulator.RunFor(5s);
-  EXPECT_THAT(ListAwaitedHosts(), ElementsAre("host"));
+}
+
+TEST_F(RollbackTest, StaleReadIsRepeatedAndNeedsNoRecovery) {
+  const CatalogData snapshot = etcd.data;
+  Publish("b");
+  metas[0].service.reset();
+  etcd.stale_data = snapshot;
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+  EXPECT_FALSE(etcd.stale_data.has_value());
+  EXPECT_FALSE(Require(second.GetClusterStatus()).needs_recovery);
+}
+
+// A metadata node freezes the idle session of a client, which opens through the other meanwhile.
+TEST(RollbackRaceTest, OpenRacingTheFreezeOfItsSessionSurvivesARollback) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    cluster.Publish("a");
+    MetaClient& direct =
+        cluster.AddClient(cluster.simulator.AddMachine("laptop"), {.metadata = cluster.addresses});
+    cluster.simulator.network().Block("laptop", "meta-1");
+    cluster.Require(direct.Close(kDataset, cluster.Require(direct.Open({kDataset})).pin));
+    cluster.simulator.network().Unblock("laptop", "meta-1");
+    const CatalogData snapshot = cluster.etcd.data;
+    const auto freeze = [&]() -> Task<Status> {
+      co_await cluster.metas[0].service->PrepareToStop();
+      co_return {};
+    };
+    ReadPlan plan;
+    const auto open = [&] {
+      cluster.simulator.network().Block("laptop", "meta-0");
+      cluster.metas[0].process.SetPaused(true);
+      plan = cluster.Require(direct.Open({kDataset}));
+      cluster.simulator.network().Block("laptop", "*");
+      cluster.metas[0].process.SetPaused(false);
+    };
+    if (!cluster.InterleaveAtStep(step, freeze(), open)) break;
+    cluster.simulator.RunFor(100ms);
+    for (TestCluster::MetaNode& node : cluster.metas) node.service.reset();
+    cluster.etcd.ElectLaggingMember(snapshot);
+    cluster.StartMeta(1);
+    cluster.Delete(1);
+    EXPECT_THAT(cluster.Collect().awaited_hosts, ElementsAre("direct:laptop"));
+    EXPECT_TRUE(cluster.IsIntact(plan.manifest_root));
+  }
 }
 
 TEST_F(RollbackTest, CollectionDirectlyAfterARestartWaitsForTheRunningHosts) {

@@ -2,11 +2,11 @@
 
 #include <string>
 
+#include "meta/catalog_verifier.h"
 #include "meta/dataset_store.h"
 #include "meta/epoch_catalog.h"
 #include "meta/meta_config.h"
 #include "meta/record_writer.h"
-#include "meta/verified_catalog.h"
 #include "source/manifest_io.h"
 
 namespace tidepool {
@@ -17,13 +17,17 @@ struct ServiceContext {
   const MetaConfig& config;
   SourceStore& source;
   CatalogClient& etcd;
-  EpochCatalog epoch_catalog;
-  SourceStamps stamps{runtime, config.source, epoch_catalog, source};
-  VerifiedCatalog catalog{runtime.clock(), epoch_catalog, source, stamps};
-  DatasetStore datasets{runtime.clock(), catalog};
-  RecordWriter records{epoch_catalog, datasets, source, stamps};
+  EpochRecord initial_epoch;
+  RosterStore roster{source, [this] { return stamps.CheckSource(); }};
+  EpochCatalog catalog{etcd, source, roster, {ClusterState::kReady, initial_epoch}};
+  DatasetCache cache{catalog};
+  SourceStamps stamps{runtime, config.source, catalog, cache, source};
+  CatalogVerifier verifier{runtime.clock(), catalog, cache, source, stamps};
+  DatasetStore datasets{runtime.clock(), catalog, cache, &verifier};
+  RecordWriter records{catalog, datasets, source, stamps};
 
-  [[nodiscard]] const EpochRecord& epoch() const { return epoch_catalog.epoch(); }
+  [[nodiscard]] const EpochRecord& epoch() const { return catalog.epoch(); }
+  [[nodiscard]] uint64_t round_id() const { return roster.current().header.round_id; }
   [[nodiscard]] std::string SerializeLocation() const {
     return SerializeSourceLocation(config.source, stamps.identity());
   }

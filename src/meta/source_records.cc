@@ -22,14 +22,6 @@ std::optional<RecordPath> ParseRecordPath(std::string_view text) {
 
 std::string GetEpochPath(uint64_t number) { return kEpochsPrefix + FormatSequenceNumber(number); }
 
-std::string GetWatermarkPath(const EpochRecord& epoch) {
-  return std::format("control/{}/watermark", epoch.id);
-}
-
-std::string GetHostListPath(const EpochRecord& epoch, std::string_view batch) {
-  return std::format("control/{}/hosts/{}", epoch.id, batch);
-}
-
 std::string GetDatasetRecordsPrefix(const EpochRecord& epoch, std::string_view dataset) {
   return std::format("control/{}/datasets/{}{}", epoch.id, dataset, dataset.empty() ? "" : "/");
 }

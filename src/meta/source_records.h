@@ -1,8 +1,7 @@
 // The catalog's durable copy in the source tier:
 //
 //   control/epochs/NUMBER                          the highest number is the current epoch
-//   control/EPOCH_ID/watermark
-//   control/EPOCH_ID/hosts/BATCH
+//   control/roster/NUMBER                          see roster.h
 //   control/EPOCH_ID/datasets/DATASET/KIND/ID.STAGE
 //
 // A recovery copies the records to a new epoch, so a delayed write of the old one has no effect.
@@ -23,8 +22,6 @@ namespace tidepool {
 inline constexpr size_t kSourceRecordConcurrency = 32;
 
 std::string GetEpochPath(uint64_t number);
-std::string GetWatermarkPath(const EpochRecord& epoch);
-std::string GetHostListPath(const EpochRecord& epoch, std::string_view batch = {});
 // Returns the prefix of one dataset's records, or of all if `dataset` is empty.
 std::string GetDatasetRecordsPrefix(const EpochRecord& epoch, std::string_view dataset = {});
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "http/syntax.h"
-#include "meta/dataset_store.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 
@@ -18,11 +17,12 @@ constexpr uint64_t kCleanupInterval = 256;  // In stamps.
 
 }  // namespace
 
-SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
+SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog, DatasetCache& cache,
                            SourceStore& source)
     : runtime_(runtime),
       config_(config),
       catalog_(catalog),
+      cache_(cache),
       source_(source),
       batcher_({}, [this](const auto&, const auto&) { return AdvanceUntilConfirmed(); }) {}
 
@@ -117,8 +117,7 @@ Task<Status> SourceStamps::AdoptSource(const SourceIdentity& identity) {
 
 // Without a stamp, only the commit records show that a disk is old.
 Task<Status> SourceStamps::CheckLatestVersions() {
-  DatasetStore datasets(runtime_.clock(), catalog_);
-  const auto states = co_await datasets.ReadAllStates();
+  const auto states = co_await cache_.ReadAllStates();
   if (!states) co_return std::unexpected(states.error());
   const auto check_dataset = [&](size_t index) -> Task<Status> {
     const DatasetState& state = *(*states)[index];

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "control/batcher.h"
+#include "meta/dataset_cache.h"
 #include "meta/epoch_catalog.h"
 
 namespace tidepool {
@@ -13,7 +14,7 @@ namespace tidepool {
 // catalog's stamp is empty, old or foreign. Such a mismatch is kConflict. Not thread-safe.
 class SourceStamps {
  public:
-  SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
+  SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog, DatasetCache& cache,
                SourceStore& source);
 
   // Loads the catalog's stamp. Without one, it gives the source its identity and the first stamp.
@@ -50,6 +51,7 @@ class SourceStamps {
   Runtime& runtime_;
   const SourceConfig& config_;
   EpochCatalog& catalog_;
+  DatasetCache& cache_;
   SourceStore& source_;
   SourceIdentity identity_;
   Status last_check_;

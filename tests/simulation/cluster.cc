@@ -83,7 +83,7 @@ void AddCacheNode(Cluster& cluster, const std::string& name, NodeRole role,
 }  // namespace
 
 Cluster::Cluster(Simulator& simulator) : simulator(simulator) {
-  const SourceConfig source = AddSources(*this);
+  source = AddSources(*this);
   for (const Address& address : kMetadataAddresses) AddMetadataNode(*this, address, source);
   for (size_t count = 2 + (simulator.random()() % 6); cache_nodes.size() < count;) {
     AddCacheNode(*this, std::format("host-{}", cache_nodes.size()), NodeRole::kHost, source);

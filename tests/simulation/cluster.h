@@ -29,6 +29,7 @@ struct Cluster {
 
   Simulator& simulator;
   MemoryCatalogServer catalog;
+  SourceConfig source;
   std::list<Host> hosts;
   std::list<Program> programs;
   std::vector<Program*> sources;

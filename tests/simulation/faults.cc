@@ -2,7 +2,9 @@
 
 #include <array>
 
+#include "control/meta_client.h"
 #include "draw.h"
+#include "meta/meta_service.h"
 
 namespace tidepool::simulation {
 namespace {
@@ -10,6 +12,7 @@ namespace {
 // One occurrence of a fault. Each method injects it, waits for `duration` and repairs it.
 struct Fault {
   Cluster& cluster;
+  Oracle& oracle;
   Program& target;
   Duration duration;
   Random& random = cluster.simulator.random();
@@ -103,7 +106,7 @@ struct Fault {
     catalog.request_loss_probability = DrawLogUniform(random, 0.01, 0.5);
     catalog.reply_loss_probability = DrawLogUniform(random, 0.01, 0.5);
     co_await WaitForDuration();
-    catalog = {.data = std::move(catalog.data), .restart_counts = catalog.restart_counts};
+    catalog = {.data = std::move(catalog.data), .restart_counts = catalog.restart_counts, .term = catalog.term};
   }
 
   // Restarts one member after another, or all at once, with their disks intact.
@@ -133,6 +136,7 @@ struct Fault {
   // Loses the catalog's last few writes, of which no metadata node knows: the target is paused
   // meanwhile, and the others crash.
   Task<> LoseUnobservedWrites() {
+    const bool is_election = DrawBoolean(random);
     CatalogData snapshot = cluster.catalog.data;
     target.SetPaused(true);
     co_await cluster.simulator.clock().Sleep(duration / 20);
@@ -141,9 +145,29 @@ struct Fault {
       node->Kill();
       node->Start();
     }
-    cluster.catalog.Restart(std::move(snapshot));
+    is_election ? cluster.catalog.ElectLaggingMember(std::move(snapshot))
+                : cluster.catalog.Restart(std::move(snapshot));
     if (DrawBoolean(random)) co_await cluster.simulator.clock().Sleep(duration / 20);
     target.SetPaused(false);
+  }
+
+  // Starts a second cluster on the source and recovers it. That succeeds only while no metadata
+  // node of the first can refuse, and the second then collects garbage until it stops.
+  Task<> StartSecondCluster() {
+    SimProcess& process =
+        cluster.simulator.AddMachine(std::format("second-{:x}", random())).AddProcess();
+    MemoryCatalogServer catalog;
+    const Address address = process.machine().name() + ":7600";
+    const auto service = co_await MetaService::Start(
+        process, {.listen = address, .source = cluster.source, .gc_interval = 1s},
+        {.catalog = std::make_unique<MemoryCatalog>(process, catalog)});
+    RpcClient rpc(process, {});
+    MetaClient client(process, rpc, {.metadata = {address}});
+    const auto run = [&]() -> Task<> {
+      if (co_await client.Recover()) oracle.RecordEvent("takeover");
+      co_await WaitForDuration();
+    };
+    co_await WhenAny(run(), WaitForDuration());
   }
 };
 
@@ -185,6 +209,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"restart_catalog", Scope::kMetadataNode, &Fault::RestartCatalog},
     {"lose_catalog", Scope::kMetadataNode, &Fault::LoseCatalog},
     {"lose_unobserved_writes", Scope::kMetadataNode, &Fault::LoseUnobservedWrites},
+    {"start_second_cluster", Scope::kMetadataNode, &Fault::StartSecondCluster},
     {"cut_source_power", Scope::kSource, &Fault::CutPower},
     {"kill_source", Scope::kSource, &Fault::KillProcess},
     {"pause_source", Scope::kSource, &Fault::PauseProcess},
@@ -218,6 +243,7 @@ Program& DrawTarget(Cluster& cluster, Scope scope) {
 
 Task<> InjectFault(Cluster& cluster, Oracle& oracle, FaultKind kind) {
   Fault fault{.cluster = cluster,
+.oracle = oracle,
               .target = DrawTarget(cluster, kind.scope),
               .duration = DrawDuration(cluster.simulator.random(), 20ms, 60s)};
   if (CanDelayReads(kind.scope))

@@ -16,7 +16,7 @@ class CheckedVersion {
   Task<Status> Open(ClientCore& client, OpenRequest request) {
     const TimePoint start = clock_.Now();
     auto opened = co_await client.Open(request);
-    if (request.named_pin.empty() && (opened || opened.error().code == ErrorCode::kNotFound)) {
+    if (request.named_pin.empty() && request.parent_pin.empty() && (opened || opened.error().code == ErrorCode::kNotFound)) {
       oracle_.CheckOpen(request.dataset, request.version == kLatestVersion ? 0 : request.version,
                         opened ? (*opened)->info().number : 0, start);
     }
@@ -67,6 +67,16 @@ class CheckedVersion {
     }
     oracle_.CheckBlobsExist(blobs, label_);
     co_return co_await reader_->Close();
+  }
+
+  // Opens the version again through its pin, as a forked process does.
+  Task<> OpenCopy(ClientCore& client) {
+    CheckedVersion copy(oracle_, program_);
+    const Status status = co_await copy.Open(
+        client, {.dataset = attempt_->dataset, .version = number(), .parent_pin = reader_->pin()});
+    if (status) std::ignore = co_await copy.Close();
+    if (!status && !status.error().IsRetryable())
+      oracle_.ReportViolation(label_ + " cannot be opened through its pin: " + status.error().message);
   }
 
   [[nodiscard]] uint64_t number() const { return reader_->info().number; }
@@ -148,6 +158,7 @@ Task<> RunReader(Oracle& oracle, Program& program) {
     CheckedVersion version(oracle, program);
     if (const Status status = co_await version.Open(*client, request); !status) continue;
     co_await version.ReadRandomly();
+    if (DrawBoolean(random, 0.3)) co_await version.OpenCopy(*client);
     std::ignore = co_await version.Close();
     if (!request.named_pin.empty()) {
       co_await ReopenNamedPin(oracle, program, *client, request, version.number());

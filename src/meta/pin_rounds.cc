@@ -1,0 +1,87 @@
+#include "meta/pin_rounds.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "control/protocol.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kReportTimeout = 3 * kHeartbeatInterval;
+constexpr Duration kReportPollInterval = 100ms;
+
+bool IsSameRound(const wire::RosterT& roster, const EpochRecord& epoch,
+                 const ServerProcesses& processes) {
+  return roster.round_epoch_id == epoch.id && roster.etcd_term == processes.term &&
+         std::ranges::all_of(processes.ids, [&](const std::string& id) {
+           return std::ranges::contains(roster.etcd_processes, id);
+         });
+}
+
+}  // namespace
+
+PinRounds::PinRounds(ServiceContext& context)
+    : context_(context), checks_({}, [this](const auto&, const auto&) { return UpdateRound(); }) {}
+
+Task<Result<uint64_t>> PinRounds::CheckRound() {
+  co_return (co_await checks_.Submit({}, {})).transform([this] { return checked_round_id_; });
+}
+
+Task<Status> PinRounds::CheckNewGeneration() {
+  if (checked_generation_ != 0 && checked_generation_ >= context_.catalog.latest_generation())
+    co_return {};
+  co_return co_await checks_.Submit({}, {});
+}
+
+Task<Status> PinRounds::WaitForReports() {
+  Clock& clock = context_.runtime.clock();
+  while (true) {
+    if (Status status = co_await context_.catalog.VerifyEpochIsCurrent(); !status) co_return status;
+    if (context_.roster.current().ListAwaitedHosts().empty() ||
+        clock.Now() >= round_start_time_ + kReportTimeout) {
+      co_return {};
+    }
+    co_await clock.Sleep(kReportPollInterval);
+  }
+}
+
+Task<Status> PinRounds::UpdateRound() {
+  const EpochRecord& epoch = context_.epoch();
+  Clock& clock = context_.runtime.clock();
+  while (true) {
+    const Result<CatalogReply> reply = co_await context_.catalog.Execute({});
+    if (!reply) co_return std::unexpected(reply.error());
+    // The roster is read first, so the processes are never older than its round.
+    if (Status status = co_await context_.catalog.VerifyEpochIsCurrent(); !status) co_return status;
+    const wire::RosterT previous = context_.roster.current().header;
+    const ServerProcesses processes = co_await context_.etcd.ListServerProcesses();
+    if (!processes.HasMajority()) {
+      co_return MakeError(ErrorCode::kUnavailable, "only {} of the {} etcd.endpoints answer",
+                          processes.ids.size(), processes.member_count);
+    }
+    if (IsSameRound(previous, epoch, processes)) {
+      if (std::exchange(checked_round_id_, previous.round_id) != previous.round_id)
+        round_start_time_ = clock.Now();
+      checked_generation_ = reply->generation;
+      co_return {};
+    }
+    LogInfo("etcd has a new process, leader or epoch, so hosts register their pins again");
+    const Status status = co_await context_.roster.Update([&](Roster& roster) {
+      wire::RosterT& header = roster.header;
+      if (header.round_id != previous.round_id || header.epoch_number > epoch.number) return false;
+      // The clock keeps the restore of an older source from repeating an id.
+      header.round_id =
+          std::max<int64_t>(header.round_id + 1, ToUnixMilliseconds(clock.GetWallTime()));
+      header.epoch_number = epoch.number;
+      header.round_epoch_id = epoch.id;
+      header.etcd_term = processes.term;
+      header.etcd_processes = processes.ids;
+      return true;
+    });
+    if (!status) co_return status;
+  }
+}
+
+}  // namespace tidepool

@@ -1,0 +1,82 @@
+// The roster lists the pin sessions that may hold process pins. The source holds it, so it is
+// correct whatever etcd remembers. Collection depends on two invariants:
+//
+// - A pin is acknowledged only while its session is active in the roster (SessionRegistry).
+// - The catalog is trusted to hold a session's pins only if the session has reported them in the
+//   current pin round, a period in which etcd cannot have lost a write (PinRounds).
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/batcher.h"
+#include "control/control_generated.h"
+#include "meta/records.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// Returns the name under which an operator sees a session or a pin group.
+template <typename Record>
+std::string GetHolderName(const Record& record) {
+  return record.is_direct ? "direct:" + record.host : record.host;
+}
+
+// See control.fbs for the fields.
+struct Roster {
+  uint64_t number = 0;  // Increases with each change. 0 if the source has no roster.
+  wire::RosterT header;  // Its `sessions` are empty.
+  std::map<std::string, wire::SessionT, std::less<>> sessions;  // By id.
+
+  [[nodiscard]] const wire::SessionT* FindSession(std::string_view id) const;
+  [[nodiscard]] bool IsAwaited(const wire::SessionT& session) const {
+    return session.reported_round_id != header.round_id;
+  }
+  // Returns whether `session` may hold a pin on `version` that the catalog has lost.
+  [[nodiscard]] bool MayHoldLostPin(const wire::SessionT& session, std::string_view dataset,
+                                    const VersionRecord& version) const;
+  [[nodiscard]] std::vector<std::string> ListAwaitedHosts() const;
+  // Also invalidates every decision that was based on the session's previous `change_number`.
+  void SetSessionState(wire::SessionT& session, wire::SessionState state) const;
+};
+
+// Reads and changes the roster in the source. Each change creates the object with the next number,
+// so concurrent writers conflict. Not thread-safe.
+class RosterStore {
+ public:
+  // Returns whether it changed the roster. It runs again until it returns false, also on its own
+  // result, and never after its caller was cancelled.
+  using Change = std::function<bool(Roster&)>;
+
+  // `check_source` precedes each write, and fails if the source is on a wrong disk. It is optional.
+  explicit RosterStore(SourceStore& source, std::function<Task<Status>()> check_source = {});
+
+  // The last roster that was read. A reference into it is invalid after a suspension.
+  [[nodiscard]] const Roster& current() const { return roster_; }
+
+  // On success, current() includes every change that was written before the call.
+  Task<Status> Refresh() { return reads_.Submit({}, {}); }
+  Task<Status> Update(Change change) { return updates_.Submit({}, std::move(change)); }
+
+ private:
+  using ChangeBatcher = Batcher<Change, void>;
+
+  Task<Status> ReadLatest();
+  Task<Status> ApplyChanges(const ChangeBatcher::Batch& batch);
+  Task<Status> WriteRoster(Roster roster);
+  Task<> DeleteObsoleteObjects();
+
+  SourceStore& source_;
+  std::function<Task<Status>()> check_source_;
+  Roster roster_;
+  Roster written_roster_;  // Saves reading it back.
+  std::vector<std::string> obsolete_paths_;
+  Batcher<std::monostate, void> reads_;
+  ChangeBatcher updates_;
+  TaskGroup cleanup_;
+};
+
+}  // namespace tidepool

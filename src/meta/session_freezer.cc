@@ -1,0 +1,159 @@
+#include "meta/session_freezer.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "control/protocol.h"
+#include "meta/process_pin_service.h"
+
+namespace tidepool {
+namespace {
+
+// Nothing reports the exit of a process that has no node.
+constexpr Duration kDirectIdleTimeout = 2s;
+// For a session that another metadata node may be serving.
+constexpr Duration kUnobservedIdleTimeout = 1min;
+
+bool ContainsGroup(const std::vector<wire::PinGroupT>& groups, const wire::PinGroupT& group) {
+  return std::ranges::contains(groups, group.id, &wire::PinGroupT::id);
+}
+
+// A node also answers for the groups that it has adopted from its earlier sessions.
+bool IsGroupOfSession(const wire::PinGroupT& group, const wire::SessionT& session) {
+  if (GetSessionId(group.id) == session.id) return true;
+  return !group.is_direct && !session.is_direct && group.host == session.host &&
+         group.holders.front().boot_id == session.boot_id;
+}
+
+// `groups` are the pins of `session` that the catalog held in the current round of `roster`.
+// Returns whether it changed the roster.
+bool FreezeSession(Roster& roster, wire::SessionT& session, std::vector<wire::PinGroupT> groups) {
+  if (session.state == wire::SessionState::Frozen && roster.IsAwaited(session)) {
+    if (!std::ranges::all_of(session.groups, std::bind_front(ContainsGroup, std::cref(groups))))
+      return false;
+    session.reported_round_id = roster.header.round_id;
+  }
+  if (groups.empty() && !roster.IsAwaited(session)) {
+    roster.sessions.erase(std::string(session.id));
+    return true;
+  }
+  roster.SetSessionState(session, wire::SessionState::Frozen);
+  session.groups = std::move(groups);
+  if (roster.IsAwaited(session)) session.unknown_before_round_id = roster.header.round_id;
+  return true;
+}
+
+wire::SessionT* FindUnchangedSession(Roster& roster, const std::string& id, uint64_t change_number) {
+  const auto entry = roster.sessions.find(id);
+  const bool is_unchanged =
+      entry != roster.sessions.end() && entry->second.change_number == change_number;
+  return is_unchanged ? &entry->second : nullptr;
+}
+
+}  // namespace
+
+Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
+  if (Status status = co_await rounds_.CheckNewGeneration(); !status) co_return status;
+  if (const Selection idle = SelectIdleSessions(is_stopping); !idle.empty()) {
+    const Status status = co_await context_.roster.Update([&](Roster& roster) {
+      bool is_changed = false;
+      for (const auto& [id, change_number] : idle) {
+        wire::SessionT* session = FindUnchangedSession(roster, id, change_number);
+        if (session != nullptr) roster.SetSessionState(*session, wire::SessionState::Suspended);
+        is_changed = is_changed || session != nullptr;
+      }
+      return is_changed;
+    });
+    if (!status) co_return status;
+  }
+  const uint64_t round_id = context_.roster.current().header.round_id;
+  Result<std::vector<wire::SessionT>> sessions = co_await SelectSessionsToScan();
+  if (!sessions || sessions->empty()) co_return DiscardValue(sessions);
+  co_return co_await FreezeSessions(std::move(*sessions), round_id);
+}
+
+SessionFreezer::Selection SessionFreezer::SelectIdleSessions(bool is_stopping) {
+  const TimePoint now = context_.runtime.clock().Now();
+  auto previous_times = std::exchange(activation_times_, {});
+  Selection idle;
+  for (const auto& [id, session] : context_.roster.current().sessions) {
+    if (session.state != wire::SessionState::Active) continue;
+    const std::pair key(id, session.change_number);
+    const TimePoint activation_time = previous_times.try_emplace(key, now).first->second;
+    activation_times_[key] = activation_time;
+    const std::optional<TimePoint> use_time = sessions_.GetLastUseTime(id);
+    Duration timeout = kUnobservedIdleTimeout;
+    if (session.is_direct && use_time) timeout = is_stopping ? 0s : kDirectIdleTimeout;
+    if (!session.is_direct && !membership_.IsAvailable(session.host))
+      timeout = 2 * context_.config.absence_timeout;
+    const TimePoint start = std::max(activation_time, use_time.value_or(activation_time));
+    if (now - start >= timeout) idle[id] = session.change_number;
+  }
+  return idle;
+}
+
+Task<Result<std::vector<wire::SessionT>>> SessionFreezer::SelectSessionsToScan() {
+  const uint64_t round_id = context_.roster.current().header.round_id;
+  std::vector<wire::SessionT> sessions;
+  std::vector<KeyRange> keys;
+  for (const wire::SessionT& session : context_.roster.current().sessions | std::views::values) {
+    if (session.state == wire::SessionState::Active || session.unknown_before_round_id != 0)
+      continue;
+    sessions.push_back(session);
+    for (const wire::PinGroupT& group : session.groups)
+      keys.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
+  }
+  std::set<std::string> existing_keys;
+  for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
+    const auto reply =
+        co_await context_.catalog.Execute({.reads = std::ranges::to<std::vector>(chunk)});
+    if (!reply) co_return std::unexpected(reply.error());
+    for (const CatalogEntry& entry : reply->reads | std::views::join)
+      existing_keys.insert(entry.key);
+  }
+  // A missing group was released if the session has reported, and may be lost otherwise.
+  std::erase_if(sessions, [&](const wire::SessionT& session) {
+    const bool has_all = std::ranges::all_of(session.groups, [&](const wire::PinGroupT& group) {
+      return existing_keys.contains(GetPinGroupKey(group.dataset, group.id));
+    });
+    return session.state == wire::SessionState::Frozen &&
+           has_all == (session.reported_round_id == round_id);
+  });
+  co_return sessions;
+}
+
+Task<Status> SessionFreezer::FreezeSessions(std::vector<wire::SessionT> sessions,
+                                            uint64_t round_id) {
+  if (std::ranges::contains(sessions, wire::SessionState::Suspended, &wire::SessionT::state)) {
+    if (Status status = co_await context_.catalog.RaiseFence(); !status) co_return status;
+  }
+  std::multimap<std::string, size_t> indexes_by_host;
+  for (size_t index = 0; index < sessions.size(); ++index)
+    indexes_by_host.emplace(sessions[index].host, index);
+  std::vector<std::vector<wire::PinGroupT>> groups(sessions.size());
+  const auto assign_group = [&](const wire::PinGroupT& group) {
+    const auto [begin, end] = indexes_by_host.equal_range(group.host);
+    for (const size_t index : std::ranges::subrange(begin, end) | std::views::values) {
+      if (IsGroupOfSession(group, sessions[index]))
+        groups[index].push_back({.dataset = group.dataset, .id = group.id, .version = group.version});
+    }
+  };
+  if (Status status = co_await ScanPinGroups(context_.catalog, {}, assign_group); !status)
+    co_return status;
+  const Result<uint64_t> current_round_id = co_await rounds_.CheckRound();
+  if (current_round_id != round_id) co_return DiscardValue(current_round_id);
+
+  co_return co_await context_.roster.Update([&](Roster& roster) {
+    bool is_changed = false;
+    for (const auto& [scanned, scanned_groups] : std::views::zip(sessions, groups)) {
+      wire::SessionT* session = FindUnchangedSession(roster, scanned.id, scanned.change_number);
+      if (session != nullptr && roster.header.round_id == round_id)
+        is_changed |= FreezeSession(roster, *session, scanned_groups);
+    }
+    return is_changed;
+  });
+}
+
+}  // namespace tidepool

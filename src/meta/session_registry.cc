@@ -1,0 +1,139 @@
+#include "meta/session_registry.h"
+
+#include <ranges>
+#include <utility>
+
+#include "control/protocol.h"
+#include "meta/takeover.h"
+
+namespace tidepool {
+
+wire::SessionT DescribeSession(const wire::PinGroupT& group) {
+  wire::SessionT session{.id = std::string(GetSessionId(group.id)),
+                         .host = group.host,
+                         .is_direct = group.is_direct,
+                         .boot_id = group.holders.front().boot_id};
+  if (group.is_direct) session.process = {group.holders.front()};
+  return session;
+}
+
+SessionRegistry::SessionRegistry(ServiceContext& context, PinRounds& rounds)
+    : context_(context),
+      rounds_(rounds),
+      fence_reads_({}, [this](const auto&, const auto&) { return ReadRosterAfterFence(); }),
+      polls_({}, [this](const auto&, const auto&) -> Task<Status> {
+        const TimePoint start = clock_.Now();
+        const Status status = co_await WithTimeout(clock_, kRosterPollInterval,
+                                                   context_.catalog.VerifyEpochIsCurrent());
+        last_poll_time_ = start;
+        co_return status;
+      }) {}
+
+Task<Status> SessionRegistry::RunWhileActive(wire::SessionT session,
+                                             std::function<Task<Status>()> create_pins) {
+  for (std::optional<uint64_t> previous_number;;) {
+    const Result<uint64_t> change_number = co_await ActivateSession(session);
+    if (!change_number) co_return std::unexpected(change_number.error());
+    if (std::exchange(previous_number, *change_number) == *change_number) co_return {};
+    if (Status status = co_await create_pins(); !status) co_return status;
+  }
+}
+
+void SessionRegistry::ActivateInBackground(wire::SessionT session) {
+  if (FindActiveSession(session.id) != nullptr) {
+    last_use_times_[session.id] = clock_.Now();
+  } else if (activating_ids_.insert(session.id).second) {
+    tasks_.Spawn([this, session = std::move(session)]() -> Task<> {
+      std::ignore = co_await ActivateSession(session);
+      activating_ids_.erase(session.id);
+    });
+  }
+}
+
+const wire::SessionT* SessionRegistry::FindActiveSession(std::string_view id) const {
+  const wire::SessionT* session = context_.roster.current().FindSession(id);
+  return session != nullptr && session->state == wire::SessionState::Active ? session : nullptr;
+}
+
+Task<Result<uint64_t>> SessionRegistry::ActivateSession(const wire::SessionT& session) {
+  const auto activate = [&](Roster& roster) {
+    const auto [entry, is_new] = roster.sessions.try_emplace(session.id, session);
+    if (!is_new && entry->second.state == wire::SessionState::Active) return false;
+    // A session that the roster does not list has no pin to report.
+    if (is_new) entry->second.reported_round_id = roster.header.round_id;
+    roster.SetSessionState(entry->second, wire::SessionState::Active);
+    return true;
+  };
+  while (true) {
+    if (Status status = co_await FollowFence(); !status) co_return std::unexpected(status.error());
+    if (const wire::SessionT* active = FindActiveSession(session.id)) {
+      last_use_times_[session.id] = clock_.Now();
+      co_return active->change_number;
+    }
+    // A short-lived process would otherwise be awaited by a round that is already due.
+    std::ignore = co_await WithTimeout(clock_, kRosterPollInterval, rounds_.CheckNewGeneration());
+    if (Status status = co_await context_.roster.Update(activate); !status)
+      co_return std::unexpected(status.error());
+  }
+}
+
+Task<Status> SessionRegistry::FollowFence() {
+  // Another cluster may have taken the source over while this process was paused.
+  if (clock_.Now() - last_poll_time_ > kTakeoverTimeout) std::ignore = co_await polls_.Submit({}, {});
+  if (followed_fence_ < context_.catalog.latest_fence()) {
+    if (Status status = co_await fence_reads_.Submit({}, {}); !status) co_return status;
+  }
+  co_return co_await context_.catalog.CheckRosterEpoch();
+}
+
+Task<Status> SessionRegistry::ReadRosterAfterFence() {
+  const FencePosition fence = context_.catalog.latest_fence();
+  if (fence <= followed_fence_) co_return {};
+  const Status status = co_await context_.roster.Refresh();
+  if (status) followed_fence_ = fence;
+  co_return status;
+}
+
+Task<Status> SessionRegistry::RecordReport(std::string id, uint64_t round_id) {
+  return context_.roster.Update([id = std::move(id), round_id](Roster& roster) {
+    const auto entry = roster.sessions.find(id);
+    if (entry == roster.sessions.end() || roster.header.round_id != round_id ||
+        !roster.IsAwaited(entry->second)) {
+      return false;
+    }
+    entry->second.reported_round_id = round_id;
+    // Its pins must be read again before it is frozen.
+    if (entry->second.state != wire::SessionState::Active)
+      roster.SetSessionState(entry->second, wire::SessionState::Suspended);
+    return true;
+  });
+}
+
+Task<Status> SessionRegistry::DismissSessions(SessionFilter filter) {
+  return context_.roster.Update([filter = std::move(filter)](Roster& roster) {
+    bool is_changed = false;
+    for (wire::SessionT& session : roster.sessions | std::views::values) {
+      if (!roster.IsAwaited(session) || !filter(session)) continue;
+      session.reported_round_id = roster.header.round_id;
+      roster.SetSessionState(session, wire::SessionState::Suspended);
+      is_changed = true;
+    }
+    return is_changed;
+  });
+}
+
+Task<Status> SessionRegistry::PollRoster() {
+  if (Status status = co_await polls_.Submit({}, {}); !status) co_return status;
+  std::erase_if(last_use_times_,
+                [this](const auto& entry) { return FindActiveSession(entry.first) == nullptr; });
+  co_return co_await WithTimeout(
+      clock_, kTakeoverTimeout,
+      RefuseTakeover(context_.catalog, context_.roster, context_.config.etcd));
+}
+
+std::optional<TimePoint> SessionRegistry::GetLastUseTime(const std::string& id) const {
+  const auto entry = last_use_times_.find(id);
+  return entry == last_use_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+}  // namespace tidepool
