@@ -1,29 +1,30 @@
 #include "format/manifest_walk.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
-#include <utility>
-
 #include "format/manifest_cursor.h"
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kConcurrentPageCount = 32;
-constexpr size_t kMaxCachedTableCount = 512;
+constexpr size_t kMaxCachedTableBytes = size_t{32} << 20;
+constexpr size_t kMaxVisitedPageCount = size_t{1} << 20;
 
-class ManifestWalker {
- public:
-  ManifestWalker(PageLoader loader, BlobVisitor visit_blob)
-      : loader_(std::move(loader)), visit_blob_(std::move(visit_blob)) {}
+}  // namespace
 
-  Task<Status> VisitPages(ManifestPagePtr root) {
-    ManifestCursor cursor(loader_, std::move(root), kConcurrentPageCount);
+Task<Status> ManifestWalker::Walk(ManifestRoot root) {
+  Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
+  if (!root_page) co_return std::unexpected(root_page.error());
+    ManifestCursor cursor(loader_, *std::move(root_page), kConcurrentPageCount);
     Status status;
     while (status && !cursor.IsAtEnd()) {
       if (const ChildPage* page = cursor.PeekPage()) {
         visit_blob_(page->reference.blob);
-        status = co_await cursor.EnterPage();
+        if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
+        if (visited_pages_.insert(page->reference.GetId()).second) {
+          status = co_await cursor.EnterPage();
+        } else {
+          cursor.SkipPage();
+        }
       } else {
         status = co_await LoadSegmentTables(*cursor.leaf());
         if (status) status = VisitLeaf(*cursor.leaf());
@@ -33,9 +34,9 @@ class ManifestWalker {
     co_return status;
   }
 
- private:
-  Task<Status> LoadSegmentTables(const ManifestPage& leaf) {
-    if (tables_.size() > kMaxCachedTableCount) {
+  Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
+    if (table_bytes_ > kMaxCachedTableBytes) {
+ table_bytes_ = 0;
       tables_.clear();
       visited_segments_.clear();
     }
@@ -46,6 +47,7 @@ class ManifestWalker {
     }
     auto load_table = [&](size_t index) -> Task<Status> {
       co_return (co_await loader_(*missing[index])).transform([&](ManifestPagePtr table) {
+        table_bytes_ += table->GetMemorySize();
         tables_.emplace(missing[index]->GetId(), std::move(table));
       });
     };
@@ -53,7 +55,7 @@ class ManifestWalker {
   }
 
   // A table may also hold segments of replaced objects, which must not be visited.
-  Status VisitLeaf(const ManifestPage& leaf) {
+  Status ManifestWalker::VisitLeaf(const ManifestPage& leaf) {
     for (const Segment& segment : leaf.segments()) VisitSegment(segment);
     for (size_t index = 0; index < leaf.extent_count(); ++index) {
       const Extent extent = leaf.GetExtent(index);
@@ -65,7 +67,7 @@ class ManifestWalker {
     return {};
   }
 
-  void VisitSegment(const Segment& segment) {
+  void ManifestWalker::VisitSegment(const Segment& segment) {
     if (segment.checksum_table) visit_blob_(segment.checksum_table->blob);
     if (!segment.blob.store.empty()) return;
     for (uint32_t index = 0; index < segment.CountParts(); ++index) {
@@ -73,19 +75,9 @@ class ManifestWalker {
     }
   }
 
-  PageLoader loader_;
-  BlobVisitor visit_blob_;
-  boost::unordered_flat_map<Hash128, ManifestPagePtr, std::hash<Hash128>> tables_;
-  boost::unordered_flat_set<const Segment*> visited_segments_;  // They point into `tables_`.
-};
-
-}  // namespace
-
 Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root, BlobVisitor visit_blob) {
-  Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
-  if (!root_page) co_return std::unexpected(root_page.error());
   ManifestWalker walker(std::move(loader), std::move(visit_blob));
-  co_return co_await walker.VisitPages(*std::move(root_page));
+  co_return co_await walker.Walk(std::move(root));
 }
 
 }  // namespace tidepool

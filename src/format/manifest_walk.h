@@ -1,7 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <string>
+#include <utility>
 
 #include "format/manifest_page.h"
 
@@ -10,8 +13,30 @@ namespace tidepool {
 using BlobVisitor = std::function<void(const std::string&)>;
 
 // Calls `visit_blob` at least once with the name of each blob of the cluster's own source that the
-// manifest needs: data, checksum tables and pages. Imported objects are omitted. Memory use is
-// independent of the manifest's size.
+// manifests need: data, checksum tables and pages. Imported objects are omitted. Pages that several
+// manifests share are read once, as far as a bounded memory remembers them. Not thread-safe.
+class ManifestWalker {
+ public:
+  ManifestWalker(PageLoader loader, BlobVisitor visit_blob)
+      : loader_(std::move(loader)), visit_blob_(std::move(visit_blob)) {}
+
+  // After an error, later calls may omit blobs.
+  Task<Status> Walk(ManifestRoot root);
+
+ private:
+  Task<Status> LoadSegmentTables(const ManifestPage& leaf);
+  Status VisitLeaf(const ManifestPage& leaf);
+  void VisitSegment(const Segment& segment);
+
+  PageLoader loader_;
+  BlobVisitor visit_blob_;
+  boost::unordered_flat_set<Hash128, std::hash<Hash128>> visited_pages_;
+  boost::unordered_flat_map<Hash128, ManifestPagePtr, std::hash<Hash128>> tables_;
+  size_t table_bytes_ = 0;
+  boost::unordered_flat_set<const Segment*> visited_segments_;  // They point into `tables_`.
+};
+
+// Walks one manifest.
 Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root, BlobVisitor visit_blob);
 
 }  // namespace tidepool

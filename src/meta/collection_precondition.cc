@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/base64.h"
+#include "format/manifest_walk.h"
 #include "meta/blob_audit.h"
 
 namespace tidepool {
@@ -12,9 +13,9 @@ namespace {
 Task<Status> AuditVersions(ServiceContext& context,
                            std::span<const VersionRecord* const> versions) {
   BlobAudit audit;
+  ManifestWalker walker(context.MakeBoundedPageLoader(), std::bind_front(&BlobAudit::AddBlob, &audit));
   for (const VersionRecord* version : versions) {
-    const Status status = co_await audit.AddManifest(context.MakeBoundedPageLoader(),
-                                                     DecodeBase64(version->manifest_root_base64));
+    const Status status = co_await walker.Walk(DecodeBase64(version->manifest_root_base64));
     if (!status) co_return status;
   }
   co_return co_await audit.CheckBlobsExist(context.source);

@@ -16,6 +16,14 @@ namespace {
 
 constexpr size_t kDeleteConcurrency = 16;
 
+bool MayHaveGarbage(const DatasetState& state) {
+  const auto is_deleted = [](const VersionRecord& version) {
+    return version.state == VersionState::kDeleted || version.state == VersionState::kCollecting;
+  };
+  return std::ranges::any_of(state.GetRecords<VersionRecord>(), is_deleted) ||
+         !std::ranges::all_of(state.GetRecords<DraftRecord>(), &DraftRecord::IsTombstone);
+}
+
 bool IsHeldByRecord(const DatasetState& state, uint64_t version) {
   const auto is_pin = [&](const NamedPinRecord& pin) {
     return pin.version == version && !pin.IsTombstone();
@@ -80,28 +88,40 @@ Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
   const Permit lock = co_await lock_.Acquire();
   const auto states = co_await context_.datasets.ReadAllStates();
   if (!states) co_return std::unexpected(states.error());
+  Result<std::set<std::string>> datasets_to_sweep;
+  if (mode != CollectionMode::kBackground)
+    datasets_to_sweep = co_await sweep_filter_.FindDatasetsToSweep(*states);
+  if (!datasets_to_sweep) co_return std::unexpected(datasets_to_sweep.error());
+  std::set<std::string> datasets = *datasets_to_sweep;
+  std::set<std::string> open_attempts;
+  for (const DatasetStatePtr& state : *states) {
+    if (MayHaveGarbage(*state)) datasets.insert(state->name);
+    for (const DraftRecord& draft : state->GetRecords<DraftRecord>()) {
+      if (draft.state == DraftState::kOpen) open_attempts.insert(draft.attempt);
+    }
+  }
+  std::erase_if(draft_progress_,
+                [&](const auto& entry) { return !open_attempts.contains(entry.first); });
   wire::CollectReplyT report;
   Status result;
-  for (const DatasetStatePtr& state : *states) {
-    const Status status = co_await CollectDataset(state, mode, report);
+  for (const std::string& dataset : datasets) {
+    const Status status =
+        co_await CollectDataset(dataset, mode, datasets_to_sweep->contains(dataset), report);
     if (result && !status)
-      result = AddContext(status.error(), std::format("cannot collect dataset '{}'", state->name));
+      result = AddContext(status.error(), std::format("cannot collect dataset '{}'", dataset));
   }
   if (mode != CollectionMode::kDryRun) freed_bytes_ += report.freed_bytes;
   co_return result.transform([&] { return report; });
 }
 
-Task<Status> Collector::CollectDataset(DatasetStatePtr state, CollectionMode mode,
+Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode, bool needs_sweep,
                                        wire::CollectReplyT& report) {
-  if (state->generation != context_.catalog.latest_generation()) {
-    const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(state->name);
-    if (!current) co_return std::unexpected(current.error());
-    state = *current;
-  }
+  const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(dataset);
+  if (!current) co_return std::unexpected(current.error());
+  const DatasetStatePtr& state = *current;
   Result<Plan> plan = co_await ProposePlan(state, report);
   if (!plan) co_return std::unexpected(plan.error());
-  if (mode == CollectionMode::kBackground && plan->versions.empty() && plan->attempts.empty())
-    co_return {};
+  if (!needs_sweep && plan->versions.empty() && plan->attempts.empty()) co_return {};
   if (Status status = co_await context_.verifier.CompareDataset(state->name); !status)
     co_return status;
   if (Status status = co_await CheckCollectionIsSafe(context_, *state, plan->versions); !status)
@@ -166,10 +186,7 @@ Task<Status> Collector::RemovePinnedVersions(const DatasetState& state,
 }
 
 Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const DraftRecord& draft) {
-  if (draft.state != DraftState::kOpen) {
-    draft_progress_.erase(draft.attempt);
-    co_return false;
-  }
+  if (draft.state != DraftState::kOpen) co_return false;
   // The wall clock covers restarts of this node, and the monotonic clock covers wrong wall clocks.
   const Clock& clock = context_.runtime.clock();
   const auto is_expired = [&](const DraftProgress& progress) {
@@ -254,11 +271,10 @@ Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
 }
 
 Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
+  ManifestWalker walker(context_.MakeBoundedPageLoader(), std::bind_front(&MarkSet::Mark, &marks));
   for (const VersionRecord& version : plan.state->GetRecords<VersionRecord>()) {
     if (version.IsTombstone() || plan.versions.contains(version.number)) continue;
-    const Status status = co_await WalkManifestBlobs(
-        context_.MakeBoundedPageLoader(), DecodeBase64(version.manifest_root_base64),
-        [&](const std::string& name) { marks.Mark(name); });
+    const Status status = co_await walker.Walk(DecodeBase64(version.manifest_root_base64));
     if (status) continue;
     // Incomplete marks never sweep, but a retry succeeds if another collector removed the version.
     const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(plan.state->name);

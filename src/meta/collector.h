@@ -9,6 +9,7 @@
 #include "meta/mark_set.h"
 #include "meta/pin_rounds.h"
 #include "meta/service_context.h"
+#include "meta/sweep_filter.h"
 
 namespace tidepool {
 
@@ -16,7 +17,7 @@ enum class CollectionMode : uint8_t {
   kDryRun,
   // Sweeps only datasets with a version or draft to collect.
   kBackground,
-  // Sweeps every dataset, which also finds blobs that fenced writers uploaded late.
+  // Also lists every blob, which finds those that fenced writers uploaded late.
   kFull,
 };
 
@@ -53,7 +54,8 @@ class Collector {
     TimePoint observed_at;  // When this node first saw `last_upload`.
   };
 
-  Task<Status> CollectDataset(DatasetStatePtr state, CollectionMode mode,
+  // Without `needs_sweep`, it sweeps only if the dataset has a version or a draft to collect.
+  Task<Status> CollectDataset(std::string dataset, CollectionMode mode, bool needs_sweep,
                               wire::CollectReplyT& report);
   Task<Result<Plan>> ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report);
   // Removes the versions that have a process pin, or may have one that the catalog lost.
@@ -69,6 +71,7 @@ class Collector {
 
   ServiceContext& context_;
   PinRounds& rounds_;
+  SweepFilter sweep_filter_{context_};
   Semaphore lock_{1};                                    // Bounds memory to one mark set.
   std::map<std::string, DraftProgress> draft_progress_;  // Of the open attempts.
   uint64_t freed_bytes_ = 0;

@@ -1,11 +1,17 @@
 #include "meta/mark_set.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/checksum.h"
 
 namespace tidepool {
+
+void NameSetDigest::AddName(std::string_view name) {
+  ++name_count;
+  hash_sum += ComputeHash64(AsBytes(name));
+}
 
 void MarkSet::Mark(std::string_view name) {
   const uint64_t hash = ComputeHash64(AsBytes(name));
@@ -28,6 +34,10 @@ void MarkSet::FinishMarking() {
 bool MarkSet::IsGarbage(std::string_view name) const {
   const uint64_t hash = ComputeHash64(AsBytes(name));
   return hash >= min_hash_ && hash <= max_hash_ && !std::ranges::binary_search(hashes_, hash);
+}
+
+NameSetDigest MarkSet::GetDigest() const {
+  return {hashes_.size(), std::ranges::fold_left(hashes_, uint64_t{0}, std::plus())};
 }
 
 bool MarkSet::StartNextPass() {

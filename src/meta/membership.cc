@@ -260,10 +260,12 @@ bool Membership::IsStale(const wire::PinGroupT& group) const {
          !IsRecent(node->second.heartbeat_time.value_or(Duration::zero()));
 }
 
-bool Membership::IsAvailable(const std::string& name) const {
-  const auto node = nodes_.find(name);
-  return node != nodes_.end() && IsListed(node->second.listed.member) &&
-         node->second.listed.member.is_available;
+bool Membership::HasLostSession(const std::string& name, const std::string& session_id) const {
+  const auto entry = nodes_.find(name);
+  if (entry == nodes_.end()) return true;
+  const Node& node = entry->second;
+  return !IsListed(node.listed.member) || !node.listed.member.is_available ||
+         (node.heartbeat_time && node.heartbeat.session_id != session_id);
 }
 
 size_t Membership::CountMembers(bool is_available) const {

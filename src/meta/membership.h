@@ -36,7 +36,8 @@ class Membership {
   [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
-  [[nodiscard]] bool IsAvailable(const std::string& name) const;
+  // Returns whether the node `name` is unavailable, or has a pin session other than `session_id`.
+  [[nodiscard]] bool HasLostSession(const std::string& name, const std::string& session_id) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
   // When the catalog last answered. It is asked about once a second.
   [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }

@@ -137,9 +137,12 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient
   const Result<bool> is_serving = co_await IsServingCatalog(catalog, *stored, *old_epoch);
   if (!is_serving) co_return std::unexpected(is_serving.error());
   RosterStore roster(source);
-  if (!*is_serving) {
-    if (Status status = co_await RequestTakeover(runtime.clock(), roster, *old_epoch); !status)
-      co_return std::unexpected(status.error());
+  Status status;
+  if (!*is_serving) status = co_await RequestTakeover(runtime.clock(), roster, *old_epoch);
+  if (!status) {
+    const Result<CatalogEntry> current = co_await catalog.ReadEntry(kClusterKey);
+    if (current && current->value == stored->value) co_return std::unexpected(status.error());
+    co_return MakeError(ErrorCode::kUnavailable, "the catalog changed during the recovery");
   }
   // A catalog that cannot be read must not prevent its own replacement.
   DatasetCache old_datasets(catalog);
@@ -163,7 +166,7 @@ MakePrefixRange(kAllRecordsPrefix),
   if (!reply) co_return std::unexpected(reply.error());
 
   // No catalog acknowledges a change in the old epoch after this, so its records are complete.
-  Status status = co_await roster.Update([&](Roster& next) {
+  status = co_await roster.Update([&](Roster& next) {
     if (next.header.epoch_number >= cluster.epoch.number) return false;
     next.header.epoch_number = cluster.epoch.number;
     return true;

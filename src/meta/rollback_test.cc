@@ -209,6 +209,7 @@ TEST_F(RollbackTest, RestartOfAMetadataNodeAwaitsNoHost) {
 }
 
 TEST_F(RollbackTest, HostThatWasLostEarlierHoldsOnlyItsOwnVersion) {
+  AddHost("running");
   Publish("b");
   const CatalogData snapshot = etcd.data;
   const ReadPlan plan = Require(reader.Open({kDataset, 1}));

@@ -13,7 +13,7 @@ namespace {
 
 // Nothing reports the exit of a process that has no node.
 constexpr Duration kDirectIdleTimeout = 2s;
-// For a session that another metadata node may be serving.
+// For such a process that another metadata node may be serving.
 constexpr Duration kUnobservedIdleTimeout = 1min;
 
 bool ContainsGroup(const std::vector<wire::PinGroupT>& groups, const wire::PinGroupT& group) {
@@ -84,10 +84,9 @@ SessionFreezer::Selection SessionFreezer::SelectIdleSessions(bool is_stopping) {
     const TimePoint activation_time = previous_times.try_emplace(key, now).first->second;
     activation_times_[key] = activation_time;
     const std::optional<TimePoint> use_time = sessions_.GetLastUseTime(id);
-    Duration timeout = kUnobservedIdleTimeout;
+    if (!session.is_direct && !membership_.HasLostSession(session.host, id)) continue;
+    Duration timeout = session.is_direct ? kUnobservedIdleTimeout : 2 * context_.config.absence_timeout;
     if (session.is_direct && use_time) timeout = is_stopping ? 0s : kDirectIdleTimeout;
-    if (!session.is_direct && !membership_.IsAvailable(session.host))
-      timeout = 2 * context_.config.absence_timeout;
     const TimePoint start = std::max(activation_time, use_time.value_or(activation_time));
     if (now - start >= timeout) idle[id] = session.change_number;
   }

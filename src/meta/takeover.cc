@@ -12,7 +12,7 @@ Task<Status> RequestTakeover(Clock& clock, RosterStore& roster, const EpochRecor
   if (!status) co_return status;
   const uint64_t refusal_count = roster.current().header.refusal_count;
   status = co_await roster.Update([&](Roster& next) {
-    return next.header.refusal_count == refusal_count &&
+    return next.header.refusal_count == refusal_count && next.header.epoch_number <= epoch.number &&
            std::exchange(next.header.contested_epoch_id, epoch.id) != epoch.id;
   });
   const TimePoint deadline = clock.Now() + kTakeoverTimeout;

@@ -163,11 +163,9 @@ struct Fault {
         {.catalog = std::make_unique<MemoryCatalog>(process, catalog)});
     RpcClient rpc(process, {});
     MetaClient client(process, rpc, {.metadata = {address}});
-    const auto run = [&]() -> Task<> {
-      if (co_await client.Recover()) oracle.RecordEvent("takeover");
-      co_await WaitForDuration();
-    };
-    co_await WhenAny(run(), WaitForDuration());
+    if (!co_await client.Recover()) co_return;
+    oracle.RecordEvent("takeover");
+    co_await WaitForDuration();
   }
 };
 
