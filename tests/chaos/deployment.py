@@ -77,12 +77,25 @@ class Deployment:
             return {"source": self._create_program(endpoint, "source", command)}
         servers = {}
         if endpoint.role == "metadata":
-            servers["etcd"] = self._create_etcd(endpoint)
+            servers["etcd"] = self._create_etcd(endpoint, self.metadata)
             role, path = "meta", self._write_meta_config(endpoint)
         else:
             role, path = "node", self.write_node_config(endpoint)
         command = [*command_prefix, "tidepool", role, path]
         return servers | {role: self._create_program(endpoint, role, command)}
+
+    def create_second_cluster(self, endpoint):
+        """Returns an etcd member and a metadata node for a cache's machine, on the same source."""
+        settings = {
+            "listen": endpoint.format_listen_address(Port.METADATA),
+            **self.credentials.get_settings("meta"),
+            **self._get_meta_settings([endpoint]),
+        }
+        command = ["tidepool", "meta", self._write_config(f"{endpoint.name}.meta", settings)]
+        return {
+            "etcd": self._create_etcd(endpoint, [endpoint]),
+            "meta": self._create_program(endpoint, "meta", command),
+        }
 
     def create_workers(self, endpoint):
         """Returns the programs of the background load by name."""
@@ -132,14 +145,17 @@ class Deployment:
         return self.write_server_config(endpoint, "node", Port.PEER, settings)
 
     def _write_meta_config(self, endpoint):
-        settings = {
-            "etcd.endpoints": self._list_metadata_addresses(Port.ETCD_CLIENT),
+        settings = self._get_meta_settings(self.metadata)
+        return self.write_server_config(endpoint, "meta", Port.METADATA, settings)
+
+    def _get_meta_settings(self, etcd_members):
+        return {
+            "etcd.endpoints": [each.format_address(Port.ETCD_CLIENT) for each in etcd_members],
             **self.source_tier.get_server_settings(),
             **self.credentials.get_etcd_client_settings(),
             "gc_interval": "3s",
             "draft_timeout": f"{DRAFT_TIMEOUT_S}s",
         }
-        return self.write_server_config(endpoint, "meta", Port.METADATA, settings)
 
     def write_server_config(self, endpoint, identity, port, settings):
         listeners = {
@@ -154,9 +170,9 @@ class Deployment:
         path.write_text(format_toml(settings))
         return path
 
-    def _create_etcd(self, endpoint):
+    def _create_etcd(self, endpoint, members):
         directory, scheme = self.get_directory(endpoint), self.credentials.scheme
-        command = build_etcd_command(endpoint, self.metadata, directory, scheme)
+        command = build_etcd_command(endpoint, members, directory, scheme)
         command += ["--log-level=error", *self.credentials.list_etcd_options()]
         return self._create_program(endpoint, "etcd", command)
 

@@ -170,22 +170,42 @@ def test_metadata_node_that_observes_no_outage_opens_no_old_version(start_cluste
     assert cluster.run("cat", "tokens/key").stdout == b"new"
 
 
-def test_only_a_restart_of_the_majority_awaits_a_stopped_host(start_cluster):
+def test_election_awaits_a_host_that_has_just_stopped(start_cluster):
     cluster = start_cluster(WITHOUT_BACKGROUND_COLLECTION, host_count=1)
     (node,) = cluster.get_processes("host")
     cluster.publish("tokens", {"key": b"value"})
     cluster.run("cat", "tokens/key")
     cluster.wait_for_pin_count("tokens", 0)
     cluster.run("delete", "tokens@1")
-    node.kill()
-    wait_until(lambda: find_leader(cluster)).kill()
+    leader = wait_until(lambda: find_leader(cluster))
     assert cluster.run_json("gc", "--dry-run")["version_count"] == 1
 
-    next(member for member in cluster.get_processes("etcd") if member.is_running()).kill()
-    cluster.start("--only", "etcd")
-    assert cluster.run_json("gc")["version_count"] == 0
+    # Paused, the metadata nodes cannot find the host idle before the election.
+    for meta in cluster.get_processes("meta"):
+        meta.pause()
+    node.kill()
+    leader.kill()
+    wait_until(lambda: find_leader(cluster))
+    for meta in cluster.get_processes("meta"):
+        meta.resume()
+    report = cluster.run_json("gc")
+    assert (report["version_count"], report["held_version_count"]) == (0, 1)
+    assert report["awaited_hosts"] == [node.name]
+    assert node.name.encode() in cluster.run("gc").stdout
     assert cluster.run_json("status", exit_code=None)["awaited_hosts"] == [node.name]
     node.start()
+    wait_until(lambda: cluster.run_json("gc")["version_count"] == 1)
+
+
+def test_finished_read_without_a_node_does_not_block_collection_after_a_restart(start_cluster):
+    cluster = start_cluster(WITHOUT_BACKGROUND_COLLECTION, host_count=1)
+    cluster.publish("tokens", {"key": b"value"})
+    cluster.stop("--only", "host")
+    cluster.run("cat", "tokens/key")
+    for process in cluster.get_processes("meta") + cluster.get_processes("etcd"):
+        process.kill()
+    cluster.start()
+    cluster.run("delete", "tokens@1")
     wait_until(lambda: cluster.run_json("gc")["version_count"] == 1)
 
 

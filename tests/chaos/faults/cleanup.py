@@ -16,19 +16,12 @@ async def remove_all_data(cluster):
         for number in await client.list_versions(entry["dataset"]):
             await client.delete_version(entry["dataset"], number)
 
-    async def list_awaited_hosts():
-        return (await client.run_command("status"))["awaited_hosts"]
-
-    for host in await list_awaited_hosts():
-        if host.startswith("direct:"):  # Every node is running, and must report by itself.
-            await client.run_command("pin", "release", "--host", host)
-
     leaked = []
 
     async def is_empty():
         await client.collect_garbage()
         leaked[:] = await client.run_command("pin", "list") + cluster.list_blobs()
-        leaked[:0] = await list_awaited_hosts()
+        leaked[:0] = (await client.run_command("status"))["awaited_hosts"]
         return not leaked
 
     with contextlib.suppress(TimeoutError):
