@@ -54,7 +54,8 @@ struct CollectionReport {
   uint64_t draft_count = 0;
   uint64_t blob_count = 0;
   uint64_t freed_bytes = 0;
-  // Deleted versions that remain, because a pin, an open draft or one of `awaited_hosts` holds them.
+  // Deleted versions that remain, because a pin, an open draft or one of `awaited_hosts` holds
+  // them.
   uint64_t held_version_count = 0;
   std::vector<std::string> awaited_hosts;
 };

@@ -52,7 +52,8 @@ nb::object ConvertRecord(const PinInfo& pin) {
 nb::object ConvertRecord(const CollectionReport& report) {
   return GetRecordClass("CollectionReport")(
       "version_count"_a = report.version_count, "draft_count"_a = report.draft_count,
-      "blob_count"_a = report.blob_count, "freed_bytes"_a = report.freed_bytes, "held_version_count"_a = report.held_version_count, "awaited_hosts"_a = report.awaited_hosts);
+      "blob_count"_a = report.blob_count, "freed_bytes"_a = report.freed_bytes,
+      "held_version_count"_a = report.held_version_count, "awaited_hosts"_a = report.awaited_hosts);
 }
 
 nb::object ConvertRecord(const RecoveryReport& report) {

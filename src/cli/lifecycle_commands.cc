@@ -65,12 +65,13 @@ Status RunCollection(const CommandContext& context, bool is_dry_run) {
                  {"draft_count", report.draft_count},
                  {"blob_count", report.blob_count},
                  {"freed_bytes", report.freed_bytes},
-{"held_version_count", report.held_version_count},
-{"awaited_hosts", report.awaited_hosts}},
+                 {"held_version_count", report.held_version_count},
+                 {"awaited_hosts", report.awaited_hosts}},
                 std::format("{} {} in {}, from {} and {}{}", is_dry_run ? "Would free" : "Freed",
                             FormatSize(report.freed_bytes), FormatCount(report.blob_count, "blob"),
                             FormatCount(report.version_count, "deleted version"),
-                            FormatCount(report.draft_count, "abandoned draft"), DescribeHeldVersions(report)));
+                            FormatCount(report.draft_count, "abandoned draft"),
+                            DescribeHeldVersions(report)));
   });
 }
 

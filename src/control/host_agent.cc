@@ -27,7 +27,10 @@ class HostAgentImpl final : public HostAgent {
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
         activity_sender_(rpc, options_.metadata),
-        pins_(runtime, service_, {.host = options_.member.name, .boot_ids = {boot_id_}, .processes = options_.processes}),
+        pins_(runtime, service_,
+              {.host = options_.member.name,
+               .boot_ids = {boot_id_},
+               .processes = options_.processes}),
         boot_file_(
             runtime.disk(), options_.state_directory, "boots.state",
             [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),

@@ -99,7 +99,7 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
                              .boot_id = boot_id_,
                              .metrics_address = options_.metrics_address,
                              .member_list_number = list_number,
-.session_id = session_id_};
+                             .session_id = session_id_};
   if (options_.get_activity) heartbeat.activity = options_.get_activity();
   const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
       address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));

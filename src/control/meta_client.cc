@@ -331,8 +331,8 @@ Task<Status> MetaClient::SetRetention(std::string dataset, uint64_t retain_count
 Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {
   const auto reply = co_await service_->Call(kCollectGarbage, {.is_dry_run = is_dry_run});
   if (!reply) co_return std::unexpected(reply.error());
-  co_return CollectionReport{reply->version_count, reply->draft_count, reply->blob_count,
-                             reply->freed_bytes, reply->held_version_count, reply->awaited_hosts};
+  co_return CollectionReport{reply->version_count, reply->draft_count,        reply->blob_count,
+                             reply->freed_bytes,   reply->held_version_count, reply->awaited_hosts};
 }
 
 Task<Result<RecoveryReport>> MetaClient::Recover() {

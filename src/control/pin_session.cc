@@ -102,16 +102,18 @@ void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT&
 Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
   std::set<std::string> ended_ids;
   while (true) {
-    wire::HostPinsT request{.host = options_.host, .boot_ids = options_.boot_ids, .round_id = round_id_,
-                            .session_id = id_, .ended_session_ids = {std::from_range, ended_ids}};
+    wire::HostPinsT request{.host = options_.host,
+                            .boot_ids = options_.boot_ids,
+                            .round_id = round_id_,
+                            .session_id = id_,
+                            .ended_session_ids = {std::from_range, ended_ids}};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
       if (group.round_id != round_id_) request.groups.push_back(group);
     }
     // The reply to an older open may still deliver a pin that only the lost catalog held.
-    request.is_complete = std::ranges::none_of(pending_opens_ | std::views::values,
-                                                               [&](const PendingOpen& open) {
-                                                                 return open.round_id != round_id_;
-                                                               });
+    request.is_complete =
+        std::ranges::none_of(pending_opens_ | std::views::values,
+                             [&](const PendingOpen& open) { return open.round_id != round_id_; });
     Result<wire::HostPinsT> reply = co_await service_.Call(kSynchronizePins, request);
     if (!reply) co_return reply;
     if (std::exchange(round_id_, reply->round_id) != reply->round_id) continue;
@@ -130,7 +132,8 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
 bool PinSession::HasEnded(const wire::SessionT& session) const {
   if (options_.processes == nullptr) return false;
   if (session.boot_id != options_.boot_ids.back()) return true;
-  return !session.process.empty() && options_.processes->HasExited(DecodeHolder(session.process.front()));
+  return !session.process.empty() &&
+         options_.processes->HasExited(DecodeHolder(session.process.front()));
 }
 
 Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
@@ -170,7 +173,7 @@ wire::HostPinsT PinSession::ExportState() const {
           .round_id = round_id_,
           .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
           .settled_groups = settled_groups_.sequences(),
- .session_id = id_};
+          .session_id = id_};
 }
 
 void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {

@@ -14,66 +14,66 @@ constexpr size_t kMaxVisitedPageCount = size_t{1} << 20;
 Task<Status> ManifestWalker::Walk(ManifestRoot root) {
   Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
   if (!root_page) co_return std::unexpected(root_page.error());
-    ManifestCursor cursor(loader_, *std::move(root_page), kConcurrentPageCount);
-    Status status;
-    while (status && !cursor.IsAtEnd()) {
-      if (const ChildPage* page = cursor.PeekPage()) {
-        visit_blob_(page->reference.blob);
-        if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
-        if (visited_pages_.insert(page->reference.GetId()).second) {
-          status = co_await cursor.EnterPage();
-        } else {
-          cursor.SkipPage();
-        }
+  ManifestCursor cursor(loader_, *std::move(root_page), kConcurrentPageCount);
+  Status status;
+  while (status && !cursor.IsAtEnd()) {
+    if (const ChildPage* page = cursor.PeekPage()) {
+      visit_blob_(page->reference.blob);
+      if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
+      if (visited_pages_.insert(page->reference.GetId()).second) {
+        status = co_await cursor.EnterPage();
       } else {
-        status = co_await LoadSegmentTables(*cursor.leaf());
-        if (status) status = VisitLeaf(*cursor.leaf());
-        cursor.SkipLeaf();
+        cursor.SkipPage();
       }
+    } else {
+      status = co_await LoadSegmentTables(*cursor.leaf());
+      if (status) status = VisitLeaf(*cursor.leaf());
+      cursor.SkipLeaf();
     }
-    co_return status;
   }
+  co_return status;
+}
 
-  Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
-    if (table_bytes_ > kMaxCachedTableBytes) {
- table_bytes_ = 0;
-      tables_.clear();
-      visited_segments_.clear();
-    }
-    std::vector<const PageReference*> missing;
-    for (const PageReference& table : leaf.segment_tables()) {
-      if (!tables_.contains(table.GetId())) missing.push_back(&table);
-      visit_blob_(table.blob);
-    }
-    auto load_table = [&](size_t index) -> Task<Status> {
-      co_return (co_await loader_(*missing[index])).transform([&](ManifestPagePtr table) {
-        table_bytes_ += table->GetMemorySize();
-        tables_.emplace(missing[index]->GetId(), std::move(table));
-      });
-    };
-    co_return co_await ForEachConcurrently(missing.size(), kConcurrentPageCount, load_table);
+Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
+  if (table_bytes_ > kMaxCachedTableBytes) {
+    table_bytes_ = 0;
+    tables_.clear();
+    visited_segments_.clear();
   }
+  std::vector<const PageReference*> missing;
+  for (const PageReference& table : leaf.segment_tables()) {
+    if (!tables_.contains(table.GetId())) missing.push_back(&table);
+    visit_blob_(table.blob);
+  }
+  auto load_table = [&](size_t index) -> Task<Status> {
+    co_return (co_await loader_(*missing[index])).transform([&](ManifestPagePtr table) {
+      table_bytes_ += table->GetMemorySize();
+      tables_.emplace(missing[index]->GetId(), std::move(table));
+    });
+  };
+  co_return co_await ForEachConcurrently(missing.size(), kConcurrentPageCount, load_table);
+}
 
-  // A table may also hold segments of replaced objects, which must not be visited.
-  Status ManifestWalker::VisitLeaf(const ManifestPage& leaf) {
-    for (const Segment& segment : leaf.segments()) VisitSegment(segment);
-    for (size_t index = 0; index < leaf.extent_count(); ++index) {
-      const Extent extent = leaf.GetExtent(index);
-      if (extent.link.table == nullptr) continue;
-      const auto segment = tables_.at(extent.link.table->GetId())->GetLinkedSegment(extent);
-      if (!segment) return std::unexpected(segment.error());
-      if (visited_segments_.insert(*segment).second) VisitSegment(**segment);
-    }
-    return {};
+// A table may also hold segments of replaced objects, which must not be visited.
+Status ManifestWalker::VisitLeaf(const ManifestPage& leaf) {
+  for (const Segment& segment : leaf.segments()) VisitSegment(segment);
+  for (size_t index = 0; index < leaf.extent_count(); ++index) {
+    const Extent extent = leaf.GetExtent(index);
+    if (extent.link.table == nullptr) continue;
+    const auto segment = tables_.at(extent.link.table->GetId())->GetLinkedSegment(extent);
+    if (!segment) return std::unexpected(segment.error());
+    if (visited_segments_.insert(*segment).second) VisitSegment(**segment);
   }
+  return {};
+}
 
-  void ManifestWalker::VisitSegment(const Segment& segment) {
-    if (segment.checksum_table) visit_blob_(segment.checksum_table->blob);
-    if (!segment.blob.store.empty()) return;
-    for (uint32_t index = 0; index < segment.CountParts(); ++index) {
-      visit_blob_(segment.GetPartName(index));
-    }
+void ManifestWalker::VisitSegment(const Segment& segment) {
+  if (segment.checksum_table) visit_blob_(segment.checksum_table->blob);
+  if (!segment.blob.store.empty()) return;
+  for (uint32_t index = 0; index < segment.CountParts(); ++index) {
+    visit_blob_(segment.GetPartName(index));
   }
+}
 
 Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root, BlobVisitor visit_blob) {
   ManifestWalker walker(std::move(loader), std::move(visit_blob));

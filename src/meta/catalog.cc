@@ -20,7 +20,8 @@ Task<Result<CatalogEntry>> Catalog::ReadEntry(std::string key) {
   co_return reply->GetEntry(0);
 }
 
-Task<Status> Catalog::ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit, Revision min_revision) {
+Task<Status> Catalog::ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit,
+                                 Revision min_revision) {
   KeyRange range = MakePrefixRange(std::move(prefix), min_revision);
   range.limit = kCatalogPageSize;
   while (true) {

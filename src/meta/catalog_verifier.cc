@@ -51,7 +51,8 @@ std::string FindUncollectedVersion(const DatasetState& state, const std::string&
 
 template <typename Batch>
 Generation GetHighestRequest(const Batch& batch) {
-  return std::ranges::max(batch | std::views::transform([](const auto& entry) { return entry->request; }));
+  return std::ranges::max(batch |
+                          std::views::transform([](const auto& entry) { return entry->request; }));
 }
 
 }  // namespace
@@ -63,7 +64,8 @@ CatalogVerifier::CatalogVerifier(Clock& clock, EpochCatalog& catalog, DatasetCac
       source_(source),
       unverified_datasets_(clock, catalog, cache),
       records_(catalog, unverified_datasets_, source, stamps),
-      epoch_verifications_({}, [this](const auto&, const auto& batch) { return VerifyEpoch(batch); }),
+      epoch_verifications_({},
+                           [this](const auto&, const auto& batch) { return VerifyEpoch(batch); }),
       verifications_({}, std::bind_front(&CatalogVerifier::VerifyBatch, this)) {}
 
 Generation CatalogVerifier::GetVerifiedGeneration(const std::string& dataset) const {
@@ -90,7 +92,8 @@ Task<Status> CatalogVerifier::VerifyBatch(const std::string& dataset,
   if (!status) co_return status;
   if (dataset.empty()) {
     catalog_generation_ = generation;
-    std::erase_if(dataset_generations_, [&](const auto& entry) { return entry.second <= generation; });
+    std::erase_if(dataset_generations_,
+                  [&](const auto& entry) { return entry.second <= generation; });
   } else {
     dataset_generations_[dataset] = generation;
   }

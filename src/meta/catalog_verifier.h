@@ -15,12 +15,15 @@ namespace tidepool {
 // for its own dataset. Not thread-safe.
 class CatalogVerifier final : public DatasetVerifier {
  public:
-  CatalogVerifier(Clock& clock, EpochCatalog& catalog, DatasetCache& cache, SourceStore& source, SourceStamps& stamps);
+  CatalogVerifier(Clock& clock, EpochCatalog& catalog, DatasetCache& cache, SourceStore& source,
+                  SourceStamps& stamps);
 
   [[nodiscard]] Generation GetVerifiedGeneration(const std::string& dataset) const override;
   Task<Status> Verify(std::string dataset, Generation generation) override;
   // Verifies all datasets in the latest generation, after which opens need no source.
-  Task<Status> VerifyAll() { return Verify({}, std::max<Generation>(1, catalog_.latest_generation())); }
+  Task<Status> VerifyAll() {
+    return Verify({}, std::max<Generation>(1, catalog_.latest_generation()));
+  }
 
   // Marks the catalog as outdated, and fails, if the source has a record of `dataset` that the
   // catalog lacks.
@@ -39,8 +42,8 @@ class CatalogVerifier final : public DatasetVerifier {
   SourceStore& source_;
   DatasetStore unverified_datasets_;
   RecordWriter records_;
-  Generation epoch_generation_ = 0;    // In which the epoch was verified.
-  Generation catalog_generation_ = 0;  // In which all datasets were.
+  Generation epoch_generation_ = 0;                        // In which the epoch was verified.
+  Generation catalog_generation_ = 0;                      // In which all datasets were.
   std::map<std::string, Generation> dataset_generations_;  // The later ones.
   GenerationBatcher epoch_verifications_;
   GenerationBatcher verifications_;

@@ -13,7 +13,8 @@ namespace {
 Task<Status> AuditVersions(ServiceContext& context,
                            std::span<const VersionRecord* const> versions) {
   BlobAudit audit;
-  ManifestWalker walker(context.MakeBoundedPageLoader(), std::bind_front(&BlobAudit::AddBlob, &audit));
+  ManifestWalker walker(context.MakeBoundedPageLoader(),
+                        std::bind_front(&BlobAudit::AddBlob, &audit));
   for (const VersionRecord* version : versions) {
     const Status status = co_await walker.Walk(DecodeBase64(version->manifest_root_base64));
     if (!status) co_return status;

@@ -136,7 +136,8 @@ Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode,
   co_return co_await FinishPlan(*plan);
 }
 
-Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report) {
+Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state,
+                                                     wire::CollectReplyT& report) {
   Plan plan(state);
   for (const DraftRecord& draft : state->GetRecords<DraftRecord>()) {
     const Result<bool> is_abandoned = co_await IsAbandoned(state->name, draft);

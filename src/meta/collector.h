@@ -30,8 +30,7 @@ enum class CollectionMode : uint8_t {
 // may run at once.
 class Collector {
  public:
-  Collector(ServiceContext& context, PinRounds& rounds)
-      : context_(context), rounds_(rounds) {}
+  Collector(ServiceContext& context, PinRounds& rounds) : context_(context), rounds_(rounds) {}
 
   // An error in one dataset is returned after the others have been collected.
   Task<Result<wire::CollectReplyT>> Collect(CollectionMode mode);
@@ -59,7 +58,8 @@ class Collector {
                               wire::CollectReplyT& report);
   Task<Result<Plan>> ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report);
   // Removes the versions that have a process pin, or may have one that the catalog lost.
-  Task<Status> RemovePinnedVersions(const DatasetState& state, std::set<uint64_t>& versions, wire::CollectReplyT& report);
+  Task<Status> RemovePinnedVersions(const DatasetState& state, std::set<uint64_t>& versions,
+                                    wire::CollectReplyT& report);
   Task<Result<bool>> IsAbandoned(const std::string& dataset, const DraftRecord& draft);
   // Makes the decisions permanent in the catalog and the source, and returns those that still held.
   Task<Result<Plan>> CommitPlan(const Plan& proposal);

@@ -31,7 +31,8 @@ TEST_F(CollectorTest, DryRunPredictsTheCollectionAndChangesNothing) {
   const CollectionReport predicted = Require(client.CollectGarbage(/*is_dry_run=*/true));
   EXPECT_EQ(ListBlobs(), blobs);
   EXPECT_THAT(predicted, testing::FieldsAre(1, 1, blobs.size(), testing::Gt(0), 0, IsEmpty()));
-  EXPECT_THAT(Collect(), testing::FieldsAre(1, 1, blobs.size(), predicted.freed_bytes, 0, IsEmpty()));
+  EXPECT_THAT(Collect(),
+              testing::FieldsAre(1, 1, blobs.size(), predicted.freed_bytes, 0, IsEmpty()));
   EXPECT_THAT(ListBlobs(), IsEmpty());
 }
 

@@ -79,9 +79,9 @@ Task<Result<DatasetStatePtr>> DatasetCache::LoadChanges(std::string dataset,
   if (base->generation < generation) base = MakeEmptyState(dataset);
   for (;; base = MakeEmptyState(dataset)) {
     const Revision min_revision = base->revision == 0 ? 0 : base->revision + 1;
-    const Result<CatalogReply> reply =
-        co_await catalog_.Execute({.reads = {{.begin = GetDatasetHeadKey(dataset)},
-                                             MakePrefixRange(GetRecordKey(dataset), min_revision)}});
+    const Result<CatalogReply> reply = co_await catalog_.Execute(
+        {.reads = {{.begin = GetDatasetHeadKey(dataset)},
+                   MakePrefixRange(GetRecordKey(dataset), min_revision)}});
     if (!reply) co_return std::unexpected(reply.error());
     const Result<DatasetStatePtr> state = ApplyReply(*base, *reply, 0);
     if (!state) co_return state;
@@ -133,8 +133,8 @@ Task<Status> DatasetCache::RefreshAllStates() {
       if (!Revalidate(dataset, head, generation)) changed.push_back(std::move(dataset));
       return {};
     };
-    Status status =
-        co_await catalog_.ScanPrefix(prefix, check_head, is_incremental ? scanned_revision_ + 1 : 0);
+    Status status = co_await catalog_.ScanPrefix(prefix, check_head,
+                                                 is_incremental ? scanned_revision_ + 1 : 0);
     if (!status) co_return status;
     const auto chunks = changed | std::views::chunk(kDatasetsPerRead);
     status = co_await ForEachConcurrently(chunks.size(), kReadConcurrency, [&](size_t index) {

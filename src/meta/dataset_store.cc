@@ -11,7 +11,8 @@ constexpr size_t kKeyBatchConcurrency = 8;
 
 }  // namespace
 
-DatasetStore::DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache, DatasetVerifier* verifier)
+DatasetStore::DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache,
+                           DatasetVerifier* verifier)
     : clock_(clock),
       catalog_(catalog),
       cache_(cache),
@@ -101,7 +102,8 @@ Task<Result<DatasetTransaction>> DatasetStore::BeginTransaction(const std::strin
     const Result<CatalogReply> reply = co_await ExecuteVerified(dataset, query);
     if (!reply) co_return std::unexpected(reply.error());
     const Revision revision = reply->GetEntry(0).revision;
-    Result<DatasetStatePtr> state = co_await cache_.RefreshState(dataset, reply->GetEntry(0), reply->generation);
+    Result<DatasetStatePtr> state =
+        co_await cache_.RefreshState(dataset, reply->GetEntry(0), reply->generation);
     if (!state) co_return std::unexpected(state.error());
     if ((*state)->generation != reply->generation) continue;
     // The keys and the records must be from one point in time.

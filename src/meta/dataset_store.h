@@ -35,7 +35,8 @@ class DatasetStore {
   using OperationResult = std::invoke_result_t<Operation, DatasetTransaction&>;
 
   // With a `verifier`, no operation returns before it has verified the dataset.
-  DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache, DatasetVerifier* verifier = nullptr);
+  DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache,
+               DatasetVerifier* verifier = nullptr);
 
   // For operations that change up to `write_count` records. Their batches run one at a time.
   template <typename Operation>
@@ -105,7 +106,8 @@ class DatasetStore {
   static size_t ApplyOperations(Entries batch, DatasetTransaction& transaction);
   // Returns false after a conflict.
   Task<Result<bool>> CommitTransaction(DatasetTransaction& transaction);
-  Task<Result<CatalogReply>> ExecuteVerified(const std::string& dataset, CatalogTransaction transaction);
+  Task<Result<CatalogReply>> ExecuteVerified(const std::string& dataset,
+                                             CatalogTransaction transaction);
 
   Clock& clock_;
   Catalog& catalog_;

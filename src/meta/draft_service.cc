@@ -288,7 +288,7 @@ Task<Status> DraftService::CreateVersion(const DatasetState& state,
                                         .total_bytes = manifest->totals.byte_count,
                                         .is_checkpoint = (*draft)->is_checkpoint,
                                         .published_at_ms = transaction.now_ms(),
-.round_id = context_.round_id()});
+                                        .round_id = context_.round_id()});
     return {};
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number);

@@ -76,7 +76,8 @@ Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& so
   }
 }
 
-EpochCatalog::EpochCatalog(CatalogClient& catalog, SourceStore& source, RosterStore& roster, ClusterRecord cluster)
+EpochCatalog::EpochCatalog(CatalogClient& catalog, SourceStore& source, RosterStore& roster,
+                           ClusterRecord cluster)
     : catalog_(catalog),
       source_(source),
       roster_(roster),
@@ -151,7 +152,8 @@ Task<std::unexpected<Error>> EpochCatalog::MarkOutdated(std::string evidence) {
       {.conditions = {cluster_condition_},
        .puts = {{kClusterKey, EncodeRecord(ClusterRecord{ClusterState::kOutdated, epoch()})}}});
   if (reply && reply->succeeded)
-    LogError("the catalog is older than the source; run `tidepool recover`", {{"evidence", evidence}});
+    LogError("the catalog is older than the source; run `tidepool recover`",
+             {{"evidence", evidence}});
   co_return reply ? EndEpoch() : std::unexpected(reply.error());
 }
 

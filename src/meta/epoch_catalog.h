@@ -29,7 +29,8 @@ using FencePosition = std::pair<Generation, Revision>;
 // gets an older revision marks the catalog as outdated.
 class EpochCatalog final : public Catalog {
  public:
-  EpochCatalog(CatalogClient& catalog, SourceStore& source, RosterStore& roster, ClusterRecord cluster);
+  EpochCatalog(CatalogClient& catalog, SourceStore& source, RosterStore& roster,
+               ClusterRecord cluster);
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
 

@@ -59,8 +59,8 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   tasks_.Spawn(RunPeriodically("etcd process check", kRoundCheckInterval, [this]() -> Task<Status> {
     co_return DiscardValue(co_await rounds.CheckRound());
   }));
-  tasks_.Spawn(
-      RunPeriodically("roster poll", kRosterPollInterval, [this] { return sessions.PollRoster(); }));
+  tasks_.Spawn(RunPeriodically("roster poll", kRosterPollInterval,
+                               [this] { return sessions.PollRoster(); }));
   tasks_.Spawn(RunPeriodically("session freezing", kFreezeInterval,
                                [this] { return freezer.FreezeIdleSessions(); }));
   tasks_.Spawn(
@@ -80,7 +80,8 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   const Result<Member> member =
       Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
-  wire::SessionT session{.id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};
+  wire::SessionT session{
+      .id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};
   const uint64_t known_number = heartbeat.member_list_number;
   if (const Status status = membership.RecordHeartbeat(*member, std::move(heartbeat)); !status)
     co_return std::unexpected(status.error());

@@ -15,8 +15,7 @@ constexpr Duration kMaxScanDelay = 5s;
 }  // namespace
 
 HostPinService::HostPinService(ServiceContext& context, const Membership& membership,
-                               SessionRegistry& sessions,
-                               ProcessPinService& pins)
+                               SessionRegistry& sessions, ProcessPinService& pins)
     : context_(context),
       membership_(membership),
       sessions_(sessions),

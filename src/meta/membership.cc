@@ -172,8 +172,7 @@ Task<Result<bool>> Membership::WriteChanges() {
   }
   if (change_count == 0) co_return false;
   transaction.puts.push_back({kMemberHeadKey, EncodeRecord(head)});
-  const Result<CatalogReply> reply =
-      co_await context_.catalog.Execute(std::move(transaction));
+  const Result<CatalogReply> reply = co_await context_.catalog.Execute(std::move(transaction));
   if (!reply) co_return std::unexpected(reply.error());
   if (reply->succeeded)
     LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});

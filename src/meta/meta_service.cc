@@ -130,9 +130,8 @@ void MetaService::RegisterMethods() {
   RegisterControlMethod(
       server_, kGetClusterStatus,
       [this](const wire::EmptyT&, const PeerIdentity&) { return GetClusterStatus(); });
-  RegisterControlMethod(server_, kRecoverCatalog, [this](const wire::EmptyT&, const PeerIdentity&) {
-    return Recover();
-  });
+  RegisterControlMethod(server_, kRecoverCatalog,
+                        [this](const wire::EmptyT&, const PeerIdentity&) { return Recover(); });
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
@@ -153,7 +152,8 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   steps.push_back(services->context.verifier.VerifyAll());
   steps.push_back(services->rounds.CheckNewGeneration());
   steps.push_back(services->context.roster.Refresh());
-  for (Task<Status>& step : steps) step = WithTimeout(runtime_.clock(), kOptionalStepTimeout, std::move(step));
+  for (Task<Status>& step : steps)
+    step = WithTimeout(runtime_.clock(), kOptionalStepTimeout, std::move(step));
   std::ignore = co_await WhenAll(std::move(steps));
   // Another metadata node may have listed a node, which then reports that it is ready.
   if (Status refreshed = co_await services->membership.Refresh(); !refreshed)

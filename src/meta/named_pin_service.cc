@@ -137,7 +137,8 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query) {
                            .created_at_ms = group.created_at_ms});
     }
   };
-  if (Status status = co_await ScanPinGroups(context_.catalog, query.dataset, append_group); !status)
+  if (Status status = co_await ScanPinGroups(context_.catalog, query.dataset, append_group);
+      !status)
     co_return std::unexpected(status.error());
   std::erase_if(list.pins, [&](const wire::PinT& pin) {
     return !query.name.empty() && pin.name != query.name;

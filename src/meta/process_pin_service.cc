@@ -90,7 +90,8 @@ void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
   transaction.PutRecord(changed);
 }
 
-Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group, bool has_lost_parent) {
+Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group,
+                                  bool has_lost_parent) {
   // A retry gets the version of the first attempt, even if `latest` has moved.
   const Result<wire::PinGroupT> existing =
       DecodeGroup(transaction.GetValue(GetPinGroupKey(group.dataset, group.id)));
@@ -183,8 +184,8 @@ Task<Result<bool>> ProcessPinService::MayHaveLostParent(const wire::PinGroupT& r
   const Roster& roster = context_.roster.current();
   const wire::SessionT* session =
       roster.FindSession(GetSessionId(ParseProcessPinName(request.parent_pin)->group_id));
-  co_return version != nullptr && session != nullptr &&
-      roster.MayHoldLostPin(*session, request.dataset, *version);
+  co_return version != nullptr&& session !=
+      nullptr&& roster.MayHoldLostPin(*session, request.dataset, *version);
 }
 
 Task<Result<wire::VersionT>> ProcessPinService::PinVersion(const wire::PinGroupT& group,

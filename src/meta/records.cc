@@ -27,9 +27,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ClusterState, {{ClusterState::kRecovering, "recover
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole,
                              {{NodeRole::kHost, "host"}, {NodeRole::kRegional, "regional"}})
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, attempt, draft, writers_digest,
-                                   manifest_root_base64, object_count, total_bytes, is_checkpoint,
-                                   published_at_ms, delete_request_id, late_pin_count, round_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, attempt, draft,
+                                                writers_digest, manifest_root_base64, object_count,
+                                                total_bytes, is_checkpoint, published_at_ms,
+                                                delete_request_id, late_pin_count, round_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DraftRecord, attempt, state, name, token, base_version,
                                    is_checkpoint, created_at_ms, abort_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,

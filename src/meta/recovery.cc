@@ -153,12 +153,11 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient
 
   // Old data may hold process pins that were released since, so the hosts register theirs again.
   const ClusterRecord cluster{ClusterState::kRecovering, *new_epoch};
-  const CatalogTransaction fence{.conditions = {{kClusterKey, stored->revision}},
-                                 .puts = {{kClusterKey, EncodeRecord(cluster)}},
-                                 .deletes = {MakePrefixRange(GetDatasetHeadKey()),
-MakePrefixRange(kAllRecordsPrefix),
-                                             MakePrefixRange(kAllPinGroupsPrefix),
-                                             MakePrefixRange(kAllWritersPrefix)}};
+  const CatalogTransaction fence{
+      .conditions = {{kClusterKey, stored->revision}},
+      .puts = {{kClusterKey, EncodeRecord(cluster)}},
+      .deletes = {MakePrefixRange(GetDatasetHeadKey()), MakePrefixRange(kAllRecordsPrefix),
+                  MakePrefixRange(kAllPinGroupsPrefix), MakePrefixRange(kAllWritersPrefix)}};
   Result<CatalogReply> reply = co_await catalog.Execute(fence);
   // Its transactions fail if a concurrent recovery has taken over.
   EpochCatalog new_catalog(catalog, source, roster, cluster);

@@ -171,10 +171,10 @@ class TwoClusterTest : public RecoveryTest {
     Publish("a");
     SimProcess& process = simulator.AddMachine("other").AddProcess();
     config.listen = "other:7600";
-    other_service = Require(MetaService::Start(
-        process, config,
-        {std::make_unique<MemoryCatalog>(process, other_etcd),
-         std::make_unique<InterceptedSource>(*source, other_breakpoint)}));
+    other_service = Require(
+        MetaService::Start(process, config,
+                           {std::make_unique<MemoryCatalog>(process, other_etcd),
+                            std::make_unique<InterceptedSource>(*source, other_breakpoint)}));
   }
 
   MemoryCatalogServer other_etcd;

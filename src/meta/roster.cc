@@ -56,9 +56,11 @@ bool Roster::MayHoldLostPin(const wire::SessionT& session, std::string_view data
   if (!IsAwaited(session) || version.round_id >= header.round_id) return false;
   if (session.state != wire::SessionState::Frozen) return true;
   return version.round_id < session.unknown_before_round_id ||
-         std::ranges::any_of(session.groups, [&](const wire::PinGroupT& group) {
-           return group.dataset == dataset && group.version == version.number;
-         });
+         std::ranges::any_of(
+             session.groups,
+             [&](const wire::PinGroupT& group) {
+               return group.dataset == dataset && group.version == version.number;
+             });
 }
 
 std::vector<std::string> Roster::ListAwaitedHosts() const {
@@ -78,7 +80,7 @@ void Roster::SetSessionState(wire::SessionT& session, wire::SessionState state) 
 
 RosterStore::RosterStore(SourceStore& source, std::function<Task<Status>()> check_source)
     : source_(source),
- check_source_(std::move(check_source)),
+      check_source_(std::move(check_source)),
       reads_({}, [this](const auto&, const auto&) { return ReadLatest(); }),
       updates_({}, [this](const auto&, const auto& batch) { return ApplyChanges(batch); }) {}
 

@@ -27,7 +27,7 @@ std::string GetHolderName(const Record& record) {
 
 // See control.fbs for the fields.
 struct Roster {
-  uint64_t number = 0;  // Increases with each change. 0 if the source has no roster.
+  uint64_t number = 0;   // Increases with each change. 0 if the source has no roster.
   wire::RosterT header;  // Its `sessions` are empty.
   std::map<std::string, wire::SessionT, std::less<>> sessions;  // By id.
 

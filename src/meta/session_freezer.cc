@@ -45,7 +45,8 @@ bool FreezeSession(Roster& roster, wire::SessionT& session, std::vector<wire::Pi
   return true;
 }
 
-wire::SessionT* FindUnchangedSession(Roster& roster, const std::string& id, uint64_t change_number) {
+wire::SessionT* FindUnchangedSession(Roster& roster, const std::string& id,
+                                     uint64_t change_number) {
   const auto entry = roster.sessions.find(id);
   const bool is_unchanged =
       entry != roster.sessions.end() && entry->second.change_number == change_number;
@@ -85,7 +86,8 @@ SessionFreezer::Selection SessionFreezer::SelectIdleSessions(bool is_stopping) {
     activation_times_[key] = activation_time;
     const std::optional<TimePoint> use_time = sessions_.GetLastUseTime(id);
     if (!session.is_direct && !membership_.HasLostSession(session.host, id)) continue;
-    Duration timeout = session.is_direct ? kUnobservedIdleTimeout : 2 * context_.config.absence_timeout;
+    Duration timeout =
+        session.is_direct ? kUnobservedIdleTimeout : 2 * context_.config.absence_timeout;
     if (session.is_direct && use_time) timeout = is_stopping ? 0s : kDirectIdleTimeout;
     const TimePoint start = std::max(activation_time, use_time.value_or(activation_time));
     if (now - start >= timeout) idle[id] = session.change_number;
@@ -136,7 +138,8 @@ Task<Status> SessionFreezer::FreezeSessions(std::vector<wire::SessionT> sessions
     const auto [begin, end] = indexes_by_host.equal_range(group.host);
     for (const size_t index : std::ranges::subrange(begin, end) | std::views::values) {
       if (IsGroupOfSession(group, sessions[index]))
-        groups[index].push_back({.dataset = group.dataset, .id = group.id, .version = group.version});
+        groups[index].push_back(
+            {.dataset = group.dataset, .id = group.id, .version = group.version});
     }
   };
   if (Status status = co_await ScanPinGroups(context_.catalog, {}, assign_group); !status)

@@ -79,7 +79,8 @@ Task<Result<uint64_t>> SessionRegistry::ActivateSession(const wire::SessionT& se
 
 Task<Status> SessionRegistry::FollowFence() {
   // Another cluster may have taken the source over while this process was paused.
-  if (clock_.Now() - last_poll_time_ > kTakeoverTimeout) std::ignore = co_await polls_.Submit({}, {});
+  if (clock_.Now() - last_poll_time_ > kTakeoverTimeout)
+    std::ignore = co_await polls_.Submit({}, {});
   if (followed_fence_ < context_.catalog.latest_fence()) {
     if (Status status = co_await fence_reads_.Submit({}, {}); !status) co_return status;
   }

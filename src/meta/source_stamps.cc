@@ -17,8 +17,8 @@ constexpr uint64_t kCleanupInterval = 256;  // In stamps.
 
 }  // namespace
 
-SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog, DatasetCache& cache,
-                           SourceStore& source)
+SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
+                           DatasetCache& cache, SourceStore& source)
     : runtime_(runtime),
       config_(config),
       catalog_(catalog),

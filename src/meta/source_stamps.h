@@ -14,8 +14,8 @@ namespace tidepool {
 // catalog's stamp is empty, old or foreign. Such a mismatch is kConflict. Not thread-safe.
 class SourceStamps {
  public:
-  SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog, DatasetCache& cache,
-               SourceStore& source);
+  SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
+               DatasetCache& cache, SourceStore& source);
 
   // Loads the catalog's stamp. Without one, it gives the source its identity and the first stamp.
   Task<Status> Start();

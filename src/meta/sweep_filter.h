@@ -18,7 +18,8 @@ class SweepFilter {
   explicit SweepFilter(ServiceContext& context) : context_(context) {}
 
   // `states` is sorted by name. The result includes datasets that have blobs and no state.
-  Task<Result<std::set<std::string>>> FindDatasetsToSweep(const std::vector<DatasetStatePtr>& states);
+  Task<Result<std::set<std::string>>> FindDatasetsToSweep(
+      const std::vector<DatasetStatePtr>& states);
 
  private:
   struct CleanDataset {

@@ -106,7 +106,9 @@ struct Fault {
     catalog.request_loss_probability = DrawLogUniform(random, 0.01, 0.5);
     catalog.reply_loss_probability = DrawLogUniform(random, 0.01, 0.5);
     co_await WaitForDuration();
-    catalog = {.data = std::move(catalog.data), .restart_counts = catalog.restart_counts, .term = catalog.term};
+    catalog = {.data = std::move(catalog.data),
+               .restart_counts = catalog.restart_counts,
+               .term = catalog.term};
   }
 
   // Restarts one member after another, or all at once, with their disks intact.
@@ -241,7 +243,7 @@ Program& DrawTarget(Cluster& cluster, Scope scope) {
 
 Task<> InjectFault(Cluster& cluster, Oracle& oracle, FaultKind kind) {
   Fault fault{.cluster = cluster,
-.oracle = oracle,
+              .oracle = oracle,
               .target = DrawTarget(cluster, kind.scope),
               .duration = DrawDuration(cluster.simulator.random(), 20ms, 60s)};
   if (CanDelayReads(kind.scope))

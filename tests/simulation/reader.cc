@@ -16,7 +16,8 @@ class CheckedVersion {
   Task<Status> Open(ClientCore& client, OpenRequest request) {
     const TimePoint start = clock_.Now();
     auto opened = co_await client.Open(request);
-    if (request.named_pin.empty() && request.parent_pin.empty() && (opened || opened.error().code == ErrorCode::kNotFound)) {
+    if (request.named_pin.empty() && request.parent_pin.empty() &&
+        (opened || opened.error().code == ErrorCode::kNotFound)) {
       oracle_.CheckOpen(request.dataset, request.version == kLatestVersion ? 0 : request.version,
                         opened ? (*opened)->info().number : 0, start);
     }
@@ -76,7 +77,8 @@ class CheckedVersion {
         client, {.dataset = attempt_->dataset, .version = number(), .parent_pin = reader_->pin()});
     if (status) std::ignore = co_await copy.Close();
     if (!status && !status.error().IsRetryable())
-      oracle_.ReportViolation(label_ + " cannot be opened through its pin: " + status.error().message);
+      oracle_.ReportViolation(label_ +
+                              " cannot be opened through its pin: " + status.error().message);
   }
 
   [[nodiscard]] uint64_t number() const { return reader_->info().number; }
