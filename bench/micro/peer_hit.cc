@@ -72,7 +72,10 @@ void FillAndMeasure(benchmark::State& state, const NodeConfig& config, const Mem
   for (size_t seed = 0; seed < kChunkCount; ++seed) {
     const TestChunk data = MakeTestChunk(seed);
     publisher.loop->Run(publisher.engine.Fill(data.chunk, data.bytes)).value();
-    chunks_by_shard[GetShardIndex(data.chunk->key, config.thread_count)].push_back(data.chunk);
+    chunks_by_shard[GetShardIndex(*data.chunk,
+                                  ComputeStripeSize(config.cache.memory_size / config.thread_count),
+                                  config.thread_count)]
+        .push_back(data.chunk);
   }
   MeasureStreams(state, [&](size_t stream_index) {
     PeerReader reader(config, owner);

@@ -17,7 +17,7 @@
 namespace tidepool {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kSystemPageSize = 4096;
 constexpr size_t kHugePageSize = size_t{2} << 20;
 // The index and the per-chunk bookkeeping take at most this fraction of a cache of whole chunks.
@@ -42,10 +42,10 @@ void* MapAligned(size_t size, int protection, int flags, int descriptor) {
 
 }  // namespace
 
-Arena::Layout Arena::Layout::Compute(uint64_t size, uint32_t shard_count) {
+Arena::Layout Arena::Layout::Compute(uint64_t size, uint32_t shard_count, uint32_t stripe_size) {
   const uint64_t chunk_count = std::max(size / shard_count, kMinShardMemorySize) / kChunkSize;
   const uint64_t page_count = (chunk_count - (chunk_count / kOverheadDivisor)) * kBlocksPerChunk;
-  return {kFormatVersion, shard_count, static_cast<uint32_t>(page_count)};
+  return {kFormatVersion, shard_count, static_cast<uint32_t>(page_count), stripe_size};
 }
 
 size_t Arena::Layout::GetIndexOffset(size_t shard_index) const {
@@ -67,13 +67,14 @@ Result<std::shared_ptr<Arena>> Arena::MapMemory(Layout layout, int protection, i
   return std::shared_ptr<Arena>(new Arena(layout, static_cast<std::byte*>(base)));
 }
 
-Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, uint32_t shard_count) {
+Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, uint32_t shard_count,
+                                                   uint32_t stripe_size) {
   const uint64_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   if (size > physical_size) {
     return MakeError(ErrorCode::kInvalidArgument, "cache.memory_size is {}, but the machine has {}",
                      FormatSize(size), FormatSize(physical_size));
   }
-  const Layout layout = Layout::Compute(size, shard_count);
+  const Layout layout = Layout::Compute(size, shard_count, stripe_size);
   FileDescriptor file(memfd_create("tidepool-cache", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ftruncate(file.get(), static_cast<off_t>(layout.GetSize())) != 0) {
     return MakeSystemError(errno, "cannot create the cache memory");
@@ -90,8 +91,9 @@ Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, uint32_t shard
   return arena;
 }
 
-std::shared_ptr<Arena> Arena::CreatePrivate(uint64_t size, uint32_t shard_count) {
-  auto arena = MapMemory(Layout::Compute(size, shard_count), PROT_READ | PROT_WRITE,
+std::shared_ptr<Arena> Arena::CreatePrivate(uint64_t size, uint32_t shard_count,
+                                            uint32_t stripe_size) {
+  auto arena = MapMemory(Layout::Compute(size, shard_count, stripe_size), PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
   if (!arena) throw std::bad_alloc();
   // Huge pages would multiply the resident size of thousands of nearly empty simulated nodes.

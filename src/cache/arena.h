@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "cache/block_index.h"
 #include "format/chunk.h"
+#include "format/stripe.h"
 #include "io/file_descriptor.h"
 
 namespace tidepool {
@@ -30,9 +31,11 @@ struct ArenaShard {
 class Arena {
  public:
   // Creates anonymous shared memory of about `size` bytes that other processes can map read-only.
-  static Result<std::shared_ptr<Arena>> CreateShared(uint64_t size, uint32_t shard_count);
+  static Result<std::shared_ptr<Arena>> CreateShared(uint64_t size, uint32_t shard_count,
+                                                     uint32_t stripe_size = kChunkSize);
   // Creates an arena without a descriptor. Throws std::bad_alloc if it cannot be mapped.
-  static std::shared_ptr<Arena> CreatePrivate(uint64_t size, uint32_t shard_count = 1);
+  static std::shared_ptr<Arena> CreatePrivate(uint64_t size, uint32_t shard_count = 1,
+                                              uint32_t stripe_size = kChunkSize);
   // Maps the descriptor() of another process's arena.
   static Result<std::shared_ptr<const Arena>> MapReadOnly(int descriptor);
 
@@ -44,6 +47,10 @@ class Arena {
   void PopulateShard(size_t shard_index) const;
 
   [[nodiscard]] ArenaShard GetShard(size_t shard_index) const;
+  [[nodiscard]] size_t FindShardIndex(const Chunk& chunk) const {
+    return GetShardIndex(chunk, stripe_size(), shard_count());
+  }
+  [[nodiscard]] uint32_t stripe_size() const { return static_cast<uint32_t>(layout_.stripe_size); }
   [[nodiscard]] uint32_t shard_count() const { return layout_.shard_count; }
   // Null unless the arena comes from CreateShared.
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& descriptor() const {
@@ -56,8 +63,9 @@ class Arena {
     uint64_t format_version = 0;
     uint32_t shard_count = 0;
     uint32_t pages_per_shard = 0;
+    uint64_t stripe_size = 0;
 
-    static Layout Compute(uint64_t size, uint32_t shard_count);
+    static Layout Compute(uint64_t size, uint32_t shard_count, uint32_t stripe_size);
     [[nodiscard]] size_t GetIndexOffset(size_t shard_index) const;
     [[nodiscard]] size_t GetPagesOffset(size_t shard_index) const;
     [[nodiscard]] size_t GetSize() const { return GetPagesOffset(shard_count); }

@@ -36,7 +36,7 @@ Result<ArenaView> ArenaView::Map(const FileDescriptor& descriptor) {
 }
 
 size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView output) const {
-  const ArenaShard shard = arena_->GetShard(GetShardIndex(chunk.key, shard_count()));
+  const ArenaShard shard = arena_->GetShard(arena_->FindShardIndex(chunk));
   size_t copied_size = 0;
   size_t skipped_size = offset % kBlockSize;
   alignas(64) std::array<std::byte, kBlockSize> staging;  // For a block that is read in part.
@@ -60,7 +60,7 @@ size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView outp
 }
 
 bool ArenaView::Contains(const Chunk& chunk, BlockRange blocks) const {
-  const ArenaShard shard = arena_->GetShard(GetShardIndex(chunk.key, shard_count()));
+  const ArenaShard shard = arena_->GetShard(arena_->FindShardIndex(chunk));
   return std::ranges::all_of(std::views::iota(blocks.begin, blocks.end), [&](uint32_t block) {
     return shard.index.FindPage(chunk.key, block).has_value();
   });

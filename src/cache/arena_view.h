@@ -24,6 +24,7 @@ class ArenaView {
   // Returns whether `blocks` are indexed now. A later Read can still miss.
   [[nodiscard]] bool Contains(const Chunk& chunk, BlockRange blocks) const;
 
+  [[nodiscard]] uint32_t stripe_size() const { return arena_->stripe_size(); }
   [[nodiscard]] uint32_t shard_count() const { return arena_->shard_count(); }
 
  private:

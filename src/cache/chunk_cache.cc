@@ -55,7 +55,9 @@ Task<Status> ChunkCache::OpenFlash() {
   flash_ = std::move(*flash);
   CreateRetainedSet();
   flash_->index().ForEachExtent([&](const CacheExtent& extent) {
-    if (GetShardIndex(extent.key, shard_count) == shard_.index) {
+    // A record does not name its stripe, so only its key can show that it is in the wrong shard.
+    if (shard_.arena->stripe_size() > kChunkSize ||
+        GetShardIndex(extent.key, shard_count) == shard_.index) {
       retained_->InsertExtent(extent);
     } else {
       flash_->index().Erase(extent.key, ToBlockMask(extent.blocks));

@@ -91,6 +91,7 @@ void HostCache::AttachNode(const std::string& socket_path, const PeerIdentity& n
       for (uint32_t shard = 1; shard < arena->shard_count(); ++shard) {
         link_.addresses.push_back(GetShardSocketAddress(socket_path, shard));
       }
+      link_.stripe_size = arena->stripe_size();
       link_.read_shared = [view = *arena](const Chunk& chunk, uint32_t offset,
                                           MutableByteView output) {
         return view.Read(chunk, offset, output) == output.size();
@@ -118,7 +119,7 @@ void HostCache::RecordHit(const ChunkSlice& slice, size_t length) {
       has_prefetched_chunks_.store(!prefetched_chunks_.empty(), std::memory_order_relaxed);
     }
     if (is_consumed && consumed_chunks_.size() < kMaxTrackedChunkCount) {
-      consumed_chunks_.push_back(slice.chunk->key);
+      consumed_chunks_.push_back(slice.chunk);
       should_start_reporting = !std::exchange(is_reporting_, true);
     }
   }
@@ -128,15 +129,15 @@ void HostCache::RecordHit(const ChunkSlice& slice, size_t length) {
 }
 
 bool HostCache::SendReport() {
-  std::vector<ChunkKey> keys;
+  std::vector<ChunkPtr> chunks;
   {
     const std::scoped_lock lock(mutex_);
-    keys.swap(consumed_chunks_);
-    is_reporting_ = is_reporting_ && !keys.empty();
+    chunks.swap(consumed_chunks_);
+    is_reporting_ = is_reporting_ && !chunks.empty();
   }
   const uint64_t byte_count = unreported_bytes_.exchange(0, std::memory_order_relaxed);
-  if (byte_count > 0 || !keys.empty()) engine_->ReportLocalHits(keys, byte_count);
-  return !keys.empty();
+  if (byte_count > 0 || !chunks.empty()) engine_->ReportLocalHits(chunks, byte_count);
+  return !chunks.empty();
 }
 
 Task<> HostCache::ReportUntilIdle() {

@@ -71,7 +71,7 @@ class HostCache {
   std::atomic<bool> has_prefetched_chunks_ = false;
   std::mutex mutex_;  // Guards the next three members.
   std::unordered_map<ChunkKey, PrefetchedChunk> prefetched_chunks_;
-  std::vector<ChunkKey> consumed_chunks_;
+  std::vector<ChunkPtr> consumed_chunks_;
   bool is_reporting_ = false;
 
   TaskGroup tasks_;

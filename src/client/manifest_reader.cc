@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/task_group.h"
+#include "format/stripe.h"
 
 namespace tidepool {
 namespace {
@@ -16,6 +17,19 @@ size_t EstimateMemorySize(const SegmentChunks& chunks) {
             chunk->blob.key.size() + std::span(chunk->checksums).size_bytes();
   }
   return size;
+}
+
+// Calls `visit(begin, end)` for the parts of `range` between multiples of `alignment`.
+Task<Status> VisitAlignedParts(std::pair<uint64_t, uint64_t> range, uint64_t alignment,
+                               size_t concurrency, const auto& visit) {
+  const auto [begin, end] = range;
+  const uint64_t first_index = begin / alignment;
+  const uint64_t part_count = ((end + alignment - 1) / alignment) - first_index;
+  if (part_count == 1) return visit(begin, end);
+  return ForEachConcurrently(part_count, concurrency, [=, &visit](size_t index) {
+    return visit(std::max(begin, (first_index + index) * alignment),
+                 std::min(end, (first_index + index + 1) * alignment));
+  });
 }
 
 Status ResolveSegmentLink(ResolvedExtent& resolved, ManifestPagePtr table) {
@@ -122,18 +136,26 @@ Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_
   }
   length = std::min(length, extent.object_size - offset);
 
-  // Segments are whole multiples of kChunkSize, so the first extent fixes every chunk boundary.
-  const uint64_t skew = (extent.segment_offset + offset - extent.object_offset) % kChunkSize;
-  auto visit_chunk = [&](size_t index) {
-    const uint64_t begin = index == 0 ? 0 : (index * kChunkSize) - skew;
-    const uint64_t end = std::min(length, ((index + 1) * kChunkSize) - skew);
-    return VisitSlicesSerially(key, offset + begin, offset + end, visit);
+  if (concurrency == 1) {
+    co_return (co_await VisitSlicesSerially(key, offset, offset + length, visit)).transform([&] {
+      return length;
+    });
+  }
+
+  // Segments are whole multiples of kMaxStripeSize, so the first extent fixes every boundary. The
+  // chunks of a stripe start together, which lets their source reads merge.
+  const uint64_t begin = extent.segment_offset + offset - extent.object_offset;
+  const auto visit_chunk = [&](uint64_t chunk_begin, uint64_t chunk_end) {
+    return VisitSlicesSerially(key, offset + chunk_begin - begin, offset + chunk_end - begin,
+                               visit);
   };
-  const size_t chunk_count = (skew + length + kChunkSize - 1) / kChunkSize;
-  Task<Status> visit_all = chunk_count == 1
-                               ? visit_chunk(0)
-                               : ForEachConcurrently(chunk_count, concurrency, visit_chunk);
-  co_return (co_await visit_all).transform([&] { return length; });
+  const auto visit_stripe = [&](uint64_t stripe_begin, uint64_t stripe_end) {
+    return VisitAlignedParts({stripe_begin, stripe_end}, kChunkSize, concurrency, visit_chunk);
+  };
+  const size_t stripe_concurrency = std::max<size_t>(concurrency * kChunkSize / kMaxStripeSize, 1);
+  co_return (co_await VisitAlignedParts({begin, begin + length}, kMaxStripeSize, stripe_concurrency,
+                                        visit_stripe))
+      .transform([&] { return length; });
 }
 
 Task<Status> ManifestReader::VisitSlicesSerially(std::string_view key, uint64_t begin, uint64_t end,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "format/stripe.h"
+
 namespace tidepool {
 namespace {
 
@@ -45,8 +47,10 @@ void Prefetcher::CancelPrefetch(const ChunkSlice& slice) {
 }
 
 Task<> Prefetcher::DispatchRanges() {
-  while (true) {
-    while (queue_.empty() || active_prefetches_.size() >= kMaxActivePrefetchCount) {
+  // The chunks of a stripe start together, which lets their source reads merge.
+  for (bool is_inside_stripe = false;;) {
+    while (queue_.empty() ||
+           (!is_inside_stripe && active_prefetches_.size() >= kMaxActivePrefetchCount)) {
       co_await state_changed_.Wait();
     }
     RequestUpcomingMetadata();
@@ -62,6 +66,8 @@ Task<> Prefetcher::DispatchRanges() {
     ChunkSlice slice = resolved->GetSlice(next.range.begin, next.range.end);
     queue_.at(rank).range.end = std::min(next.range.end, resolved->extent.object_size);
     AdvanceRange(rank, next.range.begin + slice.length);
+    is_inside_stripe =
+        queue_.contains(rank) && (slice.chunk->offset + slice.end()) % kMaxStripeSize != 0;
     if (context_.host_cache.Contains(slice)) continue;
     TaskGroup& prefetch = active_prefetches_[{slice.chunk->key, slice.end()}];
     if (prefetch.empty()) prefetch.Spawn(PrefetchSlice(std::move(slice), rank.first));

@@ -9,7 +9,7 @@
 namespace tidepool {
 namespace {
 
-constexpr size_t kReadConcurrency = 64;
+constexpr size_t kReadConcurrency = 256;
 constexpr size_t kMaxDetachedPageLoadCount = 64;
 // Longer timeouts and deadlines are clamped to this, so that time points cannot overflow.
 constexpr Duration kMaxDelay = std::chrono::years(10);

@@ -34,6 +34,7 @@ Result<ChunkPtr> MakeChunk(Chunk chunk) {
       ComputeHash128(AsBytes(chunk.blob.version)), Hash128{chunk.offset, chunk.length},
       ComputeHash128(std::as_bytes(std::span(chunk.checksums)))};
   chunk.key = ComputeHash128(std::as_bytes(std::span(field_hashes)));
+  chunk.blob_hash = field_hashes[0].low ^ field_hashes[1].high;
   return std::make_shared<const Chunk>(std::move(chunk));
 }
 

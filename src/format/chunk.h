@@ -14,7 +14,7 @@ namespace tidepool {
 
 // The unit of verification and the smallest fetch. It is part of the stored format.
 inline constexpr uint32_t kBlockSize = 16 << 10;
-// The unit of placement and caching.
+// The unit of caching and relaying.
 inline constexpr uint32_t kChunkSize = 1 << 20;
 inline constexpr uint32_t kBlocksPerChunk = kChunkSize / kBlockSize;
 
@@ -65,7 +65,9 @@ struct Chunk {
   uint64_t version = 0;       // The version being read; 0 while it is being published.
   uint64_t dataset_size = 0;  // The bytes in that version.
 
-  ChunkKey key;  // Set by MakeChunk.
+  // Set by MakeChunk.
+  ChunkKey key;
+  uint64_t blob_hash = 0;
 
   [[nodiscard]] uint32_t block_count() const { return static_cast<uint32_t>(checksums.size()); }
   [[nodiscard]] BlockRange all_blocks() const { return {0, block_count()}; }
@@ -82,7 +84,7 @@ using ChunkPtr = std::shared_ptr<const Chunk>;
 // Validates `chunk.length` and the checksum count, and computes the key.
 Result<ChunkPtr> MakeChunk(Chunk chunk);
 
-// Returns which of a node's `shard_count` shards holds the chunk with `key`.
+// Returns which of a node's `shard_count` shards holds the stripe with `key`.
 constexpr size_t GetShardIndex(const ChunkKey& key, size_t shard_count) {
   return MixBits(key.high ^ key.low) % shard_count;
 }

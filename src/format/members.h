@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "format/stripe.h"
 #include "io/address.h"
 
 namespace tidepool {
@@ -23,6 +24,9 @@ struct Member {
   // False while the node is briefly absent: it keeps its position, and readers skip it.
   bool is_available = true;
 
+  [[nodiscard]] uint32_t GetStripeSize() const {
+    return ComputeStripeSize(capacity / std::max<size_t>(addresses.size(), 1));
+  }
   bool operator==(const Member&) const = default;
 };
 

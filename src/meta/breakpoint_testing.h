@@ -72,9 +72,9 @@ class InterceptedSource final : public SourceStore {
   InterceptedSource(SourceStore& source, Breakpoint& breakpoint)
       : source_(source), breakpoint_(breakpoint) {}
 
-  Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
-                    SourceReadOptions options) override {
-    return breakpoint_.Intercept(source_.Read(blob, offset, destination, options));
+  Task<Status> ReadScattered(BlobLocation blob, uint64_t offset, std::vector<Buffer> destinations,
+                             SourceReadOptions options) override {
+    return breakpoint_.Intercept(source_.ReadScattered(blob, offset, destinations, options));
   }
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     return breakpoint_.Intercept(source_.Put(key, parts, options));

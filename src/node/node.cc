@@ -82,16 +82,16 @@ Status Node::CreateContext(NodeConfig config, bool is_threaded) {
 
   const uint32_t shard_count =
       GetShardCount(config, is_threaded ? std::thread::hardware_concurrency() : 1);
-  auto arena = is_threaded ? Arena::CreateShared(config.cache.memory_size, shard_count)
-                           : Arena::CreatePrivate(config.cache.memory_size, shard_count);
+  const uint64_t capacity = config.cache.memory_size + config.cache.flash_size;
+  const uint32_t stripe_size = ComputeStripeSize(capacity / shard_count);
+  auto arena = is_threaded
+                   ? Arena::CreateShared(config.cache.memory_size, shard_count, stripe_size)
+                   : Arena::CreatePrivate(config.cache.memory_size, shard_count, stripe_size);
   if (!arena) return std::unexpected(arena.error());
   context_->arena = std::move(*arena);
 
   if (config.name.empty()) config.name = GetHostName();
-  member_ = {.name = config.name,
-             .role = config.role,
-             .rack = config.rack,
-             .capacity = config.cache.memory_size + config.cache.flash_size};
+  member_ = {.name = config.name, .role = config.role, .rack = config.rack, .capacity = capacity};
   context_->config = std::move(config);
   return {};
 }

@@ -53,7 +53,7 @@ uint32_t GetShardCount(const NodeConfig& config, uint32_t core_count) {
   if (config.thread_count != 0) return config.thread_count;
   const bool is_host = config.role == NodeRole::kHost;
   const uint64_t core_limit = is_host ? core_count / 4 : core_count;
-  const uint64_t memory_limit = config.cache.memory_size / ((is_host ? 256 : 32) * kMiB);
+  const uint64_t memory_limit = config.cache.memory_size / ((is_host ? 512 : 32) * kMiB);
   return static_cast<uint32_t>(
       std::clamp<uint64_t>(std::min(core_limit, memory_limit), 1, kMaxDefaultShardCount));
 }

@@ -58,7 +58,7 @@ struct ReadEngine::Components {
   }
 
   Result<Hop> FindHealthyOwner(const Chunk& chunk, NodeRole role) {
-    std::optional<Hop> hop = routing.router().FindOwnerHop(chunk.key, role);
+    std::optional<Hop> hop = routing.router().FindOwnerHop(chunk, role);
     if (hop && !stalls.health().IsSuspected(hop->address)) return std::move(*hop);
     return MakeError(ErrorCode::kUnavailable,
                      "no cache node is available for blob '{}' at offset {}", chunk.blob.key,
@@ -89,7 +89,8 @@ void ReadEngine::SetPlacement(PlacementPtr placement) {
 }
 
 void ReadEngine::SetHostNode(HostNodeLink link) {
-  components_->routing.router().SetHostNode(std::move(link.name), std::move(link.addresses));
+  components_->routing.router().SetHostNode(std::move(link.name), std::move(link.addresses),
+                                            link.stripe_size);
   components_->local_reader.SetSharedMemoryReader(std::move(link.read_shared));
 }
 
@@ -106,7 +107,7 @@ Task<Status> ReadEngine::Read(ChunkPtr chunk, uint32_t offset, MutableByteView d
 Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency) {
   const BlockMask mask = ToBlockMask({blocks.begin, std::min(blocks.end, chunk->block_count())});
   if (mask == 0) co_return Tier::kMemory;
-  const std::optional<Hop> host = components_->routing.router().FindHostNodeHop(chunk->key);
+  const std::optional<Hop> host = components_->routing.router().FindHostNodeHop(*chunk);
   if (!host || components_->stalls.health().IsSuspected(host->address)) {
     co_return co_await components_->local_reader.Prefetch(std::move(chunk), mask, urgency);
   }
@@ -117,15 +118,17 @@ Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgen
                                                             timeout);
 }
 
-void ReadEngine::ReportLocalHits(std::span<const ChunkKey> keys, uint64_t byte_count) {
+void ReadEngine::ReportLocalHits(std::span<const ChunkPtr> chunks, uint64_t byte_count) {
+  const Router& router = components_->routing.router();
   std::map<Address, LocalHitReport> reports;
-  for (const ChunkKey& key : keys) {
-    if (const auto host = components_->routing.router().FindHostNodeHop(key)) {
-      reports[host->address].keys.push_back(key);
+  for (const ChunkPtr& chunk : chunks) {
+    if (const auto host = router.FindHostNodeHop(*chunk)) {
+      reports[host->address].keys.push_back(chunk->key);
     }
   }
-  if (const auto host =
-          components_->routing.router().FindHostNodeHop(keys.empty() ? ChunkKey() : keys.front())) {
+  if (!reports.empty()) {
+    reports.begin()->second.byte_count = byte_count;
+  } else if (const auto host = router.FindHostNodeHop({})) {
     reports[host->address].byte_count = byte_count;
   }
   for (const auto& [address, report] : reports) {

@@ -44,8 +44,9 @@ using SharedMemoryReader =
 
 // How a client reaches the node of its own host.
 struct HostNodeLink {
-  std::string name;                // The member name; empty if unknown.
-  std::vector<Address> addresses;  // One per shard; empty if there is no node.
+  std::string name;                   // The member name; empty if unknown.
+  std::vector<Address> addresses;     // One per shard; empty if there is no node.
+  uint32_t stripe_size = kChunkSize;  // With which the node selects a shard.
   // If it is set, the node sends no payload for blocks that are in its shared memory.
   SharedMemoryReader read_shared;
 };
@@ -86,7 +87,7 @@ class ReadEngine {
 
   // Tells the host's node that these chunks were read from its shared memory, so that it releases
   // their prefetch buffers. `byte_count` is added to the node's count of memory hits.
-  void ReportLocalHits(std::span<const ChunkKey> keys, uint64_t byte_count = 0);
+  void ReportLocalHits(std::span<const ChunkPtr> chunks, uint64_t byte_count = 0);
 
   // Makes the owner of `chunk` fetch it, without sending the bytes here.
   Task<Status> Warm(ChunkPtr chunk);

@@ -50,6 +50,36 @@ TEST_P(ReadEngineTest, SmallUnalignedReadFetchesOnlyItsBlocks) {
   EXPECT_EQ(cluster_->source_limiter().counters().read_request_count.value(), 1);
 }
 
+TEST_P(ReadEngineTest, StripeIsOneSourceRequestEvenIfTheSourceIsSaturated) {
+  StartCluster(128 * kMiB, {.memory_size = 64 * kMiB,
+                            .reported_capacity = kGiB,
+                            .regional_count = 0,
+                            .source_limits = {.read_rate = 8 * kMiB}});
+  constexpr size_t kStripeChunkCount = kMaxStripeSize / kChunkSize;
+  const size_t stripe_count = chunks_.size() / kStripeChunkCount;
+  ExpectSuccess(ForEachConcurrently(stripe_count, stripe_count, [&](size_t stripe) {
+    return ForEachConcurrently(kStripeChunkCount, kStripeChunkCount, [this, stripe](size_t index) {
+      return cluster_->Read(GetReader(stripe % 2), chunks_[(stripe * kStripeChunkCount) + index]);
+    });
+  }));
+  EXPECT_EQ(cluster_->GetSourceBytes(), 128 * kMiB);
+  EXPECT_EQ(cluster_->source_limiter().counters().read_request_count.value(), stripe_count);
+}
+
+TEST_P(ReadEngineTest, MergedSourceRequestOutlivesItsFirstRead) {
+  StartCluster(2 * kMiB, {.host_count = 1,
+                          .reported_capacity = kGiB,
+                          .regional_count = 0,
+                          .source_limits = {.latency_median = 300ms}});
+  std::vector<Task<Status>> reads;
+  reads.push_back(WithTimeout(cluster_->clock(), 100ms, ReadFirstChunk()));
+  reads.push_back(WithTimeout(cluster_->clock(), 1s, cluster_->Read(GetOwner(), chunks_[1])));
+  const std::vector<Status> results = RunTask(WhenAll(std::move(reads)));
+  EXPECT_FALSE(results[0]);
+  EXPECT_TRUE(results[1]);
+  EXPECT_EQ(cluster_->source_limiter().counters().read_request_count.value(), 1);
+}
+
 TEST_P(ReadEngineTest, RejectsRangeBeyondTheChunk) {
   StartCluster(100);
   const Buffer destination = Buffer::Allocate(51);
@@ -123,7 +153,7 @@ TEST_P(ReadEngineTest, ReadsReleasePrefetchBuffers) {
     if (chunk->offset < 12 * kMiB) {
       ExpectSuccess(cluster_->Read(reader, chunk));
     } else {
-      reader.client->engine.ReportLocalHits({&chunk->key, 1});
+      reader.client->engine.ReportLocalHits({&chunk, 1});
     }
   }
   EXPECT_LT(cluster_->clock().Now(), needed_at);

@@ -140,18 +140,22 @@ DirectoryStore::DirectoryStore(Runtime& runtime, std::string root,
 Task<Status> DirectoryStore::Read(BackendRead read) {
   const auto file = co_await OpenForReading(read.key);
   if (!file) co_return std::unexpected(file.error());
-  const auto count = co_await (*file)->ReadAt(read.offset, read.destination);
-  last_response_time_ = runtime_.clock().Now();
-  if (!count) co_return std::unexpected(count.error());
-  // Checking afterwards also detects a write that overlaps the read.
-  if (Status status = co_await CheckVersion(**file, read.key, read.version); !status) {
-    co_return status;
+  size_t filled_size = 0;
+  for (const Buffer& destination : read.destinations) {
+    const auto count = co_await (*file)->ReadAt(read.offset + filled_size, destination);
+    last_response_time_ = runtime_.clock().Now();
+    if (!count) co_return std::unexpected(count.error());
+    // Checking afterwards also detects a write that overlaps the read.
+    if (Status status = co_await CheckVersion(**file, read.key, read.version); !status) {
+      co_return status;
+    }
+    filled_size += destination.size();
+    if (*count < destination.size()) {
+      co_return MakeError(ErrorCode::kOutOfRange, "the file ends before offset {}",
+                          read.offset + filled_size);
+    }
+    read.on_progress(filled_size);
   }
-  if (*count < read.destination.size()) {
-    co_return MakeError(ErrorCode::kOutOfRange, "the file ends before offset {}",
-                        read.offset + read.destination.size());
-  }
-  read.on_progress(*count);
   co_return {};
 }
 

@@ -18,8 +18,11 @@ constexpr std::array<Duration, 3> kDeadlineOffsets = {0s, 1s, 5s};
 // A waiting Acquire(). It stays in the queue until it is granted or destroyed.
 class FairQueue::Request {
  public:
-  Request(FairQueue& queue, uint64_t job_id, TimePoint deadline, size_t cost)
-      : queue_(queue), job_(queue.jobs_.try_emplace(job_id).first), cost_(cost) {
+  Request(FairQueue& queue, const Urgency& urgency, TimePoint deadline, size_t cost)
+      : queue_(queue),
+        job_(queue.jobs_.try_emplace(urgency.job_id).first),
+        cost_(cost),
+        batch_id_(urgency.batch_id) {
     Job& job = job_->second;
     if (job.requests.empty()) job.finish_tag = queue_.virtual_time_ + cost;
     entry_ = job.requests.emplace(deadline, this);
@@ -44,7 +47,7 @@ class FairQueue::Request {
   void Grant() {
     Dequeue();
     is_granted_ = true;
-    permit_ = queue_.Grant(job_->first, cost_);
+    permit_ = queue_.Grant(job_->first, cost_, batch_id_);
     waiter_.Wake();
   }
 
@@ -53,6 +56,7 @@ class FairQueue::Request {
     co_return std::move(permit_);
   }
 
+  [[nodiscard]] uint64_t batch_id() const { return batch_id_; }
   [[nodiscard]] size_t cost() const { return cost_; }
 
  private:
@@ -65,6 +69,7 @@ class FairQueue::Request {
   std::map<uint64_t, Job>::iterator job_;
   RequestsByDeadline::iterator entry_;
   size_t cost_;
+  uint64_t batch_id_;
   bool is_granted_ = false;
   Permit permit_;
   Waiter waiter_;
@@ -80,11 +85,13 @@ void FairQueue::Releaser::operator()(FairQueue* queue) const {
 }
 
 Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Event* demanded) {
-  if (waiting_count_ == 0 && CanGrant(cost)) co_return Grant(urgency.job_id, cost);
+  if (waiting_count_ == 0 && CanGrant(cost, urgency.batch_id)) {
+    co_return Grant(urgency.job_id, cost, urgency.batch_id);
+  }
   const TimePoint now = clock_.Now();
   const TimePoint deadline = std::clamp<TimePoint>(urgency.needed_at, now, now + kMaxLeadTime) +
                              kDeadlineOffsets.at(std::to_underlying(urgency.priority));
-  Request request(*this, urgency.job_id, deadline, cost);
+  Request request(*this, urgency, deadline, cost);
   GrantRequests();
   TaskGroup promotion;
   if (demanded != nullptr) {
@@ -101,11 +108,13 @@ void FairQueue::SetCapacity(size_t capacity) {
   GrantRequests();
 }
 
-bool FairQueue::CanGrant(size_t cost) const {
-  return used_cost_ == 0 || used_cost_ + cost <= capacity_;
+bool FairQueue::CanGrant(size_t cost, uint64_t batch_id) const {
+  const bool continues_batch = batch_id != 0 && batch_id == latest_batch_id_;
+  return used_cost_ == 0 || used_cost_ + cost <= (continues_batch ? 2 : 1) * capacity_;
 }
 
-FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost) {
+FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_id) {
+  latest_batch_id_ = batch_id;
   Job& job = jobs_[job_id];
   ++job.permit_count;
   job.held_cost += cost;
@@ -120,7 +129,7 @@ void FairQueue::GrantRequests() {
   while (waiting_count_ > 0) {
     Job& job = *std::ranges::min_element(jobs_ | std::views::values, {}, get_rank);
     Request& request = *job.requests.begin()->second;
-    if (!CanGrant(request.cost())) return;
+    if (!CanGrant(request.cost(), request.batch_id())) return;
     virtual_time_ = std::max(virtual_time_, job.finish_tag);
     request.Grant();
     if (!job.requests.empty())

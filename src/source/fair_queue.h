@@ -34,7 +34,8 @@ class FairQueue {
   FairQueue(Clock& clock, size_t capacity) : clock_(clock), capacity_(capacity) {}
   FairQueue(FairQueue&&) = delete;
 
-  // A `cost` above the capacity is granted when no permit exists. Setting the optional `demanded`
+  // A `cost` above the capacity is granted when no permit exists, and the rest of a batch up to
+  // twice the capacity. Setting the optional `demanded`
   // raises the waiting request to a demand read.
   Task<Permit> Acquire(Urgency urgency, size_t cost = 1, Event* demanded = nullptr);
   void SetCapacity(size_t capacity);
@@ -54,8 +55,8 @@ class FairQueue {
     size_t held_cost = 0;
   };
 
-  [[nodiscard]] bool CanGrant(size_t cost) const;
-  Permit Grant(uint64_t job_id, size_t cost);
+  [[nodiscard]] bool CanGrant(size_t cost, uint64_t batch_id) const;
+  Permit Grant(uint64_t job_id, size_t cost, uint64_t batch_id);
   void GrantRequests();
   void EraseIfIdle(std::map<uint64_t, Job>::iterator job);
 
@@ -63,7 +64,8 @@ class FairQueue {
   size_t capacity_;
   size_t used_cost_ = 0;
   size_t waiting_count_ = 0;
-  uint64_t virtual_time_ = 0;  // The highest finish tag of a grant.
+  uint64_t latest_batch_id_ = 0;  // Of the latest grant.
+  uint64_t virtual_time_ = 0;     // The highest finish tag of a grant.
   std::map<uint64_t, Job> jobs_;
 };
 

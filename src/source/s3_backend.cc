@@ -268,7 +268,7 @@ class S3Backend final : public SourceBackend {
     const BackendRead& read = transfer.read;
     const size_t skipped_size = transfer.filled_size;
     const uint64_t begin = read.offset + skipped_size;
-    const uint64_t end = read.offset + read.destination.size();
+    const uint64_t end = read.offset + GetTotalSize(read.destinations);
     const auto record_activity = [&] {
       transfer.CancelOtherRequest(is_reissue);
       RecordActivity(transfer);
@@ -285,15 +285,19 @@ class S3Backend final : public SourceBackend {
       co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
                           range, begin);
     }
-    const auto count = co_await response->ReadBody(read.destination.span().subspan(skipped_size),
-                                                   [&](size_t size) {
-                                                     record_activity();
-                                                     transfer.filled_size = skipped_size + size;
-                                                     read.on_progress(transfer.filled_size);
-                                                   });
-    if (!count) co_return std::unexpected(count.error());
-    if (*count == end - begin) co_return {};
-    co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
+    for (const Buffer& destination : DropPrefix(read.destinations, skipped_size)) {
+      const auto record_progress = [&, start = transfer.filled_size](size_t size) {
+        record_activity();
+        transfer.filled_size = start + size;
+        read.on_progress(transfer.filled_size);
+      };
+      const auto count = co_await response->ReadBody(destination.span(), record_progress);
+      if (!count) co_return std::unexpected(count.error());
+      if (*count < destination.size()) {
+        co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
+      }
+    }
+    co_return {};
   }
 
   Runtime& runtime_;

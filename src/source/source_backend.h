@@ -12,11 +12,21 @@ namespace tidepool {
 // A BlobLocation::version is an entity tag with its quotes, or this prefix and an S3 version id.
 inline constexpr std::string_view kVersionIdPrefix = "id:";
 
+// Returns `buffers` without their first `size` bytes.
+inline std::vector<Buffer> DropPrefix(std::span<const Buffer> buffers, size_t size) {
+  std::vector<Buffer> rest;
+  for (const Buffer& buffer : buffers) {
+    if (size < buffer.size()) rest.push_back(buffer.Slice(size));
+    size -= std::min(size, buffer.size());
+  }
+  return rest;
+}
+
 struct BackendRead {
   std::string key;
   std::string version;
   uint64_t offset = 0;
-  Buffer destination;  // Not empty.
+  std::vector<Buffer> destinations;  // Filled in order. None is empty.
   Urgency urgency;
   std::function<void(size_t)> on_progress;
   std::function<void()> on_reissue;    // Called if the attempt sends a second request.

@@ -33,9 +33,9 @@ class RetryingSourceStore final : public SourceStore {
  public:
   explicit RetryingSourceStore(std::unique_ptr<SourceRouter> router) : router_(std::move(router)) {}
 
-  Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
-                    SourceReadOptions options) override {
-    return ReadRange(std::move(blob), offset, std::move(destination),
+  Task<Status> ReadScattered(BlobLocation blob, uint64_t offset, std::vector<Buffer> destinations,
+                             SourceReadOptions options) override {
+    return ReadRange(std::move(blob), offset, std::move(destinations),
                      {options.urgency, options.demanded}, std::move(options.on_progress),
                      options.silence_start);
   }
@@ -148,25 +148,25 @@ class RetryingSourceStore final : public SourceStore {
                           kMaxGetSize);
     }
     Buffer content = Buffer::Allocate(object->size);
-    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0, content,
-                                             MakeBoundedPolicy());
+    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0,
+                                             std::vector(1, content), MakeBoundedPolicy());
     co_return status.transform([&] { return std::move(content); });
   }
 
   // A retry requests only the bytes that are still missing.
-  Task<Status> ReadRange(BlobLocation blob, uint64_t offset, Buffer destination,
+  Task<Status> ReadRange(BlobLocation blob, uint64_t offset, std::vector<Buffer> destinations,
                          RequestPolicy policy, std::function<void(size_t)> on_progress = {},
                          TimePoint* silence_start = nullptr) {
     const auto target = FindTarget(blob);
     if (!target) co_return std::unexpected(target.error());
-    if (offset > INT64_MAX - destination.size()) {
+    if (offset > INT64_MAX - GetTotalSize(destinations)) {
       co_return MakeError(ErrorCode::kOutOfRange, "offset {} exceeds every object's size", offset);
     }
     size_t filled_size = 0;
     const auto attempt = [&]() -> Task<Status> {
       const size_t start = filled_size;
-      if (start == destination.size()) co_return {};
-      BackendRead read{target->key, blob.version, offset + start, destination.Slice(start),
+      if (start == GetTotalSize(destinations)) co_return {};
+      BackendRead read{target->key, blob.version, offset + start, DropPrefix(destinations, start),
                        policy.urgency};
       if (policy.demanded != nullptr && policy.demanded->is_set()) {
         read.urgency = {.job_id = policy.urgency.job_id};
@@ -210,7 +210,8 @@ class RetryingSourceStore final : public SourceStore {
     uint64_t offset = 0;
     for (const Buffer& part : parts) {
       const Buffer stored = Buffer::Allocate(part.size());
-      const Status status = co_await ReadRange({.key = key}, offset, stored, MakeBoundedPolicy());
+      const Status status =
+          co_await ReadRange({.key = key}, offset, std::vector(1, stored), MakeBoundedPolicy());
       if (!status) co_return std::unexpected(status.error());
       if (!std::ranges::equal(stored.span(), part.span())) co_return false;
       offset += part.size();

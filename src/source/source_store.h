@@ -94,8 +94,15 @@ class SourceStore {
   // Fills `destination` from `offset` of the blob. Fails with kNotFound, with kOutOfRange if the
   // blob is too short, with kConflict if it no longer has `blob.version`, and with
   // kPermissionDenied if it lies outside the import roots. The caller verifies the bytes.
-  virtual Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
-                            SourceReadOptions options) = 0;
+  Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
+                    SourceReadOptions options) {
+    return ReadScattered(std::move(blob), offset, {std::move(destination)}, std::move(options));
+  }
+
+  // Like Read, with one request for the concatenation of `destinations`.
+  virtual Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
+                                     std::vector<Buffer> destinations,
+                                     SourceReadOptions options) = 0;
 
   // Stores the concatenation of `parts` atomically, and returns once it is durable.
   virtual Task<Status> Put(std::string key, std::vector<Buffer> parts,

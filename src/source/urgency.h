@@ -17,6 +17,9 @@ struct Urgency {
   Priority priority = Priority::kDemand;
   uint64_t job_id = 0;  // Queues share their capacity equally between jobs.
   TimePoint needed_at;  // When the result is needed. A time in the past means now.
+  // A queue admits consecutive requests with one nonzero id together, so that the chunks of a
+  // stripe reach the source as one request. It is not sent to other processes.
+  uint64_t batch_id = 0;
 };
 
 }  // namespace tidepool

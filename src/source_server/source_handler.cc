@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <boost/scope/defer.hpp>
+#include <deque>
 #include <format>
 #include <utility>
 
 #include "base/checksum.h"
 #include "base/units.h"
 #include "format/blob_name.h"
+#include "format/stripe.h"
 #include "s3/checksum_header.h"
 #include "source/source_protocol.h"
 #include "source_server/admin_api.h"
@@ -15,8 +17,7 @@
 namespace tidepool {
 namespace {
 
-// The unit of throttling. A chunk is one unit, so it waits only before its response starts, while
-// heartbeats are still possible.
+// The unit of throttling.
 constexpr uint64_t kGrantSize = kChunkSize;
 // The memory that one transfer holds.
 constexpr uint64_t kTransferBufferSize = 256 * kKiB;
@@ -112,14 +113,25 @@ Task<S3Status> SourceHandler::GetObject(HttpExchange& exchange, const HttpTarget
   const auto range = StartObjectResponse(
       exchange, target, {key, object.size, object.version, object.modification_time});
   if (!range) co_return std::unexpected(range.error());
+  // The grants of a stripe queue together, so that its response waits only before it starts, while
+  // heartbeats are still possible.
+  std::deque<TaskGroup> queued_grants;
   for (uint64_t sent_size = 0; sent_size < range->length; sent_size += kGrantSize) {
+    if (queued_grants.empty()) {
+      const uint64_t end = std::min(range->length, sent_size + kMaxStripeSize);
+      for (uint64_t offset = sent_size; offset < end; offset += kGrantSize) {
+        queued_grants.emplace_back().Spawn(
+            WaitForBytes(RateKind::kRead, urgency, std::min(kGrantSize, end - offset)));
+      }
+    }
     const HttpRange grant{range->offset + sent_size,
                           std::min(kGrantSize, range->length - sent_size)};
     // A queued request holds neither a file nor a buffer.
     if (limiter_.IsLimited(RateKind::kRead) || limiter_.IsLimited(RateKind::kShared)) {
       opened->file.reset();
     }
-    co_await WaitForBytes(RateKind::kRead, urgency, grant.length);
+    co_await queued_grants.front().Join();
+    queued_grants.pop_front();
     if (Status status = co_await SendRange(exchange, *opened, grant); !status) co_return status;
   }
   co_return {};

@@ -1,8 +1,14 @@
 #include "read/fetch/fetcher.h"
 
 #include "read/fetch/node_request.h"
+#include "read/routing/routing.h"
 
 namespace tidepool {
+
+Subscription Fetcher::Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency) {
+  urgency.batch_id = dependencies_.routing.router().GetBatchId(*chunk);
+  return {dependencies_, transfers_.OpenTransfer(std::move(chunk)), blocks, level, urgency};
+}
 
 Task<Result<Tier>> Fetcher::RunWithoutPayload(const Chunk& chunk, Hop hop,
                                               wire::FetchRequestT fields, Duration reply_timeout) {

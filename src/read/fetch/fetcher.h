@@ -16,9 +16,7 @@ class Fetcher {
       : dependencies_(dependencies), transfers_(cache) {}
 
   // The subscription waits only for fetches below `level`.
-  Subscription Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency) {
-    return {dependencies_, transfers_.OpenTransfer(std::move(chunk)), blocks, level, urgency};
-  }
+  Subscription Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency);
 
   // Sets whether the host's node may leave blocks in its shared memory instead of sending them.
   void SetAcceptsSharedMemory(bool accepts) { transfers_.set_accepts_shared_memory(accepts); }

@@ -1,6 +1,8 @@
 #include "read/fetch/source_reader.h"
 
 #include <bit>
+#include <boost/scope/defer.hpp>
+#include <tuple>
 #include <utility>
 
 #include "base/log.h"
@@ -38,7 +40,7 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
 }  // namespace
 
 Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, Urgency urgency,
-                                      Event& demanded, TimePoint& silence_start) {
+                                      Event& demanded, const TimePoint*& silence_start) {
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
   const FairQueue::Permit permit = co_await flow_.AcquirePermit(FlowQueue::kSourceReads, urgency,
@@ -46,33 +48,106 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
   blocks &= ~transfer.GetAvailableBlocks();
   if (blocks == 0) co_return Status{};
 
-  const Chunk& chunk = transfer.chunk();
-  const BlockRange range{GetFirstRun(blocks).begin, static_cast<uint32_t>(std::bit_width(blocks))};
-  const Buffer bytes = transfer.AllocateBlocks(range);
-  Status verification;
-  uint32_t next_block = range.begin;
-  const auto add_received_blocks = [&](size_t received_size) {
-    const bool is_complete = received_size == bytes.size();
-    const BlockRange received{
-        next_block,
-        is_complete ? range.end : range.begin + static_cast<uint32_t>(received_size / kBlockSize)};
-    if (received.empty() || (!is_complete && received.size() < kMaxReplyBlocks / 2)) return;
-    next_block = received.end;
-    stats_.source_received_bytes.Add(chunk.GetByteCount(received));
-    const Buffer suffix = bytes.Slice(received.byte_offset() - range.byte_offset());
-    if (Status status = AddVerifiedBlocks(transfer, received, suffix); !status) {
-      stats_.checksum_failures.Add();
-      verification = AddContext(status.error(), "the source tier returned corrupt data");
-    }
+  const BlockRange span{GetFirstRun(blocks).begin, static_cast<uint32_t>(std::bit_width(blocks))};
+  PendingRange range{.transfer = transfer,
+                     .blocks = span,
+                     .bytes = transfer.AllocateBlocks(span),
+                     .urgency = urgency,
+                     .demanded = demanded,
+                     .silence_start = silence_start};
+  const boost::scope::defer_guard on_exit([&] { silence_start = nullptr; });
+  pending_ranges_.push_back(range);
+  if (starter_.empty()) starter_.Spawn(StartPendingRequests());
+
+  TaskGroup promotion;
+  if (urgency.priority != Priority::kDemand) {
+    promotion.Spawn([&]() -> Task<> {
+      co_await demanded.Wait();
+      if (range.request) range.request->demanded.Set();
+    });
+  }
+  co_await range.finished.Wait();
+  co_return range.status;
+}
+
+Task<> SourceReader::StartPendingRequests() {
+  // The other chunks of a stripe arrive within this turn of the event loop.
+  if (!pending_ranges_.empty() && pending_ranges_.front().urgency.batch_id != 0) {
+    co_await clock_.Sleep(0s);
+  }
+  const auto get_order = [](const PendingRange& range) {
+    return std::tuple(range.urgency.job_id, range.urgency.batch_id, range.GetOffset());
   };
-  const Status status = co_await store_.Read(chunk.blob, chunk.offset + range.byte_offset(), bytes,
-                                             {.urgency = urgency,
-                                              .demanded = &demanded,
-                                              .on_progress = add_received_blocks,
-                                              .silence_start = &silence_start});
-  if (!status) co_return status;
-  add_received_blocks(bytes.size());
-  co_return verification;
+  pending_ranges_.sort([&](const PendingRange& left, const PendingRange& right) {
+    return get_order(left) < get_order(right);
+  });
+  while (!pending_ranges_.empty()) StartRequest();
+}
+
+void SourceReader::StartRequest() {
+  const PendingRange& first = pending_ranges_.front();
+  const BlobLocation& blob = first.transfer.chunk().blob;
+  const auto request = std::make_shared<Request>();
+  std::vector<Buffer> destinations;
+  Urgency urgency = first.urgency;
+  uint64_t end_offset = first.GetOffset();
+  const auto is_adjacent = [&](const PendingRange& range) {
+    return range.GetOffset() == end_offset && range.urgency.job_id == urgency.job_id &&
+           urgency.batch_id != 0 && range.urgency.batch_id == urgency.batch_id &&
+           range.transfer.chunk().blob == blob;
+  };
+  do {
+    PendingRange& range = pending_ranges_.front();
+    pending_ranges_.pop_front();
+    request->ranges.push_back(range);
+    range.request = request;
+    range.silence_start = &request->silence_start;
+    if (range.demanded.is_set()) request->demanded.Set();
+    urgency.priority = std::min(urgency.priority, range.urgency.priority);
+    urgency.needed_at = std::min(urgency.needed_at, range.urgency.needed_at);
+    destinations.push_back(range.bytes);
+    end_offset += range.bytes.size();
+  } while (!pending_ranges_.empty() && is_adjacent(pending_ranges_.front()));
+  urgency.batch_id = 0;
+  request->task.Spawn(
+      RunRequest(*request, blob, first.GetOffset(), std::move(destinations), urgency));
+}
+
+Task<> SourceReader::RunRequest(Request& request, BlobLocation blob, uint64_t offset,
+                                std::vector<Buffer> destinations, Urgency urgency) {
+  const auto add_received_blocks = [&](size_t received_size) {
+    for (PendingRange& range : request.ranges) AddReceivedBlocks(range, offset + received_size);
+  };
+  const Status status =
+      co_await store_.ReadScattered(std::move(blob), offset, std::move(destinations),
+                                    {.urgency = urgency,
+                                     .demanded = &request.demanded,
+                                     .on_progress = add_received_blocks,
+                                     .silence_start = &request.silence_start});
+  for (PendingRange& range : request.ranges) {
+    if (range.finished.is_set()) continue;
+    range.status = status;
+    range.finished.Set();
+  }
+}
+
+void SourceReader::AddReceivedBlocks(PendingRange& range, uint64_t end_offset) {
+  const Chunk& chunk = range.transfer.chunk();
+  if (end_offset <= range.GetOffset()) return;
+  const bool is_complete = end_offset >= range.GetOffset() + range.bytes.size();
+  const BlockRange received{range.next_block,
+                            is_complete
+                                ? range.blocks.end
+                                : static_cast<uint32_t>((end_offset - chunk.offset) / kBlockSize)};
+  if (received.empty() || (!is_complete && received.size() < kMaxReplyBlocks / 2)) return;
+  range.next_block = received.end;
+  stats_.source_received_bytes.Add(chunk.GetByteCount(received));
+  const Buffer suffix = range.bytes.Slice(received.byte_offset() - range.blocks.byte_offset());
+  if (Status status = AddVerifiedBlocks(range.transfer, received, suffix); !status) {
+    stats_.checksum_failures.Add();
+    range.status = AddContext(status.error(), "the source tier returned corrupt data");
+  }
+  if (is_complete) range.finished.Set();
 }
 
 Task<Status> SourceReader::RepairCachedBlocks(ChunkHandle handle) {

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+#include <vector>
+
+#include "base/task_group.h"
 #include "read/activity.h"
 #include "read/fetch/chunk_transfer.h"
 #include "read/flow/flow_control.h"
@@ -8,7 +12,8 @@
 
 namespace tidepool {
 
-// Reads and verifies an engine's blocks from the source tier.
+// Reads and verifies an engine's blocks from the source tier. Adjacent ranges that are requested
+// together become one request, which lasts while any of them is needed.
 class SourceReader {
  public:
   // `activity` is optional.
@@ -18,9 +23,9 @@ class SourceReader {
 
   // Adds `blocks` to `transfer` as they arrive and pass verification. It waits for as long as the
   // source is saturated or unreachable. Setting `demanded` raises the read to Priority::kDemand.
-  // See SourceReadOptions for `silence_start`.
+  // While a request exists, `silence_start` points to its SourceReadOptions::silence_start.
   Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, Urgency urgency,
-                          Event& demanded, TimePoint& silence_start);
+                          Event& demanded, const TimePoint*& silence_start);
 
   [[nodiscard]] TimePoint GetLastResponseTime(const Chunk& chunk) const {
     return store_.GetLastResponseTime(chunk.blob);
@@ -30,11 +35,50 @@ class SourceReader {
   Task<Status> RepairCachedBlocks(ChunkHandle handle);
 
  private:
+  struct Request;
+
+  // The state of one ReadBlocks() call.
+  struct PendingRange : ListNode {
+    [[nodiscard]] uint64_t GetOffset() const {
+      return transfer.chunk().offset + blocks.byte_offset();
+    }
+
+    ChunkTransfer& transfer;
+    BlockRange blocks;
+    Buffer bytes;
+    Urgency urgency;
+    Event& demanded;
+    const TimePoint*& silence_start;
+    uint32_t next_block = blocks.begin;
+    std::shared_ptr<Request> request;
+    Status status;
+    Event finished;
+  };
+
+  struct Request {
+    IntrusiveList<PendingRange> ranges;  // Those that are still needed, by offset.
+    Event demanded;
+    TimePoint silence_start = kNoDeadline;
+    TaskGroup task;
+  };
+
+  Task<> StartPendingRequests();
+
+  // Moves the first of `pending_ranges_` and its adjacent successors into a new request.
+  void StartRequest();
+  Task<> RunRequest(Request& request, BlobLocation blob, uint64_t offset,
+                    std::vector<Buffer> destinations, Urgency urgency);
+
+  // Adds the blocks of `range` that end by `end_offset` of the blob to its transfer.
+  void AddReceivedBlocks(PendingRange& range, uint64_t end_offset);
+
   Clock& clock_;
   SourceStore& store_;
   FlowControl& flow_;
   ReadStats& stats_;
   ActivityRecorder* activity_;
+  IntrusiveList<PendingRange> pending_ranges_;
+  TaskGroup starter_;
 };
 
 }  // namespace tidepool

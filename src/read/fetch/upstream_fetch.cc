@@ -69,7 +69,9 @@ TimePoint UpstreamFetch::GetProgressTime() {
   SampleProgress();
   if (!is_reading_source()) return progress_time_;
   const TimePoint response_time = dependencies_.source.GetLastResponseTime(transfer_->chunk());
-  return std::max(progress_time_, std::min(response_time, source_silence_start_));
+  return std::max(progress_time_,
+                  std::min(response_time, source_silence_start_ != nullptr ? *source_silence_start_
+                                                                           : kNoDeadline));
 }
 
 void UpstreamFetch::RaiseToDemand() {

@@ -82,7 +82,7 @@ class UpstreamFetch {
 
   ProgressMonitor monitor_;
   TimePoint progress_time_ = kNever;
-  TimePoint source_silence_start_ = kNoDeadline;
+  const TimePoint* source_silence_start_ = nullptr;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
   bool is_finished_ = false;
   Status status_;

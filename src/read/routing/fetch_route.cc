@@ -29,7 +29,7 @@ wire::FetchMode GetFetchMode(HopKind kind) {
 std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
   if (stage_ == Stage::kBeforeHostNode) {
     stage_ = Stage::kUnplanned;
-    if (std::optional<Hop> hop = routing_.router_.FindHostNodeHop(chunk_.key)) return hop;
+    if (std::optional<Hop> hop = routing_.router_.FindHostNodeHop(chunk_)) return hop;
   }
   if (stage_ == Stage::kUnplanned) PlanHops(download_backlog);
   if (hops_.empty()) return std::nullopt;
@@ -71,7 +71,7 @@ void FetchRoute::Restart() { stage_ = Stage::kBeforeHostNode; }
 
 std::optional<Hop> FetchRoute::FindAlternateHop() const {
   if (max_level_ <= kRegionalLevel) return std::nullopt;
-  return routing_.router_.FindAlternateHop(chunk_.key);
+  return routing_.router_.FindAlternateHop(chunk_);
 }
 
 bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) {
@@ -105,7 +105,7 @@ void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
   if (server_kind != HopKind::kDirectory) hops_.push_back(std::move(server));
   for (const auto& relay :
        reply.relays | std::views::take(kMaxRedirectHopCount) | std::views::reverse) {
-    auto hop = routing_.router_.FindRedirectHop(chunk_.key, server_kind, relay->name, relay->depth);
+    auto hop = routing_.router_.FindRedirectHop(chunk_, server_kind, relay->name, relay->depth);
     if (!hop) continue;
     hops_.push_back(std::move(*hop));
     routing_.tracker_.RecordRedirect(chunk_, relay->name, now);

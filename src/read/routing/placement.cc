@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -34,6 +35,10 @@ Placement::RoleGroup Placement::BuildGroup(NodeRole role) const {
     group.seeds.push_back(ComputeHash64(AsBytes(member->name)) | 1);
     group.max_weight = std::max(group.max_weight, GetWeight(*member));
   }
+  auto stripe_sizes = group.members | std::views::transform(&Member::GetStripeSize) |
+                      std::ranges::to<std::vector>();
+  std::ranges::sort(stripe_sizes);
+  if (!stripe_sizes.empty()) group.stripe_size = stripe_sizes[stripe_sizes.size() / 2];
   return group;
 }
 

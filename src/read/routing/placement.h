@@ -12,13 +12,13 @@
 
 namespace tidepool {
 
-// The two best-ranked members for a chunk. Each is null if there are too few members.
+// The two best-ranked members for a stripe. Each is null if there are too few members.
 struct RankedMembers {
   const Member* owner = nullptr;
   const Member* alternate = nullptr;
 };
 
-// Maps chunks to members by weighted rendezvous hashing. Immutable, so threads may share it.
+// Maps stripes to members by weighted rendezvous hashing. Immutable, so threads may share it.
 // Returned members live as long as the Placement.
 class Placement {
  public:
@@ -29,6 +29,14 @@ class Placement {
   [[nodiscard]] const Member* FindOwner(const ChunkKey& key, NodeRole role) const {
     return RankMembers(key, role).owner;
   }
+  // Returns the key by which the members with `role` are ranked for `chunk`.
+  [[nodiscard]] ChunkKey GetPlacementKey(const Chunk& chunk, NodeRole role) const {
+    return GetStripeKey(chunk, GetStripeSize(role));
+  }
+  [[nodiscard]] uint32_t GetStripeSize(NodeRole role) const {
+    return (role == NodeRole::kHost ? hosts_ : regional_nodes_).stripe_size;
+  }
+
   [[nodiscard]] const Member* FindMember(std::string_view name) const;
 
   // The hosts ordered by rack and name, which is their order in relay trees.
@@ -42,6 +50,7 @@ class Placement {
     std::vector<const Member*> members;
     std::vector<uint64_t> seeds;  // A hash of each member's name.
     double max_weight = 0;
+    uint32_t stripe_size = kChunkSize;  // The median of the members.
   };
 
   [[nodiscard]] RoleGroup BuildGroup(NodeRole role) const;

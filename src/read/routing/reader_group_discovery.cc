@@ -45,9 +45,9 @@ Task<> ReaderGroupDiscovery::FindCohort(Chunk chunk, std::vector<uint32_t> sampl
   auto cohort = std::make_shared<Cohort>(router_.placement());
   const std::optional<size_t> own_index = router_.host_index();
   if (!own_index) co_return;
-  Report report{chunk.key, std::move(sample), HostSet(router_.host_count())};
+  Report report{router_.GetHostStripeKey(chunk), std::move(sample), HostSet(router_.host_count())};
   report.hosts.set(*own_index);
-  const std::optional<Hop> directory = router_.FindDirectoryHop(chunk.key);
+  const std::optional<Hop> directory = router_.FindDirectoryHop(report.shard_key);
   Task<HostSet> census = directory
                              ? SendReport(directory->address, std::move(report), kCensusTimeout)
                              : MergeReport(std::move(report));

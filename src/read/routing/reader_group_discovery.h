@@ -39,7 +39,7 @@ class ReaderGroupDiscovery {
   using HostSet = boost::dynamic_bitset<uint8_t>;  // Indexed like Placement::hosts().
 
   struct Report {
-    ChunkKey shard_key;  // Any of the chunks. It selects the shard of the next node.
+    ChunkKey shard_key;  // The stripe of any of the chunks. It selects the shard of the next node.
     std::vector<uint32_t> sample;
     HostSet hosts;
   };

@@ -26,15 +26,17 @@ size_t GetGroupSize(size_t host_count) {
   return std::max(kMinGroupSize, static_cast<size_t>(std::sqrt(host_count)));
 }
 
-const Address& SelectShardAddress(const std::vector<Address>& addresses, const ChunkKey& key) {
-  return addresses[GetShardIndex(key, addresses.size())];
+// Returns a chunk that every node assigns to the shard of `stripe_key`.
+Chunk MakeShardSelector(const ChunkKey& stripe_key) {
+  return {.kind = ChunkKind::kMetadata, .key = stripe_key};
 }
 
 // Returns `hop` with the name and address of `member`.
-std::optional<Hop> ResolveHop(const Member* member, const ChunkKey& key, Hop hop) {
+std::optional<Hop> ResolveHop(const Member* member, const Chunk& chunk, Hop hop) {
   if (member == nullptr || !member->is_available) return std::nullopt;
   hop.node_name = member->name;
-  hop.address = SelectShardAddress(member->addresses, key);
+  hop.address =
+      member->addresses[GetShardIndex(chunk, member->GetStripeSize(), member->addresses.size())];
   return hop;
 }
 
@@ -48,9 +50,10 @@ void Router::SetPlacement(PlacementPtr placement) {
   LocateHost();
 }
 
-void Router::SetHostNode(std::string name, std::vector<Address> addresses) {
+void Router::SetHostNode(std::string name, std::vector<Address> addresses, uint32_t stripe_size) {
   if (!name.empty()) node_name_ = std::move(name);
   host_node_addresses_ = std::move(addresses);
+  host_node_stripe_size_ = stripe_size;
   LocateHost();
 }
 
@@ -72,19 +75,18 @@ std::vector<Hop> Router::PlanPeerHops(const Chunk& chunk, int max_level,
 
 std::vector<Hop> Router::PlanRoute(const Chunk& chunk) const {
   std::vector<Hop> route = PlanPeerHops(chunk, kReaderLevel, {});
-  if (auto hop = FindHostNodeHop(chunk.key)) route.insert(route.begin(), std::move(*hop));
+  if (auto hop = FindHostNodeHop(chunk)) route.insert(route.begin(), std::move(*hop));
   route.push_back({.kind = HopKind::kSource});
   return route;
 }
 
 double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
                                const RelayPlan& plan) const {
-  const ChunkKey& key = chunk.key;
-  const Member* regional = placement_->FindOwner(key, NodeRole::kRegional);
+  const Member* regional = RankMembers(chunk, NodeRole::kRegional).owner;
   const auto [owner, alternate] =
-      max_level > kOwnerLevel ? placement_->RankMembers(key, NodeRole::kHost) : RankedMembers{};
+      max_level > kOwnerLevel ? RankMembers(chunk, NodeRole::kHost) : RankedMembers{};
   if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
-    AppendHop(route, regional, key,
+    AppendHop(route, regional, chunk,
               {.kind = HopKind::kRegional,
                .level = kRegionalLevel,
                .accepts_bypass = node_role_.has_value()});
@@ -95,18 +97,18 @@ double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int 
   const std::optional<double> tree_depth =
       plan.uses_tree ? AppendTreeHops(route, chunk, plan.cohort.get()) : std::nullopt;
   if (plan.uses_directory && accepts_redirect && host_count() > kMinGroupSize) {
-    if (auto hop = FindDirectoryHop(key)) route.push_back(std::move(*hop));
+    if (auto hop = FindDirectoryHop(GetHostStripeKey(chunk))) route.push_back(std::move(*hop));
   }
-  AppendHop(route, owner, key,
+  AppendHop(route, owner, chunk,
             {.kind = HopKind::kOwner,
              .level = kOwnerLevel,
              .accepts_redirect = accepts_redirect,
              .is_tree_root = tree_depth == 0.0 && !plan.cohort});
   Hop fallback{
       .kind = HopKind::kRegional, .level = kRegionalLevel, .accepts_redirect = accepts_redirect};
-  AppendHop(route, regional, key, fallback);
+  AppendHop(route, regional, chunk, fallback);
   fallback.kind = HopKind::kAlternate;
-  AppendHop(route, alternate, key, fallback);
+  AppendHop(route, alternate, chunk, fallback);
   return tree_depth ? std::lerp(kTreeRootDistance, kLeafDistance, *tree_depth) : kPeerDistance;
 }
 
@@ -117,62 +119,62 @@ std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chun
   const size_t own_index = cohort != nullptr ? cohort->own_index : *host_index_;
   const std::vector<TreeParent> parents = GetBinaryTreeParents(chunk, own_index, hosts.size());
   for (const TreeParent& parent : parents) {
-    AppendHop(route, hosts[parent.host_index], chunk.key,
+    AppendHop(route, hosts[parent.host_index], chunk,
               {.kind = HopKind::kTreeParent, .level = kFirstTreeLevel + parent.depth});
   }
   return parents.empty() ? 0 : parents.front().child_depth_fraction;
 }
 
-void Router::AppendHop(std::vector<Hop>& route, const Member* member, const ChunkKey& key,
+void Router::AppendHop(std::vector<Hop>& route, const Member* member, const Chunk& chunk,
                        Hop hop) const {
-  if (auto resolved = ResolvePeerHop(member, key, std::move(hop))) {
+  if (auto resolved = ResolvePeerHop(member, chunk, std::move(hop))) {
     route.push_back(std::move(*resolved));
   }
 }
 
-std::optional<Hop> Router::ResolvePeerHop(const Member* member, const ChunkKey& key,
-                                          Hop hop) const {
+std::optional<Hop> Router::ResolvePeerHop(const Member* member, const Chunk& chunk, Hop hop) const {
   const bool has_own_node = node_role_ || !host_node_addresses_.empty();
   if (member != nullptr && has_own_node && member->name == node_name_) return std::nullopt;
-  return ResolveHop(member, key, std::move(hop));
+  return ResolveHop(member, chunk, std::move(hop));
 }
 
-std::optional<Hop> Router::FindOwnerHop(const ChunkKey& key, NodeRole role) const {
-  return ResolveHop(placement_->FindOwner(key, role), key,
+std::optional<Hop> Router::FindOwnerHop(const Chunk& chunk, NodeRole role) const {
+  return ResolveHop(RankMembers(chunk, role).owner, chunk,
                     role == NodeRole::kHost
                         ? Hop{.kind = HopKind::kOwner, .level = kOwnerLevel}
                         : Hop{.kind = HopKind::kRegional, .level = kRegionalLevel});
 }
 
-std::optional<Hop> Router::FindRedirectHop(const ChunkKey& key, HopKind server_kind,
+std::optional<Hop> Router::FindRedirectHop(const Chunk& chunk, HopKind server_kind,
                                            std::string_view name, int depth) const {
   const bool is_in_group = server_kind == HopKind::kDirectory;
   const int first_level = is_in_group ? kFirstGroupRedirectLevel : kFirstRedirectLevel;
   const double distance = std::min(
       (is_in_group ? kGroupRedirectDistance : kRedirectDistance) + (depth * kDistancePerRedirect),
       is_in_group ? kLeafDistance : kGroupRedirectDistance - kDistancePerRedirect);
-  return ResolveHop(placement_->FindMember(name), key,
+  return ResolveHop(placement_->FindMember(name), chunk,
                     {.kind = HopKind::kRedirectParent,
                      .level = first_level + std::min(depth, kMaxRedirectDepth),
                      .source_distance = distance});
 }
 
-std::optional<Hop> Router::FindAlternateHop(const ChunkKey& key) const {
-  return ResolvePeerHop(placement_->RankMembers(key, NodeRole::kHost).alternate, key,
+std::optional<Hop> Router::FindAlternateHop(const Chunk& chunk) const {
+  return ResolvePeerHop(RankMembers(chunk, NodeRole::kHost).alternate, chunk,
                         {.kind = HopKind::kAlternate, .level = kRegionalLevel});
 }
 
 // A directory waits for no fetch, so it has the lowest level of a node.
-std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& key) const {
+std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& stripe_key) const {
   if (!host_index_) return std::nullopt;
   const size_t first_index = *host_index_ - (*host_index_ % GetGroupSize(host_count()));
   return ResolvePeerHop(
-      FindAvailableHost(first_index), key,
+      FindAvailableHost(first_index), MakeShardSelector(stripe_key),
       {.kind = HopKind::kDirectory, .level = kRegionalLevel, .accepts_redirect = true});
 }
 
-std::optional<Hop> Router::FindCoordinatorHop(const ChunkKey& key) const {
-  return ResolvePeerHop(FindAvailableHost(0), key, {.kind = HopKind::kDirectory});
+std::optional<Hop> Router::FindCoordinatorHop(const ChunkKey& stripe_key) const {
+  return ResolvePeerHop(FindAvailableHost(0), MakeShardSelector(stripe_key),
+                        {.kind = HopKind::kDirectory});
 }
 
 const Member* Router::FindAvailableHost(size_t first_index) const {
@@ -190,23 +192,24 @@ std::vector<Hop> Router::GetNeighborHops() const {
   for (const uint64_t offset : {0U, kChunkSize}) {
     const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
     if (parents.empty()) continue;
-    AppendHop(hops, placement_->hosts()[parents.front().host_index], {},
+    AppendHop(hops, placement_->hosts()[parents.front().host_index], MakeShardSelector({}),
               {.kind = HopKind::kTreeParent});
   }
   return hops;
 }
 
-std::optional<Hop> Router::FindHostNodeHop(const ChunkKey& key) const {
+std::optional<Hop> Router::FindHostNodeHop(const Chunk& chunk) const {
   if (host_node_addresses_.empty()) return std::nullopt;
   return Hop{.kind = HopKind::kHostNode,
              .level = kHostNodeLevel,
              .node_name = node_name_,
-             .address = SelectShardAddress(host_node_addresses_, key),
+             .address = host_node_addresses_[GetShardIndex(chunk, host_node_stripe_size_,
+                                                           host_node_addresses_.size())],
              .source_distance = 1};
 }
 
-bool Router::IsOwner(const ChunkKey& key) const {
-  const Member* owner = placement_->FindOwner(key, NodeRole::kHost);
+bool Router::IsOwner(const Chunk& chunk) const {
+  const Member* owner = RankMembers(chunk, NodeRole::kHost).owner;
   return owner == nullptr || owner->name == node_name_;
 }
 

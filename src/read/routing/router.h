@@ -85,7 +85,7 @@ class Router {
   Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role);
 
   void SetPlacement(PlacementPtr placement);
-  void SetHostNode(std::string name, std::vector<Address> addresses);
+  void SetHostNode(std::string name, std::vector<Address> addresses, uint32_t stripe_size);
 
   // Returns the hops to other machines' nodes below `max_level`, in the order in which to try them.
   [[nodiscard]] std::vector<Hop> PlanPeerHops(const Chunk& chunk, int max_level,
@@ -94,20 +94,30 @@ class Router {
   [[nodiscard]] std::vector<Hop> PlanRoute(const Chunk& chunk) const;
 
   // Each returns nothing if the node does not exist or is unavailable.
-  [[nodiscard]] std::optional<Hop> FindOwnerHop(const ChunkKey& key, NodeRole role) const;
-  [[nodiscard]] std::optional<Hop> FindRedirectHop(const ChunkKey& key, HopKind server_kind,
+  [[nodiscard]] std::optional<Hop> FindOwnerHop(const Chunk& chunk, NodeRole role) const;
+  [[nodiscard]] std::optional<Hop> FindRedirectHop(const Chunk& chunk, HopKind server_kind,
                                                    std::string_view name, int depth) const;
-  [[nodiscard]] std::optional<Hop> FindHostNodeHop(const ChunkKey& key) const;
+  [[nodiscard]] std::optional<Hop> FindHostNodeHop(const Chunk& chunk) const;
   // These also return nothing if the node is this host's.
-  [[nodiscard]] std::optional<Hop> FindAlternateHop(const ChunkKey& key) const;
-  [[nodiscard]] std::optional<Hop> FindDirectoryHop(const ChunkKey& key) const;
-  [[nodiscard]] std::optional<Hop> FindCoordinatorHop(const ChunkKey& key) const;
+  [[nodiscard]] std::optional<Hop> FindAlternateHop(const Chunk& chunk) const;
+  [[nodiscard]] std::optional<Hop> FindDirectoryHop(const ChunkKey& stripe_key) const;
+  [[nodiscard]] std::optional<Hop> FindCoordinatorHop(const ChunkKey& stripe_key) const;
 
   // Returns the few hosts that this one contacts first in a herd of a cluster with several groups.
   [[nodiscard]] std::vector<Hop> GetNeighborHops() const;
 
+  [[nodiscard]] ChunkKey GetHostStripeKey(const Chunk& chunk) const {
+    return placement_->GetPlacementKey(chunk, NodeRole::kHost);
+  }
+
+  // Returns Urgency::batch_id for the requests of `chunk`.
+  [[nodiscard]] uint64_t GetBatchId(const Chunk& chunk) const {
+    const ChunkKey key = GetHostStripeKey(chunk);
+    return key == chunk.key ? 0 : key.low;
+  }
+
   // Returns whether this host owns the chunk.
-  [[nodiscard]] bool IsOwner(const ChunkKey& key) const;
+  [[nodiscard]] bool IsOwner(const Chunk& chunk) const;
   [[nodiscard]] const std::string& node_name() const { return node_name_; }
   [[nodiscard]] std::optional<NodeRole> node_role() const { return node_role_; }
   [[nodiscard]] RelayMode relay_mode() const { return relay_mode_; }
@@ -119,10 +129,13 @@ class Router {
 
  private:
   void LocateHost();
+  [[nodiscard]] RankedMembers RankMembers(const Chunk& chunk, NodeRole role) const {
+    return placement_->RankMembers(placement_->GetPlacementKey(chunk, role), role);
+  }
   [[nodiscard]] const Member* FindAvailableHost(size_t first_index) const;
   // Both ignore a `member` that is null, unavailable or this host's node.
-  std::optional<Hop> ResolvePeerHop(const Member* member, const ChunkKey& key, Hop hop) const;
-  void AppendHop(std::vector<Hop>& route, const Member* member, const ChunkKey& key, Hop hop) const;
+  std::optional<Hop> ResolvePeerHop(const Member* member, const Chunk& chunk, Hop hop) const;
+  void AppendHop(std::vector<Hop>& route, const Member* member, const Chunk& chunk, Hop hop) const;
   // Returns this host's depth in the chunk's tree as a fraction of the height, if it has one.
   std::optional<double> AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
                                        const Cohort* cohort) const;
@@ -134,6 +147,7 @@ class Router {
   std::string node_name_;
   std::optional<NodeRole> node_role_;
   std::vector<Address> host_node_addresses_;
+  uint32_t host_node_stripe_size_ = kChunkSize;
   PlacementPtr placement_ = std::make_shared<Placement>();
   std::optional<size_t> host_index_;  // In Placement::hosts().
   uint32_t rack_id_ = 0;

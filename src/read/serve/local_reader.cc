@@ -76,6 +76,7 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
                                                 Urgency urgency) {
   const BlockMask blocks = reservation.unread_blocks;
   if (blocks == 0) co_return Tier::kMemory;
+  urgency.batch_id = routing_.router().GetBatchId(*chunk);
   reservation.permit =
       co_await flow_.AcquirePermit(FlowQueue::kPrefetchBuffer, urgency, CountMaskBytes(blocks));
   Subscription subscription = fetcher_.Subscribe(std::move(chunk), blocks, kReaderLevel, urgency);
@@ -101,7 +102,7 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
     slot = co_await flow_.read_window().AcquireSlot(subscription.urgency(), missing_bytes,
                                                     subscription.demanded());
   }
-  if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk().key)) {
+  if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk())) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
   }
   const Status status = co_await subscription.WaitForBlocks();

@@ -89,7 +89,10 @@ ReadCluster::ReadCluster(const ReadClusterOptions& options)
 void ReadCluster::AddMachine(const std::string& name, NodeRole role, double link_rate) {
   (role == NodeRole::kHost ? hosts_ : regional_nodes_)
       .emplace_back(simulator_.AddMachine(name, link_rate),
-                    Member{.name = name, .role = role, .addresses = {name + ":7000"}});
+                    Member{.name = name,
+                           .role = role,
+                           .addresses = {name + ":7000"},
+                           .capacity = options_.reported_capacity});
 }
 
 void ReadCluster::AssignRacks() {
@@ -213,7 +216,8 @@ Task<Status> ReadCluster::Read(ClusterMachine& host, ChunkPtr chunk, uint32_t of
 }
 
 ClusterMachine& ReadCluster::GetOwner(const Chunk& chunk) {
-  const Member* owner = placement_->FindOwner(chunk.key, NodeRole::kHost);
+  const Member* owner =
+      placement_->FindOwner(placement_->GetPlacementKey(chunk, NodeRole::kHost), NodeRole::kHost);
   return hosts_[owner - placement_->member_list().members.data()];
 }
 
