@@ -80,6 +80,29 @@ TEST_P(ReadEngineTest, MergedSourceRequestOutlivesItsFirstRead) {
   EXPECT_EQ(cluster_->source_limiter().counters().read_request_count.value(), 1);
 }
 
+TEST_P(ReadEngineTest, ColdChunksThatNoOwnerRetainsCrossOneLink) {
+  StartCluster(256 * kMiB, {.host_count = 4, .memory_size = 8 * kMiB, .regional_count = 0});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  const uint64_t earlier_bytes = cluster_->GetSourceBytes();
+  ExpectSuccess(ReadAllChunks(GetReader(), 2));
+  EXPECT_LT(cluster_->SumCounter(&ReadStats::peer_received_bytes), 64 * kMiB);
+  EXPECT_LT(cluster_->GetSourceBytes() - earlier_bytes, 256 * kMiB);
+}
+
+TEST_P(ReadEngineTest, ReadersOfAChunkThatNoOwnerRetainsShareOneSourceRead) {
+  StartCluster(128 * kMiB, {.host_count = 4, .memory_size = 8 * kMiB, .regional_count = 0});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  for (const ChunkPtr& chunk : std::span(chunks_).first(16)) {
+    cluster_->simulator().RunFor(3s);
+    const uint64_t earlier_bytes = cluster_->GetSourceBytes();
+    ExpectSuccess(ForEachConcurrently(4, 4, [&](size_t index) -> Task<Status> {
+      co_await cluster_->clock().Sleep(index * 2ms);
+      co_return co_await cluster_->Read(cluster_->hosts()[index], chunk);
+    }));
+    EXPECT_LE(cluster_->GetSourceBytes() - earlier_bytes, kMiB);
+  }
+}
+
 TEST_P(ReadEngineTest, RejectsRangeBeyondTheChunk) {
   StartCluster(100);
   const Buffer destination = Buffer::Allocate(51);

@@ -38,8 +38,7 @@ UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr 
       transfer_(std::move(transfer)),
       blocks_(ToBlockMask(blocks)),
       urgency_(urgency),
-      route_(
-          dependencies.routing.PlanRoute(transfer_->chunk(), CountMaskBytes(blocks_), max_level)),
+      route_(dependencies.routing.PlanRoute(transfer_->chunk(), blocks_, max_level)),
       monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
   if (IsOnFlash()) {
     tasks_.Spawn(ReadFlash());

@@ -10,6 +10,8 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kMaxRedirectHopCount = 2;
+// After the source was silent, a host lets the owners read it for this long.
+constexpr Duration kBypassSuspensionTime = 30s;
 
 wire::FetchMode GetFetchMode(HopKind kind) {
   switch (kind) {
@@ -40,11 +42,19 @@ std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
 
 void FetchRoute::PlanHops(uint64_t download_backlog) {
   if (!relay_plan_.uses_tree && max_level_ >= kFirstTreeLevel) {
-    relay_plan_ = routing_.tracker_.PlanFetch(chunk_, byte_count_, routing_.clock_.Now());
-    routing_.discovery_.SampleChunk(chunk_, byte_count_, /*is_shared=*/false);
+    relay_plan_ =
+        routing_.tracker_.PlanFetch(chunk_, CountMaskBytes(blocks_), routing_.clock_.Now());
+    routing_.discovery_.SampleChunk(chunk_, CountMaskBytes(blocks_), /*is_shared=*/false);
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
   std::ranges::reverse(hops_);
+  // An owner's own read joins the host that it sent to the source.
+  if (const std::string* name =
+          routing_.owner_redirector_.FindBypassingHost(chunk_.key, blocks_, routing_.clock_.Now());
+      name != nullptr && max_level_ >= kFirstTreeLevel) {
+    if (auto hop = routing_.router_.FindRedirectHop(chunk_, HopKind::kOwner, *name, 0))
+      hops_.push_back(std::move(*hop));
+  }
   AvoidCongestedEdge(download_backlog);
   stage_ = Stage::kPlanned;
 }
@@ -67,7 +77,10 @@ void FetchRoute::SkipToSource() {
   stage_ = Stage::kPlanned;
 }
 
-void FetchRoute::Restart() { stage_ = Stage::kBeforeHostNode; }
+void FetchRoute::Restart() {
+  stage_ = Stage::kBeforeHostNode;
+  routing_.bypass_resume_time_ = routing_.clock_.Now() + kBypassSuspensionTime;
+}
 
 std::optional<Hop> FetchRoute::FindAlternateHop() const {
   if (max_level_ <= kRegionalLevel) return std::nullopt;
@@ -77,6 +90,14 @@ std::optional<Hop> FetchRoute::FindAlternateHop() const {
 bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) {
   if (reply.kind == wire::ReplyKind::Redirect || reply.kind == wire::ReplyKind::Herd) {
     FollowRedirect(server, reply);
+    return true;
+  }
+  if (reply.kind == wire::ReplyKind::Bypass) {
+    SkipToSource();
+    auto regional = routing_.router_.FindOwnerHop(chunk_, NodeRole::kRegional);
+    if (!regional) return true;
+    regional->accepts_bypass = true;
+    hops_.push_back(std::move(*regional));
     return true;
   }
   if (reply.kind != wire::ReplyKind::Declined) return false;
@@ -110,7 +131,7 @@ void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
     hops_.push_back(std::move(*hop));
     routing_.tracker_.RecordRedirect(chunk_, relay->name, now);
   }
-  routing_.discovery_.SampleChunk(chunk_, byte_count_, /*is_shared=*/true);
+  routing_.discovery_.SampleChunk(chunk_, CountMaskBytes(blocks_), /*is_shared=*/true);
 }
 
 void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,
@@ -140,6 +161,8 @@ void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,
     request.upload_backlog = routing_.upload_backlog_;
     request.rack_id = routing_.router_.rack_id();
     request.is_tree_root = hop.is_tree_root;
+    request.accepts_bypass = hop.kind == HopKind::kOwner &&
+                             !request.relay_name.empty() && now >= routing_.bypass_resume_time_;
   }
 }
 

@@ -15,13 +15,15 @@ class Routing;
 class FetchRoute {
  public:
   // See Routing::PlanRoute.
-  FetchRoute(Routing& routing, const Chunk& chunk, uint64_t byte_count, int max_level)
-      : routing_(routing), chunk_(chunk), byte_count_(byte_count), max_level_(max_level) {}
+  FetchRoute(Routing& routing, const Chunk& chunk, BlockMask blocks, int max_level)
+      : routing_(routing), chunk_(chunk), blocks_(blocks), max_level_(max_level) {}
 
   // Removes and returns the next node, or nothing if only the source remains. `download_backlog`
   // is the size of the engine's unfinished requests to nodes.
   std::optional<Hop> PopHop(uint64_t download_backlog);
   void SkipToSource();
+
+  // Called when the source is silent: tries the nodes again.
   void Restart();
 
   // Returns the second-ranked host, unless waiting for it could form a cycle.
@@ -48,7 +50,7 @@ class FetchRoute {
 
   Routing& routing_;
   const Chunk& chunk_;
-  uint64_t byte_count_;
+  BlockMask blocks_;
   int max_level_;
   Stage stage_ = Stage::kBeforeHostNode;
   RelayPlan relay_plan_;

@@ -38,12 +38,15 @@ void AppendRelay(wire::FetchReplyT& reply, const std::string& name, int depth) {
 }  // namespace
 
 std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& request,
-                                                          size_t host_count, TimePoint now) {
+                                                          size_t host_count, TimePoint now,
+                                                          bool allows_bypass) {
   const wire::FetchRequestT& fields = request.fields;
   if (!fields.accepts_redirect) return std::nullopt;
   ChunkRecord& record = GetRecord(request.chunk->key, now);
   const uint64_t byte_count = CountMaskBytes(fields.blocks);
   record.requested_bytes += byte_count;
+  const bool is_first_request = (record.requested_blocks & fields.blocks) == 0;
+  record.requested_blocks |= fields.blocks;
 
   // Short chunks are excluded because every host also reads the small index of a sliced checkpoint.
   record.is_herd |=
@@ -62,11 +65,16 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
     std::erase_if(record.relays, [&](const Requester& relay) { return relay.expiry_time < now; });
     if (max_served_count > kMinFanOut) record.served_count = 0;
   }
-  Requester* parent = record.served_count < max_served_count || fields.is_tree_root
-                          ? nullptr
-                          : SelectRelay(record, fields, nullptr);
+  const bool is_for_owner = (record.bypassed_blocks & fields.blocks) == 0 &&
+                            (record.served_count < max_served_count || fields.is_tree_root);
+  Requester* parent = is_for_owner ? nullptr : SelectRelay(record, fields, nullptr);
   const int depth = parent == nullptr ? 0 : parent->depth + 1;
-  if (parent == nullptr) {
+  if (parent == nullptr && allows_bypass && is_first_request) {
+    reply = MakeReply(wire::ReplyKind::Bypass);
+    record.bypassed_blocks |= fields.blocks;
+    record.bypassing_host = fields.relay_name;
+  } else if (parent == nullptr) {
+    record.bypassed_blocks &= ~fields.blocks;
     ++record.served_count;
   } else {
     reply.emplace().kind = wire::ReplyKind::Redirect;
@@ -91,6 +99,16 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
                              .expiry_time = now + kRecordLifetime});
   }
   return reply;
+}
+
+const std::string* Redirector::FindBypassingHost(const ChunkKey& key, BlockMask blocks,
+                                                 TimePoint now) const {
+  const auto entry = records_.find(key);
+  if (entry == records_.end() || now - entry->second.last_request_time > kRecordLifetime ||
+      (blocks & ~entry->second.bypassed_blocks) != 0) {
+    return nullptr;
+  }
+  return &entry->second.bypassing_host;
 }
 
 Redirector::ChunkRecord& Redirector::GetRecord(const ChunkKey& key, TimePoint now) {

@@ -21,8 +21,14 @@ class Redirector {
   Redirector(RelayMode mode, Random& random) : mode_(mode), random_(random) {}
 
   // Records `request`, and returns a Redirect or Herd reply, or nothing if it is for the owner.
+  // With `allows_bypass`, the first requester of the blocks gets a Bypass reply, and later ones are
+  // redirected to it.
   std::optional<wire::FetchReplyT> RouteRequest(const FetchRequest& request, size_t host_count,
-                                                TimePoint now);
+                                                TimePoint now, bool allows_bypass = false);
+
+  // Returns a recent requester that fetched all of `blocks` past this owner, or null.
+  [[nodiscard]] const std::string* FindBypassingHost(const ChunkKey& key, BlockMask blocks,
+                                                     TimePoint now) const;
 
  private:
   struct Requester {
@@ -40,6 +46,9 @@ class Redirector {
     uint64_t requested_bytes = 0;
     uint32_t served_count = 0;
     bool is_herd = false;
+    BlockMask requested_blocks = 0;
+    BlockMask bypassed_blocks = 0;  // Those that a requester fetched past the owner.
+    std::string bypassing_host;     // The latest of those requesters.
     std::vector<Requester> relays;  // The requesters that can take another child.
   };
 

@@ -69,9 +69,13 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
     if (request.fields.is_hot) tracker_.RecordHotRequest(chunk, now);
     if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
   }
-  auto redirect = owner_redirector_.RouteRequest(request, router_.host_count(), now);
-  if (redirect) stats_.redirected_requests.Add();
-  return {std::move(redirect)};
+  // A cold range that this host would not keep takes one hop less, unless it is part of a restore.
+  const bool allows_bypass = request.fields.accepts_bypass && !availability.is_covered &&
+                             !availability.is_retained && !request.fields.is_hot &&
+                             !tracker_.IsHot(chunk, now) && !tracker_.IsServingRestore(chunk, now);
+  auto refusal = owner_redirector_.RouteRequest(request, router_.host_count(), now, allows_bypass);
+  if (refusal && refusal->kind != wire::ReplyKind::Bypass) stats_.redirected_requests.Add();
+  return {std::move(refusal)};
 }
 
 Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
@@ -89,7 +93,10 @@ Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
 }
 
 bool Routing::ShouldBeBypassed(const FetchRequest& request, BlockAvailability availability) const {
-  if (!request.fields.accepts_bypass || availability.is_covered) return false;
+  if (router_.node_role() != NodeRole::kRegional || !request.fields.accepts_bypass ||
+      availability.is_covered) {
+    return false;
+  }
   const uint64_t max_backlog =
       request.fields.knows_herd ? kMaxClusterHerdBacklog : kMaxRestoreBacklog;
   return !availability.is_retained || (upload_backlog_ >= max_backlog &&

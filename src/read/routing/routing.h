@@ -45,8 +45,8 @@ class Routing {
   Router& router() { return router_; }
 
   // The route uses only hops below `max_level`. `chunk` must outlive it.
-  FetchRoute PlanRoute(const Chunk& chunk, uint64_t byte_count, int max_level) {
-    return {*this, chunk, byte_count, max_level};
+  FetchRoute PlanRoute(const Chunk& chunk, BlockMask blocks, int max_level) {
+    return {*this, chunk, blocks, max_level};
   }
 
   // Returns whether `request` asks this node as the chunk's owner in its tier.
@@ -67,7 +67,7 @@ class Routing {
 
   Admission AdmitRelay(const FetchRequest& request, bool is_covered);
 
-  // Returns whether the requester, an owner, should read the source instead of this regional node.
+  // Returns whether the requester should read the source instead of this regional node.
   [[nodiscard]] bool ShouldBeBypassed(const FetchRequest& request,
                                       BlockAvailability availability) const;
 
@@ -83,6 +83,7 @@ class Routing {
   Redirector directory_redirector_;
   TreeEdges tree_edges_;
   uint64_t upload_backlog_ = 0;
+  TimePoint bypass_resume_time_;  // Until then this host doubts that it can reach the source.
   TaskGroup neighbor_probes_;
 };
 
