@@ -202,6 +202,27 @@ TEST_P(FailoverTest, AbandonsASlowRegionalNodeWithManyQueuedRequests) {
   }
 }
 
+// Each step of a job with 500 ms of prefetch reads 16 MiB, and one owner in 8 is slow.
+TEST_P(FailoverTest, SlowPeerDelaysNoBatchBeyondThePrefetch) {
+  for (const double rate : {0.2 * kMiB, 1.0 * kMiB, 4.0 * kMiB}) {
+    SCOPED_TRACE(rate);
+    StartCluster(256 * kMiB, {.link_rates = {200 * kMiB},
+                              .memory_size = 96 * kMiB,
+                              .reported_capacity = 256 * kMiB,
+                              .regional_count = 0,
+                              .source_limits = {.latency_median = 20ms, .latency_p99 = 60ms}});
+    ExpectSuccess(WarmChunks(*cluster_, chunks_));
+    for (size_t step = 0; step < 16; ++step) {
+      if (step == 4) GetOwner().machine.link().uplink.set_rate(rate);
+      const auto read_chunk = [&](size_t index) {
+        return cluster_->Read(GetReader(), chunks_[(step * 16) + index]);
+      };
+      EXPECT_LT(MeasureDuration(ForEachConcurrently(16, 16, read_chunk)), 500ms);
+      cluster_->simulator().RunFor(500ms);
+    }
+  }
+}
+
 TEST_P(FailoverTest, WaitersCoalesceAgainWhenTheirLeaderDiesMidStream) {
   StartCluster(kMiB, {.regional_count = 0, .source_limits = {.read_rate = kMiB}});
   ScheduleFault(550ms, [&] { GetOwner().node.reset(); });

@@ -157,7 +157,10 @@ Task<> UpstreamFetch::ReadSource() {
       co_await dependencies_.clock.Sleep(dependencies_.stalls.GetMaxStatusDelay());
     }
   }
-  Finish(co_await read_blocks(blocks_));
+  const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
+  const Status status = co_await read_blocks(blocks_);
+  if (status) dependencies_.stalls.RecordReceivedBytes(missing_bytes);
+  Finish(status);
 }
 
 void UpstreamFetch::SendRequest(Attempt& attempt) {
@@ -213,6 +216,8 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     if (route_.HandleReply(hop, fields)) co_return Status{};
     attempt.edge.is_parent_waiting = fields.kind == wire::ReplyKind::Waiting;
     if (fields.block_count > 0) {
+      dependencies_.stalls.RecordReceivedBytes(
+          transfer_->chunk().GetByteCount(GetReplyBlocks(fields)));
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
       transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
     }
@@ -253,7 +258,8 @@ Task<> UpstreamFetch::MonitorProgress() {
 
 TimePoint UpstreamFetch::CheckCacheAttempts() {
   AttemptProgress progress{.progress_time = GetProgressTime(),
-                           .missing_bytes = CountMaskBytes(GetMissingBlocks())};
+                           .missing_bytes = CountMaskBytes(GetMissingBlocks()),
+                           .is_hot = route_.IsHot()};
   for (const Attempt& attempt : attempts_) {
     if (!attempt.request) continue;
     progress.stall_start_time =

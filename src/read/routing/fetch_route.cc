@@ -82,6 +82,11 @@ void FetchRoute::Restart() {
   routing_.bypass_resume_time_ = routing_.clock_.Now() + kBypassSuspensionTime;
 }
 
+bool FetchRoute::IsHot() const {
+  const TimePoint now = routing_.clock_.Now();
+  return routing_.tracker_.IsHot(chunk_, now) || routing_.tracker_.IsServingRestore(chunk_, now);
+}
+
 std::optional<Hop> FetchRoute::FindAlternateHop() const {
   if (max_level_ <= kRegionalLevel) return std::nullopt;
   return routing_.router_.FindAlternateHop(chunk_);
@@ -161,8 +166,8 @@ void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,
     request.upload_backlog = routing_.upload_backlog_;
     request.rack_id = routing_.router_.rack_id();
     request.is_tree_root = hop.is_tree_root;
-    request.accepts_bypass = hop.kind == HopKind::kOwner &&
-                             !request.relay_name.empty() && now >= routing_.bypass_resume_time_;
+    request.accepts_bypass = hop.kind == HopKind::kOwner && !request.relay_name.empty() &&
+                             now >= routing_.bypass_resume_time_;
   }
 }
 

@@ -26,6 +26,9 @@ class FetchRoute {
   // Called when the source is silent: tries the nodes again.
   void Restart();
 
+  // Returns whether many hosts are reading the version of the chunk.
+  [[nodiscard]] bool IsHot() const;
+
   // Returns the second-ranked host, unless waiting for it could form a cycle.
   [[nodiscard]] std::optional<Hop> FindAlternateHop() const;
 

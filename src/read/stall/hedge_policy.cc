@@ -5,25 +5,30 @@
 #include <utility>
 #include <vector>
 
+#include "format/stripe.h"
+#include "read/protocol.h"
+
 namespace tidepool {
 namespace {
 
-constexpr double kInitialBudgetBytes = 4 << 20;
+constexpr double kInitialBudgetBytes = kMaxStripeSize;
 constexpr double kMaxBudgetBytes = 32 << 20;
 
 constexpr size_t kMinSampleCount = 16;
 constexpr size_t kMaxSampleCount = 128;
 constexpr Duration kSampleLifetime = 2500ms;
 
-constexpr double kSlowLinkRate = 50 << 20;  // Bytes per second.
 // Bypassing the host's node opens connections from every local process, so it starts later.
 constexpr Duration kMinHostNodeHedgeDelay = 40ms;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kMaxFailoverDelay = 500ms;
 constexpr Duration kAlternateHopTime = 150ms;
-// A request may wait behind others on its connection for this many times the time that the host's
-// backlog takes at kSlowLinkRate. A longer wait shows that the server's link is the bottleneck.
-constexpr int kMaxQueueTimeFactor = 8;
+// A request is late once this host's link has been idle for this long, and for most of the wait,
+// while the blocks were ready. It exceeds the interval at which a waiting request gets a status.
+constexpr Duration kMinIdleTime = 2 * kStatusInterval;
+// In a restore every link is busy, and a hedge costs another copy from the source.
+constexpr int kHotIdleFactor = 4;
+
 // Progress is continuous if it has no longer gap.
 constexpr Duration kMaxProgressGap = 250ms;
 // A fetch that still makes progress at this age is waiting for a saturated source or link.
@@ -33,10 +38,6 @@ constexpr int kSmallTimeoutPercent = 72;
 
 const std::string& GetNodeId(const Hop& hop) {
   return hop.node_name.empty() ? hop.address : hop.node_name;
-}
-
-Duration GetSlowLinkTime(uint64_t byte_count) {
-  return FromSeconds(static_cast<double>(byte_count) / kSlowLinkRate);
 }
 
 TimePoint GetSourceTime(const FetchProgress& fetch) {
@@ -53,9 +54,10 @@ TimePoint GetSourceTime(const FetchProgress& fetch) {
 
 TimePoint StallDeadlines::GetNextCheckTime(TimePoint now) const {
   const TimePoint failover_time = std::min(failover, source);
-  if (now >= hedge) return failover_time;
   // Aligned times let all fetches of an engine share one wake-up.
   const TimePoint poll_time = now - now.time_since_epoch() % kPollInterval + kPollInterval;
+  // Without budget, a due hedge waits for a refund, or for another fetch to suspect the node.
+  if (now >= hedge) return std::min(failover_time, poll_time);
   return std::min({failover_time, hedge, std::max(earliest_hedge, poll_time)});
 }
 
@@ -121,8 +123,9 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   const Duration quantile = GetQuantile(fetch.latest_class);
   // Peers have the most samples, so their delay needs the least margin.
   const Duration normal_latency = (fetch.latest_class == LatencyClass::kPeer ? 2 : 3) * quantile;
-  const Duration normal_stall = std::max(normal_latency, GetSlowLinkTime(fetch.download_backlog));
-  StallDeadlines deadlines{.hedge = kNoDeadline, .earliest_hedge = kNoDeadline};
+  const Duration normal_stall = std::max(normal_latency, fetch.backlog_time);
+  StallDeadlines deadlines{
+      .lateness = kNoDeadline, .hedge = kNoDeadline, .earliest_hedge = kNoDeadline};
   deadlines.source = GetSourceTime(fetch);
 
   // A late stall fails over sooner, so that the next hop can answer before the source is tried.
@@ -138,10 +141,11 @@ StallDeadlines HedgePolicy::GetDeadlines(const FetchProgress& fetch) const {
   if (mode_ == HedgingMode::kProgress) {
     const Duration min_delay =
         fetch.latest_class == LatencyClass::kHostNode ? kMinHostNodeHedgeDelay : kMinHedgeDelay;
-    const Duration max_queue_time = std::max(
-        kMaxQueueTimeFactor * GetSlowLinkTime(fetch.max_download_backlog), kMinQueueTimeout);
-    deadlines.hedge = std::min(fetch.stall_start_time + std::max(normal_stall, min_delay),
-                               fetch.queue_start_time + max_queue_time);
+    const Duration idle_time =
+        (fetch.is_hot ? kHotIdleFactor : 1) * std::max(fetch.received_time, kMinIdleTime);
+    deadlines.lateness = fetch.queue_start_time + normal_latency + fetch.received_time + idle_time;
+    deadlines.hedge =
+        std::min(fetch.stall_start_time + std::max(normal_stall, min_delay), deadlines.lateness);
     deadlines.earliest_hedge = fetch.stall_start_time + std::max(normal_latency, min_delay);
   }
   return deadlines;

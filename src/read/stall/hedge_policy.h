@@ -12,8 +12,6 @@ namespace tidepool {
 
 inline constexpr Duration kMinHedgeDelay = 10ms;
 inline constexpr Duration kMinFailoverDelay = 300ms;
-// A request on an active connection is never hedged before its blocks have been queued this long.
-inline constexpr Duration kMinQueueTimeout = 500ms;
 
 // Returns the time without progress after which a bulk transfer reads the source. It grows with
 // Hop::source_distance, so the first waiter to reach the source reports progress to those behind it
@@ -34,12 +32,16 @@ struct FetchProgress {
   TimePoint queue_start_time;  // Since when the blocks have waited only for the network.
   TimePoint progress_time;
   Duration progress_timeout{};
-  uint64_t download_backlog = 0;      // The bytes with which the fetch shares this host's link.
-  uint64_t max_download_backlog = 0;  // Since the start of the fetch.
-  bool is_bulk = false;               // The engine's fetches have filled much of a read window.
+  // At the measured rate, the time for the engine's unfinished requests, and for the bytes that it
+  // has received since `queue_start_time`.
+  Duration backlog_time{};
+  Duration received_time{};
+  bool is_hot = false;   // Many hosts are reading the version at once.
+  bool is_bulk = false;  // The engine's fetches have filled much of a read window.
 };
 
 struct StallDeadlines {
+  TimePoint lateness;  // From then on, the server is sending far below this host's rate.
   TimePoint hedge;     // Try the next hop if the budget allows.
   TimePoint failover;  // Try the next hop.
   TimePoint source;    // Try the source.

@@ -12,6 +12,7 @@ ProgressMonitor::ProgressMonitor(StallDetector& detector, uint64_t byte_count)
       backlog_(std::in_place, detector.fetch_backlog_, byte_count),
       start_time_(detector.clock_.Now()),
       observation_time_(start_time_) {
+  if (detector_.fetch_backlog_ == byte_count) detector_.rate_.RecordBusyStart(start_time_);
   detector_.policy_.EarnBudget(byte_count);
 }
 
@@ -20,7 +21,10 @@ void ProgressMonitor::RecordAttemptStart(const Hop& hop) {
   RecordWaitingStatus();
 }
 
-void ProgressMonitor::RecordWaitingStatus() { queue_start_time_ = detector_.clock_.Now(); }
+void ProgressMonitor::RecordWaitingStatus() {
+  queue_start_time_ = detector_.clock_.Now();
+  queue_start_bytes_ = detector_.rate_.total_bytes();
+}
 
 void ProgressMonitor::RecordOwnPause(Duration duration, TimePoint progress_time) {
   start_time_ += duration;
@@ -30,14 +34,13 @@ void ProgressMonitor::RecordOwnPause(Duration duration, TimePoint progress_time)
 
 void ProgressMonitor::RecordLostAttempt(LatencyClass latency_class, const Hop& hop,
                                         TimePoint stall_start_time) {
-  detector_.RecordLostAttempt(latency_class, hop, detector_.clock_.Now() - stall_start_time,
-                              std::exchange(hedged_bytes_, 0));
-}
-
-void ProgressMonitor::RecordFetchEnd() {
-  backlog_.reset();
-  if (detector_.clock_.Now() < refund_deadline_) {
+  const TimePoint now = detector_.clock_.Now();
+  if (now < overtake_deadline_) {
     detector_.policy_.RefundBudget(std::exchange(hedged_bytes_, 0));
+    detector_.health_.Suspect(hop.address);
+  } else {
+    detector_.RecordLostAttempt(latency_class, hop, now - stall_start_time,
+                                std::exchange(hedged_bytes_, 0));
   }
 }
 
@@ -45,8 +48,8 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& latest_hop, AttemptProgr
   const TimePoint now = detector_.clock_.Now();
   const TimePoint progress_time = std::max(observation_time_, progress.progress_time);
   const TimePoint stall_start_time = std::max(observation_time_, progress.stall_start_time);
-  max_download_backlog_ = std::max(max_download_backlog_, detector_.download_backlog_);
   is_bulk_ |= detector_.fetch_backlog_ >= detector_.min_bulk_backlog_;
+  const RateEstimator& rate = detector_.rate_;
   const StallDeadlines deadlines = detector_.policy_.GetDeadlines(
       {.latest_class = detector_.ClassifyHop(latest_hop),
        .is_latest_suspected = detector_.health_.IsSuspected(latest_hop.address),
@@ -55,8 +58,9 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& latest_hop, AttemptProgr
        .queue_start_time = std::max(observation_time_, queue_start_time_),
        .progress_time = progress_time,
        .progress_timeout = GetProgressTimeout(source_distance_),
-       .download_backlog = detector_.download_backlog_,
-       .max_download_backlog = max_download_backlog_,
+       .backlog_time = rate.GetTransferTime(detector_.download_backlog_),
+       .received_time = rate.GetTransferTime(rate.total_bytes() - queue_start_bytes_),
+       .is_hot = progress.is_hot,
        .is_bulk = is_bulk_});
 
   if (now >= std::min(deadlines.failover, deadlines.source)) {
@@ -64,8 +68,7 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& latest_hop, AttemptProgr
   } else if (now >= deadlines.hedge && detector_.policy_.TrySpendBudget(progress.missing_bytes)) {
     detector_.stats_.hedged_bytes.Add(progress.missing_bytes);
     hedged_bytes_ = progress.missing_bytes;
-    const Duration queue_time = now - queue_start_time_;
-    refund_deadline_ = queue_time >= kMinQueueTimeout ? now + (queue_time / 4) : now;
+    if (now >= deadlines.lateness) overtake_deadline_ = now + (now - queue_start_time_);
   } else {
     return {.check_time = deadlines.GetNextCheckTime(now)};
   }
@@ -76,7 +79,7 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& latest_hop, AttemptProgr
                                   {"skips_to_source", now >= deadlines.source}});
 
   // A node that answers, but whose upstream makes no progress, still serves its hits.
-  const bool is_stalled = now - stall_start_time >= kMinHedgeDelay;
+  const bool is_stalled = now - stall_start_time >= kMinHedgeDelay || now >= deadlines.lateness;
   if (is_stalled) RecordStall(latest_hop, stall_start_time, now >= deadlines.failover);
   return {.action = now >= deadlines.source ? StallAction::kReadSource : StallAction::kTryNextHop,
           .is_stalled = is_stalled};

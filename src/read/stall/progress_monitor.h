@@ -23,6 +23,7 @@ struct AttemptProgress {
   TimePoint stall_start_time;  // Since when every node has owed a reply.
   TimePoint progress_time;
   uint64_t missing_bytes = 0;
+  bool is_hot = false;  // Many hosts are reading the version at once.
 };
 
 // Decides when one fetch starts another attempt.
@@ -40,7 +41,7 @@ class ProgressMonitor {
 
   // Records that the fetch has ended while a stalled request to `hop` was still running.
   void RecordLostAttempt(LatencyClass latency_class, const Hop& hop, TimePoint stall_start_time);
-  void RecordFetchEnd();
+  void RecordFetchEnd() { backlog_.reset(); }
 
   // A result other than kWait is accounted for as an attempt that starts now.
   StallDecision GetNextAction(const Hop& latest_hop, AttemptProgress progress);
@@ -58,10 +59,10 @@ class ProgressMonitor {
   TimePoint observation_time_;
   TimePoint queue_start_time_;  // Of the latest attempt or Waiting status.
   double source_distance_ = 0;  // The largest of the hops tried.
-  // A hedge that overtakes a long queue by this time has found spare capacity, and costs no budget.
-  TimePoint refund_deadline_;
+  // A hedge that overtakes a late request by this time shows that its node is slow.
+  TimePoint overtake_deadline_;
   uint64_t hedged_bytes_ = 0;
-  uint64_t max_download_backlog_ = 0;
+  uint64_t queue_start_bytes_ = 0;  // RateEstimator::total_bytes() at `queue_start_time_`.
   bool is_bulk_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include "read/scoped_count.h"
 #include "read/stall/hedge_policy.h"
 #include "read/stall/peer_health.h"
+#include "read/stall/rate_estimator.h"
 
 namespace tidepool {
 
@@ -26,6 +27,7 @@ class StallDetector {
   [[nodiscard]] uint64_t download_backlog() const { return download_backlog_; }
 
   [[nodiscard]] LatencyClass ClassifyHop(const Hop& hop) const;
+  void RecordReceivedBytes(uint64_t byte_count) { rate_.RecordBytes(byte_count, clock_.Now()); }
   void RecordFirstReply(LatencyClass latency_class, TimePoint request_time);
   [[nodiscard]] Duration GetMaxStatusDelay() const { return policy_.GetMaxStatusDelay(); }
 
@@ -44,6 +46,7 @@ class StallDetector {
   uint64_t min_bulk_backlog_;
   uint64_t download_backlog_ = 0;
   uint64_t fetch_backlog_ = 0;  // The bytes of unfinished fetches, however many attempts each has.
+  RateEstimator rate_;
   HedgePolicy policy_;
   PeerHealth health_;
   TaskGroup silence_checks_;
