@@ -30,7 +30,7 @@ struct ReadEngineConfig {
   double hedge_budget = 0.05;
   RelayMode relay = RelayMode::kTree;
   // The most bytes that the local reads of one job fetch concurrently.
-  uint64_t max_inflight_bytes = uint64_t{64} << 20;
+  uint64_t max_inflight_bytes = uint64_t{256} << 20;
   // Bytes per second sent to other hosts; 0 is unlimited.
   double peer_bandwidth = 0;
   // Above this many outgoing connections, idle ones are closed.

@@ -2,18 +2,21 @@
 
 #include <algorithm>
 
+#include "format/stripe.h"
+
 namespace tidepool {
 namespace {
 
 // A window grows by the size of each faster fetch, and shrinks by that of each slower one.
 constexpr Duration kGrowthLatency = 200ms;
 constexpr Duration kShrinkLatency = 400ms;
+constexpr uint64_t kMinJobSize = uint64_t{2} * kMaxStripeSize;
 }  // namespace
 
 ReadWindow::ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size)
     : clock_(clock),
       max_job_size_(std::min(max_job_size, total_size / 2)),
-      min_job_size_(std::min(max_job_size / 4, max_job_size_)),
+      min_job_size_(std::min({max_job_size / 4, max_job_size_, kMinJobSize})),
       total_(clock, total_size) {}
 
 Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_count,
