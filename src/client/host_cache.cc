@@ -1,5 +1,8 @@
 #include "client/host_cache.h"
 
+#include <sched.h>
+
+#include <boost/scope/defer.hpp>
 #include <utility>
 
 #include "base/log.h"
@@ -10,6 +13,16 @@ namespace {
 constexpr Duration kReportInterval = 5ms;
 // Bounds the hints that are kept if prefetched chunks are never read or the event loop stalls.
 constexpr size_t kMaxTrackedChunkCount = 16384;
+// A smaller copy takes little longer than the two thread switches of a worker.
+constexpr size_t kMinWorkerCopySize = kChunkSize / 2;
+
+bool HasSeveralCores() {
+  static const bool kHasSeveralCores = [] {
+    cpu_set_t cores;
+    return sched_getaffinity(0, sizeof(cores), &cores) != 0 || CPU_COUNT(&cores) > 1;
+  }();
+  return kHasSeveralCores;
+}
 
 }  // namespace
 
@@ -39,6 +52,45 @@ size_t HostCache::Read(const ChunkSlice& slice, MutableByteView output) {
   const size_t length = arena ? arena->Read(*slice.chunk, slice.offset, output) : 0;
   if (length > 0) RecordHit(slice, length);
   return length;
+}
+
+Task<size_t> HostCache::ReadAsync(ChunkSlice slice, MutableByteView output) {
+  const size_t length = co_await CopyFromArena(slice.chunk, slice.offset, output);
+  if (length > 0) RecordHit(slice, length);
+  co_return length;
+}
+
+Task<bool> HostCache::CopyAllFromArena(ChunkPtr chunk, uint32_t offset, MutableByteView output) {
+  co_return co_await CopyFromArena(std::move(chunk), offset, output) == output.size();
+}
+
+Task<size_t> HostCache::CopyFromArena(ChunkPtr chunk, uint32_t offset, MutableByteView output) {
+  const std::shared_ptr<const ArenaView> arena = arena_.load(std::memory_order_acquire);
+  if (!arena) co_return 0;
+  const uint32_t first_block = offset / kBlockSize;
+  if (output.size() < kMinWorkerCopySize || !HasSeveralCores() ||
+      !arena->Contains(*chunk, {first_block, first_block + 1})) {
+    co_return arena->Read(*chunk, offset, output);
+  }
+
+  // Cancellation waits for a running copy, so no worker writes to `output` afterwards.
+  struct Copy {
+    std::mutex mutex;
+    MutableByteView output;
+    size_t length = 0;
+  };
+  const auto copy = std::make_shared<Copy>();
+  copy->output = output;
+  const boost::scope::defer_guard on_exit([&] {
+    const std::scoped_lock lock(copy->mutex);
+    copy->output = {};
+  });
+  auto run_copy = [copy, arena, chunk, offset] {
+    const std::scoped_lock lock(copy->mutex);
+    copy->length = arena->Read(*chunk, offset, copy->output);
+  };
+  co_await runtime_.RunOnWorker(std::move(run_copy));
+  co_return copy->length;
 }
 
 bool HostCache::Contains(const ChunkSlice& slice) const {
@@ -92,10 +144,7 @@ void HostCache::AttachNode(const std::string& socket_path, const PeerIdentity& n
         link_.addresses.push_back(GetShardSocketAddress(socket_path, shard));
       }
       link_.stripe_size = arena->stripe_size();
-      link_.read_shared = [view = *arena](const Chunk& chunk, uint32_t offset,
-                                          MutableByteView output) {
-        return view.Read(chunk, offset, output) == output.size();
-      };
+      link_.read_shared = std::bind_front(&HostCache::CopyAllFromArena, this);
       arena_ = std::make_shared<const ArenaView>(*arena);
     } else {
       LogWarning("cannot map the node's memory cache", {{"error", arena.error().message}});

@@ -35,6 +35,9 @@ class HostCache {
   // makes no system call, except to wake an idle event loop for the first report of a burst.
   size_t Read(const ChunkSlice& slice, MutableByteView output);
 
+  // Like Read, for the event loop, which leaves large copies to worker threads.
+  Task<size_t> ReadAsync(ChunkSlice slice, MutableByteView output);
+
   [[nodiscard]] bool Contains(const ChunkSlice& slice) const;
 
   // A report ends every prefetch of a chunk, so it is deferred until the last of them is read.
@@ -55,6 +58,8 @@ class HostCache {
 
   Task<> MaintainConnection(std::string socket_path);
   void AttachNode(const std::string& socket_path, const PeerIdentity& node);
+  Task<size_t> CopyFromArena(ChunkPtr chunk, uint32_t offset, MutableByteView output);
+  Task<bool> CopyAllFromArena(ChunkPtr chunk, uint32_t offset, MutableByteView output);
   void RecordHit(const ChunkSlice& slice, size_t length);
   Task<> ReportUntilIdle();
   Task<> ReportPeriodically();

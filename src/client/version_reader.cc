@@ -147,7 +147,8 @@ Task<Result<size_t>> VersionReader::Read(std::string key, uint64_t offset, Mutab
 
 Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output) {
   Status status;
-  if (const size_t length = context_.host_cache.Read(slice, output); length < output.size()) {
+  const size_t length = co_await context_.host_cache.ReadAsync(slice, output);
+  if (length < output.size()) {
     const Urgency urgency{.job_id = job_id_, .needed_at = context_.runtime.clock().Now()};
     status = co_await context_.engine.Read(slice.chunk, slice.offset + length,
                                            output.subspan(length), urgency);

@@ -40,7 +40,7 @@ struct ReadEngineDependencies {
 
 // Copies and verifies the bytes at `offset` of a chunk, and returns false on a miss.
 using SharedMemoryReader =
-    std::function<bool(const Chunk&, uint32_t offset, MutableByteView destination)>;
+    std::function<Task<bool>(ChunkPtr, uint32_t offset, MutableByteView destination)>;
 
 // How a client reaches the node of its own host.
 struct HostNodeLink {

@@ -32,6 +32,7 @@ class ChunkTransfer {
   ~ChunkTransfer();
 
   [[nodiscard]] const Chunk& chunk() const { return *chunk_; }
+  [[nodiscard]] const ChunkPtr& shared_chunk() const { return chunk_; }
   // Null in a client.
   [[nodiscard]] const ChunkHandle* cache_handle() const { return handle_ ? &*handle_ : nullptr; }
   // Notified when blocks arrive, and when a fetch makes progress, changes its level or ends.

@@ -54,7 +54,8 @@ Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView 
   Subscription subscription =
       fetcher_.Subscribe(std::move(chunk), ToBlockMask(blocks), kReaderLevel, urgency);
   Status status = co_await FetchBlocks(subscription, offset, end);
-  while (status && !CopyBlocks(subscription, offset, destination)) {
+  while (status) {
+    if (co_await CopyBlocks(subscription, offset, destination)) break;
     subscription.transfer()->RejectSharedMemory();
     status = co_await subscription.WaitForBlocks();
   }
@@ -134,22 +135,25 @@ void LocalReader::RecordActivity(const Subscription& subscription, TimePoint sta
                         now - start_time);
 }
 
-bool LocalReader::CopyBlocks(const Subscription& subscription, uint32_t offset,
-                             MutableByteView destination) {
+Task<bool> LocalReader::CopyBlocks(const Subscription& subscription, uint32_t offset,
+                                   MutableByteView destination) {
   for (BlockMask blocks = subscription.blocks(); blocks != 0;) {
+    // Another read of the chunk may have rejected shared memory during the previous copy.
+    if (subscription.GetMissingBlocks() != 0) co_return false;
     const BlockRun run = subscription.PopRun(blocks);
     const size_t size =
         std::min<size_t>(destination.size(), (run.blocks.end * kBlockSize) - offset);
     if (!run.bytes.empty()) {
       std::copy_n(run.bytes.data() + (offset - run.blocks.byte_offset()), size, destination.data());
-    } else if (!read_shared_ ||
-               !read_shared_(subscription.chunk(), offset, destination.first(size))) {
-      return false;
+    } else {
+      if (!read_shared_) co_return false;
+      const ChunkPtr& chunk = subscription.transfer()->shared_chunk();
+      if (!co_await read_shared_(chunk, offset, destination.first(size))) co_return false;
     }
     offset += size;
     destination = destination.subspan(size);
   }
-  return true;
+  co_return true;
 }
 
 }  // namespace tidepool

@@ -39,7 +39,8 @@ class LocalReader {
                       TimePoint start_time);
   void RecordActivity(const Subscription& subscription, TimePoint start_time);
   // Returns false if a block is no longer in the shared memory of the host's node.
-  bool CopyBlocks(const Subscription& subscription, uint32_t offset, MutableByteView destination);
+  Task<bool> CopyBlocks(const Subscription& subscription, uint32_t offset,
+                        MutableByteView destination);
 
   Clock& clock_;
   Fetcher& fetcher_;

@@ -25,6 +25,11 @@ std::unique_ptr<SourceStore> OpenSource(Runtime& runtime) {
   return OpenSourceStore(runtime, {.endpoints = {kSourceAddress}}, GetSecurity()).value();
 }
 
+Task<bool> ReadSharedMemory(ArenaView arena, ChunkPtr chunk, uint32_t offset,
+                            MutableByteView output) {
+  co_return arena.Read(*chunk, offset, output) == output.size();
+}
+
 std::unique_ptr<ChunkCache> CreateCache(Runtime& runtime, const ReadClusterOptions& options,
                                         NodeRole role, std::shared_ptr<Arena> arena) {
   if (!arena) return nullptr;
@@ -124,8 +129,8 @@ void ReadCluster::StartClient(ClusterMachine& host) {
   host.client->engine.SetPlacement(placement_);
   host.client->engine.SetHostNode(
       {.addresses = {kNodeSocket},
-       .read_shared = [&host](const Chunk& chunk, uint32_t offset, MutableByteView output) {
-         return ArenaView(host.arena).Read(chunk, offset, output) == output.size();
+       .read_shared = [&host](ChunkPtr chunk, uint32_t offset, MutableByteView output) {
+         return ReadSharedMemory(ArenaView(host.arena), std::move(chunk), offset, output);
        }});
 }
 
