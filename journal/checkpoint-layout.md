@@ -31,3 +31,17 @@ loss, but a slow older save could still commit last and become `latest`, and ret
 the newer one. PyTorch tells a writer neither the order of the calls nor that a save failed, so a lock
 from the first hook to `finish` could stay locked. The threads of `async_save` have both facts: a save
 joins those that started before it.
+
+## Cost
+
+Three alternating runs on a busy machine; each load figure is the median of seven cached loads.
+
+| Time in ms | Commit 059ee5d | PyTorch's layout |
+|---|---|---|
+| Load 604 MB in 72 tensors | 101, 142, 124 | 111, 114, 133 |
+| Save them | 1,515, 1,460, 1,471 | 1,269, 1,601, 1,612 |
+| Load 3,000 tensors of 4 KiB | 287, 429, 364 | 357, 437, 454 |
+| Save them | 715, 664, 676 | 828, 1,307, 1,116 |
+
+The first version loaded the large tensors about 20% slower than before, and saved the small ones in 1.6 to
+2.1 s. Aligning each item to 64 bytes and a 1 MiB write buffer were added together, and gave the table above.

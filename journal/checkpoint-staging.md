@@ -32,3 +32,26 @@ sleeps and maps a page in a loop.
 Huge pages free 20 times faster, but their first use was up to 6 times slower here, and the copy blocks
 training. A buffer that is kept between saves would avoid both costs, and hold a checkpoint's size in memory
 for the whole job; `async_save(async_stager=...)` already offers that.
+
+## The I/O thread
+
+The second guess was right for steps that read from Tidepool. With the new staging, their worst times were
+still 347, 877 and 471 ms. With a second client for uploads, and so a second I/O thread, they were 62, 63
+and 62 ms.
+
+## Result
+
+`bench.interfaces.async_save`, 256 tensors, one PyTorch thread, alternating runs. With four threads, the
+machine's load hid any difference in `compute` steps.
+
+| Worst step of each run, ms | `FileSystemWriter` | `CheckpointWriter` |
+|---|---|---|
+| `dispatch` | 861, 857, 943 | 132, 113, 124 |
+| `compute` | 514, 928, 862 | 113, 172, 152 |
+| `read` | 391, 76, 136 | 223, 69, 1,043 |
+| `read`, five more runs to examine that outlier | 911, 58, 56, 59, 61 | 65, 63, 64, 63, 66 |
+
+The outlier did not recur, and the checkpoint evicted no sample in those five runs, so its cause is unknown.
+The call itself blocks for 3 to 4 s with either writer on one thread, mostly in page faults. When `malloc`
+happens to keep the previous copy, `FileSystemWriter` needs only 0.5 s and has no stall; we always return the
+memory.
