@@ -3,17 +3,20 @@
 import contextlib
 import itertools
 import json
+import re
 import select
 import socket
 import socketserver
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
+import boto3
 import pytest
 
 from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, fetch_response
-from tests.support.minio import run_minio
+from tests.support.minio import ACCESS_KEY, REGION, SECRET_KEY, run_minio
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy, serve_in_background
 from tests.support.trees import MIB, make_bytes
 
@@ -106,6 +109,44 @@ def test_collection_frees_the_bytes_of_a_versioned_bucket(start_cluster, minio, 
     expected_count = 2 if keeps_versions else 0
     assert len(listing.get("Versions", [])) == expected_count
     assert len(listing.get("DeleteMarkers", [])) == expected_count
+
+
+def assume_documented_roles(minio, bucket):
+    """Returns the environments of a reader, a publisher and a metadata node."""
+    document = (Path(__file__).parents[2] / "docs/source.md").read_text()
+    service = boto3.Session(ACCESS_KEY, SECRET_KEY, region_name=REGION).client(
+        "sts", endpoint_url=minio.endpoint
+    )
+    for policy in re.findall(r"```json\n(.*?)```", document, re.DOTALL):
+        credentials = service.assume_role(
+            RoleArn="arn:aws:iam::123456789012:role/tidepool",
+            RoleSessionName="tidepool",
+            Policy=policy.replace("BUCKET", bucket).replace("PREFIX", "pool"),
+        )["Credentials"]
+        yield minio.environment | {
+            "AWS_ACCESS_KEY_ID": credentials["AccessKeyId"],
+            "AWS_SECRET_ACCESS_KEY": credentials["SecretAccessKey"],
+            "AWS_SESSION_TOKEN": credentials["SessionToken"],
+        }
+
+
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_documented_policies_suffice(start_cluster, minio, is_versioned):
+    bucket = minio.create_bucket(is_versioned=is_versioned)
+    reader, publisher, metadata_node = assume_documented_roles(minio, bucket)
+    cluster = start_cluster(
+        *("--source", f"s3://{bucket}/pool", WITHOUT_BACKGROUND_COLLECTION),
+        host_count=0,
+        environment=metadata_node,
+    )
+    cluster.environment |= publisher
+    cluster.publish("model", {"weights": CONTENT})
+    cluster.environment |= reader
+    assert cluster.run_json("verify", "model")["damaged_count"] == 0
+    with pytest.raises(AssertionError, match="AccessDenied"):
+        cluster.publish("model", {"weights": b"new"})
+    cluster.run("delete", "model@1")
+    assert cluster.run_json("gc")["freed_bytes"] == len(CONTENT)
 
 
 class TunnelHandler(BaseHTTPRequestHandler):
