@@ -1,13 +1,24 @@
 #include "source_server/listing_cursors.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kMaxCursorCount = 8;
+// The server cannot tell that a client has abandoned a listing, so all but the newest cursors share
+// this many directory entries.
+constexpr size_t kUnlimitedCursorCount = 2;
+constexpr size_t kMaxOlderEntryCount = 8192;
 constexpr Duration kCursorLifetime = 1min;
+
+size_t CountEntries(const ListingCursor& cursor) {
+  size_t entry_count = 0;
+  for (const auto& [directory, entries] : cursor.open_directories) entry_count += entries.size();
+  return entry_count;
+}
 
 }  // namespace
 
@@ -22,12 +33,19 @@ ListingCursor ListingCursors::TakeCursor(uint64_t id) {
 
 void ListingCursors::SaveCursor(ListingCursor cursor) {
   if (cursor.id == 0) return;
-  if (entries_.size() == kMaxCursorCount) entries_.pop_front();
   const auto entry = entries_.emplace(entries_.end(), std::move(cursor));
   entry->expiry.Spawn([this, entry]() -> Task<> {
     co_await clock_.Sleep(kCursorLifetime);
     entries_.erase(entry);
   });
+  size_t kept_count = 0;
+  size_t older_entry_count = 0;
+  for (const Entry& saved : entries_ | std::views::reverse) {
+    if (kept_count >= kUnlimitedCursorCount) older_entry_count += CountEntries(saved.cursor);
+    if (kept_count == kMaxCursorCount || older_entry_count > kMaxOlderEntryCount) break;
+    ++kept_count;
+  }
+  while (entries_.size() > kept_count) entries_.pop_front();
 }
 
 }  // namespace tidepool

@@ -1,5 +1,7 @@
 #include "source_server/source_server.h"
 
+#include <malloc.h>
+
 #include <utility>
 
 #include "base/log.h"
@@ -8,6 +10,15 @@
 
 namespace tidepool {
 namespace {
+
+// By default each of up to 200 disk threads gets a heap of its own, which keeps the memory of the
+// largest directory that the thread has ever listed. See journal/source-backpressure.md.
+void LimitRetainedMemory() {
+  mallopt(M_ARENA_MAX, 8);
+  // A fixed threshold, above the size of transfer buffers, returns large listings to the kernel.
+  mallopt(M_MMAP_THRESHOLD, 384 << 10);
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
+}
 
 // Reports an unusable directory or credentials before the server starts to listen.
 Task<Result<Security>> PrepareServer(Runtime& runtime, const SourceServerConfig& config) {
@@ -37,6 +48,7 @@ SourceServer::SourceServer(Runtime& runtime, const SourceServerConfig& config,
 }
 
 Status RunSourceServer(const SourceServerConfig& config) {
+  LimitRetainedMemory();
   const auto loop = EventLoop::Create();
   Task<> shutdown = loop->WaitForShutdownSignal();
   const auto security = loop->Run(PrepareServer(*loop, config));
