@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "format/blob_name.h"
+
 namespace tidepool {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr size_t kTargetPageBlobSize = size_t{4} << 20;
 BlobUploader::BlobUploader(BlobSink sink, std::string prefix, size_t capacity)
     : sink_(std::move(sink)), prefix_(std::move(prefix)), capacity_(capacity) {}
 
-std::string BlobUploader::GenerateName() { return prefix_ + std::to_string(next_sequence_++); }
+std::string BlobUploader::GenerateName() { return FormatBlobName(prefix_, next_sequence_++); }
 
 void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {
   pending_bytes_ += bytes.size();

@@ -13,7 +13,7 @@ namespace {
 
 // Up to this many blobs of a directory are checked one by one, because the directory may hold many
 // others and a listing asks every endpoint.
-constexpr size_t kMaxStatCount = 8;
+constexpr size_t kMaxStatCount = 2;
 constexpr size_t kDirectoryConcurrency = 64;
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "base/base64.h"
 #include "format/blob_name.h"
 #include "format/manifest_walk.h"
+#include "meta/attempt_listing.h"
 #include "meta/collection_precondition.h"
 #include "meta/draft_service.h"
 #include "meta/process_pin_service.h"
@@ -206,8 +207,8 @@ Task<Result<bool>> Collector::IsAbandoned(const std::string& dataset, const Draf
       last_upload = std::max(last_upload, blob.modification_time);
     co_return {};
   };
-  const Status status = co_await ForEachSourcePage(
-      context_.source, GetAttemptPrefix(dataset, draft.attempt), find_last_upload);
+  const Status status =
+      co_await ForEachAttemptPage(context_.source, dataset, draft.attempt, find_last_upload);
   if (!status) co_return std::unexpected(status.error());
   if (last_upload != progress.last_upload) progress = {last_upload, clock.Now()};
   co_return is_expired(progress);
@@ -253,20 +254,18 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
 
 Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
                                       wire::CollectReplyT& report) {
-  const std::string& dataset = plan.state->name;
   MarkSet marks(context_.config.gc_memory / sizeof(uint64_t));
   Status status;
   if (mode == CollectionMode::kBackground && plan.versions.empty()) {
     // No version references an aborted attempt, so no manifest needs to be read.
     for (const std::string& attempt : plan.attempts) {
-      if (status)
-        status = co_await SweepBlobs(plan, GetAttemptPrefix(dataset, attempt), marks, mode, report);
+      if (status) status = co_await SweepBlobs(plan, attempt, marks, mode, report);
     }
     co_return status;
   }
   for (bool has_pass = true; status && has_pass; has_pass = marks.StartNextPass()) {
     status = co_await MarkBlobs(plan, marks);
-    if (status) status = co_await SweepBlobs(plan, GetDatasetPrefix(dataset), marks, mode, report);
+    if (status) status = co_await SweepBlobs(plan, /*only_attempt=*/"", marks, mode, report);
   }
   co_return status;
 }
@@ -291,13 +290,11 @@ Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
   co_return {};
 }
 
-Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, const MarkSet& marks,
+Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,
                                    CollectionMode mode, wire::CollectReplyT& report) {
-  const std::string prefix = GetDatasetPrefix(plan.state->name);
   const uint64_t epoch_number = context_.epoch().number;
   const auto is_retained = [&](const DatasetState& current, const SourceObject& blob) {
-    const std::string attempt =
-        blob.key.substr(prefix.size(), blob.key.find('/', prefix.size()) - prefix.size());
+    const std::string attempt(GetBlobAttempt(blob.key));
     const auto* draft = plan.state->FindRecord<DraftRecord>(attempt);
     const bool is_open =
         draft != nullptr && draft->state == DraftState::kOpen && !plan.attempts.contains(attempt);
@@ -318,7 +315,10 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string blob_prefix, co
       return context_.source.Delete(page[index].key);
     });
   };
-  co_return co_await ForEachSourcePage(context_.source, std::move(blob_prefix), sweep_page);
+  const std::string& dataset = plan.state->name;
+  if (only_attempt.empty())
+    co_return co_await ForEachSourcePage(context_.source, GetDatasetPrefix(dataset), sweep_page);
+  co_return co_await ForEachAttemptPage(context_.source, dataset, only_attempt, sweep_page);
 }
 
 Task<Status> Collector::FinishPlan(const Plan& plan) {

@@ -65,7 +65,7 @@ class Collector {
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
   Task<Status> DeleteGarbage(const Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
-  Task<Status> SweepBlobs(const Plan& plan, std::string blob_prefix, const MarkSet& marks,
+  Task<Status> SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,
                           CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> FinishPlan(const Plan& plan);
 

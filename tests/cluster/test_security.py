@@ -219,7 +219,7 @@ def test_sockets_keys_and_data_are_closed_to_other_users(secure_cluster):
         "host-0/*.sock",
         "host-0/flash/*",
         "credentials/*.key",
-        "source/data/tidepool/datasets/tokens/*/*",
+        "source/data/tidepool/datasets/tokens/*/*/*",
     ]
     for pattern in patterns:
         modes = [path.stat().st_mode for path in secure_cluster.directory.glob(pattern)]
