@@ -3,7 +3,8 @@ tidepool_add_module(read
   TEST_DEPENDS tidepool_read_testing)
 
 if(TIDEPOOL_BUILD_TESTS)
-  add_library(tidepool_read_testing STATIC testing/read_cluster.cc testing/workloads.cc)
+  add_library(tidepool_read_testing STATIC
+    testing/epochs.cc testing/read_cluster.cc testing/workloads.cc)
   target_link_libraries(tidepool_read_testing
     PUBLIC tidepool_read tidepool_sim tidepool_source_server)
 endif()

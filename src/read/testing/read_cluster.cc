@@ -35,7 +35,8 @@ std::unique_ptr<ChunkCache> CreateCache(Runtime& runtime, const ReadClusterOptio
   if (!arena) return nullptr;
   const bool is_host = role == NodeRole::kHost;
   const CacheConfig config{.flash_size = is_host ? options.flash_size : 0,
-                           .flash_directory = "/flash"};
+                           .flash_directory = "/flash",
+                           .flash_bandwidth = options.flash_bandwidth};
   auto cache = std::make_unique<ChunkCache>(runtime, config,
                                             CacheShard{.arena = std::move(arena), .role = role});
   const size_t node_count = is_host ? options.host_count : options.regional_count;

@@ -23,6 +23,7 @@ struct ReadClusterOptions {
   std::vector<double> link_rates = {100 * kMiB};  // Of equally large groups of consecutive hosts.
   uint64_t memory_size = 32 * kMiB;
   uint64_t flash_size = 0;
+  double flash_bandwidth = 0;
   uint64_t reported_capacity = 0;  // Of every member. It determines the stripe size.
   size_t regional_count = 1;
   uint64_t regional_size = 64 * kMiB;
