@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "format/chunk.h"
+#include "format/stripe.h"
 
 namespace tidepool {
 
@@ -12,6 +13,8 @@ struct CacheExtent {
   ChunkKey key;
   uint64_t dataset_tag = 0;  // Identifies the dataset and version.
   uint64_t dataset_size = 0;
+  // Equal for the chunks of a stripe of kMaxStripeSize, and 0 if a flash record lacks it.
+  uint64_t stripe_hash = 0;
   BlockRange blocks;
   ChunkKind kind = ChunkKind::kData;
 
@@ -24,10 +27,15 @@ inline uint64_t GetDatasetTag(const Chunk& chunk) {
   return MixBits(chunk.dataset_id ^ MixBits(chunk.version));
 }
 
+inline uint64_t GetStripeHash(const Chunk& chunk) {
+  return GetStripeKey(chunk, kMaxStripeSize).high | 1;
+}
+
 inline CacheExtent MakeCacheExtent(const Chunk& chunk, BlockRange blocks) {
   return {.key = chunk.key,
           .dataset_tag = GetDatasetTag(chunk),
           .dataset_size = chunk.dataset_size,
+          .stripe_hash = GetStripeHash(chunk),
           .blocks = blocks,
           .kind = chunk.kind};
 }

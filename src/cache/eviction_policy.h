@@ -23,11 +23,11 @@ struct TierShare {
   uint64_t downstream_capacity = 0;
 };
 
-// Orders the chunks of a scanned dataset, higher ranks first to be retained. It is independent of
-// placement and of the read order, so misses spread evenly over hosts and time.
-constexpr uint64_t GetStableRank(const ChunkKey& key, bool reverse_rank) {
-  const uint64_t rank = MixBits(MixBits(key.high) + key.low);
-  return reverse_rank ? ~rank : rank;
+// Orders the stripes of a scanned dataset, higher ranks first to be retained. It is independent of
+// placement and of the read order, so misses spread evenly over hosts and time, and each of them is
+// a large source request. An unknown stripe, which this node may not own, ranks last.
+constexpr uint64_t GetStableRank(uint64_t stripe_hash, bool reverse_rank) {
+  return reverse_rank && stripe_hash != 0 ? ~stripe_hash : stripe_hash;
 }
 
 // Decides which extents a cache admits and evicts. It does no I/O and is not thread-safe. On a miss

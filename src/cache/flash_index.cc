@@ -23,7 +23,8 @@ struct StoredSlot {
   uint64_t key_low;
   uint64_t dataset_tag;
   uint64_t dataset_size;
-  std::array<uint64_t, 2> reserved;
+  uint64_t stripe_hash;
+  uint64_t reserved;
   uint64_t checksum;  // Of the preceding fields.
 };
 static_assert(sizeof(StoredSlot) == FlashIndex::kSlotSize);
@@ -43,7 +44,8 @@ void EncodeSlot(const FlashRecord& record, std::byte* output) {
                      .key_high = extent.key.high,
                      .key_low = extent.key.low,
                      .dataset_tag = extent.dataset_tag,
-                     .dataset_size = extent.dataset_size};
+                     .dataset_size = extent.dataset_size,
+                     .stripe_hash = extent.stripe_hash};
   slot.checksum = ComputeSlotChecksum(slot);
   std::memcpy(output, &slot, sizeof(slot));
 }
@@ -59,6 +61,7 @@ std::optional<FlashRecord> DecodeSlot(const std::byte* input) {
   return FlashRecord{.extent = {.key = {slot.key_high, slot.key_low},
                                 .dataset_tag = slot.dataset_tag,
                                 .dataset_size = slot.dataset_size,
+                                .stripe_hash = slot.stripe_hash,
                                 .blocks = {slot.begin_block, slot.end_block},
                                 .kind = static_cast<ChunkKind>(slot.kind)},
                      .first_page = slot.first_page};

@@ -20,6 +20,8 @@ constexpr double kIdleActivityFactor = 1.0 / 32;
 // The score of a dataset in its first pass, which may never be repeated, relative to its read rate.
 constexpr double kFirstPassFactor = 1.0 / 8;
 constexpr double kMaxFirstPassPriorCount = 0.01;
+// An extent is abandoned once it is unread for this multiple of the longest expected time.
+constexpr double kAbandonmentMargin = 1.25;
 // The best stable rank scores this much above the worst. Datasets whose rates differ by less share
 // the cache, and do not displace each other as their rates fluctuate.
 constexpr double kRankSpread = 1;
@@ -34,8 +36,8 @@ constexpr double kMaxCountWeight = 2;  // All counts are rescaled at this weight
 // The part of their capacity that downstream caches are assumed to retain; buffers take the rest.
 constexpr double kDownstreamRetainedFraction = 0.75;
 
-double GetRankFraction(const ChunkKey& key, bool reverse_rank) {
-  return static_cast<double>(GetStableRank(key, reverse_rank)) * 0x1p-64;
+double GetRankFraction(const CacheExtent& extent, bool reverse_rank) {
+  return static_cast<double>(GetStableRank(extent.stripe_hash, reverse_rank)) * 0x1p-64;
 }
 
 }  // namespace
@@ -51,7 +53,9 @@ void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
   AdvanceTime(byte_count);
   Resident& resident = residents_[resident_indexes_.at(extent.id())];
   resident.extent = extent;
-  UpdateSkew(CountRead(extent, byte_count, resident.reads), resident, byte_count);
+  Dataset& dataset = CountRead(extent, byte_count, resident.reads);
+  UpdateSkew(dataset, resident, byte_count);
+  resident.last_read_pass = dataset.pass_count;
   resident.reads = {resident.reads.count + static_cast<float>(fraction * count_weight_), GetTick()};
 }
 
@@ -70,14 +74,13 @@ void RateRankedPolicy::RecordMiss(const CacheExtent& extent) {
 
 std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate) {
   if (candidate != nullptr && IsRetainedDownstream(*candidate)) return std::nullopt;
-  double lowest_score = candidate == nullptr
-                            ? std::numeric_limits<double>::infinity()
-                            : ComputeScore(*candidate, history_.GetReads(candidate->id()));
+  double lowest_score = candidate == nullptr ? std::numeric_limits<double>::infinity()
+                                             : ComputeScore(MakeResident(*candidate));
   const Resident* victim = nullptr;
   const bool is_exhaustive = residents_.size() <= kSampleCount;
   for (size_t index = 0; index < std::min(kSampleCount, residents_.size()); ++index) {
     const Resident& resident = residents_[is_exhaustive ? index : random_() % residents_.size()];
-    const double score = ComputeScore(resident.extent, resident.reads);
+    const double score = ComputeScore(resident);
     if (score < lowest_score) {
       lowest_score = score;
       victim = &resident;
@@ -88,7 +91,7 @@ std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate)
 
 void RateRankedPolicy::Insert(const CacheExtent& extent) {
   resident_indexes_[extent.id()] = static_cast<uint32_t>(residents_.size());
-  residents_.push_back({extent, history_.GetReads(extent.id())});
+  residents_.push_back(MakeResident(extent));
   history_.SetReads(extent.id(), {});
 }
 
@@ -113,8 +116,13 @@ RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent
   dataset.recent_read_bytes += byte_count * recent_weight_;
   const double gap = time_ - std::exchange(dataset.last_read_time, time_);
   dataset.longest_read_gap = std::max(dataset.longest_read_gap, gap * count_weight_);
+  if (prior_reads.count > 0) {
+    dataset.longest_reuse_time =
+        std::max(dataset.longest_reuse_time, GetAge(prior_reads) * count_weight_);
+  }
   if (!IsOutlier(dataset, prior_reads.count)) {
     dataset.ordinary_read_bytes += byte_count * count_weight_;
+    dataset.pass_count += byte_count / GetOwnedSize(dataset);
     dataset.prior_count.Add(prior_reads.count / count_weight_, GetSampleWeight(byte_count));
     dataset.reuse_times.AddSample(GetAge(prior_reads),
                                   byte_count / static_cast<double>(options_.capacity));
@@ -161,14 +169,18 @@ void RateRankedPolicy::AdvanceTime(double byte_count) {
 
   // Rescale, so that the weights cannot overflow.
   const auto count_factor = static_cast<float>(1 / count_weight_);
-  for (Resident& resident : residents_) resident.reads.count *= count_factor;
   history_.ScaleCounts(count_factor);
   erase_if(datasets_,
            [&](const auto& entry) { return time_ - entry.second.last_read_time > kCountHalfLife; });
+  for (Resident& resident : residents_) {
+    resident.reads.count *= count_factor;
+    if (!datasets_.contains(resident.extent.dataset_tag)) resident.last_read_pass = 0;
+  }
   for (auto& [tag, dataset] : datasets_) {
     dataset.read_bytes /= count_weight_;
     dataset.ordinary_read_bytes /= count_weight_;
     dataset.longest_read_gap /= count_weight_;
+    dataset.longest_reuse_time /= count_weight_;
     dataset.recent_read_bytes /= recent_weight_;
   }
   count_weight_ = recent_weight_ = 1;
@@ -190,10 +202,12 @@ double RateRankedPolicy::GetActivity(const Dataset& dataset) const {
   return (is_idle ? kIdleActivityFactor : 1) * dataset.recent_read_bytes / dataset.read_bytes;
 }
 
+double RateRankedPolicy::GetOwnedSize(const Dataset& dataset) const {
+  return std::max<double>(static_cast<double>(dataset.size) * share_.owned_fraction, kBlockSize);
+}
+
 double RateRankedPolicy::GetMeanCount(const Dataset& dataset) const {
-  const double owned_size =
-      std::max<double>(static_cast<double>(dataset.size) * share_.owned_fraction, kBlockSize);
-  return dataset.ordinary_read_bytes / count_weight_ / owned_size;
+  return dataset.ordinary_read_bytes / count_weight_ / GetOwnedSize(dataset);
 }
 
 // The mean of prior counts is the higher one if the reads cover only part of the dataset.
@@ -210,14 +224,30 @@ double RateRankedPolicy::GetScorePerReadRate() const {
 // otherwise. A restore would else displace its own size in both tiers.
 bool RateRankedPolicy::IsRetainedDownstream(const CacheExtent& extent) const {
   const double better_ranked_size =
-      GetRankFraction(extent.key, options_.reverse_rank) * static_cast<double>(extent.dataset_size);
+      GetRankFraction(extent, options_.reverse_rank) * static_cast<double>(extent.dataset_size);
   return better_ranked_size <
              kDownstreamRetainedFraction * static_cast<double>(share_.downstream_capacity) &&
          history_.GetReads(extent.id()).count <= static_cast<float>(count_weight_);
 }
 
-double RateRankedPolicy::ComputeScore(const CacheExtent& extent, ExtentReads reads) const {
-  const double rank = GetRankFraction(extent.key, options_.reverse_rank);
+// Returns whether the scan skips `resident`, as when its stripe has moved to another owner. Reads
+// of an extent in shuffled epochs are at most two passes apart, and more only if jobs follow each
+// other.
+bool RateRankedPolicy::IsAbandoned(const Dataset& dataset, const Resident& resident) const {
+  return dataset.pass_count - resident.last_read_pass > kAbandonmentMargin * 2 &&
+         GetAge(resident.reads) > kAbandonmentMargin * dataset.longest_reuse_time / count_weight_;
+}
+
+RateRankedPolicy::Resident RateRankedPolicy::MakeResident(const CacheExtent& extent) const {
+  const auto found = datasets_.find(extent.dataset_tag);
+  return {extent, history_.GetReads(extent.id()),
+          found == datasets_.end() ? 0 : found->second.pass_count};
+}
+
+double RateRankedPolicy::ComputeScore(const Resident& resident) const {
+  const CacheExtent& extent = resident.extent;
+  const ExtentReads reads = resident.reads;
+  const double rank = GetRankFraction(extent, options_.reverse_rank);
   const auto found = datasets_.find(extent.dataset_tag);
   if (found == datasets_.end()) return rank - 1;
   const Dataset& dataset = found->second;
@@ -232,7 +262,7 @@ double RateRankedPolicy::ComputeScore(const CacheExtent& extent, ExtentReads rea
   const bool is_first_pass =
       dataset.prior_count.value < kMaxFirstPassPriorCount && GetMeanCount(dataset) < 1;
   return GetActivity(dataset) * expected_count * (is_first_pass ? kFirstPassFactor : 1) *
-         (1 + (kRankSpread * rank));
+         (IsAbandoned(dataset, resident) ? kIdleActivityFactor : 1) * (1 + (kRankSpread * rank));
 }
 
 }  // namespace tidepool

@@ -34,7 +34,8 @@ class RateRankedPolicy final : public EvictionPolicy {
   // with time, and a stored value divided by that weight is the decayed count.
   struct Resident {
     CacheExtent extent;
-    ExtentReads reads;  // The count is weighted by `count_weight_`.
+    ExtentReads reads;          // The count is weighted by `count_weight_`.
+    double last_read_pass = 0;  // Dataset::pass_count at its last read or its insertion.
   };
 
   // An exponential average over the latest samples whose weights sum to about 1.
@@ -48,13 +49,15 @@ class RateRankedPolicy final : public EvictionPolicy {
   struct Dataset {
     uint64_t size = 0;
     double last_read_time = 0;
+    double pass_count = 0;         // Bytes read, without outliers, in multiples of the owned size.
     double recent_read_bytes = 0;  // Weighted by `recent_weight_`.
-    // These three are weighted by `count_weight_`.
+    // These four are weighted by `count_weight_`.
     double read_bytes = 0;
     double ordinary_read_bytes = 0;  // Excludes outliers, as do the averages.
     double longest_read_gap = 0;
-    MovingAverage prior_count;  // The count that an extent has before a read.
-    MovingAverage skew;         // Positive if extents with higher counts are hit more often.
+    double longest_reuse_time = 0;  // Between two reads of one extent.
+    MovingAverage prior_count;      // The count that an extent has before a read.
+    MovingAverage skew;             // Positive if extents with higher counts are hit more often.
     ReuseHistogram reuse_times;
     ReuseWindow reuse_window;
   };
@@ -67,11 +70,14 @@ class RateRankedPolicy final : public EvictionPolicy {
   [[nodiscard]] uint32_t GetTick() const;
   [[nodiscard]] double GetAge(ExtentReads reads) const;
   [[nodiscard]] double GetActivity(const Dataset& dataset) const;
+  [[nodiscard]] double GetOwnedSize(const Dataset& dataset) const;
   [[nodiscard]] double GetMeanCount(const Dataset& dataset) const;
   [[nodiscard]] double GetTypicalCount(const Dataset& dataset) const;
   [[nodiscard]] double GetScorePerReadRate() const;
   [[nodiscard]] bool IsRetainedDownstream(const CacheExtent& extent) const;
-  [[nodiscard]] double ComputeScore(const CacheExtent& extent, ExtentReads reads) const;
+  [[nodiscard]] bool IsAbandoned(const Dataset& dataset, const Resident& resident) const;
+  [[nodiscard]] Resident MakeResident(const CacheExtent& extent) const;
+  [[nodiscard]] double ComputeScore(const Resident& resident) const;
 
   PolicyOptions options_;
   std::minstd_rand random_;

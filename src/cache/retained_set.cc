@@ -37,6 +37,7 @@ void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now
     // Versions share chunks, and a chunk ranks with the version that read it last.
     found->second.dataset_tag = GetDatasetTag(chunk);
     found->second.dataset_size = chunk.dataset_size;
+    found->second.stripe_hash = GetStripeHash(chunk);
     RecordHits(chunk.key, blocks);
     blocks &= ~found->second.blocks;
   }
@@ -96,6 +97,7 @@ std::optional<CacheExtent> RetainedSet::FindExtent(const ChunkKey& key, BlockMas
       .key = key,
       .dataset_tag = chunk.dataset_tag,
       .dataset_size = chunk.dataset_size,
+      .stripe_hash = chunk.stripe_hash,
       .blocks = {static_cast<uint32_t>(std::bit_width(chunk.extent_starts & up_to_block) - 1),
                  static_cast<uint32_t>(std::countr_zero(later_boundaries))},
       .kind = chunk.pool == Pool::kMetadata ? ChunkKind::kMetadata : ChunkKind::kData};
@@ -105,7 +107,7 @@ uint64_t RetainedSet::GetPriority(const ChunkKey& key) const {
   const auto found = chunks_.find(key);
   if (found == chunks_.end()) return 0;
   return (uint64_t{std::to_underlying(found->second.pool)} << 62) |
-         (GetStableRank(key, reverse_rank_) >> 2);
+         (GetStableRank(found->second.stripe_hash, reverse_rank_) >> 2);
 }
 
 void RetainedSet::AdmitExtent(const CacheExtent& extent) {
@@ -169,6 +171,7 @@ void RetainedSet::TrackExtent(const CacheExtent& extent, Pool pool) {
   chunk.extent_starts |= BlockMask{1} << extent.blocks.begin;
   chunk.dataset_tag = extent.dataset_tag;
   chunk.dataset_size = extent.dataset_size;
+  chunk.stripe_hash = extent.stripe_hash;
   chunk.pool = pool;
   byte_count_ += extent.size();
   ++extent_count_;

@@ -53,6 +53,7 @@ class RetainedSet {
     // These describe the latest read or insertion.
     uint64_t dataset_tag = 0;
     uint64_t dataset_size = 0;
+    uint64_t stripe_hash = 0;
     Pool pool = Pool::kPolicy;
   };
 

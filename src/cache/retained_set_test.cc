@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 namespace tidepool {
@@ -22,6 +23,7 @@ std::vector<Chunk> MakeDataset(uint64_t dataset_id, uint64_t version, uint64_t c
          .version = version,
          .dataset_size = chunk_count * kChunkSize,
          .key = ComputeHash128(AsBytes(std::format("{}@{}/{}", dataset_id, version, index)))});
+    chunks.back().blob_hash = chunks.back().key.low;
   }
   return chunks;
 }
@@ -71,6 +73,45 @@ TEST_F(RetainedSetTest, RangesOfOneChunkAreSeparateExtents) {
   EXPECT_EQ(retained.GetBlocks(chunk.key), ToBlockMask({4, 8}) | ToBlockMask({16, 64}));
   retained.RemoveBlocks(chunk.key, ToBlockMask({63, 64}));
   EXPECT_EQ(tier_.stats.retained_bytes.value(), 4 * kBlockSize);
+}
+
+TEST_F(RetainedSetTest, MissesOfAScanAreWholeStripes) {
+  constexpr size_t kStripeChunkCount = kMaxStripeSize / kChunkSize;
+  for (auto [index, chunk] : std::views::enumerate(tokens_)) {
+    chunk.blob_hash = 1;
+    chunk.offset = index * kChunkSize;
+  }
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(tokens_);
+  const auto is_partly_retained = [&](std::span<const Chunk> stripe) {
+    return tier_.CountRetained(stripe) % kStripeChunkCount != 0;
+  };
+  EXPECT_EQ(tier_.CountRetained(tokens_), 100);
+  EXPECT_LE(
+      std::ranges::count_if(tokens_ | std::views::chunk(kStripeChunkCount), is_partly_retained), 2);
+}
+
+TEST_F(RetainedSetTest, ChunksThatMovedToAnotherOwnerAgeOutDuringAScan) {
+  const std::vector<Chunk> dataset = MakeDataset(1, 1, 4000);
+  const std::vector<Chunk> old_chunks(dataset.begin(), dataset.begin() + 2000);
+  const std::vector<Chunk> new_chunks(dataset.begin() + 1000, dataset.begin() + 3000);
+  tier_.retained.SetTierShare({.owned_fraction = 0.5});
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(old_chunks);
+  for (int epoch = 0; epoch < 3; ++epoch) tier_.ReadChunks(new_chunks);
+  EXPECT_GE(tier_.CountRetained(new_chunks), 98);
+}
+
+TEST_F(RetainedSetTest, RecordsWithoutAStripeYieldWithinOneEpoch) {
+  const std::vector<Chunk> owned_chunks(tokens_.begin() + 100, tokens_.end());
+  for (const bool reverse_rank : {false, true}) {
+    TestTier tier(reverse_rank);
+    for (const Chunk& chunk : std::span(tokens_).first(100)) {
+      CacheExtent extent = MakeCacheExtent(chunk, chunk.all_blocks());
+      extent.stripe_hash = 0;
+      tier.retained.InsertExtent(extent);
+    }
+    tier.ReadChunks(owned_chunks);
+    EXPECT_EQ(tier.CountRetained(owned_chunks), 100);
+  }
 }
 
 TEST_F(RetainedSetTest, RegionalTierAddsItsCapacityAfterOneEpoch) {

@@ -91,9 +91,11 @@ inline ReplayResult ReplayTrace(const Trace& trace, EvictionPolicyKind policy,
   std::vector<size_t> miss_counts(((trace.size() - options.warm_up_count) / window_size) + 1);
   size_t hit_count = 0;
   for (size_t index = 0; index < trace.size(); ++index) {
+    const ChunkKey key = ComputeHash128(std::as_bytes(std::span(&trace[index], 1)));
     const Chunk chunk = {.dataset_id = trace[index].dataset,
                          .dataset_size = uint64_t{options.dataset_chunk_count} * kChunkSize,
-                         .key = ComputeHash128(std::as_bytes(std::span(&trace[index], 1)))};
+                         .key = key,
+                         .blob_hash = MixBits(key.high) + key.low};
     if (index >= options.warm_up_count) {
       const bool is_hit = retained.GetBlocks(chunk.key) != 0;
       ++(is_hit ? hit_count : miss_counts[(index - options.warm_up_count) / window_size]);
