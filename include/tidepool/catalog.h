@@ -31,6 +31,28 @@ struct VersionInfo {
   // 32 hexadecimal digits that never change. Versions with equal ids have equal keys and bytes, in
   // any cluster. Equal files that were uploaded twice have different ids.
   std::string content_id;
+  bool is_partial = false;  // See CommitOptions.
+};
+
+// `unique_bytes` and `shared_bytes` add up to the version's `total_bytes`.
+struct VersionUsage {
+  VersionInfo version;
+  uint64_t unique_bytes = 0;  // Stored bytes that no other visible version references.
+  uint64_t shared_bytes = 0;
+  uint64_t cached_bytes = 0;
+};
+
+struct CommitOptions {
+  // Applies the changes to the version that is the latest when the commit takes effect, instead of
+  // to the draft's base. Concurrent commits therefore keep each other's objects.
+  bool should_rebase = false;
+  // If false, the commit fails with kAlreadyExists if it would replace or remove an object.
+  bool allows_overwrite = true;
+  // The version may be an intermediate state of a longer write. Retention also keeps the newest
+  // versions that are not partial.
+  bool is_partial = false;
+
+  bool operator==(const CommitOptions&) const = default;
 };
 
 struct VersionHistory {

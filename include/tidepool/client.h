@@ -69,6 +69,13 @@ class Client {
   // Reads the configuration. Connections are made on first use.
   static Result<Client> Connect(ClientOptions options = {});
 
+  // Accepts what ParseVersionNumber does, or else the draft name of a visible version, which
+  // selects the newest version of that name.
+  [[nodiscard]] Result<uint64_t> ResolveVersion(std::string_view dataset,
+                                                std::string_view version) const;
+  // Like ParseDatasetPath, with the versions of ResolveVersion.
+  [[nodiscard]] Result<DatasetPath> ResolvePath(std::string_view text) const;
+
   [[nodiscard]] Result<Version> Open(std::string_view dataset,
                                      const OpenOptions& options = {}) const;
 
@@ -96,6 +103,12 @@ class Client {
   [[nodiscard]] Status ReleasePin(std::string_view dataset, std::string_view name) const;
   // Declares a host lost: releases its process pins, and collection no longer waits for its report.
   [[nodiscard]] Status ReleaseHost(std::string_view host) const;
+
+  // Publishes a new version with the objects of `version`, without copying their bytes.
+  [[nodiscard]] Result<VersionInfo> RollBack(std::string_view dataset, uint64_t version) const;
+  // Returns the usage of every visible version, oldest first, or only that of `version`.
+  [[nodiscard]] Result<std::vector<VersionUsage>> MeasureUsage(
+      std::string_view dataset, std::optional<uint64_t> version = std::nullopt) const;
 
   // Hides the version from new readers. Pinned readers continue.
   [[nodiscard]] Status DeleteVersion(std::string_view dataset, uint64_t version) const;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -27,6 +28,10 @@ struct DatasetPath {
 // VERSION is "latest" or a positive number with an optional "v". A "tidepool://" scheme is
 // accepted. Everything after the first slash is the key, byte for byte.
 Result<DatasetPath> ParseDatasetPath(std::string_view text);
+// Like the above, with another syntax of VERSION. See Client::ResolvePath.
+using VersionResolver =
+    std::function<Result<uint64_t>(std::string_view dataset, std::string_view version)>;
+Result<DatasetPath> ParseDatasetPath(std::string_view text, const VersionResolver& resolve_version);
 Result<uint64_t> ParseVersionNumber(std::string_view text);
 std::string FormatDatasetPath(const DatasetPath& path);
 

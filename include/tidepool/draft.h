@@ -43,6 +43,11 @@ struct ImportOptions {
   std::filesystem::path resume_file;
 };
 
+struct ObjectCopy {
+  std::string source_key;
+  std::string target_key;
+};
+
 // Streams one object of any size into a draft. Not thread-safe. An object whose writer is
 // destroyed before Close(), or whose Append() fails, is discarded.
 class ObjectWriter {
@@ -88,6 +93,11 @@ class Draft {
                                       std::string_view key_prefix = {},
                                       const ProgressCallback& on_progress = {});
 
+  // Like WriteDirectory, and omits the base version's other objects below `key_prefix`.
+  [[nodiscard]] Status MirrorDirectory(const std::filesystem::path& directory,
+                                       std::string_view key_prefix = {},
+                                       const ProgressCallback& on_progress = {});
+
   // Adds the objects below "s3://BUCKET/PREFIX" or a directory, reading each once for checksums.
   // After an error the writer can no longer finish.
   [[nodiscard]] Status Import(std::string_view location, const ImportOptions& options = {},
@@ -96,12 +106,20 @@ class Draft {
   // Omits an object of the base version, or one that this writer wrote. Any other key is kNotFound.
   [[nodiscard]] Status Remove(std::string_view key);
 
+  // Gives objects of Preview() further keys, without copying their bytes. It adds all or none.
+  [[nodiscard]] Status Copy(std::vector<ObjectCopy> copies);
+
+  // Returns the base version with this writer's changes so far, after uploading them. It has the
+  // number 0 and no pin, so it is readable only in this process and while the draft is open.
+  [[nodiscard]] Result<Version> Preview();
+
   // Makes this writer's objects durable and accepts no further writes. Idempotent.
   [[nodiscard]] Status Finish();
 
   // Finishes this writer and publishes the objects of `writers` (by default only this one), which
   // must all have finished. Returns once the version is durable and visible. Idempotent.
-  [[nodiscard]] Result<VersionInfo> Commit(std::vector<std::string> writers = {});
+  [[nodiscard]] Result<VersionInfo> Commit(std::vector<std::string> writers = {},
+                                           const CommitOptions& options = {});
 
   // Abandons the attempt for every writer. Its blobs are collected later.
   Status Abort();

@@ -24,6 +24,8 @@ struct ObjectInfo {
   std::string key;
   uint64_t size = 0;
   uint64_t checksum = 0;  // The XXH3-64 of the content.
+
+  bool operator==(const ObjectInfo&) const = default;
 };
 
 struct ListOptions {
@@ -38,6 +40,23 @@ struct ListPage {
   std::vector<ObjectInfo> objects;
   std::vector<std::string> common_prefixes;
   std::optional<std::string> next_start_after;  // Set if more results follow.
+};
+
+struct DiffOptions {
+  std::string prefix;
+  std::string start_after;
+};
+
+// An added object has no `old_object`, and a removed one has no `new_object`.
+struct ObjectChange {
+  std::string key;
+  std::optional<ObjectInfo> old_object;
+  std::optional<ObjectInfo> new_object;
+};
+
+struct DiffPage {
+  std::vector<ObjectChange> changes;            // In byte order.
+  std::optional<std::string> next_start_after;  // Set if more changes may follow.
 };
 
 // How a key selects objects.
@@ -125,6 +144,10 @@ class Version {
   // Like Stat, but never blocks. Returns nullopt unless the key is in a cached manifest page.
   [[nodiscard]] std::optional<ObjectInfo> TryStat(std::string_view key) const;
   [[nodiscard]] Result<ListPage> List(const ListOptions& options = {}) const;
+  // Returns the objects whose size or checksum differs in `new_version`, which may be of another
+  // dataset of the cluster. The time grows with the number of changes, and no object is read.
+  [[nodiscard]] Result<DiffPage> Diff(const Version& new_version,
+                                      const DiffOptions& options = {}) const;
 
   // Fills `buffer` with verified bytes from `offset` and returns their count, which is smaller
   // than the buffer only at the end of the object. An offset beyond the end is kOutOfRange. After
@@ -165,6 +188,8 @@ class Version {
   Status Close();
 
  private:
+  friend Status AddVersionUsage(class UsageCounter& counter, const Version& version);
+
   std::shared_ptr<Impl> impl_;
 };
 

@@ -47,6 +47,21 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
               });
 }
 
+void BindHistoryMethods(nb::class_<Client>& binding) {
+  binding.def("resolve_path", [](const Client& client, const ByteString& text) {
+    return ConvertRecord(CallBlocking([&] { return client.ResolvePath(text.bytes); }));
+  });
+  binding.def("roll_back", [](const Client& client, std::string_view dataset, uint64_t version) {
+    return ConvertRecord(CallBlocking([&] { return client.RollBack(dataset, version); }));
+  });
+  binding.def(
+      "measure_usage",
+      [](const Client& client, std::string_view dataset, std::optional<uint64_t> version) {
+        return ConvertRecords(CallBlocking([&] { return client.MeasureUsage(dataset, version); }));
+      },
+      nb::arg("dataset"), nb::arg("version").none());
+}
+
 void BindAdministrationMethods(nb::class_<Client>& binding) {
   binding.def("delete_version",
               [](const Client& client, std::string_view dataset, uint64_t version) {
@@ -83,6 +98,7 @@ void BindClient(nb::module_& module) {
   nb::class_<Client> binding(module, "Client");
   BindHandleMethods(binding);
   BindCatalogMethods(binding);
+  BindHistoryMethods(binding);
   BindAdministrationMethods(binding);
 
   module.attr("LATEST_VERSION") = kLatestVersion;

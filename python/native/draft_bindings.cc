@@ -34,8 +34,29 @@ void RemoveObject(Draft& draft, const ByteString& key) {
   CallBlocking([&] { return draft.Remove(key.bytes); });
 }
 
-nb::object CommitDraft(Draft& draft, const std::vector<std::string>& writers) {
-  return ConvertRecord(CallBlocking([&] { return draft.Commit(writers); }));
+void MirrorDirectory(Draft& draft, const std::filesystem::path& directory,
+                     const ByteString& prefix) {
+  CallBlocking([&] { return draft.MirrorDirectory(directory, prefix.bytes); });
+}
+
+// Each tuple is a source key and a target key.
+void CopyObjects(Draft& draft, const std::vector<std::tuple<ByteString, ByteString>>& keys) {
+  std::vector<ObjectCopy> copies;
+  copies.reserve(keys.size());
+  for (const auto& [source, target] : keys) copies.push_back({source.bytes, target.bytes});
+  CallBlocking([&] { return draft.Copy(copies); });
+}
+
+OwnedVersion PreviewDraft(Draft& draft) {
+  return OwnedVersion(CallBlocking([&] { return draft.Preview(); }));
+}
+
+nb::object CommitDraft(Draft& draft, const std::vector<std::string>& writers, bool should_rebase,
+                       bool allows_overwrite, bool is_partial) {
+  const CommitOptions options{.should_rebase = should_rebase,
+                              .allows_overwrite = allows_overwrite,
+                              .is_partial = is_partial};
+  return ConvertRecord(CallBlocking([&] { return draft.Commit(writers, options); }));
 }
 
 }  // namespace
@@ -53,6 +74,9 @@ void BindDraft(nb::module_& module) {
       .def("write_file", WriteFile)
       .def("write_directory", WriteDirectory)
       .def("remove", RemoveObject)
+      .def("mirror_directory", MirrorDirectory)
+      .def("copy", CopyObjects)
+      .def("preview", PreviewDraft)
       .def("finish", [](Draft& draft) { CallBlocking([&] { return draft.Finish(); }); })
       .def("commit", CommitDraft)
       .def("abort", [](Draft& draft) { CallBlocking([&] { return draft.Abort(); }); });

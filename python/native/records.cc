@@ -39,7 +39,23 @@ nb::object ConvertRecord(const VersionInfo& version) {
       "dataset"_a = version.dataset, "number"_a = version.number,
       "object_count"_a = version.object_count, "total_bytes"_a = version.total_bytes,
       "published_at"_a = ConvertTimestamp(version.published_at), "draft"_a = version.draft,
-      "is_checkpoint"_a = version.is_checkpoint, "content_id"_a = version.content_id);
+      "is_checkpoint"_a = version.is_checkpoint, "content_id"_a = version.content_id,
+      "is_partial"_a = version.is_partial);
+}
+
+nb::object ConvertRecord(const VersionUsage& usage) {
+  return GetRecordClass("VersionUsage")(
+      "version"_a = ConvertRecord(usage.version), "unique_bytes"_a = usage.unique_bytes,
+      "shared_bytes"_a = usage.shared_bytes, "cached_bytes"_a = usage.cached_bytes);
+}
+
+nb::object ConvertRecord(const ObjectChange& change) {
+  const auto convert_object = [](const std::optional<ObjectInfo>& object) -> nb::object {
+    if (!object) return nb::none();
+    return GetRecordClass("ObjectInfo")(ByteString{object->key}, object->size, object->checksum);
+  };
+  return GetRecordClass("ObjectChange")(ByteString{change.key}, convert_object(change.old_object),
+                                        convert_object(change.new_object));
 }
 
 nb::object ConvertRecord(const PinInfo& pin) {

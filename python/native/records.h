@@ -12,6 +12,8 @@ namespace tidepool {
 nb::object ConvertRecord(const DatasetPath& path);
 nb::object ConvertRecord(const DatasetInfo& dataset);
 nb::object ConvertRecord(const VersionInfo& version);
+nb::object ConvertRecord(const VersionUsage& usage);
+nb::object ConvertRecord(const ObjectChange& change);
 nb::object ConvertRecord(const PinInfo& pin);
 nb::object ConvertRecord(const CollectionReport& report);
 nb::object ConvertRecord(const RecoveryReport& report);

@@ -187,6 +187,15 @@ void WarmObjects(const Version& version, const ByteString& prefix) {
   CallBlocking([&] { return version.Warm(prefix.bytes); });
 }
 
+nb::tuple DiffOnePage(const Version& version, const Version& new_version, const ByteString& prefix,
+                      const ByteString& start_after) {
+  const DiffPage page = CallBlocking([&] {
+    return version.Diff(new_version, {.prefix = prefix.bytes, .start_after = start_after.bytes});
+  });
+  return nb::make_tuple(ConvertRecords(page.changes),
+                        ByteString{page.next_start_after.value_or("")});
+}
+
 }  // namespace
 
 void BindVersion(nb::module_& module) {
@@ -201,6 +210,7 @@ void BindVersion(nb::module_& module) {
       .def("get_handle", &Version::GetHandle)
       .def("stat", StatObject)
       .def("list_page", ListOnePage)
+      .def("diff_page", DiffOnePage)
       .def("read", RunRead<Length>, "key"_a, "offset"_a, "length"_a.none(), "timeout"_a.none())
       .def("read_into", RunRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a, "timeout"_a.none())
       .def("start_read", StartRead<Length>, "key"_a, "offset"_a, "length"_a.none(),

@@ -14,13 +14,6 @@ from tidepool.version import Version
 type ConfigPath = str | os.PathLike[str] | None
 
 
-def _parse_version_path(path: str) -> tuple[str, int]:
-    parsed = _native.parse_dataset_path(path)
-    if parsed.key:
-        raise InvalidArgumentError(f"path must be DATASET[@VERSION] without a key, got {path!r}")
-    return parsed.dataset, parsed.version or _native.LATEST_VERSION
-
-
 def _find_config(config: ConfigPath) -> Path:
     require_not_empty(config=config)
     return _native.find_client_config(config or "").absolute()
@@ -37,15 +30,25 @@ class Client:
         self.config_path = _find_config(config)
         self._native = _native.connect(self.config_path)
 
+    def _resolve_version(self, path: str) -> tuple[str, int]:
+        parsed = self._native.resolve_path(path)
+        if parsed.key:
+            raise InvalidArgumentError(
+                f"path must be DATASET[@VERSION] without a key, got {path!r}"
+            )
+        return parsed.dataset, parsed.version or _native.LATEST_VERSION
+
     def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
         """Pin and return the version at `DATASET[@VERSION]`.
+
+        `VERSION` is a number, "latest", or a draft name for the newest version of that name.
 
         `pin` names a pin that the first caller creates and that lasts until `release_pin`. Every
         caller with that name gets the same version, even after `latest` has changed. With
         `content_id`, a version that has another `Version.content_id` raises `ConflictError`.
         """
         require_not_empty(pin=pin, content_id=content_id)
-        native = self._native.open(*_parse_version_path(path), pin or "", content_id or "")
+        native = self._native.open(*self._resolve_version(path), pin or "", content_id or "")
         return Version(self, native)
 
     def open_handle(self, handle: str) -> Version:
@@ -67,7 +70,7 @@ class Client:
         Args:
             draft: The draft's name, random by default. Reusing a name starts a new attempt and
                 fences the writers of the old one, unless `attempt_token` matches.
-            base: A version number or "latest", whose objects the new version starts with.
+            base: A version as in `open`, whose objects the new version starts with.
             writer: This writer's unique name, if the draft has several.
             attempt_token: Writers with the same `draft` and token join one attempt. The token
                 must differ between restarts of a job.
@@ -81,12 +84,12 @@ class Client:
         if writer is not None:
             options.writer = writer
         if base is not None:
-            options.base_version = _native.parse_version_number(str(base))
-        return Draft(self._native.publish(dataset, options), is_single_writer=writer is None)
+            options.base_version = self._resolve_version(f"{dataset}@{base}")[1]
+        return Draft(self, self._native.publish(dataset, options), is_single_writer=writer is None)
 
     def join_draft(self, handle: str, writer: str) -> Draft:
         """Join the attempt of `Draft.handle` under the unique name `writer`."""
-        return Draft(self._native.join_draft(handle, writer), is_single_writer=False)
+        return Draft(self, self._native.join_draft(handle, writer), is_single_writer=False)
 
     def list_datasets(self) -> list[records.DatasetInfo]:
         return self._native.list_datasets()
@@ -97,7 +100,7 @@ class Client:
 
     def create_pin(self, path: str, name: str) -> records.PinInfo:
         """Create the named pin on `DATASET[@VERSION]`, or return it if it exists."""
-        return self._native.create_pin(*_parse_version_path(path), name)
+        return self._native.create_pin(*self._resolve_version(path), name)
 
     def list_pins(self, dataset: str | None = None) -> list[records.PinInfo]:
         """Return the named pins and process pins of `dataset`, by default of every dataset."""
@@ -108,10 +111,19 @@ class Client:
 
     def delete_version(self, path: str) -> None:
         """Hide `DATASET@NUMBER` from new readers. Pinned readers continue."""
-        dataset, number = _parse_version_path(path)
+        dataset, number = self._resolve_version(path)
         if number == _native.LATEST_VERSION:
             raise InvalidArgumentError(f"path must be DATASET@NUMBER, got {path!r}")
         self._native.delete_version(dataset, number)
+
+    def roll_back(self, path: str) -> records.VersionInfo:
+        """Publish the objects of `DATASET@VERSION` as a new version, without copying bytes."""
+        return self._native.roll_back(*self._resolve_version(path))
+
+    def measure_usage(self, path: str) -> list[records.VersionUsage]:
+        """Return the usage of every version of `DATASET`, or only that of `DATASET@VERSION`."""
+        dataset, number = self._resolve_version(path)
+        return self._native.measure_usage(dataset, number if "@" in path else None)
 
     def set_retention(self, dataset: str, retain_count: int) -> None:
         """Keep only the newest `retain_count` versions from now on, or all if it is 0."""

@@ -1,15 +1,31 @@
 """Writes to an unpublished version."""
 
+from __future__ import annotations
+
 import contextlib
 import os
-from collections.abc import Iterable
-from typing import NoReturn, Self
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, NoReturn, Self
+from weakref import WeakValueDictionary
 
 from tidepool import _native
 from tidepool._buffers import BufferLike, get_buffer
 from tidepool.errors import ConflictError, TidepoolError
 from tidepool.files import ObjectWriter
 from tidepool.records import VersionInfo
+from tidepool.version import Version
+
+if TYPE_CHECKING:
+    from tidepool.client import Client
+
+_drafts_by_name: WeakValueDictionary[tuple[Path, str, str], Draft] = WeakValueDictionary()
+
+
+def find_open_draft(client: Client, dataset: str, name: str) -> Draft | None:
+    """Return this process's newest writer of the draft `name`, if it still accepts writes."""
+    draft = _drafts_by_name.get((client.config_path, dataset, name))
+    return draft if draft and draft._is_writable else None
 
 
 class Draft:
@@ -20,12 +36,19 @@ class Draft:
     single-writer draft is aborted and a named writer stays unfinished, so nothing is published.
     """
 
-    def __init__(self, native: _native.Draft, *, is_single_writer: bool) -> None:
+    def __init__(self, client: Client, native: _native.Draft, *, is_single_writer: bool) -> None:
         self.published: VersionInfo | None = None  # Set by a successful commit.
+        self._client = client
         self._native = native
         self._is_single_writer = is_single_writer
         self._is_aborted = False
         self._open_files: dict[ObjectWriter, str] = {}
+        self._is_writable = True
+        _drafts_by_name[client.config_path, self.dataset, self.name] = self
+
+    @property
+    def dataset(self) -> str:
+        return self.handle.partition("/")[0]
 
     @property
     def name(self) -> str:
@@ -49,34 +72,64 @@ class Draft:
     def write_file(self, key: str, path: str | os.PathLike[str]) -> None:
         self._native.write_file(key, path)
 
-    def write_directory(self, directory: str | os.PathLike[str], prefix: str = "") -> None:
+    def write_directory(
+        self, directory: str | os.PathLike[str], prefix: str = "", *, mirror: bool = False
+    ) -> None:
         """Add every file below `directory`, under `prefix` plus its relative path.
 
-        A directory without any file raises `NotFoundError`.
+        `mirror` also omits the base version's other objects below `prefix`. A directory without
+        any file raises `NotFoundError`.
         """
-        self._native.write_directory(directory, prefix)
+        write = self._native.mirror_directory if mirror else self._native.write_directory
+        write(directory, prefix)
 
     def remove(self, key: str) -> None:
         """Omit an object of the base version, or one that this writer added. It must exist."""
         self._native.remove(key)
 
+    def copy(self, sources: Mapping[str, str]) -> None:
+        """Give each key of `sources` the object of its value in `preview`. No bytes are copied."""
+        self._native.copy([(source, target) for target, source in sources.items()])
+
+    def preview(self) -> Version:
+        """Return the base version with this writer's changes so far, after uploading them.
+
+        It has the number 0, and is readable only in this process and while the draft is open.
+        """
+        return Version(self._client, self._native.preview())
+
     def finish(self) -> None:
         """Make this writer's objects durable and accept no further writes."""
         self._require_files_closed()
+        self._is_writable = False
         self._native.finish()
 
-    def commit(self, writers: Iterable[str] = ()) -> VersionInfo:
+    def commit(
+        self,
+        writers: Iterable[str] = (),
+        *,
+        rebase: bool = False,
+        overwrite: bool = True,
+        is_partial: bool = False,
+    ) -> VersionInfo:
         """Publish the objects of the finished `writers`, by default only those of this writer.
 
         Returns once the version is durable and visible. A retry returns the same version.
+
+        Args:
+            rebase: Apply the changes to the version that is then the latest, instead of the base.
+            overwrite: If false, replacing or removing an object raises `AlreadyExistsError`.
+            is_partial: The version is an intermediate state. Retention also keeps complete ones.
         """
         self._require_files_closed()
-        self.published = self._native.commit(list(writers))
+        self._is_writable = False
+        self.published = self._native.commit(list(writers), rebase, overwrite, is_partial)
         return self.published
 
     def abort(self) -> None:
         """Abandon the attempt for every writer."""
         self._is_aborted = True
+        self._is_writable = False
         self._native.abort()
 
     def _require_files_closed(self) -> None:

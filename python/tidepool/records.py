@@ -11,6 +11,12 @@ class ObjectInfo(NamedTuple):
     checksum: int  # Depends only on the content, so it is equal across versions.
 
 
+class ObjectChange(NamedTuple):
+    key: str
+    old: ObjectInfo | None  # None if the object was added.
+    new: ObjectInfo | None  # None if the object was removed.
+
+
 class ListPage(NamedTuple):
     objects: list[ObjectInfo]
     common_prefixes: list[str]
@@ -47,11 +53,22 @@ class VersionInfo:
     draft: str
     is_checkpoint: bool
     content_id: str  # Versions with equal ids have equal keys and bytes, in any cluster.
+    is_partial: bool = False  # Possibly an intermediate state of a file-by-file write.
 
     @property
     def path(self) -> str:
         """The `DATASET@NUMBER` that opens this version."""
         return f"{self.dataset}@{self.number}"
+
+
+@dataclass(frozen=True)
+class VersionUsage:
+    """`unique_bytes` and `shared_bytes` add up to `version.total_bytes`."""
+
+    version: VersionInfo
+    unique_bytes: int  # Stored bytes that no other visible version references.
+    shared_bytes: int
+    cached_bytes: int
 
 
 @dataclass(frozen=True)

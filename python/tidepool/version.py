@@ -14,7 +14,7 @@ from tidepool._native import PendingRead
 from tidepool._validation import require_at_least
 from tidepool.errors import NotFoundError
 from tidepool.files import ObjectReader, open_object
-from tidepool.records import ListPage, ObjectInfo, Range
+from tidepool.records import ListPage, ObjectChange, ObjectInfo, Range
 
 if TYPE_CHECKING:
     from tidepool.client import Client
@@ -182,6 +182,15 @@ class Version:
     def list_keys(self, prefix: str = "") -> list[str]:
         """Return the keys that start with `prefix`, in byte order."""
         return [entry.key for entry in self.list_objects(prefix)]
+
+    def diff(self, new_version: Version, prefix: str = "") -> Iterator[ObjectChange]:
+        """Yield the objects below `prefix` that differ in `new_version`, in byte order."""
+        start_after = ""
+        while True:
+            changes, start_after = self._native.diff_page(new_version._native, prefix, start_after)
+            yield from changes
+            if not start_after:
+                return
 
     def close(self) -> None:
         """Release the process pin. Reads in progress and later calls raise `CancelledError`."""

@@ -187,8 +187,8 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
   return command;
 }
 
-Result<DatasetPath> ParseVersionArgument(std::string_view text) {
-  Result<DatasetPath> path = ParseDatasetPath(text);
+Result<DatasetPath> ResolveVersionArgument(const Client& client, std::string_view text) {
+  Result<DatasetPath> path = client.ResolvePath(text);
   if (!path || path->key.empty()) return path;
   return MakeError(ErrorCode::kInvalidArgument,
                    "{:?} names a key, but this command applies to a whole version", text);
@@ -196,7 +196,7 @@ Result<DatasetPath> ParseVersionArgument(std::string_view text) {
 
 Status RunWithVersion(const CommandContext& context, const std::string& path,
                       const std::string& pin, const VersionAction& action) {
-  const Result<DatasetPath> parts = ParseDatasetPath(path);
+  const Result<DatasetPath> parts = context.client.ResolvePath(path);
   if (!parts) return std::unexpected(parts.error());
   if (!pin.empty()) {
     if (Status exists = CheckPinExists(context.client, parts->dataset, pin); !exists) return exists;
@@ -215,7 +215,9 @@ CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string desc
         return RunWithVersion(context, *path, *pin, action);
       },
       std::move(options));
-  command.add_option("PATH", *path, "DATASET[@VERSION][/KEY]; VERSION is a number or 'latest'")
+  command
+      .add_option("PATH", *path,
+                  "DATASET[@VERSION][/KEY]; VERSION is a number, a draft name or 'latest'")
       ->required();
   AddPinOption(command, *pin);
   return command;

@@ -55,8 +55,8 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
                            std::function<Status(const CommandContext&)> action,
                            ClientOptions options = {});
 
-// Parses "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
-Result<DatasetPath> ParseVersionArgument(std::string_view text);
+// Resolves "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
+Result<DatasetPath> ResolveVersionArgument(const Client& client, std::string_view text);
 
 struct VersionContext : CommandContext {
   Version version;

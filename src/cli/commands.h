@@ -12,6 +12,7 @@ inline constexpr const char* kClusterGroup = "CLUSTER";
 inline constexpr const char* kServerGroup = "SERVERS";
 
 void AddGatewayCommand(CLI::App& app);
+void AddHistoryCommands(CLI::App& app);  // diff, du, rollback
 void AddImportCommand(CLI::App& app);
 void AddInitCommand(CLI::App& app);
 void AddLifecycleCommands(CLI::App& app);  // delete, retention, gc, recover

@@ -45,7 +45,7 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
       .add_option("--base", arguments.base_version,
                   "Start with the objects of this version, and upload only what differs")
       ->type_name("VERSION")
-      ->check(MakeValidator(ParseVersionNumber));
+      ->check(MakeValidator(ValidateNotEmpty));
   command.add_flag("--checkpoint", options.is_checkpoint,
                    "Also fill the caches, for a fast restart");
   CLI::Option* draft = command
@@ -89,8 +89,12 @@ Status PublishDraft(const CommandContext& context, const DraftArguments& argumen
                      "every other writer",
                      options.writer);
   }
-  if (!arguments.base_version.empty())
-    options.base_version = *ParseVersionNumber(arguments.base_version);
+  if (!arguments.base_version.empty()) {
+    const Result<uint64_t> base =
+        context.client.ResolveVersion(arguments.dataset, arguments.base_version);
+    if (!base) return AddContext(base.error(), "--base");
+    options.base_version = *base;
+  }
   Result<Draft> draft = context.client.Publish(arguments.dataset, options);
   if (!draft) return std::unexpected(draft.error());
   if (Status written = write_objects(*draft); !written) {

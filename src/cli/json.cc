@@ -52,7 +52,8 @@ void to_json(OutputJson& json, const VersionInfo& version) {
           {"published_at", FormatTimestamp(version.published_at)},
           {"draft", version.draft},
           {"is_checkpoint", version.is_checkpoint},
-          {"content_id", version.content_id}};
+          {"content_id", version.content_id},
+          {"is_partial", version.is_partial}};
 }
 
 void to_json(OutputJson& json, const ObjectInfo& object) {

@@ -10,7 +10,7 @@ namespace tidepool {
 namespace {
 
 Status RunDelete(const CommandContext& context, const std::string& text) {
-  const Result<DatasetPath> path = ParseVersionArgument(text);
+  const Result<DatasetPath> path = ResolveVersionArgument(context.client, text);
   if (!path) return std::unexpected(path.error());
   if (path->version == kLatestVersion) {
     return MakeError(

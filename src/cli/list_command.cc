@@ -30,7 +30,7 @@ Status ListDatasets(const CommandContext& context) {
 }
 
 Status ListVersions(const CommandContext& context, const std::string& path) {
-  return ParseDatasetPath(path)
+  return context.client.ResolvePath(path)
       .and_then(
           [&](const DatasetPath& parts) { return context.client.ListVersions(parts.dataset); })
       .transform([&](const std::vector<VersionInfo>& versions) {
@@ -39,7 +39,7 @@ Status ListVersions(const CommandContext& context, const std::string& path) {
         for (const VersionInfo& version : versions) {
           table.push_back({FormatVersion(version), std::to_string(version.object_count),
                            FormatSize(version.total_bytes), FormatTimestamp(version.published_at),
-                           version.draft});
+                           version.draft + (version.is_partial ? " (partial)" : "")});
         }
         PrintTable(table);
       });

@@ -15,7 +15,7 @@ struct PinArguments {
 };
 
 Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
-  return ParseVersionArgument(arguments.path)
+  return ResolveVersionArgument(context.client, arguments.path)
       .and_then([&](const DatasetPath& path) {
         return context.client.CreatePin(path.dataset, path.version, arguments.name);
       })
@@ -28,7 +28,7 @@ Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
 // Returns the pins of a "DATASET[@VERSION]", or every pin if `text` is empty.
 Result<std::vector<PinInfo>> FindPins(const Client& client, const std::string& text) {
   if (text.empty()) return client.ListPins();
-  const Result<DatasetPath> path = ParseVersionArgument(text);
+  const Result<DatasetPath> path = ResolveVersionArgument(client, text);
   if (!path) return std::unexpected(path.error());
   Result<std::vector<PinInfo>> pins = client.ListPins(path->dataset);
   if (pins && path->version != kLatestVersion) {

@@ -14,6 +14,7 @@ struct PublishArguments {
   std::string directory;
   std::string key_prefix;
   std::vector<std::string> removed_keys;
+  bool is_mirror = false;
 };
 
 Status RemoveObject(Draft& draft, const std::string& key, const std::string& prefix,
@@ -35,11 +36,14 @@ Status WriteObjects(Draft& draft, const PublishArguments& arguments) {
   }
   const bool has_other_changes =
       !arguments.removed_keys.empty() || arguments.draft.committed_writers.size() > 1;
-  if (has_other_changes && std::filesystem::is_directory(arguments.directory) &&
+  if (has_other_changes && !arguments.is_mirror &&
+      std::filesystem::is_directory(arguments.directory) &&
       std::filesystem::is_empty(arguments.directory)) {
     return {};
   }
   ProgressBar bar("Publishing");
+  if (arguments.is_mirror)
+    return draft.MirrorDirectory(arguments.directory, *prefix, bar.GetCallback());
   return draft.WriteDirectory(arguments.directory, *prefix, bar.GetCallback());
 }
 
@@ -64,6 +68,11 @@ void AddPublishCommand(CLI::App& app) {
       ->type_name("KEY")
       ->allow_extra_args(false)
       ->needs("--base");
+  command
+      .add_flag("--mirror", arguments->is_mirror,
+                "Omit the base's objects below --prefix that DIRECTORY lacks")
+      ->needs("--base")
+      ->excludes("--remove");
   command.group(kDataGroup)
       ->footer(
           "The version becomes visible at once and whole, after every object is durable.\n\n"

@@ -32,6 +32,12 @@ class Client::Impl {
 Result<Version> OpenVersion(std::shared_ptr<Client::Impl> client, const OpenRequest& request,
                             std::string job);
 Result<Version> OpenVersionHandle(std::shared_ptr<Client::Impl> client, std::string_view handle);
+// Returns a version without a pin. `reader` belongs to the I/O thread `thread` of `client`.
+Version WrapDraftPreview(std::shared_ptr<Client::Impl> client, IoThread& thread,
+                         std::shared_ptr<VersionReader> reader);
+
+class UsageCounter;
+Status AddVersionUsage(UsageCounter& counter, const Version& version);
 
 using DraftOpener = std::function<Task<Result<std::shared_ptr<DraftWriter>>>(ClientCore&)>;
 Result<Draft> OpenDraft(std::shared_ptr<Client::Impl> client, const DraftOpener& open_writer);

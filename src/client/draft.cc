@@ -137,9 +137,18 @@ Status Draft::WriteFile(std::string_view key, const std::filesystem::path& path)
 Status Draft::WriteDirectory(const std::filesystem::path& directory, std::string_view key_prefix,
                              const ProgressCallback& on_progress) {
   return impl_->writer.Use([&](IoThread& thread, DraftWriter& writer) {
-    return thread.RunWithProgress(
-        std::bind_front(PublishDirectory, std::ref(writer), directory, std::string(key_prefix)),
-        on_progress);
+    return thread.RunWithProgress(std::bind_front(PublishDirectory, std::ref(writer), directory,
+                                                  std::string(key_prefix), DirectoryMode::kAdd),
+                                  on_progress);
+  });
+}
+
+Status Draft::MirrorDirectory(const std::filesystem::path& directory, std::string_view key_prefix,
+                              const ProgressCallback& on_progress) {
+  return impl_->writer.Use([&](IoThread& thread, DraftWriter& writer) {
+    return thread.RunWithProgress(std::bind_front(PublishDirectory, std::ref(writer), directory,
+                                                  std::string(key_prefix), DirectoryMode::kMirror),
+                                  on_progress);
   });
 }
 
@@ -156,10 +165,22 @@ Status Draft::Remove(std::string_view key) {
   return impl_->writer.Run([&](DraftWriter& writer) { return writer.Remove(std::string(key)); });
 }
 
+Status Draft::Copy(std::vector<ObjectCopy> copies) {
+  return impl_->writer.Run([&](DraftWriter& writer) { return writer.Copy(std::move(copies)); });
+}
+
+Result<Version> Draft::Preview() {
+  return impl_->writer.Use([&](IoThread& thread, DraftWriter& writer) {
+    return thread.Run([&] { return writer.Preview(); })
+        .transform(std::bind_front(WrapDraftPreview, impl_->client, std::ref(thread)));
+  });
+}
+
 Status Draft::Finish() { return impl_->writer.Run(std::mem_fn(&DraftWriter::Finish)); }
 
-Result<VersionInfo> Draft::Commit(std::vector<std::string> writers) {
-  return impl_->writer.Run([&](DraftWriter& writer) { return writer.Commit(std::move(writers)); });
+Result<VersionInfo> Draft::Commit(std::vector<std::string> writers, const CommitOptions& options) {
+  return impl_->writer.Run(
+      [&](DraftWriter& writer) { return writer.Commit(std::move(writers), options); });
 }
 
 Status Draft::Abort() { return impl_->writer.Run(std::mem_fn(&DraftWriter::Abort)); }

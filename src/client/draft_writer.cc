@@ -136,26 +136,13 @@ SegmentPtr DraftWriter::StoreImportedSegment(Segment segment) {
 Task<Result<std::optional<StoredObject>>> DraftWriter::FindBaseObject(std::string key,
                                                                       uint64_t size) {
   if (!base_) co_return std::nullopt;
-  StoredObject object{.key = std::move(key), .size = size};
-  uint64_t offset = 0;
-  while (true) {
-    const Result<ResolvedExtent> resolved =
-        co_await base_->FindExtentWithSegment(object.key, offset);
-    if (!resolved && resolved.error().code != ErrorCode::kNotFound) {
-      co_return std::unexpected(resolved.error());
-    }
-    if (!resolved || resolved->extent.object_size != size || !resolved->Contains(offset)) {
-      co_return std::nullopt;
-    }
-    const Extent& extent = resolved->extent;
-    // The original of an import in place may be the very file that is published and then deleted.
-    if (extent.segment->part_size == 0) co_return std::nullopt;
-    if (offset == 0) object.segment_offset = extent.segment_offset;
-    object.checksum = extent.object_checksum;
-    object.segments.push_back(std::make_shared<const Segment>(*extent.segment));
-    offset += extent.length;
-    if (offset >= size) co_return object;
-  }
+  Result<StoredObject> object = co_await FindStoredObject(*base_, std::move(key));
+  if (!object && object.error().code != ErrorCode::kNotFound)
+    co_return std::unexpected(object.error());
+  if (!object || object->size != size || size == 0) co_return std::nullopt;
+  // The original of an import in place may be the very file that is published and then deleted.
+  if (object->segments.front()->part_size == 0) co_return std::nullopt;
+  co_return *std::move(object);
 }
 
 Task<Status> DraftWriter::RunAtomically(Task<Status> writes) {
@@ -183,7 +170,8 @@ Task<Status> DraftWriter::Finish() {
   co_return status;
 }
 
-Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers) {
+Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers,
+                                              CommitOptions options) {
   if (!writers.empty() && !std::ranges::contains(writers, writer_) && !fragment_.IsEmpty()) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "writers omits {:?}, the committing writer, whose objects would be lost",
@@ -198,7 +186,8 @@ Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers) 
   }
   if (const Status status = co_await Finish(); !status) co_return std::unexpected(status.error());
   if (writers.empty()) writers.push_back(writer_);
-  co_return co_await context_.meta.Commit(info_.dataset, info_.attempt, std::move(writers));
+  co_return co_await context_.meta.Commit(info_.dataset, info_.attempt, std::move(writers),
+                                          options);
 }
 
 Task<Status> DraftWriter::Abort() {

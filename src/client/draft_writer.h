@@ -8,8 +8,11 @@
 
 #include "client/client_context.h"
 #include "format/fragment_writer.h"
+#include "tidepool/draft.h"
 
 namespace tidepool {
+
+class VersionReader;
 
 // The event-loop side of a Draft, whose methods it mirrors. It must outlive its tasks.
 //
@@ -26,6 +29,9 @@ class DraftWriter {
 
   Task<Status> Write(std::string key, ByteView data);
   Task<Status> Remove(std::string key);
+  Task<Status> RemoveBaseObjects(std::string prefix);
+  Task<Status> Copy(std::vector<ObjectCopy> copies);
+  Task<Result<std::shared_ptr<VersionReader>>> Preview();
 
   // A streamed object must be discarded after Append fails or is cancelled.
   Result<std::unique_ptr<ObjectBuilder>> CreateObject(std::string key);
@@ -48,10 +54,13 @@ class DraftWriter {
   // Waits until the bytes of the objects added so far are durable.
   Task<Status> Flush() { return fragment_.Flush(); }
   Task<Status> Finish();
-  Task<Result<VersionInfo>> Commit(std::vector<std::string> writers = {});
+  Task<Result<VersionInfo>> Commit(std::vector<std::string> writers = {},
+                                   CommitOptions options = {});
   Task<Status> Abort();
 
  private:
+  static Task<Result<StoredObject>> FindStoredObject(ManifestReader& manifest, std::string key);
+  Task<Result<ManifestPagePtr>> BuildPreviewRoot();
   Task<Result<bool>> HasBaseKey(std::string key);
   // Returns the base version's first key that starts with `prefix` and was not removed, or "".
   Task<Result<std::string>> FindRetainedBaseKey(std::string prefix);
@@ -69,6 +78,8 @@ class DraftWriter {
   uint64_t job_id_;
   std::optional<ManifestReader> base_;
   std::set<std::string> removed_base_keys_;
+  ManifestPagePtr preview_root_;  // The merge of `previewed_fragment_` over the base.
+  ManifestRoot previewed_fragment_;
   bool is_writable_ = true;
   size_t incomplete_batch_count_ = 0;
   std::optional<ManifestRoot> finished_fragment_;

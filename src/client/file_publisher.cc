@@ -200,12 +200,19 @@ Task<Status> PublishFile(DraftWriter& draft, std::string key, std::string path) 
 }
 
 Task<Status> PublishDirectory(DraftWriter& draft, std::string directory, std::string key_prefix,
-                              ProgressCounters& progress) {
+                              DirectoryMode mode, ProgressCounters& progress) {
   Result<std::string> normalized_prefix = NormalizeKeyPrefix(key_prefix);
   if (!normalized_prefix) co_return std::unexpected(normalized_prefix.error());
   FilePublisher publisher(draft, progress);
-  co_return co_await draft.RunAtomically(
-      publisher.PublishDirectory(std::move(directory), *std::move(normalized_prefix)));
+  const auto write_objects = [&]() -> Task<Status> {
+    // A file then replaces the removal of its key, and reuses the base version's bytes.
+    Status status;
+    if (mode == DirectoryMode::kMirror)
+      status = co_await draft.RemoveBaseObjects(*normalized_prefix);
+    if (status) status = co_await publisher.PublishDirectory(directory, *normalized_prefix);
+    co_return status;
+  };
+  co_return co_await draft.RunAtomically(write_objects());
 }
 
 }  // namespace tidepool

@@ -8,9 +8,11 @@
 
 namespace tidepool {
 
+enum class DirectoryMode : uint8_t { kAdd, kMirror };
+
 // See Draft::WriteFile and Draft::WriteDirectory.
 Task<Status> PublishFile(DraftWriter& draft, std::string key, std::string path);
 Task<Status> PublishDirectory(DraftWriter& draft, std::string directory, std::string key_prefix,
-                              ProgressCounters& progress);
+                              DirectoryMode mode, ProgressCounters& progress);
 
 }  // namespace tidepool

@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "client/client_impl.h"
+#include "client/manifest_diff.h"
 #include "client/pending_read.h"
+#include "client/usage_counter.h"
 
 namespace tidepool {
 namespace {
@@ -49,11 +51,24 @@ class Version::Impl {
     });
   }
 
+  // Uses `reader`, which has no pin to release or to pass to a forked child.
+  void AdoptPreview(IoThread& thread, std::shared_ptr<VersionReader> reader) {
+    is_preview_ = true;
+    info_ = reader->info();
+    std::ignore = pinned_.GetOrCreate([&] {
+      auto pinned = std::make_unique<PinnedReader>(thread, std::move(reader));
+      pinned->is_released = true;
+      return pinned;
+    });
+  }
+
   Result<PinnedReader*> GetReader() {
     if (is_closed_.load(std::memory_order_relaxed)) {
       return MakeError(ErrorCode::kCancelled, "the version was closed");
     }
-    return pinned_.GetOrCreate([&] {
+    return pinned_.GetOrCreate([&]() -> Result<std::unique_ptr<PinnedReader>> {
+      if (is_preview_)
+        return MakeError(ErrorCode::kInvalidArgument, "the preview belongs to the parent process");
       return client_->GetThread().and_then([&](IoThread* thread) {
         return thread->Run([&] { return thread->core().Open(request_, job_); })
             .transform([&](std::shared_ptr<VersionReader> reader) {
@@ -108,6 +123,7 @@ class Version::Impl {
   OpenRequest request_;
   std::string job_;
   VersionInfo info_;
+  bool is_preview_ = false;
   std::atomic<bool> is_closed_ = false;
   ProcessLocal<PinnedReader> pinned_;
 };
@@ -134,6 +150,19 @@ Result<Version> OpenVersionHandle(std::shared_ptr<Client::Impl> client, std::str
                      path->key.substr(job_start));
 }
 
+Version WrapDraftPreview(std::shared_ptr<Client::Impl> client, IoThread& thread,
+                         std::shared_ptr<VersionReader> reader) {
+  auto impl = std::make_shared<Version::Impl>(std::move(client), OpenRequest(), "");
+  impl->AdoptPreview(thread, std::move(reader));
+  return Version(std::move(impl));
+}
+
+Status AddVersionUsage(UsageCounter& counter, const Version& version) {
+  return version.impl_->Run([&](VersionReader& reader) {
+    return counter.AddVersion(reader.GetPageLoader(), reader.root(), reader.info().number);
+  });
+}
+
 Version::Version(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 const VersionInfo& Version::GetInfo() const { return impl_->info(); }
@@ -152,6 +181,14 @@ std::optional<ObjectInfo> Version::TryStat(std::string_view key) const {
 
 Result<ListPage> Version::List(const ListOptions& options) const {
   return impl_->Run([&](VersionReader& reader) { return reader.List(options); });
+}
+
+Result<DiffPage> Version::Diff(const Version& new_version, const DiffOptions& options) const {
+  return new_version.impl_->GetReader().and_then([&](const PinnedReader* other) {
+    return impl_->Run([&](VersionReader& reader) {
+      return DiffManifests(reader.GetPageLoader(), reader.root(), other->reader->root(), options);
+    });
+  });
 }
 
 Result<size_t> Version::ReadInto(std::string_view key, uint64_t offset, std::span<std::byte> buffer,

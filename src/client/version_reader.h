@@ -35,6 +35,9 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   [[nodiscard]] std::optional<ObjectInfo> StatCached(std::string_view key) const;
   Task<Result<ObjectInfo>> Stat(std::string key, ReadOptions options = {});
   Task<Result<ListPage>> List(ListOptions options);
+  [[nodiscard]] const ManifestPagePtr& root() const { return manifest_.root(); }
+  // Loads the pages of any manifest through the caches.
+  PageLoader GetPageLoader() { return std::bind_front(&ManifestReader::LoadPage, &manifest_); }
 
   // A read has two steps. The first is thread-safe and copies what the host's memory cache holds.
   // Unless that completes the read, the second fetches the rest.

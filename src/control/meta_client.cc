@@ -25,7 +25,8 @@ VersionInfo DecodeVersion(const wire::VersionT& version) {
           .published_at = DecodeTimestamp(version.published_at_ms),
           .draft = version.draft,
           .is_checkpoint = version.is_checkpoint,
-          .content_id = version.content_id};
+          .content_id = version.content_id,
+          .is_partial = version.is_partial};
 }
 
 DatasetInfo DecodeDataset(const wire::DatasetT& dataset) {
@@ -285,10 +286,16 @@ Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, 
 }
 
 Task<Result<VersionInfo>> MetaClient::Commit(std::string dataset, std::string attempt,
-                                             std::vector<std::string> writers) {
-  wire::CommitRequestT request{
-      .dataset = std::move(dataset), .attempt = std::move(attempt), .writers = std::move(writers)};
-  co_return (co_await service_->Call(kCommitDraft, std::move(request))).transform(DecodeVersion);
+                                             std::vector<std::string> writers,
+                                             CommitOptions options) {
+  wire::CommitRequestT request{.dataset = std::move(dataset),
+                               .attempt = std::move(attempt),
+                               .writers = std::move(writers),
+                               .should_rebase = options.should_rebase,
+                               .allows_overwrite = options.allows_overwrite,
+                               .is_partial = options.is_partial};
+  const auto& method = options == CommitOptions() ? kCommitDraft : kCommitDraftWithOptions;
+  co_return (co_await service_->Call(method, std::move(request))).transform(DecodeVersion);
 }
 
 Task<Status> MetaClient::AbortDraft(std::string dataset, std::string attempt) {

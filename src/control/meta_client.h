@@ -91,7 +91,7 @@ class MetaClient {
   // Merges the fragments of `writers` over the base and returns once the version is durable and
   // visible. If one of them has not finished, it fails with kConflict and the draft stays open.
   Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,
-                                   std::vector<std::string> writers);
+                                   std::vector<std::string> writers, CommitOptions options = {});
   Task<Status> AbortDraft(std::string dataset, std::string attempt);
 
   Task<Result<std::vector<DatasetInfo>>> ListDatasets();

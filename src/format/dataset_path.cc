@@ -17,6 +17,12 @@ bool IsNameCharacter(char character) {
 }  // namespace
 
 Result<DatasetPath> ParseDatasetPath(std::string_view text) {
+  return ParseDatasetPath(
+      text, [](std::string_view, std::string_view version) { return ParseVersionNumber(version); });
+}
+
+Result<DatasetPath> ParseDatasetPath(std::string_view text,
+                                     const VersionResolver& resolve_version) {
   constexpr std::string_view kScheme = "tidepool://";
   if (text.starts_with(kScheme)) text.remove_prefix(kScheme.size());
   DatasetPath path;
@@ -24,14 +30,15 @@ Result<DatasetPath> ParseDatasetPath(std::string_view text) {
     path.key = text.substr(slash + 1);
     text = text.substr(0, slash);
   }
-  if (const size_t separator = text.find('@'); separator != std::string_view::npos) {
-    const Result<uint64_t> version = ParseVersionNumber(text.substr(separator + 1));
-    if (!version) return std::unexpected(version.error());
-    path.version = *version;
-    text = text.substr(0, separator);
-  }
-  path.dataset = text;
-  return ValidateDatasetName(text).transform([&] { return path; });
+  const size_t separator = text.find('@');
+  path.dataset = text.substr(0, separator);
+  if (Status valid = ValidateDatasetName(path.dataset); !valid)
+    return std::unexpected(valid.error());
+  if (separator == std::string_view::npos) return path;
+  return resolve_version(path.dataset, text.substr(separator + 1)).transform([&](uint64_t number) {
+    path.version = number;
+    return path;
+  });
 }
 
 Result<uint64_t> ParseVersionNumber(std::string_view text) {

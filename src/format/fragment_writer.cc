@@ -89,11 +89,16 @@ Task<Status> FragmentWriter::Flush() {
 
 Task<Result<ManifestRoot>> FragmentWriter::Finish(PageLoader loader) {
   if (!run_.empty()) SpillRun();
+  const std::vector<ManifestRoot> runs = spilled_runs_;  // Other tasks may spill meanwhile.
   if (const Status status = co_await uploader_.Flush(); !status) {
     co_return std::unexpected(status.error());
   }
-  if (spilled_runs_.size() == 1) co_return spilled_runs_.front();
-  const Result<MergedManifest> merged = co_await MergeRuns(loader, uploader_, spilled_runs_);
+  if (runs.size() == 1) co_return runs.front();
+  const Result<MergedManifest> merged = co_await MergeRuns(loader, uploader_, runs);
+  if (merged && !runs.empty()) {
+    spilled_runs_.erase(spilled_runs_.begin() + 1, spilled_runs_.begin() + std::ssize(runs));
+    spilled_runs_.front() = merged->root;
+  }
   co_return merged.transform([](const MergedManifest& manifest) { return manifest.root; });
 }
 

@@ -43,7 +43,8 @@ class FragmentWriter {
   // Waits until the segments of the objects added so far are complete and durable.
   Task<Status> Flush();
 
-  // Returns the fragment once all of it is durable. It may be repeated after a failure.
+  // Returns the fragment of the objects added so far once all of it is durable. It may be called
+  // again, but not concurrently.
   Task<Result<ManifestRoot>> Finish(PageLoader loader);
 
   [[nodiscard]] BlobUploader& uploader() const { return uploader_; }

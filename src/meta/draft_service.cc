@@ -34,6 +34,16 @@ const VersionRecord* FindVersionOfAttempt(const DatasetState& state, const std::
       [&](const VersionRecord& version) { return version.attempt == attempt; });
 }
 
+// Returns the version that is the latest once every numbered commit is visible, or null.
+const VersionRecord* FindNewestVersion(const DatasetState& state) {
+  return state.FindLastRecord<VersionRecord>(
+      [](const VersionRecord& version) { return version.state < VersionState::kDeleted; });
+}
+
+std::string_view GetAttempt(const VersionRecord* version) {
+  return version == nullptr ? std::string_view() : version->attempt;
+}
+
 std::optional<ManifestRoot> GetBaseRoot(const DatasetState& state, const DraftRecord& draft) {
   const VersionRecord* base = state.FindVersion(draft.base_version);
   if (base == nullptr) return std::nullopt;
@@ -184,7 +194,11 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
     const VersionRecord* version = FindVersionOfAttempt(**state, request.attempt);
     if (version == nullptr) {
       if (!creation) co_return std::unexpected(creation.error());
-      creation = co_await CreateVersion(**state, request);
+      if (request.should_rebase) {
+        creation = co_await CreateRebasedVersion(request);
+      } else {
+        creation = DiscardValue(co_await CreateVersion(**state, request));
+      }
       continue;
     }
     if (version->writers_digest != ComputeWritersDigest(request.writers)) {
@@ -222,22 +236,32 @@ Task<Result<std::vector<WriterFragment>>> DraftService::ReadFragments(
   co_return fragments;
 }
 
-Task<Result<MergedManifest>> DraftService::BuildManifest(const DatasetState& state,
+Task<Result<MergedManifest>> DraftService::BuildManifest(const wire::CommitRequestT& request,
                                                          const DraftRecord& draft,
+                                                         const VersionRecord* base,
                                                          std::vector<WriterFragment> fragments) {
+  std::vector<WriterFragment> inputs = fragments;
+  std::optional<ManifestRoot> base_root;
+  if (base != nullptr && request.allows_overwrite) {
+    base_root = DecodeBase64(base->manifest_root_base64);
+  } else if (base != nullptr) {
+    // As one more writer, the base may share no key with the others.
+    inputs.emplace_back(std::format("version {}", base->number),
+                        DecodeBase64(base->manifest_root_base64));
+  }
   BlobAudit audit;
   const auto store_blob = [&, sink = MakeBlobSink(context_.source)](std::string name, Buffer bytes,
                                                                     ChunkKind kind) {
     audit.AddBlob(name);
     return sink(std::move(name), std::move(bytes), kind);
   };
-  BlobUploader uploader(store_blob,
-                        GenerateBlobPrefix(state.name, draft.attempt, context_.runtime.random()));
+  BlobUploader uploader(
+      store_blob, GenerateBlobPrefix(request.dataset, draft.attempt, context_.runtime.random()));
   const PageLoader loader = context_.MakeBoundedPageLoader();
   Result<MergedManifest> manifest;
   std::array tasks = {std::function([&]() -> Task<Status> {
                         manifest = co_await MergeFragments(context_.runtime, loader, uploader,
-                                                           fragments, GetBaseRoot(state, draft));
+                                                           std::move(inputs), base_root);
                         co_return DiscardValue(manifest);
                       }),
                       std::function([&] {
@@ -264,19 +288,38 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const DatasetState& sta
                       draft.name, status.error().message);
 }
 
-Task<Status> DraftService::CreateVersion(const DatasetState& state,
-                                         const wire::CommitRequestT& request) {
+Task<Status> DraftService::CreateRebasedVersion(const wire::CommitRequestT& request) {
+  std::erase_if(rebase_mutexes_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> mutex = rebase_mutexes_[request.dataset].lock();
+  if (!mutex) rebase_mutexes_[request.dataset] = mutex = std::make_shared<Semaphore>(1);
+  const Permit permit = co_await mutex->Acquire();
+  while (true) {
+    const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
+    if (!state) co_return std::unexpected(state.error());
+    const Result<bool> is_created = co_await CreateVersion(**state, request);
+    if (is_created.value_or(true)) co_return DiscardValue(is_created);
+  }
+}
+
+Task<Result<bool>> DraftService::CreateVersion(const DatasetState& state,
+                                               const wire::CommitRequestT& request) {
   const Result<const DraftRecord*> draft = FindOpenDraft(state, request.attempt);
   if (!draft) co_return std::unexpected(draft.error());
   Result<std::vector<WriterFragment>> fragments = co_await ReadFragments(request);
   if (!fragments) co_return std::unexpected(fragments.error());
+  const VersionRecord* base =
+      request.should_rebase ? FindNewestVersion(state) : state.FindVersion((*draft)->base_version);
   const Result<MergedManifest> manifest =
-      co_await BuildManifest(state, **draft, std::move(*fragments));
+      co_await BuildManifest(request, **draft, base, std::move(*fragments));
 
-  const auto assign_number = [&](DatasetTransaction& transaction) -> Status {
+  const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.
     const auto open_draft = FindOpenDraft(transaction.state(), request.attempt);
     if (!open_draft) return std::unexpected(open_draft.error());
+    // Nothing pins this base, but no collector removes a version that is still the newest.
+    if (request.should_rebase &&
+        GetAttempt(FindNewestVersion(transaction.state())) != GetAttempt(base))
+      return false;
     if (!manifest) return std::unexpected(manifest.error());
     transaction.SetRecordState(**open_draft, DraftState::kCommitted);
     transaction.PutRecord(VersionRecord{.number = ++transaction.MutateHead().last_version,
@@ -288,8 +331,9 @@ Task<Status> DraftService::CreateVersion(const DatasetState& state,
                                         .total_bytes = manifest->totals.byte_count,
                                         .is_checkpoint = (*draft)->is_checkpoint,
                                         .published_at_ms = transaction.now_ms(),
-                                        .round_id = context_.round_id()});
-    return {};
+                                        .round_id = context_.round_id(),
+                                        .is_partial = request.is_partial});
+    return true;
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -29,12 +31,18 @@ class DraftService {
  private:
   Task<Result<std::vector<WriterFragment>>> ReadFragments(const wire::CommitRequestT& request);
   // Merges `fragments`, and checks that the source which readers use holds all their blobs.
-  Task<Result<MergedManifest>> BuildManifest(const DatasetState& state, const DraftRecord& draft,
+  Task<Result<MergedManifest>> BuildManifest(const wire::CommitRequestT& request,
+                                             const DraftRecord& draft, const VersionRecord* base,
                                              std::vector<WriterFragment> fragments);
   // Makes the manifest durable, and then assigns the version number if the draft is still open.
-  Task<Status> CreateVersion(const DatasetState& state, const wire::CommitRequestT& request);
+  // Returns false, without a version, if a rebasing commit finds that its base in `state` is stale.
+  Task<Result<bool>> CreateVersion(const DatasetState& state, const wire::CommitRequestT& request);
+  // Repeats CreateVersion until its base is still the newest version.
+  Task<Status> CreateRebasedVersion(const wire::CommitRequestT& request);
 
   ServiceContext& context_;
+  // By dataset. They keep this node's rebasing commits from invalidating each other's merges.
+  std::map<std::string, std::weak_ptr<Semaphore>> rebase_mutexes_;
 };
 
 }  // namespace tidepool

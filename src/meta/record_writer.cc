@@ -46,9 +46,14 @@ void ApplyRetention(DatasetTransaction& transaction) {
   if (retention.is_pending || retention.retain_count == 0) return;
   std::vector<VersionRecord> expired;
   uint64_t live_count = 0;
+  uint64_t complete_count = 0;
   for (const auto& version :
        transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
-    if (version.state != VersionState::kLive || ++live_count <= retention.retain_count) continue;
+    if (version.state != VersionState::kLive) continue;
+    const bool is_recent = ++live_count <= retention.retain_count;
+    const bool is_recent_and_complete =
+        !version.is_partial && ++complete_count <= retention.retain_count;
+    if (is_recent || is_recent_and_complete) continue;
     expired.push_back(version);
     if (expired.size() == kMaxChangeCount) break;
   }

@@ -30,7 +30,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, attempt, draft,
                                                 writers_digest, manifest_root_base64, object_count,
                                                 total_bytes, is_checkpoint, published_at_ms,
-                                                delete_request_id, late_pin_count, round_id)
+                                                delete_request_id, late_pin_count, round_id,
+                                                is_partial)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DraftRecord, attempt, state, name, token, base_version,
                                    is_checkpoint, created_at_ms, abort_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,

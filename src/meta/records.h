@@ -49,6 +49,7 @@ struct VersionRecord {
   uint64_t late_pin_count = 0;
   // A pin round that began before the commit. No pin on the version is older than that round.
   uint64_t round_id = 0;
+  bool is_partial = false;  // See CommitOptions.
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {

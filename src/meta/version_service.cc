@@ -22,7 +22,8 @@ wire::VersionT EncodeVersion(std::string dataset, const VersionRecord& version) 
           .published_at_ms = version.published_at_ms,
           .draft = version.draft,
           .is_checkpoint = version.is_checkpoint,
-          .content_id = GetContentId(version)};
+          .content_id = GetContentId(version),
+          .is_partial = version.is_partial};
 }
 
 Task<Result<wire::DatasetListT>> VersionService::ListDatasets() {

@@ -109,7 +109,8 @@ def test_writers_on_several_hosts_share_one_draft(cluster, dataset, tmp_path):
         (["missing"], 3, "missing"),
         (["tree/file"], 2, "not a directory"),
         (["tree", "--base", "9"], 3, "version 9"),
-        (["tree", "--base", "nine"], 2, "nine"),
+        (["tree", "--base", "nine"], 3, "nine"),
+        (["tree", "--base", "0"], 2, "positive number"),
     ],
 )
 def test_invalid_arguments_publish_nothing(

@@ -4,6 +4,7 @@ import socket
 import subprocess
 import sys
 
+import fsspec
 import pytest
 
 import tidepool
@@ -14,6 +15,11 @@ def client(cluster, monkeypatch):
     """The client of `cluster`, which is also the default of this process and its children."""
     monkeypatch.setenv("TIDEPOOL_CONFIG", str(cluster.client_config))
     return tidepool.connect()
+
+
+@pytest.fixture
+def file_system():
+    return fsspec.filesystem("tidepool")
 
 
 @pytest.fixture

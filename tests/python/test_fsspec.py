@@ -5,51 +5,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import webdataset
-from fsspec.tests import abstract
-
-import tidepool
-
-
-@pytest.fixture
-def file_system():
-    return fsspec.filesystem("tidepool")
-
-
-class TestAbstractGet(abstract.AbstractGetTests, abstract.AbstractFixtures):
-    """fsspec's download tests. Its other suites write to the file system under test."""
-
-    test_get_directory_recursive = None  # It creates its input through the file system.
-
-    @pytest.fixture
-    def fs(self, file_system):
-        return file_system
-
-    @pytest.fixture
-    def publish_scenario(self, client, dataset):
-        def publish_directory(directory):
-            with client.publish(dataset) as draft:
-                draft.write_directory(directory, prefix="source/")
-            return f"{draft.published.path}/source"
-
-        return publish_directory
-
-    @pytest.fixture
-    def fs_bulk_operations_scenario_0(self, publish_scenario, local_bulk_operations_scenario_0):
-        return publish_scenario(local_bulk_operations_scenario_0)
-
-    @pytest.fixture
-    def fs_glob_edge_cases_files(self, publish_scenario, local_glob_edge_cases_files):
-        return publish_scenario(local_glob_edge_cases_files)
-
-    @pytest.fixture
-    def fs_dir_and_file_with_same_name_prefix(
-        self, publish_scenario, local_dir_and_file_with_same_name_prefix
-    ):
-        return publish_scenario(local_dir_and_file_with_same_name_prefix)
-
-    @pytest.fixture
-    def fs_10_files_with_hashed_names(self, publish_scenario, local_10_files_with_hashed_names):
-        return publish_scenario(local_10_files_with_hashed_names)
 
 
 def test_url_opens_in_text_mode(dataset, publish_objects):
@@ -97,12 +52,6 @@ def test_size_and_content_stay_consistent_after_overwrite(file_system, dataset, 
     assert fsspec.filesystem("tidepool").cat(path) == b"new and longer"
     file_system.invalidate_cache()
     assert file_system.open(path).read() == b"new and longer"
-
-
-def test_writes_are_refused(file_system, dataset):
-    for modify in (file_system.touch, file_system.rm, file_system.makedirs):
-        with pytest.raises(tidepool.PermissionDeniedError, match="immutable"):
-            modify(f"{dataset}/a")
 
 
 def test_download_stays_inside_output_directory(file_system, dataset, publish_objects, tmp_path):

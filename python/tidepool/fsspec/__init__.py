@@ -1,5 +1,5 @@
 """The fsspec file system for `tidepool://DATASET[@VERSION]/KEY`."""
 
-from tidepool.fsspec._reader import TidepoolFileSystem
+from tidepool.fsspec._writer import TidepoolFileSystem
 
 __all__ = ["TidepoolFileSystem"]

@@ -1,23 +1,36 @@
-"""A read-only fsspec file system for `tidepool://DATASET[@VERSION]/KEY`."""
+"""The operations of the fsspec file system that read, and the versions that they see."""
 
+import contextlib
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from glob import has_magic
-from typing import Any, NoReturn
+from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 
 from tidepool import _native
 from tidepool._native import PendingRead
 from tidepool.client import ConfigPath, connect
-from tidepool.errors import NotFoundError, PermissionDeniedError, TidepoolError
+from tidepool.draft import Draft, find_open_draft
+from tidepool.errors import InvalidArgumentError, NotFoundError, TidepoolError
 from tidepool.files import ObjectReader
+from tidepool.fsspec._commit import get_write_stamp
 from tidepool.fsspec._pinned_path import URL_PREFIX, PinnedPath, find_listed_version
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
 type Entry = dict[str, Any]
+
+
+class Location(NamedTuple):
+    dataset: str
+    version: str  # "latest", a number or a draft name.
+    key: str
+
+    @property
+    def root(self) -> str:
+        return f"{self.dataset}@{self.version}"
 
 
 def _describe_directory(name: str) -> Entry:
@@ -46,12 +59,13 @@ def _describe_object(root: str, version: Version, entry: ObjectInfo) -> Entry:
 
 
 def _pin_entry(entry: Entry, version: Version) -> Entry:
-    return entry | {"name": PinnedPath(entry["name"], version)}
+    is_draft_preview = version.number == 0
+    return entry if is_draft_preview else entry | {"name": PinnedPath(entry["name"], version)}
 
 
-def _format_canonical_root(root: str) -> str:
-    parsed = _native.parse_dataset_path(root)
-    return f"{parsed.dataset}@{parsed.version or 'latest'}"
+def is_normalized_path(key: str) -> bool:
+    padded_key = f"/{key}/"
+    return not ("//" in padded_key or "/./" in padded_key or "/../" in padded_key)
 
 
 def _check_path_components(root: str, key: str) -> bool:
@@ -59,19 +73,17 @@ def _check_path_components(root: str, key: str) -> bool:
 
     Listing any other key would let a recursive download write outside its output directory.
     """
-    padded_key = f"/{key}/"
-    if "//" in padded_key or "/./" in padded_key or "/../" in padded_key:
+    if not is_normalized_path(key):
         warnings.warn(f"{root}: {key!r} is not listed: it is not a valid path", stacklevel=2)
         return False
     return True
 
 
-class TidepoolFileSystem(AbstractFileSystem):
+class ReadOnlyFileSystem(AbstractFileSystem):
     """An instance pins each version on first use, so its view of `latest` is stable.
 
-    The pins last until `invalidate_cache` or until the instance, its open files and its listed
-    paths are dropped. A pickled copy sees the same versions. `config` and `pin` are as in
-    `tidepool.open`.
+    The view moves on `invalidate_cache`, and when this process writes to the dataset through
+    fsspec. A pickled copy sees the same versions. `config` and `pin` are as in `tidepool.open`.
     """
 
     protocol = "tidepool"
@@ -80,30 +92,54 @@ class TidepoolFileSystem(AbstractFileSystem):
 
     def __init__(self, config: ConfigPath = None, pin: str | None = None, **options: Any) -> None:
         super().__init__(**options)
-        self._client = connect(config)
+        self.client = connect(config)
         self._pin = pin
-        self._versions: dict[str, Version] = {}  # By `DATASET@NUMBER` or `DATASET@latest`.
+        # By `Location.root`, each with the write stamp from before it was opened.
+        self._versions: dict[str, tuple[Version, int]] = {}
         self._is_checked_for_changes = False
 
-    def _open_version(self, root: str) -> Version:
-        listed = None if self._pin else find_listed_version(self._client, root)
-        return listed or self._client.open(root, pin=self._pin)
+    def _parse_path(self, path: str) -> Location:
+        root, _, key = self._strip_protocol(path).partition("/")
+        dataset, separator, version = root.partition("@")
+        _native.parse_dataset_path(dataset)
+        with contextlib.suppress(InvalidArgumentError):
+            version = str(_native.parse_version_number(version) or "latest")
+        return Location(dataset, version if separator else "latest", key)
 
-    def _refresh_latest(self, path: str) -> None:
-        """Move to the newest version if `path` selects `latest`."""
+    def _find_draft(self, location: Location) -> Draft | None:
+        """Return the open draft whose uncommitted state `location` shows."""
+        if location.version == "latest" or location.version.isdigit():
+            return None
+        return find_open_draft(self.client, location.dataset, location.version)
+
+    def _get_stamp(self, location: Location) -> int:
+        return 0 if self._pin or location.version.isdigit() else get_write_stamp(location.dataset)
+
+    def _get_version(self, location: Location) -> Version:
+        if draft := self._find_draft(location):
+            return draft.preview()
+        stamp = self._get_stamp(location)
+        entry = self._versions.get(location.root)
+        if entry is None or entry[1] != stamp:
+            listed = None if self._pin else find_listed_version(self.client, location.root)
+            opened = listed or self.client.open(location.root, pin=self._pin), stamp
+            # Of several threads that open `latest` at once, the first to finish decides.
+            entry = self._versions.setdefault(location.root, opened)
+            if entry[1] != stamp:
+                entry = self._versions[location.root] = opened
+        return entry[0]
+
+    def _refresh_version(self, path: str) -> None:
+        """Resolve the `latest` or the draft name of `path` again on its next use."""
         root = self._strip_protocol(path).partition("/")[0]
-        if root and not has_magic(root) and _native.parse_dataset_path(root).version is None:
-            self._versions.pop(_format_canonical_root(root), None)
+        if root and not has_magic(root) and not self._parse_path(root).version.isdigit():
+            self._versions.pop(self._parse_path(root).root, None)
 
     def _resolve_path(self, path: str) -> tuple[str, Version, str]:
         """Return the `DATASET[@VERSION]` of `path` as it is spelled, its version and its key."""
-        root, _, key = self._strip_protocol(path).partition("/")
-        canonical_root = _format_canonical_root(root)
-        # Of several threads that open `latest` at once, the first to finish decides.
-        version = self._versions.get(canonical_root) or self._versions.setdefault(
-            canonical_root, self._open_version(canonical_root)
-        )
-        return root, version, key
+        location = self._parse_path(path)
+        root = self._strip_protocol(path).partition("/")[0]
+        return root, self._get_version(location), location.key
 
     def _resolve_range(
         self, path: str, start: int | None, end: int | None
@@ -143,7 +179,7 @@ class TidepoolFileSystem(AbstractFileSystem):
             if not entries and (entry := self.info(path))["type"] == "file":
                 entries = [entry]
         else:
-            datasets = self._client.list_datasets()
+            datasets = self.client.list_datasets()
             entries = [_describe_directory(item.name) for item in datasets if item.version_count]
         return entries if detail else [entry["name"] for entry in entries]
 
@@ -177,7 +213,7 @@ class TidepoolFileSystem(AbstractFileSystem):
     ) -> Any:
         """Expand `path`. Unless `keeps_spelling`, a version number replaces `@latest`."""
         if self._is_checked_for_changes:
-            self._refresh_latest(path)
+            self._refresh_version(path)
         matches = {}
         for listed, entry in super().glob(path, maxdepth, detail=True, **options).items():
             name = entry.get("name", listed)
@@ -201,7 +237,7 @@ class TidepoolFileSystem(AbstractFileSystem):
         the process, so from now on every glob also starts from the newest version.
         """
         self._is_checked_for_changes = True
-        self._refresh_latest(path)
+        self._refresh_version(path)
         entry = self.info(path)
         return str(entry.get("ETag") or self._resolve_path(path)[1].info.path)
 
@@ -265,17 +301,8 @@ class TidepoolFileSystem(AbstractFileSystem):
         ]
 
     def _open(self, path: str, mode: str = "rb", **_: Any) -> ObjectReader:
-        if mode != "rb":
-            self._refuse_write(path)
         _root, version, key = self._resolve_path(path)
         return version.open(key)
-
-    def _refuse_write(self, path: str, *_arguments: Any, **_options: Any) -> NoReturn:
-        raise PermissionDeniedError(
-            f"cannot modify {path!r}: versions are immutable; use tidepool.publish to create one"
-        )
-
-    mkdir = makedirs = rmdir = rm = rm_file = cp_file = mv = _refuse_write
 
     def invalidate_cache(self, path: str | None = None) -> None:
         """Without `path`, release the pins and resolve `latest` again on its next use."""
@@ -284,8 +311,13 @@ class TidepoolFileSystem(AbstractFileSystem):
             self._versions = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return (
-            type(self),
-            (self._client.config_path, self._pin),
-            {"_versions": dict(self._versions)},
-        )
+        versions = {
+            root: version
+            for root, (version, stamp) in self._versions.copy().items()
+            if stamp == self._get_stamp(self._parse_path(root))
+        }
+        return type(self), (self.client.config_path, self._pin), versions
+
+    def __setstate__(self, versions: dict[str, Version]) -> None:
+        for root, version in versions.items():
+            self._versions[root] = version, self._get_stamp(self._parse_path(root))
