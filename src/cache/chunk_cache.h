@@ -11,6 +11,7 @@
 #include "cache/cache_stats.h"
 #include "cache/chunk_handle.h"
 #include "cache/eviction_policy.h"
+#include "cache/flash_device.h"
 #include "format/members.h"
 #include "io/runtime.h"
 
@@ -26,6 +27,7 @@ struct CacheShard {
   uint32_t index = 0;
   // Regional nodes rank a dataset's chunks in the opposite order, to retain what hosts reject.
   NodeRole role = NodeRole::kHost;
+  std::shared_ptr<FlashDevice> flash_device = std::make_shared<FlashDevice>();
 };
 
 // One shard's memory and flash cache. Not thread-safe. It must outlive its handles, but not the

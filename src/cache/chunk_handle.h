@@ -30,7 +30,7 @@ class ChunkHandle {
   [[nodiscard]] Buffer GetBytes(BlockRange blocks) const;
 
   // Reads `blocks` from flash, verifies and commits them, and returns their bytes. Fails if flash
-  // lacks one, is corrupt or takes longer than kFlashReadTimeout; GetFlashBlocks() then no longer
+  // lacks one, is corrupt or has stalled; GetFlashBlocks() then no longer
   // covers `blocks`. The handle must outlive the task.
   [[nodiscard]] Task<Result<Buffer>> LoadFromFlash(BlockRange blocks) const;
 

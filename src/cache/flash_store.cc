@@ -26,6 +26,12 @@ size_t CountReadSlots(BlockRange blocks) {
   return (blocks.size() + kBlocksPerSlot - 1) / kBlocksPerSlot;
 }
 
+// Beyond 8 shards, more reads in flight would only lengthen the device's own queue.
+size_t GetReadSlotCount(uint32_t shard_count) {
+  return std::clamp<size_t>(8 * kSmallFlashReadConcurrency / shard_count,
+                            2 * CountReadSlots({0, kBlocksPerChunk}), kSmallFlashReadConcurrency);
+}
+
 // Removes the files that an earlier run with more shards left behind.
 Task<> RemoveUnusedShards(Disk& disk, std::string directory, uint32_t shard_count) {
   for (uint32_t index = shard_count; index < kMaxShardCount; ++index) {
@@ -39,9 +45,9 @@ Task<> RemoveUnusedShards(Disk& disk, std::string directory, uint32_t shard_coun
 
 Task<Result<std::unique_ptr<FlashStore>>> FlashStore::Open(Runtime& runtime, CacheConfig config,
                                                            uint32_t shard_index,
-                                                           uint32_t shard_count,
+                                                           uint32_t shard_count, std::shared_ptr<FlashDevice> device,
                                                            CacheStats& stats) {
-  std::unique_ptr<FlashStore> store(new FlashStore(runtime, config, shard_count, stats));
+  std::unique_ptr<FlashStore> store(new FlashStore(runtime, config, shard_count, std::move(device), stats));
   Status status = co_await runtime.disk().CreateDirectories(config.flash_directory);
   if (status)
     status = co_await store->OpenFiles(GetPathPrefix(config.flash_directory, shard_index));
@@ -55,12 +61,14 @@ Task<Result<std::unique_ptr<FlashStore>>> FlashStore::Open(Runtime& runtime, Cac
 }
 
 FlashStore::FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t shard_count,
-                       CacheStats& stats)
+                       std::shared_ptr<FlashDevice> device, CacheStats& stats)
     : runtime_(runtime),
+      device_(std::move(device)),
       stats_(stats),
       bandwidth_(config.flash_bandwidth / shard_count),
       read_latency_(config.flash_latency),
-      index_(static_cast<uint32_t>(config.flash_size / shard_count / kBlockSize)) {}
+      index_(static_cast<uint32_t>(config.flash_size / shard_count / kBlockSize)),
+ read_slots_(std::make_shared<Semaphore>(GetReadSlotCount(shard_count))) {}
 
 Task<Status> FlashStore::OpenFiles(std::string path_prefix) {
   FileOptions options = {.create = true, .direct = true, .lock = true, .mode = 0600};
@@ -112,8 +120,9 @@ Task<> FlashStore::SaveIndexAfterChanges() {
 
 Task<Result<Buffer>> FlashStore::Read(ChunkKey key, BlockRange blocks,
                                       std::function<Buffer()> allocate) {
-  Result<Buffer> pages = co_await WithTimeout(runtime_.clock(), kFlashReadTimeout + read_latency_,
-                                              ReadQueued(key, blocks, std::move(allocate)));
+  std::optional<TimePoint> submit_time;
+  Result<Buffer> pages = co_await WhenAny(ReadQueued(key, blocks, std::move(allocate), submit_time),
+                                          FailWhenStalled(submit_time));
   if (pages) {
     read_suspension_ /= 2;
   } else if (pages.error().code == ErrorCode::kDeadlineExceeded) {
@@ -123,15 +132,37 @@ Task<Result<Buffer>> FlashStore::Read(ChunkKey key, BlockRange blocks,
   co_return pages;
 }
 
+// Time in a queue that advances, the shard's or the device's, is no evidence of a fault.
+Task<Result<Buffer>> FlashStore::FailWhenStalled(const std::optional<TimePoint>& submit_time) {
+  Clock& clock = runtime_.clock();
+  for (const TimePoint start_time = clock.Now();;) {
+    const TimePoint progress_time =
+        std::max(start_time, device_->progress_time.load(std::memory_order_relaxed));
+    const TimePoint operation_start = submit_time.value_or(std::max(start_time, last_submit_time_));
+    const TimePoint deadline =
+        std::min(progress_time + kFlashStallTimeout, operation_start + kFlashOperationTimeout) +
+        read_latency_;
+    if (clock.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kDeadlineExceeded, "a flash read has stalled");
+    }
+    co_await clock.SleepUntil(deadline);
+  }
+}
+
+void FlashStore::RecordProgress() {
+  device_->progress_time.store(runtime_.clock().Now(), std::memory_order_relaxed);
+}
+
 Task<Result<Buffer>> FlashStore::ReadQueued(ChunkKey key, BlockRange blocks,
-                                            std::function<Buffer()> allocate) {
+                                            std::function<Buffer()> allocate, std::optional<TimePoint>& submit_time) {
   struct Operation {
     std::shared_ptr<Semaphore> slots;
     Permit permit;
     Buffer pages;
   };
-  co_await WaitForBandwidth(size_t{blocks.size()} * kBlockSize, read_latency_);
   Permit permit = co_await read_slots_->Acquire(CountReadSlots(blocks));
+  submit_time = last_submit_time_ = runtime_.clock().Now();
+  co_await WaitForBandwidth(size_t{blocks.size()} * kBlockSize, read_latency_);
   const auto operation = std::make_shared<Operation>(read_slots_, std::move(permit), allocate());
   for (Buffer rest(operation, operation->pages.span()); !blocks.empty();) {
     const PageRun run = index_.FindPages(key, blocks);
@@ -147,6 +178,7 @@ Task<Result<Buffer>> FlashStore::ReadQueued(ChunkKey key, BlockRange blocks,
       ReportError(error);
       co_return std::unexpected(error);
     }
+    RecordProgress();
     stats_.flash_read_bytes.Add(part.size());
     rest = rest.Slice(part.size());
     blocks.begin += run.count;
@@ -168,6 +200,7 @@ Task<Status> FlashStore::Write(CacheExtent extent, Buffer pages) {
       co_return status;
     }
     index_.Insert(*record);
+    RecordProgress();
     stats_.flash_written_bytes.Add(part.size());
     pages = pages.Slice(part.size());
     extent.blocks.begin = record->extent.blocks.end;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/sync.h"
@@ -8,14 +9,17 @@
 #include "base/token_bucket.h"
 #include "cache/cache_config.h"
 #include "cache/cache_stats.h"
+#include "cache/flash_device.h"
 #include "cache/flash_index.h"
 #include "io/runtime.h"
 
 namespace tidepool {
 
-// The limit on one flash read, including its time in the queue.
-inline constexpr Duration kFlashReadTimeout = 250ms;
-// Reads in flight: small ones need a deeper queue than whole chunks to keep a disk busy.
+// A read fails once the device has completed no operation for this long while the read waits.
+inline constexpr Duration kFlashStallTimeout = 250ms;
+// The limit on one read after it has left the shard's queue, even if the device completes others.
+inline constexpr Duration kFlashOperationTimeout = 2s;
+// A shard's most reads in flight: small ones need a deeper queue than whole chunks to keep a disk busy.
 inline constexpr size_t kFlashReadConcurrency = 12;
 inline constexpr size_t kSmallFlashReadConcurrency = 4 * kFlashReadConcurrency;
 inline constexpr size_t kFlashWriteConcurrency = 3;
@@ -30,7 +34,7 @@ class FlashStore {
   // Opens or creates the files of shard `shard_index` and loads the index.
   static Task<Result<std::unique_ptr<FlashStore>>> Open(Runtime& runtime, CacheConfig config,
                                                         uint32_t shard_index, uint32_t shard_count,
-                                                        CacheStats& stats);
+                                                        std::shared_ptr<FlashDevice> device, CacheStats& stats);
 
   // Reads the whole pages of `blocks`, without verifying them. `allocate` returns their aligned
   // memory, and is called only when the read leaves the queue.
@@ -48,30 +52,34 @@ class FlashStore {
   [[nodiscard]] FlashIndex& index() { return index_; }
 
  private:
-  FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t shard_count, CacheStats& stats);
+  FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t shard_count, std::shared_ptr<FlashDevice> device, CacheStats& stats);
 
   Task<Status> OpenFiles(std::string path_prefix);
   Task<> LoadIndex();
   Task<> SaveIndexAfterChanges();
   Task<Result<Buffer>> ReadQueued(ChunkKey key, BlockRange blocks,
-                                  std::function<Buffer()> allocate);
+                                  std::function<Buffer()> allocate, std::optional<TimePoint>& submit_time);
+  Task<Result<Buffer>> FailWhenStalled(const std::optional<TimePoint>& submit_time);
+  void RecordProgress();
   Task<> WaitForBandwidth(size_t size, Duration latency);
   void SuspendReads();
   void ReportError(const Error& error);
 
   Runtime& runtime_;
+  std::shared_ptr<FlashDevice> device_;
   CacheStats& stats_;
   TokenBucket bandwidth_;
   Duration read_latency_;
   FlashIndex index_;
   std::unique_ptr<File> data_file_;
   std::unique_ptr<File> index_file_;
+  TimePoint last_submit_time_ = TimePoint::min();  // Of any read.
   TimePoint read_resume_time_ = TimePoint::min();
   Duration read_suspension_{};
   TimePoint write_resume_time_ = TimePoint::min();
   // A cancelled read holds its permit until the disk releases the buffer, which can outlive the
   // store.
-  std::shared_ptr<Semaphore> read_slots_ = std::make_shared<Semaphore>(kSmallFlashReadConcurrency);
+  std::shared_ptr<Semaphore> read_slots_;
   Semaphore index_write_lock_{1};
   TaskGroup tasks_;
 };

@@ -129,11 +129,37 @@ TEST_F(FlashTest, HungDiskIsBypassedAndLosesNothing) {
   const TimePoint start_time = simulator_.clock().Now();
   EXPECT_FALSE(ReadBlocks(data, {0, 1}));
   EXPECT_FALSE(ReadBlocks(data, {1, 2}));
-  EXPECT_EQ(simulator_.clock().Now() - start_time, kFlashReadTimeout);
+  EXPECT_EQ(simulator_.clock().Now() - start_time, kFlashStallTimeout);
 
   disk_conditions().latency = 100us;
   simulator_.RunFor(1s);
   EXPECT_EQ(ScanDataset(), kChunkCount);
+}
+
+TEST_F(FlashTest, LongQueueOnAHealthyDiskDoesNotTimeOut) {
+  disk_conditions().bandwidth = TokenBucket(8 * kMiB);
+  std::vector<ChunkHandle> handles;
+  for (int index = 0; index < 4 * kChunkCount; ++index) {
+    handles.push_back(cache_->Open(MakeTestChunk(index % kChunkCount).chunk));
+  }
+  const TimePoint start_time = simulator_.clock().Now();
+  EXPECT_TRUE(simulator_.Run(ForEachConcurrently(
+      handles.size(), handles.size(), [&](size_t index) -> Task<Status> {
+        co_return (co_await handles[index].LoadFromFlash({0, kBlocksPerChunk}))
+            .transform([](const Buffer&) {});
+      })));
+  EXPECT_GT(simulator_.clock().Now() - start_time, 2 * kFlashOperationTimeout);
+  EXPECT_EQ(stats().flash_timeouts.value(), 0);
+}
+
+TEST_F(FlashTest, ProgressOfOtherShardsDelaysTheTimeoutOfAHungReadUpToALimit) {
+  const auto device = std::make_shared<FlashDevice>();
+  StartCache({.flash_device = device});
+  disk_conditions().latency = 1h;
+  const TimePoint start_time = simulator_.clock().Now();
+  device->progress_time = start_time + 1h;
+  EXPECT_FALSE(ReadBlocks(MakeTestChunk(0), {0, 1}));
+  EXPECT_EQ(simulator_.clock().Now() - start_time, kFlashOperationTimeout);
 }
 
 TEST_F(FlashTest, FailingDiskIsBypassedBeforeItsContentsAreDropped) {

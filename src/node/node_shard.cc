@@ -14,7 +14,7 @@ NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
       context_(context),
       index_(index),
       cache_(runtime, context.config.cache,
-             {.arena = context.arena, .index = index, .role = context.config.role}),
+             {.arena = context.arena, .index = index, .role = context.config.role, .flash_device = context.flash_device}),
       rpc_(runtime, context.security,
            {.max_connection_count = context.config.read.max_connections,
             .is_optional = [](const Address&) { return true; }}),

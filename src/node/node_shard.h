@@ -18,6 +18,7 @@ struct NodeContext {
   NodeConfig config;
   Security security;
   std::shared_ptr<Arena> arena;
+  std::shared_ptr<FlashDevice> flash_device = std::make_shared<FlashDevice>();
   ReadStats read_stats;
   ActivityRecorder activity;
 };
