@@ -1,5 +1,6 @@
 #include "mount/fuse_operations.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <array>
@@ -21,9 +22,9 @@ constexpr double kCacheTimeoutSeconds = 1e9;
 constexpr uint64_t kSectorSize = 512;
 constexpr std::array kDotEntryNames = {".", ".."};
 
-const Version& GetMountedVersion() {
-  return *static_cast<const Version*>(fuse_get_context()->private_data);
-}
+MountState& GetMountState() { return *static_cast<MountState*>(fuse_get_context()->private_data); }
+
+const Version& GetMountedVersion() { return GetMountState().version; }
 
 std::string_view GetRelativePath(const char* path) { return std::string_view(path).substr(1); }
 
@@ -79,7 +80,11 @@ int GetAttributes(const char* path, struct stat* result, fuse_file_info* /*file*
 int OpenFile(const char* /*path*/, fuse_file_info* /*file*/) { return -ENOSYS; }
 
 int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset,
-                  fuse_file_info* /*file*/) {
+                  fuse_file_info* file) {
+  if ((file->flags & O_DIRECT) == 0) {
+    GetMountState().loader.RecordMiss(fuse_get_context()->pid, GetRelativePath(path),
+                                      {static_cast<uint64_t>(offset), size});
+  }
   const Version& version = GetMountedVersion();
   const Result<size_t> byte_count =
       ResolvePath(version, GetRelativePath(path)).and_then([&](const ResolvedPath& resolved) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "base/log.h"
 #include "base/result.h"
@@ -17,8 +18,8 @@ constexpr std::chrono::milliseconds kExitPollInterval{100};
 
 using FusePointer = std::unique_ptr<fuse, void (*)(fuse*)>;
 
-FusePointer CreateFileSystem(Version& version, const MountOptions& options) {
-  const VersionInfo& info = version.GetInfo();
+FusePointer CreateFileSystem(MountState& state, const MountOptions& options) {
+  const VersionInfo& info = state.version.GetInfo();
   const std::string mount_options =
       std::format("-oro,default_permissions,subtype=tidepool,fsname={}@{}{}", info.dataset,
                   info.number, options.allow_other_users ? ",allow_other" : "");
@@ -26,7 +27,7 @@ FusePointer CreateFileSystem(Version& version, const MountOptions& options) {
   fuse_opt_add_arg(&arguments, "tidepool");
   fuse_opt_add_arg(&arguments, mount_options.c_str());
   const fuse_operations operations = MakeFuseOperations();
-  FusePointer file_system(fuse_new(&arguments, &operations, sizeof(operations), &version),
+  FusePointer file_system(fuse_new(&arguments, &operations, sizeof(operations), &state),
                           fuse_destroy);
   fuse_opt_free_args(&arguments);
   return file_system;
@@ -64,7 +65,8 @@ Status RunMount(Version version, const MountOptions& options) {
   }
   // libfuse installs its handlers only for signals that have the default disposition.
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
-  const FusePointer file_system = CreateFileSystem(version, options);
+  MountState state = {std::move(version), PageCacheLoader(mountpoint)};
+  const FusePointer file_system = CreateFileSystem(state, options);
   if (!file_system || fuse_set_signal_handlers(fuse_get_session(file_system.get())) != 0) {
     return MakeError(ErrorCode::kInternal, "cannot create a FUSE session");
   }
@@ -78,7 +80,7 @@ Status RunMount(Version version, const MountOptions& options) {
   }
   const FusePointer mounted(file_system.get(), fuse_unmount);
   if (options.on_mounted) options.on_mounted();
-  return ServeRequests(file_system.get(), version);
+  return ServeRequests(file_system.get(), state.version);
 }
 
 }  // namespace tidepool
