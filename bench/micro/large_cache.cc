@@ -51,11 +51,11 @@ class Shard {
     for (const BlockMask blocks : stored_blocks_) block_count += CountSetBlocks(blocks);
     rusage usage = {};
     getrusage(RUSAGE_SELF, &usage);
-    std::println("hits {:5.1f}%, filled {:5.1f}%, slowest {} calls {:6.1f} ms, resident {} MiB",
-                 100.0 * static_cast<double>(hit_count_) / static_cast<double>(call_count_),
-                 100.0 * static_cast<double>(block_count * kBlockSize) /
-                     static_cast<double>(capacity_),
-                 kCallsPerSample, longest_time_, usage.ru_maxrss / 1024);
+    std::println(
+        "hits {:5.1f}%, filled {:5.1f}%, slowest {} calls {:6.1f} ms, resident {} MiB",
+        100.0 * static_cast<double>(hit_count_) / static_cast<double>(call_count_),
+        100.0 * static_cast<double>(block_count * kBlockSize) / static_cast<double>(capacity_),
+        kCallsPerSample, longest_time_, usage.ru_maxrss / 1024);
     hit_count_ = call_count_ = 0;
     longest_time_ = 0;
     sample_start_ = GetCpuMilliseconds();
@@ -99,7 +99,8 @@ void ReplayBlocks(Shard& shard, const Trace& trace) {
 void ScanChunks(Shard& shard, uint32_t chunk_count, int epoch_count, TimePoint now) {
   shard.StartSample();
   for (int epoch = 0; epoch < epoch_count; ++epoch) {
-    for (uint32_t index = 0; index < chunk_count; ++index) shard.ReadBlocks(index, ~BlockMask{0}, now);
+    for (uint32_t index = 0; index < chunk_count; ++index)
+      shard.ReadBlocks(index, ~BlockMask{0}, now);
     shard.PrintEpoch();
   }
 }

@@ -79,8 +79,7 @@ int GetAttributes(const char* path, struct stat* result, fuse_file_info* /*file*
 // ENOSYS makes the kernel open files without a request from then on, and keep their page cache.
 int OpenFile(const char* /*path*/, fuse_file_info* /*file*/) { return -ENOSYS; }
 
-int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset,
-                  fuse_file_info* file) {
+int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset, fuse_file_info* file) {
   if ((file->flags & O_DIRECT) == 0) {
     GetMountState().loader.RecordMiss(fuse_get_context()->pid, GetRelativePath(path),
                                       {static_cast<uint64_t>(offset), size});

@@ -1,5 +1,7 @@
 import contextlib
+import ctypes
 import errno
+import mmap
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +10,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from tests.support.cluster import wait_until
 from tests.support.trees import KIB, MIB, make_bytes, read_tree
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
@@ -76,6 +79,29 @@ def test_memory_maps_work(cluster, dataset, mount_version, mountpoint):
         np.memmap(mountpoint / "tokens", np.uint16, "r")[indexes], tokens[indexes]
     )
     np.testing.assert_equal(safetensors.numpy.load_file(mountpoint / "weights"), weights)
+
+
+def count_cached_bytes(mapping):
+    pages = np.zeros(len(mapping) // mmap.PAGESIZE, np.uint8)
+    size = ctypes.c_size_t(len(mapping))
+    assert ctypes.CDLL(None).mincore(mapping.ctypes, size, pages.ctypes) == 0
+    return np.count_nonzero(pages & 1) * mmap.PAGESIZE
+
+
+def test_only_sequential_faults_fill_the_page_cache_ahead(
+    cluster, dataset, mount_version, mountpoint
+):
+    content = np.frombuffer(make_bytes(24 * MIB), np.uint8)
+    cluster.publish(dataset, {"sequential": content.tobytes(), "sparse": content.tobytes()})
+    mount_version(dataset)
+    sparse = np.memmap(mountpoint / "sparse", np.uint8, "r")
+    assert np.array_equal(sparse[:: 2 * MIB], content[:: 2 * MIB])
+
+    sequential = np.memmap(mountpoint / "sequential", np.uint8, "r")
+    assert np.array_equal(sequential[: 6 * MIB], content[: 6 * MIB])
+    wait_until(lambda: count_cached_bytes(sequential) > 7 * MIB)
+    assert count_cached_bytes(sparse) < 3 * MIB
+    assert np.array_equal(sequential, content)
 
 
 def test_hundreds_of_files_are_read_at_once(cluster, dataset, mount_version, mountpoint):
