@@ -12,6 +12,7 @@
 #include <new>
 #include <utility>
 
+#include "base/resource_limits.h"
 #include "base/units.h"
 
 namespace tidepool {
@@ -22,8 +23,10 @@ constexpr size_t kSystemPageSize = 4096;
 constexpr size_t kHugePageSize = size_t{2} << 20;
 // The index and the per-chunk bookkeeping take at most this fraction of a cache of whole chunks.
 constexpr uint64_t kOverheadDivisor = 256;
-// F_SEAL_FUTURE_WRITE of Linux 5.1 and MADV_COLLAPSE of 6.1, which the build's C library predates.
+// F_SEAL_FUTURE_WRITE of Linux 5.1, MADV_POPULATE_WRITE of 5.14 and MADV_COLLAPSE of 6.1, which the
+// build's C library predates.
 constexpr int kSealFutureWrite = 0x10;
+constexpr int kAdvicePopulateWrite = 23;
 constexpr int kAdviceCollapse = 25;
 
 // Like mmap, at an address that is a multiple of kHugePageSize.
@@ -69,10 +72,10 @@ Result<std::shared_ptr<Arena>> Arena::MapMemory(Layout layout, int protection, i
 
 Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, uint32_t shard_count,
                                                    uint32_t stripe_size) {
-  const uint64_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  if (size > physical_size) {
-    return MakeError(ErrorCode::kInvalidArgument, "cache.memory_size is {}, but the machine has {}",
-                     FormatSize(size), FormatSize(physical_size));
+  if (const uint64_t max_size = ReadResourceLimits().memory_size; size > max_size) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cache.memory_size is {}, but the machine or the node's cgroup has only {}",
+                     FormatSize(size), FormatSize(max_size));
   }
   const Layout layout = Layout::Compute(size, shard_count, stripe_size);
   FileDescriptor file(memfd_create("tidepool-cache", MFD_CLOEXEC | MFD_ALLOW_SEALING));
@@ -121,17 +124,20 @@ Result<std::shared_ptr<const Arena>> Arena::MapReadOnly(int descriptor) {
   return MapMemory(layout, PROT_READ, MAP_SHARED, descriptor);
 }
 
-void Arena::PopulateShard(size_t shard_index) const {
-  const size_t begin = layout_.GetPagesOffset(shard_index);
+void Arena::PopulateShard(size_t shard_index, const std::stop_token& stop) const {
   const size_t end = layout_.GetPagesOffset(shard_index + 1);
-  // Under default system settings, shared memory gets huge pages only on request. A failure means
-  // an older kernel or fragmented memory, where further attempts would be slow.
-  for (size_t offset = boost::alignment::align_up(begin, kHugePageSize);
-       offset + kHugePageSize <= end; offset += kHugePageSize) {
-    base_[offset] = std::byte{0};  // The kernel does not collapse an empty range.
-    if (madvise(base_ + offset, kHugePageSize, kAdviceCollapse) != 0 && errno != EAGAIN) break;
+  bool has_huge_pages = true;
+  for (size_t offset = layout_.GetPagesOffset(shard_index), size = 0;
+       offset < end && !stop.stop_requested(); offset += size) {
+    size = std::min(end - offset, kHugePageSize - (offset % kHugePageSize));
+    // Under default system settings, shared memory gets huge pages only on request. A failure means
+    // an older kernel or fragmented memory, where further attempts would be slow.
+    if (has_huge_pages && size == kHugePageSize) {
+      madvise(base_ + offset, kSystemPageSize, kAdvicePopulateWrite);  // It must not be empty.
+      has_huge_pages = madvise(base_ + offset, size, kAdviceCollapse) == 0 || errno == EAGAIN;
+    }
+    madvise(base_ + offset, size, kAdvicePopulateWrite);
   }
-  for (size_t offset = begin; offset < end; offset += kSystemPageSize) base_[offset] = std::byte{0};
 }
 
 Arena::~Arena() { munmap(base_, layout_.GetSize()); }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <stop_token>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -42,9 +43,10 @@ class Arena {
   Arena(Arena&&) = delete;
   ~Arena();
 
-  // Allocates the physical memory of a shard that is not in use yet, so that reads never wait for
-  // it. It blocks. Huge pages, where available, also save page faults in every client.
-  void PopulateShard(size_t shard_index) const;
+  // Allocates a shard's physical memory in the order of its first use, so that reads do not wait
+  // for it. Huge pages, where available, also save page faults in every client. It blocks, changes
+  // no byte, and may run on any thread while the shard is in use.
+  void PopulateShard(size_t shard_index, const std::stop_token& stop = {}) const;
 
   [[nodiscard]] ArenaShard GetShard(size_t shard_index) const;
   [[nodiscard]] size_t FindShardIndex(const Chunk& chunk) const {

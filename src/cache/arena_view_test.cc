@@ -93,5 +93,17 @@ TEST_F(ArenaViewTest, RefusesAnUnknownFormatOrWrongSize) {
   EXPECT_EQ(ArenaView::Map(file).error().code, ErrorCode::kMalformedData);
 }
 
+TEST(ArenaTest, PopulatingAShardInUseChangesNoByte) {
+  const auto arena = Arena::CreateShared(10 * kMiB, 2).value();
+  const ArenaShard shard = arena->GetShard(1);
+  const std::span pages(shard.pages, size_t{shard.page_count} * kBlockSize);
+  {
+    const std::jthread populating_thread([&] { arena->PopulateShard(1); });
+    std::ranges::fill(pages, std::byte{1});
+  }
+  arena->PopulateShard(1);
+  EXPECT_EQ(std::ranges::count(pages, std::byte{1}), pages.size());
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -14,7 +14,10 @@ NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
       context_(context),
       index_(index),
       cache_(runtime, context.config.cache,
-             {.arena = context.arena, .index = index, .role = context.config.role, .flash_device = context.flash_device}),
+             {.arena = context.arena,
+              .index = index,
+              .role = context.config.role,
+              .flash_device = context.flash_device}),
       rpc_(runtime, context.security,
            {.max_connection_count = context.config.read.max_connections,
             .is_optional = [](const Address&) { return true; }}),
@@ -33,8 +36,8 @@ Task<Status> NodeShard::Start() {
     LogError("continuing without flash", {{"error", status.error().message}});
   }
   if (context_.arena->descriptor()) {  // Simulated nodes have private arenas, which stay sparse.
-    auto populate = [arena = context_.arena, index = index_] { arena->PopulateShard(index); };
-    co_await runtime_.RunOnWorker(std::move(populate));
+    populating_thread_ = std::jthread(
+        [this](const std::stop_token& stop) { context_.arena->PopulateShard(index_, stop); });
   }
   CreateEngine();
   co_return ListenForPeers();

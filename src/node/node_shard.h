@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "cache/chunk_cache.h"
 #include "node/node_config.h"
@@ -58,6 +59,7 @@ class NodeShard {
   std::unique_ptr<ReadEngine> engine_;
   RpcServer peer_server_;
   RpcServer local_server_;
+  std::jthread populating_thread_;
 };
 
 }  // namespace tidepool
