@@ -5,9 +5,9 @@
 
 namespace tidepool {
 
-CacheConfig ParseCacheConfig(ConfigTable& table) {
+CacheConfig ParseCacheConfig(ConfigTable& table, uint64_t default_memory_size) {
   CacheConfig config;
-  config.memory_size = table.GetSize("memory_size", config.memory_size);
+  config.memory_size = table.GetSize("memory_size", default_memory_size);
   if (config.memory_size < kMinShardMemorySize || config.memory_size > kMaxTierSize) {
     table.Reject("memory_size",
                  std::format("must be between {} and {}", FormatSize(kMinShardMemorySize),

@@ -17,7 +17,8 @@ enum class EvictionPolicyKind : uint8_t { kRateRanked, kLru, kS3Fifo };
 
 // The [cache] table. Sizes and rates are totals over all shards of a node.
 struct CacheConfig {
-  // Covers retained data and in-flight, relay and prefetch buffers.
+  // Covers retained data and in-flight, relay and prefetch buffers. A node's default
+  // depends on its machine.
   uint64_t memory_size = kGiB;
 
   uint64_t flash_size = 0;  // 0 disables the flash tier.
@@ -37,6 +38,6 @@ struct CacheConfig {
 };
 
 // `table` is the [cache] table itself. Its keys are the field names.
-CacheConfig ParseCacheConfig(ConfigTable& table);
+CacheConfig ParseCacheConfig(ConfigTable& table, uint64_t default_memory_size);
 
 }  // namespace tidepool

@@ -47,7 +47,8 @@ ChunkCache::~ChunkCache() { memory_->Detach(); }
 Task<Status> ChunkCache::OpenFlash() {
   if (config_.flash_size == 0) co_return {};
   const uint32_t shard_count = shard_.arena->shard_count();
-  auto flash = co_await FlashStore::Open(runtime_, config_, shard_.index, shard_count, shard_.flash_device, stats_);
+  auto flash = co_await FlashStore::Open(runtime_, config_, shard_.index, shard_count,
+                                         shard_.flash_device, stats_);
   if (!flash) {
     stats_.flash_errors.Add();
     co_return std::unexpected(flash.error());

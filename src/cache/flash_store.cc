@@ -45,9 +45,11 @@ Task<> RemoveUnusedShards(Disk& disk, std::string directory, uint32_t shard_coun
 
 Task<Result<std::unique_ptr<FlashStore>>> FlashStore::Open(Runtime& runtime, CacheConfig config,
                                                            uint32_t shard_index,
-                                                           uint32_t shard_count, std::shared_ptr<FlashDevice> device,
+                                                           uint32_t shard_count,
+                                                           std::shared_ptr<FlashDevice> device,
                                                            CacheStats& stats) {
-  std::unique_ptr<FlashStore> store(new FlashStore(runtime, config, shard_count, std::move(device), stats));
+  std::unique_ptr<FlashStore> store(
+      new FlashStore(runtime, config, shard_count, std::move(device), stats));
   Status status = co_await runtime.disk().CreateDirectories(config.flash_directory);
   if (status)
     status = co_await store->OpenFiles(GetPathPrefix(config.flash_directory, shard_index));
@@ -68,7 +70,7 @@ FlashStore::FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t sha
       bandwidth_(config.flash_bandwidth / shard_count),
       read_latency_(config.flash_latency),
       index_(static_cast<uint32_t>(config.flash_size / shard_count / kBlockSize)),
- read_slots_(std::make_shared<Semaphore>(GetReadSlotCount(shard_count))) {}
+      read_slots_(std::make_shared<Semaphore>(GetReadSlotCount(shard_count))) {}
 
 Task<Status> FlashStore::OpenFiles(std::string path_prefix) {
   FileOptions options = {.create = true, .direct = true, .lock = true, .mode = 0600};
@@ -154,7 +156,8 @@ void FlashStore::RecordProgress() {
 }
 
 Task<Result<Buffer>> FlashStore::ReadQueued(ChunkKey key, BlockRange blocks,
-                                            std::function<Buffer()> allocate, std::optional<TimePoint>& submit_time) {
+                                            std::function<Buffer()> allocate,
+                                            std::optional<TimePoint>& submit_time) {
   struct Operation {
     std::shared_ptr<Semaphore> slots;
     Permit permit;

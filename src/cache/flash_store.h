@@ -19,7 +19,8 @@ namespace tidepool {
 inline constexpr Duration kFlashStallTimeout = 250ms;
 // The limit on one read after it has left the shard's queue, even if the device completes others.
 inline constexpr Duration kFlashOperationTimeout = 2s;
-// A shard's most reads in flight: small ones need a deeper queue than whole chunks to keep a disk busy.
+// A shard's most reads in flight: small ones need a deeper queue than whole chunks to keep a disk
+// busy.
 inline constexpr size_t kFlashReadConcurrency = 12;
 inline constexpr size_t kSmallFlashReadConcurrency = 4 * kFlashReadConcurrency;
 inline constexpr size_t kFlashWriteConcurrency = 3;
@@ -34,7 +35,8 @@ class FlashStore {
   // Opens or creates the files of shard `shard_index` and loads the index.
   static Task<Result<std::unique_ptr<FlashStore>>> Open(Runtime& runtime, CacheConfig config,
                                                         uint32_t shard_index, uint32_t shard_count,
-                                                        std::shared_ptr<FlashDevice> device, CacheStats& stats);
+                                                        std::shared_ptr<FlashDevice> device,
+                                                        CacheStats& stats);
 
   // Reads the whole pages of `blocks`, without verifying them. `allocate` returns their aligned
   // memory, and is called only when the read leaves the queue.
@@ -52,13 +54,14 @@ class FlashStore {
   [[nodiscard]] FlashIndex& index() { return index_; }
 
  private:
-  FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t shard_count, std::shared_ptr<FlashDevice> device, CacheStats& stats);
+  FlashStore(Runtime& runtime, const CacheConfig& config, uint32_t shard_count,
+             std::shared_ptr<FlashDevice> device, CacheStats& stats);
 
   Task<Status> OpenFiles(std::string path_prefix);
   Task<> LoadIndex();
   Task<> SaveIndexAfterChanges();
-  Task<Result<Buffer>> ReadQueued(ChunkKey key, BlockRange blocks,
-                                  std::function<Buffer()> allocate, std::optional<TimePoint>& submit_time);
+  Task<Result<Buffer>> ReadQueued(ChunkKey key, BlockRange blocks, std::function<Buffer()> allocate,
+                                  std::optional<TimePoint>& submit_time);
   Task<Result<Buffer>> FailWhenStalled(const std::optional<TimePoint>& submit_time);
   void RecordProgress();
   Task<> WaitForBandwidth(size_t size, Duration latency);

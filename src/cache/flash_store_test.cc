@@ -143,8 +143,8 @@ TEST_F(FlashTest, LongQueueOnAHealthyDiskDoesNotTimeOut) {
     handles.push_back(cache_->Open(MakeTestChunk(index % kChunkCount).chunk));
   }
   const TimePoint start_time = simulator_.clock().Now();
-  EXPECT_TRUE(simulator_.Run(ForEachConcurrently(
-      handles.size(), handles.size(), [&](size_t index) -> Task<Status> {
+  EXPECT_TRUE(simulator_.Run(
+      ForEachConcurrently(handles.size(), handles.size(), [&](size_t index) -> Task<Status> {
         co_return (co_await handles[index].LoadFromFlash({0, kBlocksPerChunk}))
             .transform([](const Buffer&) {});
       })));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/resource_limits.h"
+
 namespace tidepool {
 namespace {
 
@@ -24,7 +26,7 @@ void ServeUntilStopped(const std::stop_token& stop_token, std::unique_ptr<EventL
 Result<ServerThreads> StartServerThreads(const Address& address, const Security& security,
                                          size_t thread_count, const ServeFunction& serve) {
   if (thread_count == 0) {
-    thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
+    thread_count = std::clamp(ReadResourceLimits().core_count, 1U, kMaxDefaultThreadCount);
   }
   // SO_REUSEPORT would silently share the port with another server, so it is first bound without.
   const auto bound_address =

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <thread>
 #include <utility>
 
 #include "base/log.h"
@@ -81,7 +80,7 @@ Status Node::CreateContext(NodeConfig config, bool is_threaded) {
   context_->security = std::move(*security);
 
   const uint32_t shard_count =
-      GetShardCount(config, is_threaded ? std::thread::hardware_concurrency() : 1);
+      GetShardCount(config, is_threaded ? ReadResourceLimits() : ResourceLimits());
   const uint64_t capacity = config.cache.memory_size + config.cache.flash_size;
   const uint32_t stripe_size = ComputeStripeSize(capacity / shard_count);
   auto arena = is_threaded

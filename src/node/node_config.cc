@@ -1,6 +1,7 @@
 #include "node/node_config.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/config.h"
 #include "cache/arena.h"
@@ -9,7 +10,9 @@
 namespace tidepool {
 namespace {
 
-constexpr uint64_t kMaxDefaultShardCount = 8;
+constexpr uint64_t kMaxDefaultShardCount = 32;
+// Each shard beyond this count needs 1 GiB, so small nodes that share a machine stay small.
+constexpr uint64_t kMaxSmallShardCount = 8;
 
 void ValidateNodeConfig(const NodeConfig& config, ConfigTable& table) {
   if (!config.source.has_location()) {
@@ -39,7 +42,9 @@ NodeConfig ParseNodeConfig(ConfigTable& table) {
   config.state_directory = table.GetPath("state_directory");
   config.thread_count = table.GetInteger("thread_count", config.thread_count, 0, kMaxShardCount);
   config.drain_timeout = table.GetDuration("drain_timeout", config.drain_timeout);
-  config.cache = table.ParseTable("cache", ParseCacheConfig);
+  config.cache = table.ParseTable("cache", [&](ConfigTable& cache) {
+    return ParseCacheConfig(cache, GetDefaultMemorySize(config.role, ReadResourceLimits()));
+  });
   config.read = table.ParseTable("read", ParseReadEngineConfig);
   config.source = table.ParseTable("source", ParseSourceConfig);
   config.security = table.ParseTable("security", ParseSecurityConfig);
@@ -47,13 +52,26 @@ NodeConfig ParseNodeConfig(ConfigTable& table) {
   return config;
 }
 
+// A host node can share its cgroup with the job. The rest of a regional node's memory holds the
+// bookkeeping of its flash, and socket buffers.
+uint64_t GetDefaultMemorySize(NodeRole role, const ResourceLimits& limits) {
+  const uint64_t size = limits.memory_size / (role == NodeRole::kHost ? 4 : 2);
+  // Rounding keeps the node's capacity, and so placement, the same after a kernel update.
+  const uint64_t step_size = std::max(std::bit_floor(size) / 16, kMinShardMemorySize);
+  return std::max((size + (step_size / 2)) / step_size, uint64_t{1}) * step_size;
+}
+
 // A host leaves most cores to the job, and each of its shards needs memory for relay and prefetch
 // windows. A regional node has the machine to itself, and only buffers transfers.
-uint32_t GetShardCount(const NodeConfig& config, uint32_t core_count) {
+uint32_t GetShardCount(const NodeConfig& config, const ResourceLimits& limits) {
   if (config.thread_count != 0) return config.thread_count;
   const bool is_host = config.role == NodeRole::kHost;
-  const uint64_t core_limit = is_host ? core_count / 4 : core_count;
-  const uint64_t memory_limit = config.cache.memory_size / ((is_host ? 512 : 32) * kMiB);
+  const uint64_t core_limit =
+      is_host ? std::min(limits.core_count, limits.machine_core_count / 4) : limits.core_count;
+  const uint64_t memory_size = config.cache.memory_size;
+  const uint64_t memory_limit =
+      std::max(std::min(memory_size / ((is_host ? 512 : 32) * kMiB), kMaxSmallShardCount),
+               memory_size / kGiB);
   return static_cast<uint32_t>(
       std::clamp<uint64_t>(std::min(core_limit, memory_limit), 1, kMaxDefaultShardCount));
 }

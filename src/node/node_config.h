@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/resource_limits.h"
 #include "base/time.h"
 #include "cache/cache_config.h"
 #include "format/members.h"
@@ -52,7 +53,9 @@ struct NodeConfig {
 
 NodeConfig ParseNodeConfig(ConfigTable& table);
 
-// Returns `config.thread_count`, or its default on a machine with `core_count` cores.
-uint32_t GetShardCount(const NodeConfig& config, uint32_t core_count);
+uint64_t GetDefaultMemorySize(NodeRole role, const ResourceLimits& limits);
+
+// Returns `config.thread_count`, or its default under `limits`.
+uint32_t GetShardCount(const NodeConfig& config, const ResourceLimits& limits);
 
 }  // namespace tidepool

@@ -50,11 +50,26 @@ TEST(NodeConfigTest, ErrorsNameTheKey) {
 }
 
 TEST(NodeConfigTest, DefaultShardCountDependsOnCoresMemoryAndRole) {
-  EXPECT_EQ(GetShardCount({.cache = {.memory_size = 256 * kGiB}}, 192), 8);
-  EXPECT_EQ(GetShardCount({.cache = {.memory_size = 256 * kGiB}}, 2), 1);
-  EXPECT_EQ(GetShardCount({.cache = {.memory_size = 64 * kMiB}}, 192), 1);
-  EXPECT_EQ(GetShardCount({.role = NodeRole::kRegional}, 2), 2);
-  EXPECT_EQ(GetShardCount({.thread_count = 12}, 2), 12);
+  constexpr ResourceLimits kLarge = {.core_count = 192, .machine_core_count = 192};
+  constexpr ResourceLimits kSmall = {.core_count = 2, .machine_core_count = 2};
+  const NodeConfig host = {.cache = {.memory_size = 256 * kGiB}};
+  EXPECT_EQ(GetShardCount(host, kLarge), 32);
+  EXPECT_EQ(GetShardCount(host, {.core_count = 64, .machine_core_count = 64}), 16);
+  EXPECT_EQ(GetShardCount(host, {.core_count = 6, .machine_core_count = 192}), 6);
+  EXPECT_EQ(GetShardCount(host, kSmall), 1);
+  EXPECT_EQ(GetShardCount({.cache = {.memory_size = 64 * kMiB}}, kLarge), 1);
+  EXPECT_EQ(GetShardCount({.role = NodeRole::kRegional}, kSmall), 2);
+  EXPECT_EQ(GetShardCount({.role = NodeRole::kRegional}, kLarge), 8);
+  EXPECT_EQ(GetShardCount({.thread_count = 12}, kSmall), 12);
+}
+
+TEST(NodeConfigTest, DefaultMemorySizeIsARoundShareOfTheLimit) {
+  EXPECT_EQ(GetDefaultMemorySize(NodeRole::kHost, {.memory_size = 128 * kGiB}), 32 * kGiB);
+  EXPECT_EQ(GetDefaultMemorySize(NodeRole::kHost, {.memory_size = 127 * kGiB}), 32 * kGiB);
+  EXPECT_EQ(GetDefaultMemorySize(NodeRole::kRegional, {.memory_size = 3 * kGiB}), 1536 * kMiB);
+  EXPECT_EQ(GetDefaultMemorySize(NodeRole::kHost, {.memory_size = kMiB}), 4 * kMiB);
+  EXPECT_EQ(ParseWithRequiredKeys("role = 'regional'")->cache.memory_size,
+            GetDefaultMemorySize(NodeRole::kRegional, ReadResourceLimits()));
 }
 
 TEST(NodeAddressTest, ShardsUseConsecutivePorts) {

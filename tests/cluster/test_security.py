@@ -230,7 +230,9 @@ def test_sockets_keys_and_data_are_closed_to_other_users(secure_cluster):
 SERVER_CONFIGS = {
     "source": 'directory = "data"',
     "meta": 'etcd.endpoints = ["127.0.0.1:1"]\nsource.directory = "{directory}"',
-    "node": 'metadata = ["127.0.0.1:1"]\nsource.directory = "{directory}"',
+    "node": (
+        'metadata = ["127.0.0.1:1"]\nsource.directory = "{directory}"\ncache.memory_size = "16 MiB"'
+    ),
 }
 # An empty network namespace, in which a wildcard listener is reachable from nowhere.
 ISOLATE_NETWORK = [
