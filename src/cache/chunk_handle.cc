@@ -63,6 +63,10 @@ Task<Result<Buffer>> ChunkHandle::LoadFromFlash(BlockRange blocks) const {
   co_return bytes;
 }
 
+TimePoint ChunkHandle::GetFlashProgressTime() const {
+  return cache_->shard_.flash_device->progress_time.load(std::memory_order_relaxed);
+}
+
 Buffer ChunkHandle::TryAllocate(BlockRange blocks) const {
   return TruncateBuffer(AllocatePages(blocks), chunk_->GetByteCount(blocks));
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/task.h"
+#include "base/time.h"
 #include "cache/block_mask.h"
 #include "format/chunk.h"
 
@@ -33,6 +34,10 @@ class ChunkHandle {
   // lacks one, is corrupt or has stalled; GetFlashBlocks() then no longer
   // covers `blocks`. The handle must outlive the task.
   [[nodiscard]] Task<Result<Buffer>> LoadFromFlash(BlockRange blocks) const;
+
+  // Returns when the flash device last completed an operation, which a queued read counts as
+  // progress.
+  [[nodiscard]] TimePoint GetFlashProgressTime() const;
 
   // Returns contiguous arena memory of the size of `blocks`, which no reader sees before Commit.
   // It evicts as needed and never waits: the result is empty if no such memory is available.

@@ -290,6 +290,22 @@ TEST_P(FailoverTest, ReadsPastCorruptFlash) {
   EXPECT_GT(host.client_stats.delivered_bytes(Tier::kRegional).value(), 0);
 }
 
+TEST_P(FailoverTest, WaitsInALongQueueForHealthyFlash) {
+  StartCluster(48 * kMiB, {.host_count = 2,
+                           .memory_size = 256 * kMiB,
+                           .flash_size = 64 * kMiB,
+                           .flash_bandwidth = 10 * kMiB,
+                           .regional_count = 0});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  for (ClusterMachine& host : cluster_->hosts()) {
+    ASSERT_TRUE(RunTask(host.node->cache->FlushFlash()));
+    RunTask(cluster_->StartNode(host));
+  }
+  const uint64_t source_bytes = cluster_->GetSourceBytes();
+  EXPECT_GT(MeasureDuration(ReadAllChunks(GetOwner(), chunks_.size())), kFailoverBound);
+  EXPECT_LE(cluster_->GetSourceBytes() - source_bytes, 4 * kMiB) << "only hedges read the source";
+}
+
 TEST_P(FailoverTest, LateReplyDoesNotTouchAReusedBuffer) {
   StartCluster(kMiB);
   ExpectSuccess(ReadFirstChunk());

@@ -41,6 +41,7 @@ UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr 
       route_(dependencies.routing.PlanRoute(transfer_->chunk(), blocks_, max_level)),
       monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
   if (IsOnFlash()) {
+    is_reading_flash_ = true;
     tasks_.Spawn(ReadFlash());
     return;
   }
@@ -65,6 +66,7 @@ void UpstreamFetch::SampleProgress() {
 }
 
 TimePoint UpstreamFetch::GetProgressTime() {
+  if (is_reading_flash_) return transfer_->cache_handle()->GetFlashProgressTime();
   SampleProgress();
   if (!is_reading_source()) return progress_time_;
   const TimePoint response_time = dependencies_.source.GetLastResponseTime(transfer_->chunk());

@@ -84,6 +84,7 @@ class UpstreamFetch {
   TimePoint progress_time_ = kNever;
   const TimePoint* source_silence_start_ = nullptr;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
+  bool is_reading_flash_ = false;
   bool is_finished_ = false;
   Status status_;
   Signal attempts_changed_;
