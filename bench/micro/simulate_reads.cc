@@ -214,6 +214,9 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--seed", arguments.cluster.seed);
   app.add_option("--data-mib", arguments.data_mib)->check(CLI::PositiveNumber);
   app.add_option("--memory-mib", memory_mib, "Cache of each host")->check(CLI::Range(4, 65536));
+  app.add_option("--capacity", arguments.cluster.reported_capacity,
+                 "Cache size from which the stripe size follows")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
   app.add_option("--read", read_table, "The [read] table as TOML");
   AddNetworkOptions(*app.add_option_group("network"), arguments.cluster.network);
   AddHerdOptions(*app.add_option_group("herd"), arguments);
