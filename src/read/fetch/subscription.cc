@@ -58,10 +58,10 @@ BlockMask Subscription::GetMissingBlocks() const {
   return blocks_ & ~transfer_->GetAvailableBlocks();
 }
 
-bool Subscription::IsCovered() const {
+bool Subscription::IsCovered(int level) const {
   BlockMask uncovered = GetMissingBlocks() & ~transfer_->GetFlashBlocks();
   for (const auto& fetch : transfer_->GetFetches()) {
-    if (!fetch->is_finished()) uncovered &= ~fetch->blocks();
+    if (!fetch->is_finished() && fetch->GetLevel() < level) uncovered &= ~fetch->blocks();
   }
   return uncovered == 0;
 }

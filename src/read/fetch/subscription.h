@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <memory>
 #include <vector>
 
@@ -31,8 +32,8 @@ class Subscription {
   Event& demanded() { return demanded_; }
 
   [[nodiscard]] BlockMask GetMissingBlocks() const;
-  // Returns whether every block is available, on flash or being fetched.
-  [[nodiscard]] bool IsCovered() const;
+  // Returns whether every block is available, on flash or being fetched below `level`.
+  [[nodiscard]] bool IsCovered(int level = INT_MAX) const;
   // Like ChunkTransfer::GetRun, and removes the run from `blocks`. Blocks that were available at
   // the start count as memory hits.
   BlockRun PopRun(BlockMask& blocks, uint32_t max_block_count = kBlocksPerChunk) const;

@@ -48,12 +48,17 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
   std::ranges::reverse(hops_);
-  // An owner's own read joins the host that it sent to the source.
-  if (const std::string* name =
-          routing_.owner_redirector_.FindBypassingHost(chunk_.key, blocks_, routing_.clock_.Now());
-      name != nullptr && max_level_ >= kFirstTreeLevel) {
-    if (auto hop = routing_.router_.FindRedirectHop(chunk_, HopKind::kOwner, *name, 0))
-      hops_.push_back(std::move(*hop));
+  // An owner asks the host that it sent to the source before it reads another copy.
+  const std::string* name =
+      routing_.owner_redirector_.FindBypassingHost(chunk_.key, blocks_, routing_.clock_.Now());
+  if (name != nullptr && max_level_ >= kOwnerLevel) {
+    if (auto hop = routing_.router_.FindRedirectHop(chunk_, HopKind::kOwner, *name, 0)) {
+      if (hop->level >= max_level_) {
+        hop->level = kRegionalLevel;
+        hop->source_distance = 0;
+      }
+      hops_.insert(std::ranges::find(hops_, HopKind::kTreeParent, &Hop::kind), std::move(*hop));
+    }
   }
   AvoidCongestedEdge(download_backlog);
   stage_ = Stage::kPlanned;

@@ -11,6 +11,8 @@ namespace {
 // A relay expires this long after its request, when it may have evicted the chunk, and a record
 // this long after its last request.
 constexpr Duration kRecordLifetime = 2s;
+// An owner that waits for its copy from a tree may lag this far behind the root.
+constexpr Duration kMaxTreeLag = 30s;
 // In each such interval, the owner serves its fan-out of small replies again.
 constexpr Duration kRenewalInterval = 250ms;
 constexpr uint32_t kMinFanOut = 2;
@@ -39,14 +41,12 @@ void AppendRelay(wire::FetchReplyT& reply, const std::string& name, int depth) {
 
 std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& request,
                                                           size_t host_count, TimePoint now,
-                                                          bool allows_bypass) {
+                                                          OwnerState state) {
   const wire::FetchRequestT& fields = request.fields;
   if (!fields.accepts_redirect) return std::nullopt;
   ChunkRecord& record = GetRecord(request.chunk->key, now);
   const uint64_t byte_count = CountMaskBytes(fields.blocks);
   record.requested_bytes += byte_count;
-  const bool is_first_request = (record.requested_blocks & fields.blocks) == 0;
-  record.requested_blocks |= fields.blocks;
 
   // Short chunks are excluded because every host also reads the small index of a sliced checkpoint.
   record.is_herd |=
@@ -57,6 +57,10 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
     reply.emplace().kind = wire::ReplyKind::Herd;
     return reply;
   }
+
+  const bool is_first_request = (record.requested_blocks & fields.blocks) == 0;
+  record.requested_blocks |= fields.blocks;
+  if (state == OwnerState::kHasBlocks) record.bypassed_blocks &= ~fields.blocks;
 
   const uint32_t fan_out = GetFanOut(byte_count);
   const uint32_t max_served_count = fields.mode == wire::FetchMode::Locate ? 1 : fan_out;
@@ -69,12 +73,11 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
                             (record.served_count < max_served_count || fields.is_tree_root);
   Requester* parent = is_for_owner ? nullptr : SelectRelay(record, fields, nullptr);
   const int depth = parent == nullptr ? 0 : parent->depth + 1;
-  if (parent == nullptr && allows_bypass && is_first_request) {
+  if (parent == nullptr && state == OwnerState::kPrefersBypass && is_first_request) {
     reply = MakeReply(wire::ReplyKind::Bypass);
     record.bypassed_blocks |= fields.blocks;
     record.bypassing_host = fields.relay_name;
   } else if (parent == nullptr) {
-    record.bypassed_blocks &= ~fields.blocks;
     ++record.served_count;
   } else {
     reply.emplace().kind = wire::ReplyKind::Redirect;
@@ -104,25 +107,27 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
 const std::string* Redirector::FindBypassingHost(const ChunkKey& key, BlockMask blocks,
                                                  TimePoint now) const {
   const auto entry = records_.find(key);
-  if (entry == records_.end() || now - entry->second.last_request_time > kRecordLifetime ||
+  if (entry == records_.end() || entry->second.HasExpired(now) ||
       (blocks & ~entry->second.bypassed_blocks) != 0) {
     return nullptr;
   }
   return &entry->second.bypassing_host;
 }
 
+bool Redirector::ChunkRecord::HasExpired(TimePoint now) const {
+  return now - last_request_time >
+         (is_herd && bypassed_blocks != 0 ? kMaxTreeLag : kRecordLifetime);
+}
+
 Redirector::ChunkRecord& Redirector::GetRecord(const ChunkKey& key, TimePoint now) {
-  const auto has_expired = [&](const ChunkRecord& record) {
-    return now - record.last_request_time > kRecordLifetime;
-  };
   while (!insertion_order_.empty() && (insertion_order_.size() >= kMaxRecordCount ||
-                                       has_expired(records_.at(insertion_order_.front())))) {
+                                       records_.at(insertion_order_.front()).HasExpired(now))) {
     records_.erase(insertion_order_.front());
     insertion_order_.pop_front();
   }
   const auto [entry, is_new] = records_.try_emplace(key);
   if (is_new) insertion_order_.push_back(key);
-  if (has_expired(entry->second)) entry->second = {};
+  if (entry->second.HasExpired(now)) entry->second = {};
   entry->second.last_request_time = now;
   return entry->second;
 }

@@ -13,6 +13,8 @@
 
 namespace tidepool {
 
+enum class OwnerState : uint8_t { kHasBlocks, kFetchesBlocks, kPrefersBypass };
+
 // Protects the uplink of a chunk's owner. It remembers who recently requested each chunk, lets the
 // owner serve the first few, and sends later ones to earlier ones. A group's directory does the
 // same, and passes on one requester. It performs no I/O.
@@ -21,10 +23,11 @@ class Redirector {
   Redirector(RelayMode mode, Random& random) : mode_(mode), random_(random) {}
 
   // Records `request`, and returns a Redirect or Herd reply, or nothing if it is for the owner.
-  // With `allows_bypass`, the first requester of the blocks gets a Bypass reply, and later ones are
-  // redirected to it.
+  // With OwnerState::kPrefersBypass, the first requester of the blocks gets a Bypass reply, and
+  // later ones are redirected to it.
   std::optional<wire::FetchReplyT> RouteRequest(const FetchRequest& request, size_t host_count,
-                                                TimePoint now, bool allows_bypass = false);
+                                                TimePoint now,
+                                                OwnerState state = OwnerState::kFetchesBlocks);
 
   // Returns a recent requester that fetched all of `blocks` past this owner, or null.
   [[nodiscard]] const std::string* FindBypassingHost(const ChunkKey& key, BlockMask blocks,
@@ -41,6 +44,8 @@ class Redirector {
     TimePoint expiry_time;
   };
   struct ChunkRecord {
+    [[nodiscard]] bool HasExpired(TimePoint now) const;
+
     TimePoint last_request_time;
     TimePoint renewal_time;
     uint64_t requested_bytes = 0;

@@ -86,11 +86,14 @@ double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int 
   const auto [owner, alternate] =
       max_level > kOwnerLevel ? RankMembers(chunk, NodeRole::kHost) : RankedMembers{};
   if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
+    const std::optional<double> tree_depth = owner != nullptr && plan.uses_tree && !plan.cohort
+                                                 ? AppendTreeHops(route, chunk, nullptr)
+                                                 : std::nullopt;
     AppendHop(route, regional, chunk,
               {.kind = HopKind::kRegional,
                .level = kRegionalLevel,
                .accepts_bypass = node_role_.has_value()});
-    return 0;
+    return tree_depth ? std::lerp(kTreeRootDistance, kLeafDistance, *tree_depth) : 0;
   }
 
   const bool accepts_redirect = max_level >= kFirstTreeLevel;

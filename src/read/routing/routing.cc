@@ -70,10 +70,15 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
     if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
   }
   // A cold range that this host would not keep takes one hop less, unless it is part of a restore.
-  const bool allows_bypass = request.fields.accepts_bypass && !availability.is_covered &&
-                             !availability.is_retained && !request.fields.is_hot &&
-                             !tracker_.IsHot(chunk, now) && !tracker_.IsServingRestore(chunk, now);
-  auto refusal = owner_redirector_.RouteRequest(request, router_.host_count(), now, allows_bypass);
+  // The root of a tree also skips this host, which then receives its copy through the tree.
+  const bool is_hot =
+      request.fields.is_hot || tracker_.IsHot(chunk, now) || tracker_.IsServingRestore(chunk, now);
+  OwnerState state = availability.is_covered ? OwnerState::kHasBlocks : OwnerState::kFetchesBlocks;
+  if (request.fields.accepts_bypass && !availability.is_covered &&
+      (request.fields.is_tree_root || (!availability.is_retained && !is_hot))) {
+    state = OwnerState::kPrefersBypass;
+  }
+  auto refusal = owner_redirector_.RouteRequest(request, router_.host_count(), now, state);
   if (refusal && refusal->kind != wire::ReplyKind::Bypass) stats_.redirected_requests.Add();
   return {std::move(refusal)};
 }

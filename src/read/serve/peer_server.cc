@@ -31,9 +31,11 @@ PeerServer::PeerServer(Clock& clock, Fetcher& fetcher, Routing& routing, FlowCon
 Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
                                Subscription& subscription) {
   ChunkTransfer& transfer = *subscription.transfer();
+  const int level = request.fields.level;
   if (routing_.IsOwnerRequest(request)) transfer.RecordOwnerRead(subscription.blocks());
   const Admission admission = routing_.AdmitRequest(
-      request, {.is_covered = subscription.IsCovered(), .is_retained = transfer.is_retained()});
+      request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),
+                .is_retained = transfer.is_retained()});
   if (admission.refusal) {
     call.SetLastReply({Serialize(*admission.refusal)}, kNoDeadline);
     co_return Status{};
