@@ -27,7 +27,7 @@ constexpr Duration kAlternateHopTime = 150ms;
 // while the blocks were ready. It exceeds the interval at which a waiting request gets a status.
 constexpr Duration kMinIdleTime = 2 * kStatusInterval;
 // In a restore every link is busy, and a hedge costs another copy from the source.
-constexpr int kHotIdleFactor = 4;
+constexpr int kHotIdleFactor = 8;
 
 // Progress is continuous if it has no longer gap.
 constexpr Duration kMaxProgressGap = 250ms;
