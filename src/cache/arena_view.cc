@@ -5,6 +5,8 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/streaming_copy.h"
+
 namespace tidepool {
 namespace {
 
@@ -35,11 +37,12 @@ Result<ArenaView> ArenaView::Map(const FileDescriptor& descriptor) {
   });
 }
 
-size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView output) const {
+size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView output,
+                       CopyMode mode) const {
   const ArenaShard shard = arena_->GetShard(arena_->FindShardIndex(chunk));
   size_t copied_size = 0;
   size_t skipped_size = offset % kBlockSize;
-  alignas(64) std::array<std::byte, kBlockSize> staging;  // For a block that is read in part.
+  alignas(64) std::array<std::byte, kBlockSize> staging;  // For partial and streamed blocks.
   const std::byte* page =
       output.empty() ? nullptr : FindPage(shard, chunk.key, offset / kBlockSize);
   for (uint32_t block = offset / kBlockSize; page != nullptr; ++block) {
@@ -48,14 +51,19 @@ size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView outp
     const size_t part_size = std::min(block_size - skipped_size, rest.size());
     const std::byte* next_page =
         part_size < rest.size() ? FindPage(shard, chunk.key, block + 1) : nullptr;
-    const bool is_partial = part_size < block_size;
-    const MutableByteView copy(is_partial ? staging.data() : rest.data(), block_size);
+    const bool is_staged = part_size < block_size || mode == CopyMode::kStreaming;
+    const MutableByteView copy(is_staged ? staging.data() : rest.data(), block_size);
     if (!CopyVerifiedBlock(page, next_page, chunk.checksums[block], copy)) break;
-    if (is_partial) std::memcpy(rest.data(), &staging[skipped_size], part_size);
+    if (mode == CopyMode::kStreaming) {
+      CopyStreaming(copy.subspan(skipped_size, part_size), rest.data());
+    } else if (is_staged) {
+      std::memcpy(rest.data(), &staging[skipped_size], part_size);
+    }
     copied_size += part_size;
     skipped_size = 0;
     page = next_page;
   }
+  if (mode == CopyMode::kStreaming) FinishStreamingCopies();
   return copied_size;
 }
 

@@ -7,6 +7,11 @@
 
 namespace tidepool {
 
+enum class CopyMode : uint8_t {
+  kCached,
+  kStreaming,  // For a destination that this core does not read soon. See CopyStreaming.
+};
+
 // A client's read-only view of its node's memory cache. A read takes no lock, makes no system call
 // and needs no running node. Thread-safe; copies share the mapping, which survives fork().
 class ArenaView {
@@ -19,7 +24,8 @@ class ArenaView {
   // Copies the bytes of `chunk` from `offset` into `output`, which must not extend past the chunk's
   // end, and stops at the first block that is absent or fails its checksum. Returns the number of
   // verified bytes; the rest of `output` is unchanged or zeroed.
-  [[nodiscard]] size_t Read(const Chunk& chunk, uint32_t offset, MutableByteView output) const;
+  [[nodiscard]] size_t Read(const Chunk& chunk, uint32_t offset, MutableByteView output,
+                            CopyMode mode = CopyMode::kCached) const;
 
   // Returns whether `blocks` are indexed now. A later Read can still miss.
   [[nodiscard]] bool Contains(const Chunk& chunk, BlockRange blocks) const;

@@ -87,7 +87,7 @@ Task<size_t> HostCache::CopyFromArena(ChunkPtr chunk, uint32_t offset, MutableBy
   });
   auto run_copy = [copy, arena, chunk, offset] {
     const std::scoped_lock lock(copy->mutex);
-    copy->length = arena->Read(*chunk, offset, copy->output);
+    copy->length = arena->Read(*chunk, offset, copy->output, CopyMode::kStreaming);
   };
   co_await runtime_.RunOnWorker(std::move(run_copy));
   co_return copy->length;
