@@ -53,6 +53,7 @@ class Arena {
     return GetShardIndex(chunk, stripe_size(), shard_count());
   }
   [[nodiscard]] uint32_t stripe_size() const { return static_cast<uint32_t>(layout_.stripe_size); }
+  [[nodiscard]] ByteView GetMapping() const { return {base_, layout_.GetSize()}; }
   [[nodiscard]] uint32_t shard_count() const { return layout_.shard_count; }
   // Null unless the arena comes from CreateShared.
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& descriptor() const {

@@ -16,6 +16,11 @@ Task<Status> Stream::ReadExactly(MutableByteView buffer) {
   co_return Status{};
 }
 
+Task<Status> Stream::WriteZeroCopy(std::span<const ByteView> /*parts*/, FileRange /*range*/) {
+  co_return MakeError(ErrorCode::kInternal, "the stream to {} does not support zero-copy writes",
+                      peer().address);
+}
+
 Task<Status> Stream::Write(ByteView bytes) { co_return co_await WriteParts({&bytes, 1}); }
 
 std::unexpected<Error> Stream::MakeClosedError() const {

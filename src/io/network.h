@@ -31,6 +31,13 @@ struct PeerIdentity {
   std::shared_ptr<const FileDescriptor> shared_descriptor;
 };
 
+// Bytes of a file whose pages are in memory.
+struct FileRange {
+  int descriptor = -1;
+  uint64_t offset = 0;
+  size_t size = 0;
+};
+
 // An ordered byte stream, closed on destruction. One read and one write may be pending at a time,
 // and both must end or be cancelled before the stream is destroyed. A cancelled operation never
 // touches its buffer again; after a cancelled write the stream can only be destroyed. Connection
@@ -43,6 +50,11 @@ class Stream {
   virtual Task<Result<size_t>> ReadSome(MutableByteView buffer) = 0;
   // Writes all of `parts`, in order.
   virtual Task<Status> WriteParts(std::span<const ByteView> parts) = 0;
+  // Whether WriteZeroCopy() is available, which it is on sockets without TLS.
+  [[nodiscard]] virtual bool SupportsZeroCopy() const { return false; }
+  // Writes `parts`, then `range` without copying it. The kernel refers to the pages of `range`
+  // after the call returns, so they must not change until the peer has read them.
+  virtual Task<Status> WriteZeroCopy(std::span<const ByteView> parts, FileRange range);
   // Authenticates an accepted stream; a server calls it first. Connect() has already called it.
   virtual Task<Status> Handshake() = 0;
   // Starts TLS with `server_address` on a connected plaintext stream, such as a proxy's tunnel.

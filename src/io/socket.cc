@@ -1,5 +1,6 @@
 #include "io/socket.h"
 
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -7,6 +8,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <system_error>
 #include <utility>
 
@@ -25,6 +27,16 @@ std::span<iovec> SkipBytes(std::span<iovec> vectors, size_t byte_count) {
     vectors.front().iov_len -= byte_count;
   }
   return vectors;
+}
+
+// sendfile() has no equivalent of MSG_NOSIGNAL.
+void BlockSigpipeOnThread() {
+  thread_local bool is_blocked = false;
+  if (std::exchange(is_blocked, true)) return;
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 }  // namespace
@@ -62,7 +74,7 @@ Task<Result<size_t>> Socket::ReadSome(MutableByteView buffer) {
   }
 }
 
-Task<Status> Socket::WriteParts(std::span<const ByteView> parts) {
+Task<Status> Socket::WriteParts(std::span<const ByteView> parts, int flags) {
   boost::container::small_vector<iovec, 12> vectors;
   for (const ByteView part : parts) {
     if (!part.empty()) vectors.push_back({const_cast<std::byte*>(part.data()), part.size()});
@@ -72,10 +84,32 @@ Task<Status> Socket::WriteParts(std::span<const ByteView> parts) {
     if (written_bytes_ >= kMaxBytesPerTurn) co_await WaitWritable();
     const msghdr message{.msg_iov = remaining.data(),
                          .msg_iovlen = std::min<size_t>(remaining.size(), IOV_MAX)};
-    const ssize_t size = sendmsg(descriptor(), &message, MSG_NOSIGNAL);
+    const ssize_t size = sendmsg(descriptor(), &message, flags | MSG_NOSIGNAL);
     if (size >= 0) {
       written_bytes_ += size;
       remaining = SkipBytes(remaining, size);
+    } else if (errno == EAGAIN) {
+      co_await WaitWritable();
+    } else {
+      co_return MakeSocketError(errno);
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> Socket::WriteZeroCopy(std::span<const ByteView> parts, FileRange range) {
+  if (Status status = co_await WriteParts(parts, MSG_MORE); !status) co_return status;
+  BlockSigpipeOnThread();
+  auto offset = static_cast<off_t>(range.offset);
+  while (range.size > 0) {
+    if (written_bytes_ >= kMaxBytesPerTurn) co_await WaitWritable();
+    const ssize_t size = sendfile(descriptor(), range.descriptor, &offset, range.size);
+    if (size > 0) {
+      written_bytes_ += size;
+      range.size -= size;
+    } else if (size == 0) {
+      co_return MakeError(ErrorCode::kIoError, "the file sent to {} ends {} bytes early", address_,
+                          range.size);
     } else if (errno == EAGAIN) {
       co_await WaitWritable();
     } else {

@@ -9,6 +9,7 @@
 #include "io/address.h"
 #include "io/close_on_fork.h"
 #include "io/connection_slot.h"
+#include "io/network.h"
 #include "io/reactor.h"
 
 namespace tidepool {
@@ -31,7 +32,9 @@ class Socket {
   // Like recv(), but also fails with EAGAIN when the reader must yield.
   ssize_t TryRead(MutableByteView buffer);
   Task<Result<size_t>> ReadSome(MutableByteView buffer);
-  Task<Status> WriteParts(std::span<const ByteView> parts);
+  // `flags` are those of sendmsg().
+  Task<Status> WriteParts(std::span<const ByteView> parts, int flags = 0);
+  Task<Status> WriteZeroCopy(std::span<const ByteView> parts, FileRange range);
 
   [[nodiscard]] std::unexpected<Error> MakeSocketError(int error_number) const;
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }

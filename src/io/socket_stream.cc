@@ -45,6 +45,12 @@ class SocketStream final : public Stream {
     return tls_ ? tls_->WriteParts(parts) : socket_->WriteParts(parts);
   }
 
+  [[nodiscard]] bool SupportsZeroCopy() const override { return !tls_; }
+
+  Task<Status> WriteZeroCopy(std::span<const ByteView> parts, FileRange range) override {
+    return tls_ ? Stream::WriteZeroCopy(parts, range) : socket_->WriteZeroCopy(parts, range);
+  }
+
   Task<Status> Handshake() override {
     if (tls_) {
       if (Status status = co_await tls_->Handshake(peer_); !status) co_return status;

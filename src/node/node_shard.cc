@@ -8,6 +8,15 @@
 #include "node/node_address.h"
 
 namespace tidepool {
+namespace {
+
+// Peers that stop reading can keep at most an eighth of a shard's pages from being reused.
+ZeroCopyMemory GetZeroCopyMemory(const Arena& arena) {
+  const ByteView mapping = arena.GetMapping();
+  return {arena.descriptor(), mapping, mapping.size() / arena.shard_count() / 8};
+}
+
+}  // namespace
 
 NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
     : runtime_(runtime),
@@ -21,7 +30,7 @@ NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
       rpc_(runtime, context.security,
            {.max_connection_count = context.config.read.max_connections,
             .is_optional = [](const Address&) { return true; }}),
-      peer_server_(runtime),
+      peer_server_(runtime, {.zero_copy_memory = GetZeroCopyMemory(*context.arena)}),
       local_server_(runtime) {}
 
 Task<Status> NodeShard::Start() {

@@ -28,7 +28,7 @@ inline constexpr TimePoint kNever = TimePoint::min();
 
 // A server sends a status reply for every unfinished request at this interval.
 inline constexpr Duration kStatusInterval = 100ms;
-// The largest payload of a reply, and so the unit of cut-through.
+// The largest payload of a reply on a slow connection, and so the unit of cut-through.
 inline constexpr uint32_t kMaxReplyBlocks = 16;
 
 wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk);

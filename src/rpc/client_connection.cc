@@ -48,6 +48,14 @@ void ClientConnection::CancelCall(ClientCallState& call, Error reason) {
     writer_.Enqueue({{.type = FrameType::kCancel, .call_id = call.id}}, FrameWriter::kUrgent);
   }
   EndCall(call, std::unexpected(std::move(reason)));
+  SendAcknowledgement();
+}
+
+void ClientConnection::SendAcknowledgement() {
+  if (const uint64_t position = std::exchange(unacknowledged_position_, 0)) {
+    writer_.Enqueue({{.type = FrameType::kAcknowledgement, .call_id = position}},
+                    FrameWriter::kUrgent);
+  }
 }
 
 void ClientConnection::EndCall(ClientCallState& call, Status outcome) {
@@ -109,7 +117,10 @@ Task<> ClientConnection::RunConnection(Security security, Duration connect_timeo
   stream_ = stream->get();
   reader_ = &reader;
   state_changed_.NotifyAll();
-  Error error = co_await WhenAny(ReceiveFrames(), writer_.WriteFrames(**stream));
+  const auto write_batch = [this](const FrameBatch& batch) {
+    return stream_->WriteParts(batch.parts);
+  };
+  Error error = co_await WhenAny(ReceiveFrames(), writer_.WriteFrames(write_batch));
   // A damaged frame says nothing about the calls, which may succeed on a new connection.
   if (error.code != ErrorCode::kPermissionDenied) error.code = ErrorCode::kUnavailable;
   Close(std::move(error));
@@ -119,13 +130,19 @@ Task<Error> ClientConnection::ReceiveFrames() {
   while (true) {
     auto frame = co_await reader_->ReadHeader();
     if (!frame) co_return frame.error();
-    if (frame->prefix.type < FrameType::kReply) {
+    const FramePrefix prefix = frame->prefix;
+    if (prefix.type < FrameType::kReply || prefix.type > FrameType::kError) {
       co_return MakeError(ErrorCode::kMalformedData, "{} sent a client frame", address_).error();
     }
-    if (frame->prefix.payload_size > 0 && calls_.contains(frame->prefix.call_id)) {
+    if (prefix.payload_size > 0 && calls_.contains(prefix.call_id)) {
       if (const Status status = co_await ReceivePayload(*frame); !status) co_return status.error();
     }
+    if (prefix.payload_size > 0 && prefix.code == kAcknowledgementRequested) {
+      unacknowledged_position_ = reader_->frame_end();
+    }
     DeliverFrame(std::move(*frame));
+    // One acknowledgement at the end of a call covers all of its replies.
+    if (unacknowledged_position_ > 0 && !calls_.contains(prefix.call_id)) SendAcknowledgement();
   }
 }
 

@@ -51,6 +51,7 @@ class ClientConnection {
   Task<Error> ReceiveFrames();
   Task<Status> ReceivePayload(Frame& frame);
   void DeliverFrame(Frame frame);
+  void SendAcknowledgement();
   void EndCall(ClientCallState& call, Status outcome);
 
   Runtime& runtime_;
@@ -64,6 +65,7 @@ class ClientConnection {
   std::map<uint64_t, ClientCallState*> calls_;
   uint64_t next_call_id_ = 1;
   TimePoint last_call_time_;
+  uint64_t unacknowledged_position_ = 0;  // Of the latest reply that requested one, or 0.
   // A payload is received by a task of its own, which ends with the call that it belongs to.
   uint64_t payload_call_id_ = 0;
   TaskGroup payload_task_;

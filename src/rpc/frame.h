@@ -18,7 +18,13 @@ enum class FrameType : uint8_t {
   kLastReply,
   kEnd,
   kError,  // The header is the error message.
+  // From the client, after a reply with kAcknowledgementRequested. `call_id` is the number of bytes
+  // of the connection that the client has read or will discard.
+  kAcknowledgement,
 };
+
+// The `code` of a reply whose payload the server sends, or would send, without a copy.
+inline constexpr uint16_t kAcknowledgementRequested = 1;
 
 inline constexpr uint8_t kProtocolVersion = 1;
 

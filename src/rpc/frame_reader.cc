@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kSkipBufferSize = 64 << 10;
 
 Status ValidatePrefix(const FramePrefix& prefix, const Address& sender) {
-  if (prefix.version != kProtocolVersion || prefix.type > FrameType::kError) {
+  if (prefix.version != kProtocolVersion || prefix.type > FrameType::kAcknowledgement) {
     return MakeError(ErrorCode::kMalformedData,
                      "{} does not speak Tidepool protocol {}: check the address and [security]",
                      sender, kProtocolVersion);

@@ -17,6 +17,8 @@ class FrameReader {
   // cancelled, after which ReadHeader() continues with the next frame.
   Task<Status> ReadPayload(MutableByteView payload) { return ReadBytes(payload); }
 
+  // The stream position at which the current frame ends.
+  [[nodiscard]] uint64_t frame_end() const { return frame_end_; }
   [[nodiscard]] uint64_t received_bytes() const { return received_bytes_; }
   [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
 
@@ -32,7 +34,7 @@ class FrameReader {
   Buffer buffer_ = Buffer::Allocate(kBufferSize);
   ByteView buffered_;  // The unparsed part of `buffer_`.
   uint64_t received_bytes_ = 0;
-  uint64_t frame_end_ = 0;  // The stream position at which the current frame ends.
+  uint64_t frame_end_ = 0;
   TimePoint last_receive_time_;
 };
 

@@ -32,27 +32,28 @@ Task<> FrameWriter::Send(Frame frame, TimePoint deadline) {
   co_await written->Wait();
 }
 
-Task<Error> FrameWriter::WriteFrames(Stream& stream) {
-  std::vector<Entry> batch;
-  std::vector<ByteView> parts;
+Task<Error> FrameWriter::WriteFrames(std::function<Task<Status>(const FrameBatch&)> write_batch) {
+  FrameBatch batch;
+  std::vector<std::shared_ptr<Signal>> written_signals;
   while (true) {
     while (queue_.empty()) co_await frame_queued_.Wait();
-    for (size_t size = 0;
-         !queue_.empty() && size < kBatchSize && batch.size() < kBatchFrameCount;) {
-      batch.push_back(std::move(queue_.extract(queue_.begin()).mapped()));
-      size += batch.back().frame.message.size();
+    while (!queue_.empty() && batch.size < kBatchSize && batch.frames.size() < kBatchFrameCount) {
+      Entry entry = std::move(queue_.extract(queue_.begin()).mapped());
+      batch.size += sizeof(FramePrefix) + entry.frame.message.size();
+      batch.frames.push_back(std::move(entry.frame));
+      if (entry.written) written_signals.push_back(std::move(entry.written));
     }
-    for (const Entry& entry : batch) {
-      parts.emplace_back(std::as_bytes(std::span(&entry.frame.prefix, 1)));
-      parts.emplace_back(entry.frame.message.header.span());
-      parts.emplace_back(entry.frame.message.payload.span());
+    for (const Frame& frame : batch.frames) {
+      batch.parts.emplace_back(std::as_bytes(std::span(&frame.prefix, 1)));
+      batch.parts.emplace_back(frame.message.header.span());
+      batch.parts.emplace_back(frame.message.payload.span());
     }
-    if (const Status status = co_await stream.WriteParts(parts); !status) co_return status.error();
-    for (const Entry& entry : batch) {
-      if (entry.written) entry.written->NotifyAll();
-    }
-    batch.clear();
-    parts.clear();
+    if (const Status status = co_await write_batch(batch); !status) co_return status.error();
+    for (const auto& written : written_signals) written->NotifyAll();
+    written_signals.clear();
+    batch.frames.clear();
+    batch.parts.clear();
+    batch.size = 0;
   }
 }
 

@@ -1,15 +1,24 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/sync.h"
+#include "base/task.h"
 #include "base/time.h"
-#include "io/network.h"
 #include "rpc/frame.h"
 
 namespace tidepool {
+
+// Frames that are written together. Only the last one can have a payload of 128 KiB or more.
+struct FrameBatch {
+  std::vector<Frame> frames;
+  std::vector<ByteView> parts;  // The prefix, header and payload of each frame.
+  size_t size = 0;
+};
 
 // The send queue of one connection. Frames leave in order of deadline, then of arrival, and small
 // frames share a system call.
@@ -27,8 +36,8 @@ class FrameWriter {
   // Withdraws a frame. Returns false if it has already left the queue.
   bool Remove(const Ticket& ticket) { return queue_.erase(ticket) > 0; }
 
-  // Writes queued frames until `stream` fails, and returns that error.
-  Task<Error> WriteFrames(Stream& stream);
+  // Passes queued frames to `write_batch` until it fails, and returns that error.
+  Task<Error> WriteFrames(std::function<Task<Status>(const FrameBatch&)> write_batch);
 
   [[nodiscard]] size_t queued_count() const { return queue_.size(); }
 

@@ -9,7 +9,7 @@
 namespace tidepool {
 
 RpcServer::RpcServer(Runtime& runtime, RpcServerOptions options)
-    : runtime_(runtime), options_(options) {}
+    : runtime_(runtime), options_(std::move(options)) {}
 
 void RpcServer::RegisterStream(Method method, RoleSet allowed_roles, StreamHandler handler) {
   methods_.emplace(method, Registration{allowed_roles, std::move(handler)});

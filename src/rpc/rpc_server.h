@@ -6,6 +6,7 @@
 #include "io/runtime.h"
 #include "rpc/message.h"
 #include "rpc/method.h"
+#include "rpc/zero_copy_memory.h"
 
 namespace tidepool {
 
@@ -21,6 +22,13 @@ class ServerCall {
   // replies without a payload go first, then those with the earliest `deadline`.
   virtual Task<> Send(Message reply, TimePoint deadline) = 0;
   Task<> Send(Message reply) { return Send(std::move(reply), kNoDeadline); }
+
+  // Like Send(), in the frame that ends the call. The handler must then succeed without another
+  // reply.
+  virtual Task<> SendLast(Message reply, TimePoint deadline) = 0;
+  // Returns the payload size, of at least 256 KiB, that the connection has recently sent in 2 ms.
+  // Larger replies cost less CPU time, but delay the frames that follow them.
+  [[nodiscard]] virtual size_t GetPreferredPayloadSize() const = 0;
 
   // Sets a reply that is sent when the handler succeeds, in the frame that ends the call.
   virtual void SetLastReply(Message reply, TimePoint deadline) = 0;
@@ -47,6 +55,7 @@ struct RpcServerOptions {
   // Further calls on one connection are refused with kOverloaded.
   size_t max_calls_per_connection = 16384;
   size_t max_request_bytes_per_connection = size_t{256} << 20;
+  ZeroCopyMemory zero_copy_memory;
 };
 
 // Serves registered methods on any number of listeners. Destruction closes every connection and
@@ -83,6 +92,7 @@ class RpcServer {
   bool is_draining_ = false;
   size_t connection_count_ = 0;
   size_t call_count_ = 0;
+  uint64_t unacknowledged_bytes_ = 0;
   Signal call_ended_;
   TaskGroup listeners_;
 };

@@ -85,6 +85,28 @@ TEST_F(RpcTest, SmallRepliesOvertakeQueuedPayloads) {
   EXPECT_LT(client_.GetProgress(kAddress).received_bytes, 2 * kPayloadSize);
 }
 
+TEST_F(RpcTest, PreferredPayloadSizeFollowsTheRateOfTheConnection) {
+  constexpr Method kSendPreferredSizes{4};
+  server_->RegisterStream(kSendPreferredSizes, kAllRoles, [](ServerCall& call) -> Task<Status> {
+    const auto make_reply = [&] {
+      return Message{.payload = Buffer::FromString(std::string(call.GetPreferredPayloadSize(), 0))};
+    };
+    for (int index = 1; index < kPayloadCount; ++index) co_await call.Send(make_reply());
+    co_await call.SendLast(make_reply(), kNoDeadline);
+    co_return Status{};
+  });
+  const auto get_last_size = [&](double rate) {
+    server_process_.machine().link().uplink.set_rate(rate);
+    ClientCall call = client_.StartCall(kAddress, kSendPreferredSizes, {});
+    size_t size = 0;
+    while (const auto reply = simulator_.Run(call.Receive()).value()) size = reply->size();
+    return size;
+  };
+  EXPECT_EQ(get_last_size(25e6), kPayloadSize);
+  EXPECT_NEAR(get_last_size(500e6), 1e6, 1e5);
+  EXPECT_EQ(get_last_size(25e6), kPayloadSize);
+}
+
 TEST_F(RpcTest, OnlyTheLatestStatusWaitsForABlockedConnection) {
   constexpr Method kSendStatuses{4};
   server_->RegisterStream(kSendStatuses, kAllRoles, [&](ServerCall& call) -> Task<Status> {

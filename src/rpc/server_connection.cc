@@ -1,5 +1,6 @@
 #include "rpc/server_connection.h"
 
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -41,6 +42,15 @@ class ServerConnection::Call final : public ServerCall {
     return SendFrame(FrameType::kReply, std::move(reply), deadline);
   }
 
+  Task<> SendLast(Message reply, TimePoint deadline) override {
+    has_sent_last_reply_ = true;
+    return SendFrame(FrameType::kLastReply, std::move(reply), deadline);
+  }
+
+  [[nodiscard]] size_t GetPreferredPayloadSize() const override {
+    return connection_.sender_.preferred_payload_size();
+  }
+
   void SetLastReply(Message reply, TimePoint deadline) override {
     last_reply_ = std::move(reply);
     last_reply_deadline_ = deadline;
@@ -77,7 +87,7 @@ class ServerConnection::Call final : public ServerCall {
       co_await connection_.writer_.Send(MakeErrorFrame(id_, status.error()), FrameWriter::kUrgent);
     } else if (last_reply_) {
       co_await SendFrame(FrameType::kLastReply, std::move(*last_reply_), last_reply_deadline_);
-    } else {
+    } else if (!has_sent_last_reply_) {
       co_await SendFrame(FrameType::kEnd, Message(), FrameWriter::kUrgent);
     }
     connection_.calls_.extract(id_);  // Destroys this object.
@@ -91,7 +101,11 @@ class ServerConnection::Call final : public ServerCall {
 
   Task<> SendFrame(FrameType type, Message message, TimePoint deadline) {
     if (message.payload.empty()) deadline = FrameWriter::kUrgent;
-    return connection_.writer_.Send({{.type = type, .call_id = id_}, std::move(message)}, deadline);
+    FramePrefix prefix{.type = type, .call_id = id_};
+    if (connection_.sender_.IsZeroCopyCandidate(message.payload)) {
+      prefix.code = kAcknowledgementRequested;
+    }
+    return connection_.writer_.Send({prefix, std::move(message)}, deadline);
   }
 
   ServerConnection& connection_;
@@ -99,6 +113,7 @@ class ServerConnection::Call final : public ServerCall {
   Message request_;
   std::optional<Message> last_reply_;
   TimePoint last_reply_deadline_;
+  bool has_sent_last_reply_ = false;
   std::optional<FrameWriter::Ticket> status_ticket_;
   std::optional<Buffer> early_update_;
   std::function<void(ByteView)> update_handler_;
@@ -106,12 +121,16 @@ class ServerConnection::Call final : public ServerCall {
 };
 
 ServerConnection::ServerConnection(RpcServer& server, Stream& stream)
-    : server_(server), stream_(stream) {}
+    : server_(server),
+      stream_(stream),
+      sender_(server.runtime_.clock(), stream, server.options_.zero_copy_memory,
+              server.unacknowledged_bytes_) {}
 
 ServerConnection::~ServerConnection() = default;
 
 Task<Error> ServerConnection::Serve() {
-  return WhenAny(ReceiveFrames(), writer_.WriteFrames(stream_));
+  return WhenAny(ReceiveFrames(),
+                 writer_.WriteFrames(std::bind_front(&ReplySender::WriteBatch, &sender_)));
 }
 
 Task<Error> ServerConnection::ReceiveFrames() {
@@ -124,7 +143,9 @@ Task<Error> ServerConnection::ReceiveFrames() {
     if (!frame) co_return frame.error();
     const FramePrefix prefix = frame->prefix;
     const auto call = calls_.find(prefix.call_id);
-    if (prefix.type == FrameType::kCancel) {
+    if (prefix.type == FrameType::kAcknowledgement) {
+      sender_.HandleAcknowledgement(prefix.call_id);
+    } else if (prefix.type == FrameType::kCancel) {
       if (call != calls_.end()) calls_.erase(call);
     } else if (prefix.type == FrameType::kUpdate && prefix.header_size <= kMaxUpdateSize) {
       if (call != calls_.end()) call->second->DeliverUpdate(std::move(frame->message.header));

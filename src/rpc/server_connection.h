@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "rpc/frame_writer.h"
+#include "rpc/reply_sender.h"
 #include "rpc/rpc_server.h"
 
 namespace tidepool {
@@ -26,6 +27,7 @@ class ServerConnection {
   RpcServer& server_;
   Stream& stream_;
   FrameWriter writer_;
+  ReplySender sender_;
   size_t request_bytes_ = 0;
   std::map<uint64_t, std::unique_ptr<Call>> calls_;
 };

@@ -86,9 +86,6 @@ PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
 Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
                                       Subscription& subscription,
                                       StatusReporter::Registration& registration) {
-  // A small reply is joined with the end of the call. A large one keeps its permit until it is
-  // sent.
-  const bool is_small = CountSetBlocks(subscription.blocks()) <= kMaxReplyBlocks;
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const TimePoint now = clock_.Now();
     if (routing_.ShouldMoveToTree(request)) {
@@ -105,12 +102,12 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     }
     registration.RecordSend();
     BlockRun run = subscription.PopRun(
-        available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : kMaxReplyBlocks);
+        available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : GetReplyBlockLimit(call));
     unsent &= ~ToBlockMask(run.blocks);
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
-    co_await SendRun(call, std::move(run), is_small && unsent == 0, subscription.urgency());
+    co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency());
   }
   co_return Status{};
 }

@@ -1,5 +1,6 @@
 #include "read/serve/replies.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/serialization.h"
@@ -18,14 +19,16 @@ Message EncodeRun(BlockRun run) {
 
 }  // namespace
 
+uint32_t GetReplyBlockLimit(const ServerCall& call) {
+  return std::min<size_t>(call.GetPreferredPayloadSize() / kBlockSize, kBlocksPerChunk);
+}
+
 Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency) {
   // A prefetch that is already due yields to demand reads, but does not starve.
   const TimePoint deadline = urgency.needed_at + (std::to_underlying(urgency.priority) * 100ms);
-  if (is_last) {
-    call.SetLastReply(EncodeRun(std::move(run)), deadline);
-  } else {
-    co_await call.Send(EncodeRun(std::move(run)), deadline);
-  }
+  Message reply = EncodeRun(std::move(run));
+  return is_last ? call.SendLast(std::move(reply), deadline)
+                 : call.Send(std::move(reply), deadline);
 }
 
 void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription) {

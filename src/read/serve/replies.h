@@ -7,8 +7,10 @@
 
 namespace tidepool {
 
-// Sends `run` and waits until the socket accepts it. If `is_last`, it returns at once, and `run` is
-// sent together with the end of the call.
+// Returns how many blocks the next reply of `call` should have at most.
+uint32_t GetReplyBlockLimit(const ServerCall& call);
+
+// Sends `run`, with the end of the call if `is_last`, and waits until the socket accepts it.
 Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency);
 
 // Tells a local client that the blocks of `subscription` are in shared memory, with one reply for
