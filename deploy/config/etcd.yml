@@ -13,6 +13,7 @@ enable-grpc-gateway: true # Tidepool uses the JSON gateway.
 pre-vote: true
 heartbeat-interval: 50
 election-timeout: 500
+quota-backend-bytes: 8589934592 # 8 GiB, the largest that etcd recommends.
 logger: zap
 client-transport-security: &tls
   trusted-ca-file: /etc/tidepool/credentials/etcd-ca.crt

@@ -118,6 +118,7 @@ struct ClusterStatus {
   std::vector<std::string> awaited_hosts;
   std::vector<NodeInfo> nodes;
   std::vector<ClientInfo> clients;  // At most the 4,096 most recent reports.
+  std::vector<std::string> problems;  // Each names a cause of failing requests, and its remedy.
 };
 
 }  // namespace tidepool

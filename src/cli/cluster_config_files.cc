@@ -163,7 +163,8 @@ std::string FormatEtcdConfig(const ClusterLayout& layout, const ClusterProcess& 
                        {"pre-vote", true},
                        {"heartbeat-interval", 50},
                        {"election-timeout", 500},
-                       {"logger", "zap"}};
+                       {"quota-backend-bytes", 8 * kGiB},
+{"logger", "zap"}};
   if (layout.settings().is_secure) {
     const SecurityConfig files = GetCredentialFiles(layout.credentials_directory(), "etcd");
     config["client-transport-security"] = {{"trusted-ca-file", files.ca_file},

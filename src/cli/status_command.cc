@@ -24,7 +24,8 @@ void PrintStatus(const ClusterStatus& status) {
   PrintLine("Source:   {}", EscapeText(status.source));
   if (status.needs_recovery)
     return PrintLine("Catalog:  does not match the source; run 'tidepool recover'");
-  PrintLine("Catalog:  healthy");
+  if (status.problems.empty()) PrintLine("Catalog:  healthy");
+  for (const std::string& problem : status.problems) PrintLine("Problem:  {}", EscapeText(problem));
   if (!status.awaited_hosts.empty()) {
     PrintLine(
         "Awaited:  {::?}\n          Collection waits for their pins; see 'tidepool pin release "
@@ -44,10 +45,12 @@ Status RunStatus(const CommandContext& context) {
                {"source", status->source},
                {"needs_recovery", status->needs_recovery},
                {"awaited_hosts", status->awaited_hosts},
+               {"problems", status->problems},
                {"nodes", status->nodes}});
   } else {
     PrintStatus(*status);
   }
+  if (!status->problems.empty()) return MakeError(ErrorCode::kUnavailable, "{}", status->problems.front());
   if (!status->needs_recovery) return {};
   return MakeError(ErrorCode::kConflict, "the catalog requires 'tidepool recover'");
 }
@@ -58,7 +61,7 @@ void AddStatusCommand(CLI::App& app) {
   AddClientCommand(app, "status", "Show the catalog's state and the cache nodes", RunStatus)
       .group(kClusterGroup)
       ->footer(
-          "Fails if the metadata service is unreachable or the catalog requires recovery.\n"
+          "Fails if the metadata service is unreachable, or the catalog is full or requires recovery.\n"
           "Absent cache nodes only slow reads, so they do not make it fail.");
 }
 

@@ -367,7 +367,8 @@ Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
                           .needs_recovery = reply->needs_recovery,
                           .awaited_hosts = reply->awaited_hosts,
                           .nodes = DecodeAll(reply->nodes, DecodeNode),
-                          .clients = DecodeAll(reply->clients, DecodeClient)};
+                          .clients = DecodeAll(reply->clients, DecodeClient),
+.problems = reply->problems};
 }
 
 }  // namespace tidepool

@@ -106,7 +106,7 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
                             .boot_ids = options_.boot_ids,
                             .round_id = round_id_,
                             .session_id = id_,
-                            .ended_session_ids = {std::from_range, ended_ids}};
+                            .ended_session_ids = {std::from_range, ended_ids}, .adopted_session_ids = adopted_session_ids_, .is_direct = options_.is_direct};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
       if (group.round_id != round_id_) request.groups.push_back(group);
     }
@@ -131,7 +131,7 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
 
 bool PinSession::HasEnded(const wire::SessionT& session) const {
   if (options_.processes == nullptr) return false;
-  if (session.boot_id != options_.boot_ids.back()) return true;
+  if (session.boot_id != options_.boot_ids.back() || std::ranges::contains(adopted_session_ids_, session.id)) return true;
   return !session.process.empty() &&
          options_.processes->HasExited(DecodeHolder(session.process.front()));
 }
@@ -157,6 +157,10 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
     }
   }
   for (const std::string& id : adopted_ids) settled_groups_.AddThrough(id);
+  constexpr size_t kMaxAdoptedSessionCount = 32;
+  adopted_session_ids_.append_range(catalog->adopted_session_ids);
+  while (adopted_session_ids_.size() > kMaxAdoptedSessionCount)
+    adopted_session_ids_.erase(adopted_session_ids_.begin());
   co_return direct_groups;
 }
 
@@ -173,7 +177,7 @@ wire::HostPinsT PinSession::ExportState() const {
           .round_id = round_id_,
           .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
           .settled_groups = settled_groups_.sequences(),
-          .session_id = id_};
+          .session_id = id_, .adopted_session_ids = adopted_session_ids_};
 }
 
 void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {
@@ -184,6 +188,7 @@ void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_
       id_ = std::move(state.session_id);
       id_prefix_ = std::format("{}-{}", id_, id_prefix_);
     }
+    adopted_session_ids_ = std::move(state.adopted_session_ids);
     settled_groups_ = SettledGroups(std::move(state.settled_groups));
     for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
   }

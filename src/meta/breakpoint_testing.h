@@ -55,6 +55,8 @@ class InterceptedCatalog final : public CatalogClient {
     return breakpoint_.Intercept(catalog_.Execute(std::move(transaction)));
   }
   Task<Status> Compact(Revision revision) override { return catalog_.Compact(revision); }
+  Task<Result<CatalogUsage>> GetUsage() override { return catalog_.GetUsage(); }
+  Task<Status> ReclaimSpace() override { return catalog_.ReclaimSpace(); }
   Task<Result<Revision>> CountUnloggedRevisions() override {
     return catalog_.CountUnloggedRevisions();
   }

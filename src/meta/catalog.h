@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -98,11 +99,28 @@ struct ServerProcesses {
   [[nodiscard]] bool HasMajority() const { return 2 * ids.size() > member_count; }
 };
 
+struct CatalogUsage {
+  uint64_t used_bytes = 0;   // Without the free pages of the database file.
+  uint64_t file_bytes = 0;   // What etcd compares with the quota.
+  uint64_t quota_bytes = 0;  // 0 if it is unknown or unlimited.
+  Revision revision = 0;
+  // NOSPACE: every put fails with kStorageFull, and so does every read once the file is too large.
+  bool has_alarm = false;
+};
+
+inline constexpr std::string_view kNoSpaceMessage =
+    "etcd has a NOSPACE alarm and refuses requests: if that lasts, raise its quota-backend-bytes";
+
 // The connection to the cluster that stores a catalog.
 class CatalogClient : public Catalog {
  public:
   // Discards the history before `revision`.
   virtual Task<Status> Compact(Revision revision) = 0;
+
+  virtual Task<Result<CatalogUsage>> GetUsage() = 0;
+  // Shrinks each member's database file and ends the alarm. It fails with kStorageFull if a file
+  // stays near its quota.
+  virtual Task<Status> ReclaimSpace() = 0;
 
   // Returns by how much the revision exceeds the length of the replicated log, or 0. Every revision
   // takes a log entry, so this increases only when the restore of a snapshot starts a new log.

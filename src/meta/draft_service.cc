@@ -137,6 +137,8 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request)
         return encode(*shared);
       });
     }
+    if (const Status space = context_.space.CheckSpaceForDraft(); !space)
+      return std::unexpected(space.error());
     std::string attempt =
         FormatAttemptPrefix(context_.epoch().number, transaction.state().head.attempt_count + 1);
     attempt += GenerateId(context_.runtime.random()).substr(attempt.size());

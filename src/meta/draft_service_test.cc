@@ -10,6 +10,20 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using DraftTest = ClusterTest;
 
+TEST_F(DraftTest, CatalogNearItsQuotaRefusesOnlyNewDrafts) {
+  const DraftInfo draft = PrepareDraft("open");
+  etcd.usage = {.used_bytes = 80, .quota_bytes = 100};
+  simulator.RunFor(2s);
+  EXPECT_THAT(Run(client.BeginDraft({.dataset = kDataset})), FailsWith(ErrorCode::kStorageFull));
+  EXPECT_THAT(Require(client.GetClusterStatus()).problems,
+              testing::ElementsAre(testing::HasSubstr("quota")));
+  const uint64_t version = Require(client.Commit(kDataset, draft.attempt, {"main"})).number;
+  EXPECT_TRUE(IsReadable(version));
+  Delete(version);
+  etcd.usage.used_bytes = 10;
+  EXPECT_EQ(Publish("next"), 2);
+}
+
 TEST_F(DraftTest, CommitWaitsForEveryNamedWriter) {
   const DraftInfo draft = PrepareDraft("step");
   const auto early = Run(client.Commit(kDataset, draft.attempt, {"main", "other"}));
@@ -97,7 +111,7 @@ TEST_F(DraftTest, NumbersAreNotReusedAfterTombstonesExpire) {
   for (const auto& [key, entry] : etcd.data.entries) {
     EXPECT_FALSE(key.starts_with(kAllRecordsPrefix) || key.starts_with(kAllWritersPrefix)) << key;
   }
-  EXPECT_EQ(etcd.data.compacted_revision, etcd.data.revision);
+  EXPECT_EQ(etcd.data.compacted_revision, etcd.data.revision - 1);
   EXPECT_EQ(Publish("b"), 2);
 }
 

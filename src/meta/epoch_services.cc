@@ -15,7 +15,7 @@ constexpr Duration kSourceCheckInterval = 5s;
 constexpr Duration kRoundCheckInterval = 5s;
 constexpr Duration kFreezeInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
-constexpr Duration kCompactionInterval = 10s;
+constexpr Duration kSpaceCheckInterval = 1s;
 
 template <typename Record>
 Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) {
@@ -68,7 +68,7 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   tasks_.Spawn(RunPeriodically("tombstone expiry", kTombstoneLifetime,
                                [this] { return EraseOldTombstones(); }));
   tasks_.Spawn(
-      RunPeriodically("compaction", kCompactionInterval, [this] { return CompactCatalog(); }));
+      RunPeriodically("etcd maintenance", kSpaceCheckInterval, [this] { return context.space.MaintainSpace(); }));
   if (context.config.gc_interval > 0s) {
     tasks_.Spawn(RunPeriodically("collection", context.config.gc_interval,
                                  [this] { return CollectInBackground(); }));
@@ -138,17 +138,6 @@ Task<Status> EpochServices::CollectInBackground() {
             {{"blob_count", report->blob_count}, {"freed_bytes", report->freed_bytes}});
   }
   co_return DiscardValue(report);
-}
-
-// Only a paged read needs history, so one interval of it is kept. Until then, the keys of
-// released pins also slow down etcd's scans.
-Task<Status> EpochServices::CompactCatalog() {
-  const Revision revision =
-      std::exchange(next_compaction_revision_, context.catalog.latest_revision());
-  if (revision == compacted_revision_) co_return {};
-  const Status status = co_await context.etcd.Compact(revision);
-  if (status) compacted_revision_ = revision;
-  co_return status;
 }
 
 }  // namespace tidepool

@@ -37,7 +37,7 @@ class EpochServices {
   DraftService drafts{context};
   VersionService versions{context};
   ProcessPinService process_pins{context, rounds, sessions};
-  HostPinService host_pins{context, membership, sessions, process_pins};
+  HostPinService host_pins{context, membership, rounds, sessions, process_pins};
   NamedPinService named_pins{context, membership};
   Collector collector{context, rounds};
 
@@ -48,11 +48,8 @@ class EpochServices {
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
   Task<Status> EraseOldTombstones();
   Task<Status> CollectInBackground();
-  Task<Status> CompactCatalog();
 
   std::vector<DatasetStatePtr> previous_states_;
-  Revision compacted_revision_ = 0;
-  Revision next_compaction_revision_ = 0;
   TaskGroup tasks_;
 };
 

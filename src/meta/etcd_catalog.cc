@@ -22,6 +22,8 @@ constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kTermPollInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
 constexpr const char* kTransactionPath = "/v3/kv/txn";
+constexpr const char* kStatusPath = "/v3/maintenance/status";
+constexpr const char* kAlarmPath = "/v3/maintenance/alarm";
 
 HttpRequest MakePost(std::string path, std::string body) {
   return {
@@ -54,10 +56,33 @@ class EtcdCatalog final : public CatalogClient {
     co_return std::unexpected(body.error());
   }
 
+  Task<Result<CatalogUsage>> GetUsage() override {
+    Result<CatalogUsage> usage = (co_await PostWithRetries(kStatusPath, "{}")).and_then(DecodeUsage);
+    if (usage) usage->quota_bytes = members_[member_index_].quota_bytes();
+    co_return usage;
+  }
+
+  Task<Status> ReclaimSpace() override {
+    const HttpRequest read = MakePost("/v3/kv/range", R"({"key":"Lw=="})");
+    for (EtcdMember& member : members_) {
+      // A member that lags may be receiving a snapshot, which a defragmentation can corrupt.
+      if (!co_await WithTimeout(clock_, kProbeTimeout, member.Send(read))) continue;
+      if (Status status = co_await ShrinkDatabase(member); !status) co_return status;
+    }
+    const auto requests =
+        (co_await PostWithRetries(kAlarmPath, R"({"action":"GET"})")).and_then(MakeDisarmRequests);
+    if (!requests) co_return std::unexpected(requests.error());
+    for (const std::string& request : *requests) {
+      if (const auto reply = co_await PostWithRetries(kAlarmPath, request); !reply)
+        co_return std::unexpected(reply.error());
+    }
+    co_return {};
+  }
+
   Task<Result<Revision>> CountUnloggedRevisions() override {
     // The status is local to a member. The read waits until that member has replayed its log.
     if (const auto reply = co_await Execute({}); !reply) co_return std::unexpected(reply.error());
-    const Result<std::string> body = co_await PostWithRetries("/v3/maintenance/status", "{}");
+    const Result<std::string> body = co_await PostWithRetries(kStatusPath, "{}");
     co_return body.and_then(DecodeUnloggedRevisions);
   }
 
@@ -80,6 +105,18 @@ class EtcdCatalog final : public CatalogClient {
   }
 
  private:
+  static Task<Status> ShrinkDatabase(EtcdMember& member) {
+    for (bool is_defragmented = false;; is_defragmented = true) {
+      const Result<CatalogUsage> usage =
+          (co_await member.Send(MakePost(kStatusPath, "{}"))).and_then(DecodeUsage);
+      if (!usage) co_return std::unexpected(usage.error());
+      if (member.quota_bytes() == 0 || usage->file_bytes < member.quota_bytes() / 10 * 9) co_return {};
+      if (is_defragmented) co_return MakeError(ErrorCode::kStorageFull, "{}", kNoSpaceMessage);
+      const auto reply = co_await member.Send(MakePost("/v3/maintenance/defragment", "{}"));
+      if (!reply) co_return std::unexpected(reply.error());
+    }
+  }
+
   Task<Result<CatalogReply>> PostTransaction(const CatalogTransaction& transaction,
                                              Revision read_revision) {
     const Result<std::string> body =
@@ -118,6 +155,7 @@ class EtcdCatalog final : public CatalogClient {
         RaiseAttemptTimeout(3 * (clock_.Now() - start));
         co_return reply;
       }
+      if (reply.error().code == ErrorCode::kStorageFull) co_return reply;
       if (reply.error().code == ErrorCode::kDeadlineExceeded) {
         timeout = timeout * 3 / 2;
         RaiseAttemptTimeout(timeout);

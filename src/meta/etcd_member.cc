@@ -1,6 +1,10 @@
 #include "meta/etcd_member.h"
 
+#include <algorithm>
+#include <cstdlib>
 #include <utility>
+
+#include "meta/catalog.h"
 
 namespace tidepool {
 namespace {
@@ -11,6 +15,8 @@ constexpr Duration kMetricsTimeout = 3s;
 Result<std::string> GetBody(Result<HttpResponse> response) {
   if (!response) return std::unexpected(response.error());
   if (response->status == 200) return std::move(response->body);
+  if (response->body.contains("database space exceeded"))
+    return MakeError(ErrorCode::kStorageFull, "{}", kNoSpaceMessage);
   return MakeError(response->status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
                    "HTTP status {}: {:.300}", response->status, response->body);
 }
@@ -66,6 +72,8 @@ Task<Status> EtcdMember::IdentifyProcess() {
   if (start_time.empty()) start_time = GenerateId(runtime_.random());
   const std::string id = std::format("{}{}", FindSample(*metrics, "etcd_server_id"), start_time);
   if (std::exchange(process_id_, id) != id) on_new_process_();
+  const std::string quota(FindSample(*metrics, "etcd_server_quota_backend_bytes"));
+  quota_bytes_ = static_cast<uint64_t>(std::max(0.0, std::strtod(quota.c_str(), nullptr)));
   identified_connection_count_ = connection_count;
   co_return {};
 }

@@ -23,6 +23,8 @@ class EtcdMember {
 
   // Identifies the process that sent the latest reply.
   [[nodiscard]] const std::string& process_id() const { return process_id_; }
+  // The quota of that process, or 0 if it has none or does not report it.
+  [[nodiscard]] uint64_t quota_bytes() const { return quota_bytes_; }
   [[nodiscard]] const Address& address() const { return client_.options().address; }
 
  private:
@@ -36,6 +38,7 @@ class EtcdMember {
   HttpClient metrics_client_;
   std::function<void()> on_new_process_;
   std::string process_id_;
+  uint64_t quota_bytes_ = 0;
   uint64_t identified_connection_count_ = 0;
   Batcher<uint64_t, void> identifications_;  // A request is a count of opened connections.
   TaskGroup requests_;

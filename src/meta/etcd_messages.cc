@@ -90,4 +90,25 @@ Result<Revision> DecodeUnloggedRevisions(const std::string& body) try {
   return MakeError(ErrorCode::kUnavailable, "malformed status from etcd: {}", error.what());
 }
 
+Result<CatalogUsage> DecodeUsage(const std::string& body) try {
+  const Json status = Json::parse(body);
+  return CatalogUsage{.used_bytes = std::stoull(status.value("dbSizeInUse", "0")),
+                      .file_bytes = std::stoull(status.value("dbSize", "0")),
+.revision = std::stoll(status.at("header").value("revision", "")),
+.has_alarm = status.value("errors", Json()).dump().contains("NOSPACE")};
+} catch (const std::exception& error) {
+  return MakeError(ErrorCode::kUnavailable, "malformed status from etcd: {}", error.what());
+}
+
+Result<std::vector<std::string>> MakeDisarmRequests(const std::string& body) try {
+  std::vector<std::string> requests;
+  for (Json alarm : Json::parse(body).value("alarms", Json::array())) {
+    alarm["action"] = "DEACTIVATE";
+    if (alarm.value("alarm", "") == "NOSPACE") requests.push_back(alarm.dump());
+  }
+  return requests;
+} catch (const std::exception& error) {
+  return MakeError(ErrorCode::kUnavailable, "malformed alarms from etcd: {}", error.what());
+}
+
 }  // namespace tidepool

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "meta/catalog.h"
 
@@ -19,5 +20,10 @@ Result<EtcdReply> DecodeTransactionReply(const std::string& body, size_t read_co
 
 // Computes CatalogClient::CountUnloggedRevisions from the reply to a status request.
 Result<Revision> DecodeUnloggedRevisions(const std::string& body);
+
+// The same for CatalogClient::GetUsage, without the quota.
+Result<CatalogUsage> DecodeUsage(const std::string& body);
+// Returns a request that ends each NOSPACE alarm in the reply to a listing of the alarms.
+Result<std::vector<std::string>> MakeDisarmRequests(const std::string& body);
 
 }  // namespace tidepool

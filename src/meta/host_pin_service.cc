@@ -15,9 +15,10 @@ constexpr Duration kMaxScanDelay = 5s;
 }  // namespace
 
 HostPinService::HostPinService(ServiceContext& context, const Membership& membership,
-                               SessionRegistry& sessions, ProcessPinService& pins)
+                               PinRounds& rounds, SessionRegistry& sessions, ProcessPinService& pins)
     : context_(context),
       membership_(membership),
+      rounds_(rounds),
       sessions_(sessions),
       pins_(pins),
       index_refreshes_({}, [this](const auto&, const auto&) { return RefreshIndex(); }) {}
@@ -32,8 +33,11 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
   status = co_await pins_.RestoreGroups(request.session_id, std::move(request.groups),
                                         request.boot_ids.back(), peer);
   if (status) status = co_await AcceptReport(request, peer);
+  if (!request.is_direct) reply.adopted_session_ids = FindSessionsToAdopt(request);
   if (status) status = co_await index_refreshes_.Submit({}, {});
   if (!status) co_return std::unexpected(status.error());
+  if (!reply.adopted_session_ids.empty() && co_await rounds_.CheckRound() != reply.round_id)
+    reply.adopted_session_ids.clear();
   const Roster& roster = context_.roster.current();
   for (const wire::SessionT& session : roster.sessions | std::views::values) {
     if (roster.IsAwaited(session) && std::ranges::contains(request.boot_ids, session.boot_id))
@@ -46,6 +50,18 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
     }
   }
   co_return reply;
+}
+
+std::vector<std::string> HostPinService::FindSessionsToAdopt(const wire::HostPinsT& request) const {
+  std::vector<std::string> ids;
+  for (const auto& [id, session] : context_.roster.current().sessions) {
+    if (session.host == request.host && session.boot_id == request.boot_ids.back() &&
+        !session.is_direct && session.reported_round_id == request.round_id &&
+        id != request.session_id && !std::ranges::contains(request.adopted_session_ids, id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 Task<Status> HostPinService::RefreshIndex() {

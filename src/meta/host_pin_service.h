@@ -15,7 +15,7 @@ namespace tidepool {
 // which is also its report in a pin round, and their release by an operator.
 class HostPinService {
  public:
-  HostPinService(ServiceContext& context, const Membership& membership, SessionRegistry& sessions,
+  HostPinService(ServiceContext& context, const Membership& membership, PinRounds& rounds, SessionRegistry& sessions,
                  ProcessPinService& pins);
 
   Task<Result<wire::HostPinsT>> SynchronizePins(wire::HostPinsT request, const PeerIdentity& peer);
@@ -31,11 +31,15 @@ class HostPinService {
   };
 
   Task<Status> RefreshIndex();
+  // Returns the earlier sessions of the calling node, which has lost their state, if the catalog is
+  // known to hold all their pins.
+  [[nodiscard]] std::vector<std::string> FindSessionsToAdopt(const wire::HostPinsT& request) const;
   // Records the report of the calling session, and the sessions that it has proved to have ended.
   Task<Status> AcceptReport(const wire::HostPinsT& request, const PeerIdentity& peer);
 
   ServiceContext& context_;
   const Membership& membership_;
+  PinRounds& rounds_;
   SessionRegistry& sessions_;
   ProcessPinService& pins_;
   PinIndex index_;

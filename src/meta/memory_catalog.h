@@ -44,6 +44,7 @@ struct MemoryCatalogServer {
   CatalogData data;
   std::array<size_t, 3> restart_counts{};  // Of each member.
   uint64_t term = 1;
+  CatalogUsage usage;
   // Answers the next read-only transaction, as a member may after a pause.
   std::optional<CatalogData> stale_data;
   // Requests and replies are each delayed by a uniformly distributed time up to this.
@@ -60,6 +61,8 @@ class MemoryCatalog final : public CatalogClient {
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
   Task<Status> Compact(Revision revision) override;
+  Task<Result<CatalogUsage>> GetUsage() override { server_.usage.revision = server_.data.revision; co_return server_.usage; }
+  Task<Status> ReclaimSpace() override { co_return {}; }
   Task<Result<Revision>> CountUnloggedRevisions() override {
     co_return server_.data.restored_revision;
   }

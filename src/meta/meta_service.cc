@@ -138,6 +138,12 @@ void MetaService::RegisterMethods() {
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   wire::ClusterStatusT status{.source = DescribeSource(config_.source)};
   const std::shared_ptr<EpochServices> services = services_;
+  const Result<CatalogReply> probe = co_await (services ? services->context.catalog.Execute({}) : catalog_->Execute({}));
+  if (!probe && probe.error().code != ErrorCode::kStorageFull) co_return std::unexpected(probe.error());
+  if (!probe) {
+    status.problems.push_back(probe.error().message);
+    co_return status;
+  }
   if (!services) {
     const Result<EpochRecord> epoch =
         co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
@@ -146,13 +152,12 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     status.needs_recovery = true;
     co_return status;
   }
-  if (const auto reply = co_await services->context.catalog.Execute({}); !reply)
-    co_return std::unexpected(reply.error());
   // The status is needed most while etcd members or the source are down, which fails these steps.
   std::vector<Task<Status>> steps;
   steps.push_back(services->context.verifier.VerifyAll());
   steps.push_back(services->rounds.CheckNewGeneration());
   steps.push_back(services->context.roster.Refresh());
+  steps.push_back(services->context.space.MeasureUsage());
   for (Task<Status>& step : steps)
     step = WithTimeout(runtime_.clock(), kOptionalStepTimeout, std::move(step));
   std::ignore = co_await WhenAll(std::move(steps));
@@ -161,6 +166,8 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     co_return std::unexpected(refreshed.error());
   status.cluster_id = services->context.epoch().cluster_id;
   status.awaited_hosts = services->context.roster.current().ListAwaitedHosts();
+  if (const Status space = services->context.space.CheckSpaceForDraft(); !space)
+    status.problems.push_back(space.error().message);
   status.nodes = services->membership.GetNodeStatuses();
   status.clients = client_activity_.GetReports();
   co_return status;
@@ -200,8 +207,11 @@ std::unexpected<Error> MetaService::MakeStartupError() const {
 }
 
 Task<> MetaService::FollowEpochs() {
+  CatalogSpace space(runtime_.clock(), *catalog_);
   while (true) {
     Error error = (co_await RunEpoch()).error();
+    if (error.code == ErrorCode::kStorageFull && co_await space.MeasureUsage() && space.usage().has_alarm)
+      std::ignore = co_await space.MaintainSpace();
     if (error.code == ErrorCode::kConflict) error.message += kRecoveryInstruction;
     if (error.message != startup_error_.message)
       LogWarning("not serving", {{"reason", error.message}});
@@ -230,6 +240,7 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
 Status MetaService::CheckReadiness() const {
   // A node that waits for `tidepool recover` must be reachable.
   if (!services_ && startup_error_.code != ErrorCode::kConflict) return MakeStartupError();
+  if (services_ && services_->context.space.usage().has_alarm) return services_->context.space.CheckAlarm();
   if (services_ &&
       runtime_.clock().Now() - services_->membership.last_refresh_time() > kCatalogSilenceTimeout) {
     return MakeError(ErrorCode::kUnavailable, "the catalog in etcd does not answer");
@@ -257,6 +268,9 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                   services_->context.roster.current().ListAwaitedHosts().size());
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",
                   services_->context.catalog.latest_revision());
+  const CatalogUsage& usage = services_->context.space.usage();
+  writer.AddGauge("tidepool_meta_catalog_used_bytes", "Bytes in use in etcd's database.", usage.used_bytes);
+  writer.AddGauge("tidepool_meta_catalog_quota_bytes", "etcd's quota, or 0.", usage.quota_bytes);
   writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",
                     services_->collector.freed_bytes());
 }

@@ -162,6 +162,18 @@ TEST_F(RollbackTest, NodeThatAlsoLostItsStateStaysAwaited) {
   EXPECT_THAT(ListAwaitedHosts(), ElementsAre("host"));
 }
 
+TEST_F(RollbackTest, NodeThatLostItsStateEarlierReportsThePinsThatItAdopted) {
+  const CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  host.RemoveStateFile("pins");
+  StartNode(host);
+  simulator.RunFor(200ms);
+  RollBackWithoutEvidence(snapshot);
+  simulator.RunFor(5s);
+  EXPECT_THAT(ListAwaitedHosts(), IsEmpty());
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, plan.pin)));
+}
+
 TEST_F(RollbackTest, NodeThatJoinsBetweenTwoFaultsOfEtcdCanReport) {
   ++etcd.restart_counts[0];
   AddHost("new");

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "meta/catalog_space.h"
 #include "meta/catalog_verifier.h"
 #include "meta/dataset_store.h"
 #include "meta/epoch_catalog.h"
@@ -20,6 +21,7 @@ struct ServiceContext {
   EpochRecord initial_epoch;
   RosterStore roster{source, [this] { return stamps.CheckSource(); }};
   EpochCatalog catalog{etcd, source, roster, {ClusterState::kReady, initial_epoch}};
+  CatalogSpace space{runtime.clock(), etcd};
   DatasetCache cache{catalog};
   SourceStamps stamps{runtime, config.source, catalog, cache, source};
   CatalogVerifier verifier{runtime.clock(), catalog, cache, source, stamps};

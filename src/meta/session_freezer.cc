@@ -20,10 +20,11 @@ bool ContainsGroup(const std::vector<wire::PinGroupT>& groups, const wire::PinGr
   return std::ranges::contains(groups, group.id, &wire::PinGroupT::id);
 }
 
-// A node also answers for the groups that it has adopted from its earlier sessions.
-bool IsGroupOfSession(const wire::PinGroupT& group, const wire::SessionT& session) {
-  if (GetSessionId(group.id) == session.id) return true;
-  return !group.is_direct && !session.is_direct && group.host == session.host &&
+// A node also answers for its groups whose session the roster has never listed.
+bool IsGroupOfSession(const Roster& roster, const wire::PinGroupT& group, const wire::SessionT& session) {
+  const std::string_view session_id = GetSessionId(group.id);
+  if (session_id == session.id) return true;
+  return !group.is_direct && !session.is_direct && roster.FindSession(session_id) == nullptr &&
          group.holders.front().boot_id == session.boot_id;
 }
 
@@ -137,7 +138,7 @@ Task<Status> SessionFreezer::FreezeSessions(std::vector<wire::SessionT> sessions
   const auto assign_group = [&](const wire::PinGroupT& group) {
     const auto [begin, end] = indexes_by_host.equal_range(group.host);
     for (const size_t index : std::ranges::subrange(begin, end) | std::views::values) {
-      if (IsGroupOfSession(group, sessions[index]))
+      if (IsGroupOfSession(context_.roster.current(), group, sessions[index]))
         groups[index].push_back(
             {.dataset = group.dataset, .id = group.id, .version = group.version});
     }

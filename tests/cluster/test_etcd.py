@@ -1,6 +1,7 @@
 """The catalog on real etcd: member faults, and the procedures of docs/recovery.md."""
 
 import base64
+import functools
 import itertools
 import json
 import shutil
@@ -209,10 +210,58 @@ def test_finished_read_without_a_node_does_not_block_collection_after_a_restart(
     wait_until(lambda: cluster.run_json("gc")["version_count"] == 1)
 
 
+def restart_with_quota(cluster, quota_bytes):
+    for member in cluster.get_processes("etcd"):
+        member.kill()
+        settings = read_settings(member) | {"quota-backend-bytes": quota_bytes}
+        member.config_file.write_text(json.dumps(settings))
+    for member in cluster.get_processes("etcd"):
+        member.start(wait=False)  # A member with an alarm is not healthy.
+
+
+def write_values(cluster, keys):
+    """Writes 256 KiB under each key."""
+    address = cluster.processes["etcd-0"].address
+    for key in keys:
+        body = json.dumps({"key": encode_base64(key), "value": encode_base64("x" * 2**18)})
+        send_put = functools.partial(send_http_request, address, "/v3/kv/put", method="POST", body=body)
+        wait_until(lambda send_put=send_put: send_put()[0] == 200)
+
+
+def test_nospace_alarm_that_history_caused_ends_by_itself(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"key": b"value"})
+    cluster.stop("--only", "meta")
+    write_values(cluster, ["one key"] * 32)
+    restart_with_quota(cluster, 4 * 2**20)
+    cluster.start("--only", "meta")
+
+    assert any("NOSPACE" in meta.log_file.read_text() for meta in cluster.get_processes("meta"))
+    wait_until(lambda: not run_etcdctl(cluster.get_processes("etcd"), "alarm", "list"))
+    assert cluster.run("cat", "tokens/key").stdout == b"value"
+    assert cluster.publish("tokens", {"key": b"new"}) == 2
+
+
+def test_nospace_alarm_is_reported_until_the_quota_is_raised(start_cluster):
+    cluster = start_cluster("--set=client.metadata_timeout=5s", host_count=1)
+    meta = cluster.processes["meta-0"]
+    cluster.publish("tokens", {"key": b"value"})
+    write_values(cluster, map(str, range(32)))
+    restart_with_quota(cluster, 4 * 2**20)
+
+    wait_until(lambda: b"NOSPACE" in send_http_request(meta.metrics_address, "/readyz")[1])
+    wait_until(lambda: "NOSPACE" in cluster.run("status", exit_code=None).stderr)
+    wait_until(lambda: "NOSPACE" in cluster.run("cat", "tokens/key", exit_code=None).stderr)
+
+    restart_with_quota(cluster, 64 * 2**20)
+    wait_until(lambda: cluster.run("status", exit_code=None).returncode == 0)
+    wait_until(lambda: cluster.run("cat", "tokens/key", exit_code=None).stdout == b"value")
+
+
 def test_history_is_compacted(start_cluster):
     cluster = start_cluster(host_count=1)
     cluster.publish("tokens", {"key": b"value"})
-    body = json.dumps({"key": encode_base64("key"), "revision": get_revision(cluster) - 1})
+    body = json.dumps({"key": encode_base64("key"), "revision": get_revision(cluster) - 2})
 
     def is_compacted():
         address = cluster.processes["etcd-0"].address
