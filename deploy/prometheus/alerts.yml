@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: >-
             The catalog does not match the source tier. Run tidepool recover.
+      - alert: TidepoolCatalogNearQuota
+        expr: max(tidepool_meta_catalog_used_bytes / (tidepool_meta_catalog_quota_bytes > 0)) > 0.6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            etcd uses {{ $value | humanizePercentage }} of its quota. New drafts are refused at 75%.
       - alert: TidepoolCollectionAwaitsHosts
         expr: max(tidepool_meta_awaited_hosts) > 0
         for: 30m

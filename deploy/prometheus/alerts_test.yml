@@ -9,6 +9,8 @@ tests:
       - {series: 'up{job="tidepool", role="host", instance="host-1"}', values: 0+0x55}
       - {series: tidepool_meta_catalog_available, values: 1+0x20 0+0x35}
       - {series: tidepool_meta_needs_recovery, values: 0+0x20 1+0x35}
+      - {series: tidepool_meta_catalog_used_bytes, values: 10+0x20 70+0x35}
+      - {series: tidepool_meta_catalog_quota_bytes, values: 100+0x56}
       - {series: tidepool_meta_awaited_hosts, values: 0+0x20 1+0x35}
       - {series: 'tidepool_meta_members{state="available"}', values: 99+0x20 90+0x35}
       - {series: 'tidepool_meta_members{state="unavailable"}', values: 1+0x20 10+0x35}
@@ -28,6 +30,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidepoolMetadataUnavailable"}', value: 1}
           - {labels: '{alertname="TidepoolCatalogNeedsRecovery"}', value: 1}
+          - {labels: '{alertname="TidepoolCatalogNearQuota"}', value: 1}
           - {labels: '{alertname="TidepoolServerDown"}', value: 1}
           - {labels: '{alertname="TidepoolManyNodesAbsent"}', value: 1}
           - {labels: '{alertname="TidepoolReadTailSlow"}', value: 1}

@@ -164,7 +164,7 @@ std::string FormatEtcdConfig(const ClusterLayout& layout, const ClusterProcess& 
                        {"heartbeat-interval", 50},
                        {"election-timeout", 500},
                        {"quota-backend-bytes", 8 * kGiB},
-{"logger", "zap"}};
+                       {"logger", "zap"}};
   if (layout.settings().is_secure) {
     const SecurityConfig files = GetCredentialFiles(layout.credentials_directory(), "etcd");
     config["client-transport-security"] = {{"trusted-ca-file", files.ca_file},

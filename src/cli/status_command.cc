@@ -50,7 +50,8 @@ Status RunStatus(const CommandContext& context) {
   } else {
     PrintStatus(*status);
   }
-  if (!status->problems.empty()) return MakeError(ErrorCode::kUnavailable, "{}", status->problems.front());
+  if (!status->problems.empty())
+    return MakeError(ErrorCode::kUnavailable, "{}", status->problems.front());
   if (!status->needs_recovery) return {};
   return MakeError(ErrorCode::kConflict, "the catalog requires 'tidepool recover'");
 }
@@ -61,7 +62,8 @@ void AddStatusCommand(CLI::App& app) {
   AddClientCommand(app, "status", "Show the catalog's state and the cache nodes", RunStatus)
       .group(kClusterGroup)
       ->footer(
-          "Fails if the metadata service is unreachable, or the catalog is full or requires recovery.\n"
+          "Fails if the metadata service is unreachable, or the catalog is full or requires "
+          "recovery.\n"
           "Absent cache nodes only slow reads, so they do not make it fail.");
 }
 

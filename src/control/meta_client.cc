@@ -368,7 +368,7 @@ Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
                           .awaited_hosts = reply->awaited_hosts,
                           .nodes = DecodeAll(reply->nodes, DecodeNode),
                           .clients = DecodeAll(reply->clients, DecodeClient),
-.problems = reply->problems};
+                          .problems = reply->problems};
 }
 
 }  // namespace tidepool

@@ -106,7 +106,9 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
                             .boot_ids = options_.boot_ids,
                             .round_id = round_id_,
                             .session_id = id_,
-                            .ended_session_ids = {std::from_range, ended_ids}, .adopted_session_ids = adopted_session_ids_, .is_direct = options_.is_direct};
+                            .ended_session_ids = {std::from_range, ended_ids},
+                            .adopted_session_ids = adopted_session_ids_,
+                            .is_direct = options_.is_direct};
     for (const wire::PinGroupT& group : groups_ | std::views::values) {
       if (group.round_id != round_id_) request.groups.push_back(group);
     }
@@ -131,7 +133,9 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
 
 bool PinSession::HasEnded(const wire::SessionT& session) const {
   if (options_.processes == nullptr) return false;
-  if (session.boot_id != options_.boot_ids.back() || std::ranges::contains(adopted_session_ids_, session.id)) return true;
+  if (session.boot_id != options_.boot_ids.back() ||
+      std::ranges::contains(adopted_session_ids_, session.id))
+    return true;
   return !session.process.empty() &&
          options_.processes->HasExited(DecodeHolder(session.process.front()));
 }
@@ -177,7 +181,8 @@ wire::HostPinsT PinSession::ExportState() const {
           .round_id = round_id_,
           .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
           .settled_groups = settled_groups_.sequences(),
-          .session_id = id_, .adopted_session_ids = adopted_session_ids_};
+          .session_id = id_,
+          .adopted_session_ids = adopted_session_ids_};
 }
 
 void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {

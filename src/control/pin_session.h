@@ -24,7 +24,8 @@ struct PinnedVersion {
 // opens of one version share a request and a catalog record.
 //
 // A session knows every pin that was taken under its id, so it can report them all after etcd has
-// lost some. A node that loses its state therefore starts a new session, which adopts the old one if the catalog is complete. Not thread-safe.
+// lost some. A node that loses its state therefore starts a new session, which adopts the old one
+// if the catalog is complete. Not thread-safe.
 class PinSession {
  public:
   struct Options {
@@ -87,7 +88,7 @@ class PinSession {
   uint64_t round_id_ = 0;
   std::map<std::string, wire::PinGroupT> groups_;
   std::map<std::string, PendingOpen> pending_opens_;  // By group id.
-  std::vector<std::string> adopted_session_ids_;  // Oldest first.
+  std::vector<std::string> adopted_session_ids_;      // Oldest first.
   SettledGroups settled_groups_;
   OpenBatcher opens_;
   ReleaseBatcher releases_;

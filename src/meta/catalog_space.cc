@@ -8,7 +8,8 @@
 namespace tidepool {
 namespace {
 
-// Only a paged read needs history. Until it is compacted, the keys of released pins slow down scans.
+// Only a paged read needs history. Until it is compacted, the keys of released pins slow down
+// scans.
 constexpr Duration kHistoryLifetime = 10s;
 // A defragmentation blocks its member, so one that freed too little is not repeated at once.
 constexpr Duration kReclaimInterval = 10s;
@@ -26,7 +27,8 @@ bool Exceeds(const CatalogUsage& usage, double fraction) {
 Task<Status> CatalogSpace::MaintainSpace() {
   Status status = co_await MeasureUsage();
   if (status) status = co_await CompactHistory();
-  const bool is_due = clock_.Now() >= next_reclaim_time_ || usage_.quota_bytes > reclaimed_quota_bytes_;
+  const bool is_due =
+      clock_.Now() >= next_reclaim_time_ || usage_.quota_bytes > reclaimed_quota_bytes_;
   if (!status || !usage_.has_alarm || !is_due) co_return status;
   LogWarning("etcd has a NOSPACE alarm, so its members are defragmented",
              {{"used_bytes", usage_.used_bytes}, {"quota_bytes", usage_.quota_bytes}});
@@ -63,10 +65,11 @@ Status CatalogSpace::CheckAlarm() const {
 
 Status CatalogSpace::CheckSpaceForDraft() const {
   if (usage_.has_alarm || !Exceeds(usage_, kDraftThreshold)) return CheckAlarm();
-  return MakeError(ErrorCode::kStorageFull,
-                   "etcd uses {} of its quota of {}, so new drafts are refused: delete versions, or "
-                   "raise quota-backend-bytes",
-                   FormatSize(usage_.used_bytes), FormatSize(usage_.quota_bytes));
+  return MakeError(
+      ErrorCode::kStorageFull,
+      "etcd uses {} of its quota of {}, so new drafts are refused: delete versions, or "
+      "raise quota-backend-bytes",
+      FormatSize(usage_.used_bytes), FormatSize(usage_.quota_bytes));
 }
 
 }  // namespace tidepool

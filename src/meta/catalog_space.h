@@ -9,8 +9,7 @@ namespace tidepool {
 // every put, including those of opens and of the deletions that would free space. Not thread-safe.
 class CatalogSpace {
  public:
-  CatalogSpace(Clock& clock, CatalogClient& etcd)
-      : clock_(clock), etcd_(etcd) {}
+  CatalogSpace(Clock& clock, CatalogClient& etcd) : clock_(clock), etcd_(etcd) {}
 
   // Measures the database, compacts its history, and ends an alarm whose cause is gone.
   Task<Status> MaintainSpace();

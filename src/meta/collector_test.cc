@@ -108,6 +108,23 @@ TEST_F(CollectorTest, AbandonedDraftIsCollectedAfterTheClockJumpsBack) {
   EXPECT_EQ(ListBlobs(), kept_blobs);
 }
 
+TEST_F(CollectorTest, RequestsGrowLinearlyWithAChainAndVanishWithoutChanges) {
+  const auto count_requests = [&] {
+    const uint64_t initial_count = source->statistics().request_count.value();
+    Collect();
+    return source->statistics().request_count.value() - initial_count;
+  };
+  const auto extend_chain = [&](uint64_t first_base, uint64_t end_base) {
+    for (uint64_t base = first_base; base < end_base; ++base) Publish(std::to_string(base), base);
+  };
+  Publish("0");
+  extend_chain(1, 30);
+  const uint64_t short_chain_count = count_requests();
+  extend_chain(30, 120);
+  EXPECT_LT(count_requests(), 6 * short_chain_count);
+  EXPECT_LT(count_requests(), 20);
+}
+
 TEST_F(CollectorTest, UnreadableManifestStopsTheSweep) {
   Publish("a");
   for (const std::string& blob : ListBlobs()) Require(source->Delete(blob));

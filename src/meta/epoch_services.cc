@@ -67,8 +67,8 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
       RunPeriodically("roll-forward", kRollForwardInterval, [this] { return RollForwardAll(); }));
   tasks_.Spawn(RunPeriodically("tombstone expiry", kTombstoneLifetime,
                                [this] { return EraseOldTombstones(); }));
-  tasks_.Spawn(
-      RunPeriodically("etcd maintenance", kSpaceCheckInterval, [this] { return context.space.MaintainSpace(); }));
+  tasks_.Spawn(RunPeriodically("etcd maintenance", kSpaceCheckInterval,
+                               [this] { return context.space.MaintainSpace(); }));
   if (context.config.gc_interval > 0s) {
     tasks_.Spawn(RunPeriodically("collection", context.config.gc_interval,
                                  [this] { return CollectInBackground(); }));

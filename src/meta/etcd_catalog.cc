@@ -57,7 +57,8 @@ class EtcdCatalog final : public CatalogClient {
   }
 
   Task<Result<CatalogUsage>> GetUsage() override {
-    Result<CatalogUsage> usage = (co_await PostWithRetries(kStatusPath, "{}")).and_then(DecodeUsage);
+    Result<CatalogUsage> usage =
+        (co_await PostWithRetries(kStatusPath, "{}")).and_then(DecodeUsage);
     if (usage) usage->quota_bytes = members_[member_index_].quota_bytes();
     co_return usage;
   }
@@ -110,7 +111,8 @@ class EtcdCatalog final : public CatalogClient {
       const Result<CatalogUsage> usage =
           (co_await member.Send(MakePost(kStatusPath, "{}"))).and_then(DecodeUsage);
       if (!usage) co_return std::unexpected(usage.error());
-      if (member.quota_bytes() == 0 || usage->file_bytes < member.quota_bytes() / 10 * 9) co_return {};
+      if (member.quota_bytes() == 0 || usage->file_bytes < member.quota_bytes() / 10 * 9)
+        co_return {};
       if (is_defragmented) co_return MakeError(ErrorCode::kStorageFull, "{}", kNoSpaceMessage);
       const auto reply = co_await member.Send(MakePost("/v3/maintenance/defragment", "{}"));
       if (!reply) co_return std::unexpected(reply.error());

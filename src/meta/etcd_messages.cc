@@ -94,8 +94,8 @@ Result<CatalogUsage> DecodeUsage(const std::string& body) try {
   const Json status = Json::parse(body);
   return CatalogUsage{.used_bytes = std::stoull(status.value("dbSizeInUse", "0")),
                       .file_bytes = std::stoull(status.value("dbSize", "0")),
-.revision = std::stoll(status.at("header").value("revision", "")),
-.has_alarm = status.value("errors", Json()).dump().contains("NOSPACE")};
+                      .revision = std::stoll(status.at("header").value("revision", "")),
+                      .has_alarm = status.value("errors", Json()).dump().contains("NOSPACE")};
 } catch (const std::exception& error) {
   return MakeError(ErrorCode::kUnavailable, "malformed status from etcd: {}", error.what());
 }

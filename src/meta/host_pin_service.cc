@@ -15,7 +15,8 @@ constexpr Duration kMaxScanDelay = 5s;
 }  // namespace
 
 HostPinService::HostPinService(ServiceContext& context, const Membership& membership,
-                               PinRounds& rounds, SessionRegistry& sessions, ProcessPinService& pins)
+                               PinRounds& rounds, SessionRegistry& sessions,
+                               ProcessPinService& pins)
     : context_(context),
       membership_(membership),
       rounds_(rounds),

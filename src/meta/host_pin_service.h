@@ -15,8 +15,8 @@ namespace tidepool {
 // which is also its report in a pin round, and their release by an operator.
 class HostPinService {
  public:
-  HostPinService(ServiceContext& context, const Membership& membership, PinRounds& rounds, SessionRegistry& sessions,
-                 ProcessPinService& pins);
+  HostPinService(ServiceContext& context, const Membership& membership, PinRounds& rounds,
+                 SessionRegistry& sessions, ProcessPinService& pins);
 
   Task<Result<wire::HostPinsT>> SynchronizePins(wire::HostPinsT request, const PeerIdentity& peer);
   Task<Status> ReleaseHost(wire::HostRequestT request);

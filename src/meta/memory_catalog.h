@@ -61,7 +61,10 @@ class MemoryCatalog final : public CatalogClient {
 
   Task<Result<CatalogReply>> Execute(CatalogTransaction transaction) override;
   Task<Status> Compact(Revision revision) override;
-  Task<Result<CatalogUsage>> GetUsage() override { server_.usage.revision = server_.data.revision; co_return server_.usage; }
+  Task<Result<CatalogUsage>> GetUsage() override {
+    server_.usage.revision = server_.data.revision;
+    co_return server_.usage;
+  }
   Task<Status> ReclaimSpace() override { co_return {}; }
   Task<Result<Revision>> CountUnloggedRevisions() override {
     co_return server_.data.restored_revision;

@@ -138,8 +138,10 @@ void MetaService::RegisterMethods() {
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   wire::ClusterStatusT status{.source = DescribeSource(config_.source)};
   const std::shared_ptr<EpochServices> services = services_;
-  const Result<CatalogReply> probe = co_await (services ? services->context.catalog.Execute({}) : catalog_->Execute({}));
-  if (!probe && probe.error().code != ErrorCode::kStorageFull) co_return std::unexpected(probe.error());
+  const Result<CatalogReply> probe =
+      co_await (services ? services->context.catalog.Execute({}) : catalog_->Execute({}));
+  if (!probe && probe.error().code != ErrorCode::kStorageFull)
+    co_return std::unexpected(probe.error());
   if (!probe) {
     status.problems.push_back(probe.error().message);
     co_return status;
@@ -210,7 +212,8 @@ Task<> MetaService::FollowEpochs() {
   CatalogSpace space(runtime_.clock(), *catalog_);
   while (true) {
     Error error = (co_await RunEpoch()).error();
-    if (error.code == ErrorCode::kStorageFull && co_await space.MeasureUsage() && space.usage().has_alarm)
+    if (error.code == ErrorCode::kStorageFull && co_await space.MeasureUsage() &&
+        space.usage().has_alarm)
       std::ignore = co_await space.MaintainSpace();
     if (error.code == ErrorCode::kConflict) error.message += kRecoveryInstruction;
     if (error.message != startup_error_.message)
@@ -240,7 +243,8 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
 Status MetaService::CheckReadiness() const {
   // A node that waits for `tidepool recover` must be reachable.
   if (!services_ && startup_error_.code != ErrorCode::kConflict) return MakeStartupError();
-  if (services_ && services_->context.space.usage().has_alarm) return services_->context.space.CheckAlarm();
+  if (services_ && services_->context.space.usage().has_alarm)
+    return services_->context.space.CheckAlarm();
   if (services_ &&
       runtime_.clock().Now() - services_->membership.last_refresh_time() > kCatalogSilenceTimeout) {
     return MakeError(ErrorCode::kUnavailable, "the catalog in etcd does not answer");
@@ -269,7 +273,8 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",
                   services_->context.catalog.latest_revision());
   const CatalogUsage& usage = services_->context.space.usage();
-  writer.AddGauge("tidepool_meta_catalog_used_bytes", "Bytes in use in etcd's database.", usage.used_bytes);
+  writer.AddGauge("tidepool_meta_catalog_used_bytes", "Bytes in use in etcd's database.",
+                  usage.used_bytes);
   writer.AddGauge("tidepool_meta_catalog_quota_bytes", "etcd's quota, or 0.", usage.quota_bytes);
   writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",
                     services_->collector.freed_bytes());

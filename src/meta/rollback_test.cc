@@ -284,6 +284,21 @@ TEST_F(RollbackTest, FinishedClientWithoutANodeIsNotAwaited) {
   }
 }
 
+TEST_F(RollbackTest, OpenAfterARestartDoesNotWaitForOtherDatasets) {
+  for (int index = 0; index < 500; ++index) {
+    const std::string dataset = std::format("other-{}", index);
+    const DraftInfo draft = Require(second.BeginDraft({.dataset = dataset}));
+    Require(second.FinishWriter(dataset, draft.attempt, "main", WriteFragment(draft, "b", 1)));
+    Require(second.Commit(dataset, draft.attempt, {"main"}));
+  }
+  // In virtual time. One catalog read for each dataset would take 10 s.
+  etcd.max_delay = 20ms;
+  etcd.Restart(etcd.data);
+  EXPECT_THAT(Run(WithTimeout(simulator.clock(), 500ms, reader.Open({kDataset}))), IsOk());
+  EXPECT_THAT(Run(WithTimeout(simulator.clock(), 2s, first.ListPins({}))), IsOk());
+  EXPECT_THAT(Run(WithTimeout(simulator.clock(), 2s, first.CollectGarbage(false))), IsOk());
+}
+
 TEST_F(RollbackTest, StaleReadIsRepeatedAndNeedsNoRecovery) {
   const CatalogData snapshot = etcd.data;
   Publish("b");

@@ -21,7 +21,8 @@ bool ContainsGroup(const std::vector<wire::PinGroupT>& groups, const wire::PinGr
 }
 
 // A node also answers for its groups whose session the roster has never listed.
-bool IsGroupOfSession(const Roster& roster, const wire::PinGroupT& group, const wire::SessionT& session) {
+bool IsGroupOfSession(const Roster& roster, const wire::PinGroupT& group,
+                      const wire::SessionT& session) {
   const std::string_view session_id = GetSessionId(group.id);
   if (session_id == session.id) return true;
   return !group.is_direct && !session.is_direct && roster.FindSession(session_id) == nullptr &&

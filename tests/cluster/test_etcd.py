@@ -224,7 +224,9 @@ def write_values(cluster, keys):
     address = cluster.processes["etcd-0"].address
     for key in keys:
         body = json.dumps({"key": encode_base64(key), "value": encode_base64("x" * 2**18)})
-        send_put = functools.partial(send_http_request, address, "/v3/kv/put", method="POST", body=body)
+        send_put = functools.partial(
+            send_http_request, address, "/v3/kv/put", method="POST", body=body
+        )
         wait_until(lambda send_put=send_put: send_put()[0] == 200)
 
 
