@@ -99,6 +99,7 @@ struct NodeInfo {
   // Absent if the metadata node has received no heartbeat since it started.
   std::optional<std::chrono::milliseconds> heartbeat_age;
   std::string activity;  // The serialized read activity of the latest heartbeat.
+  std::string problem;   // What an operator must correct, if anything.
 };
 
 // A client process that, in the last minute, read without its host's node or was stalled by it.

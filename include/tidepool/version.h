@@ -184,7 +184,8 @@ class Version {
   // Returns printable text with which Client::OpenHandle pins this version in another process.
   [[nodiscard]] std::string GetHandle() const;
 
-  // Releases the pin for every copy. Reads in progress and later calls fail with kCancelled.
+  // Releases the pin for every copy. Reads in progress and later calls fail with kCancelled. If
+  // the metadata service does not answer within 2 s, the release continues in the background.
   Status Close();
 
  private:

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "io/security.h"
 
 namespace tidepool {
@@ -28,5 +29,13 @@ struct CertificateRequest {
 Status CreateAuthority(const CertificateRequest& request, const CertificateFiles& output);
 Status IssueCertificate(const CertificateRequest& request, const CertificateFiles& authority,
                         const CertificateFiles& output);
+
+struct CertificateSummary {
+  std::string subject;
+  WallTime expiration_time;  // The earliest of the certificate and its authorities.
+};
+
+// Verifies `security.certificate_file` against `security.ca_file` at the current time.
+Result<CertificateSummary> VerifyCertificate(const SecurityConfig& security);
 
 }  // namespace tidepool

@@ -140,6 +140,14 @@ void AddJsonFlag(CLI::App& command, bool& is_json) {
   command.add_flag("--json", is_json, "Print the result, or the error, as JSON");
 }
 
+void AddClientConfigOption(CLI::App& command, std::filesystem::path& path) {
+  command
+      .add_option("-c,--config", path,
+                  "The client.toml (default: $TIDEPOOL_CONFIG, or the cluster of 'tidepool up')")
+      ->type_name("FILE")
+      ->check(MakeValidator(ValidateNotEmpty));
+}
+
 CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::string description) {
   return command.add_option("DATASET", dataset, std::move(description))
       ->transform([](std::string name) { return name.erase(name.find_last_not_of('/') + 1); })
@@ -168,15 +176,13 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
     ClientOptions options;
     bool is_json = false;
   };
-  options.is_interrupted = ShouldCancelCalls;
+  options.is_interrupted = [is_call_interrupted = std::move(options.is_interrupted)] {
+    return ShouldCancelCalls() || (is_call_interrupted && is_call_interrupted());
+  };
   options.connect_timeout = kConnectTimeout;
   auto arguments = std::make_shared<Arguments>(std::move(options));
   CLI::App& command = *parent.add_subcommand(std::move(name), std::move(description));
-  command
-      .add_option("-c,--config", arguments->options.config_path,
-                  "The client.toml (default: $TIDEPOOL_CONFIG, or the cluster of 'tidepool up')")
-      ->type_name("FILE")
-      ->check(MakeValidator(ValidateNotEmpty));
+  AddClientConfigOption(command, arguments->options.config_path);
   AddJsonFlag(command, arguments->is_json);
   SetAction(command, [arguments, action = std::move(action)] {
     InstallInterruptHandler();

@@ -20,6 +20,9 @@ void SetAction(CLI::App& command, std::function<Status()> action);
 // Adds --json, which also makes SetAction print errors as JSON.
 void AddJsonFlag(CLI::App& command, bool& is_json);
 
+// Adds --config, the ClientOptions::config_path.
+void AddClientConfigOption(CLI::App& command, std::filesystem::path& path);
+
 // Accepts a value that `parse` accepts, and otherwise reports its error as a usage error.
 template <typename Parser>
 CLI::Validator MakeValidator(Parser parse) {

@@ -84,7 +84,8 @@ void to_json(OutputJson& json, const NodeInfo& node) {
           {"rack", node.rack},
           {"addresses", node.addresses},
           {"metrics_address", node.metrics_address},
-          {"capacity_bytes", node.capacity_bytes}};
+          {"capacity_bytes", node.capacity_bytes},
+          {"problem", node.problem}};
 }
 
 }  // namespace tidepool

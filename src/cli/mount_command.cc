@@ -8,6 +8,7 @@
 #include "cli/json.h"
 #include "cli/output.h"
 #include "mount/mount.h"
+#include "mount/requester.h"
 
 namespace tidepool {
 namespace {
@@ -46,7 +47,8 @@ void AddMountCommand(CLI::App& app) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App& command = AddClientCommand(
       app, "mount", "Mount a version as a read-only file system",
-      [arguments](const CommandContext& context) { return RunMountCommand(context, *arguments); });
+      [arguments](const CommandContext& context) { return RunMountCommand(context, *arguments); },
+      {.is_interrupted = IsRequesterKilled});
   command.group(kDataGroup);
   command.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
   command.add_option("MOUNTPOINT", arguments->options.mountpoint, "An existing directory")

@@ -32,6 +32,10 @@ void PrintStatus(const ClusterStatus& status) {
         "--host'",
         status.awaited_hosts);
   }
+  for (const NodeInfo& node : status.nodes) {
+    if (!node.problem.empty())
+      PrintLine("Problem:  {}: {}", EscapeText(node.name), EscapeText(node.problem));
+  }
   PrintLine("Nodes:    {} of {} alive\n", std::ranges::count_if(status.nodes, &NodeInfo::is_alive),
             status.nodes.size());
   PrintNodes(status.nodes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/log.h"
 #include "client/client_impl.h"
 #include "client/manifest_diff.h"
 #include "client/pending_read.h"
@@ -11,7 +12,7 @@
 namespace tidepool {
 namespace {
 
-// How long a destructor waits for a pin's release, which then continues in the background.
+// How long a caller waits for a pin's release, which then continues in the background.
 constexpr Duration kReleaseTimeout = 2s;
 
 // A VersionReader with its pin, which destruction releases.
@@ -21,11 +22,24 @@ struct PinnedReader {
   PinnedReader(PinnedReader&&) = delete;
 
   ~PinnedReader() {
+    std::ignore = Release();
+    thread.Post([reader = std::move(reader)] {});  // Only that thread may destroy it.
+  }
+
+  // A release that fails with a retryable error is completed by the next synchronization of pins.
+  Status Release() {
+    if (is_released.exchange(true)) return {};
+    const auto status = std::make_shared<Status>();
     const OperationPtr release =
-        thread.Spawn([reader = std::move(reader), is_released = is_released.load()]() -> Task<> {
-          if (!is_released) std::ignore = co_await reader->Close();
-        });
-    if (!thread.IsCurrentThread()) release->WaitFor(kReleaseTimeout);
+        thread.Spawn([reader = reader, status]() -> Task<> { *status = co_await reader->Close(); });
+    if (thread.IsCurrentThread()) return {};
+    const bool is_done = release->WaitFor(kReleaseTimeout);
+    if (is_done && (*status || !status->error().IsRetryable())) return *status;
+    LogWarning(
+        "the metadata service has not confirmed the release of a pin, which is retried in the "
+        "background",
+        {{"dataset", reader->info().dataset}, {"pin", reader->pin()}});
+    return {};
   }
 
   IoThread& thread;
@@ -103,10 +117,7 @@ class Version::Impl {
   Status Close() {
     is_closed_ = true;
     PinnedReader* pinned = pinned_.Find();
-    if (pinned == nullptr || pinned->is_released) return {};
-    return pinned->thread.Run([&] { return pinned->reader->Close(); }).transform([&] {
-      pinned->is_released = true;
-    });
+    return pinned == nullptr ? Status() : pinned->Release();
   }
 
   [[nodiscard]] const VersionInfo& info() const { return info_; }

@@ -68,6 +68,7 @@ class HostAgentImpl final : public HostAgent {
   }
 
   Task<> WaitUntilJoined() override { return membership_.WaitUntilJoined(); }
+  [[nodiscard]] Status CheckJoined() const override { return membership_.CheckJoined(); }
   Task<> Leave() override { return membership_.Leave(); }
   [[nodiscard]] MemberListPtr GetMembers() const override { return membership_.list(); }
 
@@ -96,6 +97,7 @@ class HostAgentImpl final : public HostAgent {
     const uint64_t open_id = holder.open_id;
     holder = EncodeHolder(process, peer.name);
     holder.open_id = open_id;
+    request.is_owner_admin = peer.roles.Contains(Role::kAdmin);
 
     Result<PinnedVersion> opened = co_await pins_.Open(request);
     if (!opened) co_return std::unexpected(opened.error());
@@ -119,7 +121,7 @@ class HostAgentImpl final : public HostAgent {
       if (holder == nullptr) {
         co_return MakeError(ErrorCode::kUnavailable, "this node does not hold pin '{}'", pin);
       }
-      Status status = CheckPinOwner(peer, holder->owner, pin);
+      Status status = CheckPinOwner(peer, holder->owner, request.dataset, pin);
       pin_file_.StartSave();
       if (status) status = co_await pins_.Release(request.dataset, pin);
       if (!status) co_return std::unexpected(status.error());
@@ -130,8 +132,10 @@ class HostAgentImpl final : public HostAgent {
   Task<Result<wire::PinListT>> HandleCreatePin(wire::NamedPinRequestT request,
                                                const PeerIdentity& peer) {
     request.owner = peer.name;
-    std::string key = std::format("{:?}{}{:?}{}{:?}", request.dataset, request.version,
-                                  request.name, request.release_count, request.owner);
+    request.is_owner_admin = peer.roles.Contains(Role::kAdmin);
+    std::string key =
+        std::format("{:?}{}{:?}{}{:?}{}", request.dataset, request.version, request.name,
+                    request.release_count, request.owner, request.is_owner_admin);
     return pin_creations_.Submit(std::move(key), std::move(request));
   }
 

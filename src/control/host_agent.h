@@ -44,6 +44,9 @@ class HostAgent {
 
   // Waits until the metadata service has sent a member list in which this node is available.
   virtual Task<> WaitUntilJoined() = 0;
+  // Returns why this node is not a member at the moment. An outage of the metadata service is no
+  // such reason for a node that has joined.
+  [[nodiscard]] virtual Status CheckJoined() const = 0;
 
   // Marks the node unavailable for a graceful shutdown, and waits at most 2 s for the member list
   // that says so. The node keeps its position, and its processes keep their pins.

@@ -1,6 +1,7 @@
 #include "control/member_session.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/log.h"
@@ -31,6 +32,7 @@ MemberSession::MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions 
       options_(std::move(options)),
       on_reply_(std::move(on_reply)),
       boot_id_(options_.processes->GetOwnIdentity().boot_id),
+      start_time_ms_(clock_.GetWallTime().time_since_epoch() / 1ms),
       member_file_(runtime.disk(), options_.state_directory, "members.state",
                    [this] { return members_.GetSerializedUpdate({}); }) {}
 
@@ -59,6 +61,18 @@ Task<> MemberSession::Leave() {
   }
 }
 
+// The list may be the saved one, in which the node is listed whatever the metadata nodes answer.
+Status MemberSession::CheckJoined() const {
+  const auto errors = heartbeat_errors_ | std::views::values;
+  const auto conflict = std::ranges::find(errors, ErrorCode::kAlreadyExists, &Error::code);
+  if (conflict != errors.end()) return std::unexpected(*conflict);
+  const bool is_refused = !errors.empty() && errors.size() == options_.metadata.size() &&
+                          std::ranges::none_of(errors, &Error::IsRetryable);
+  if (!is_refused && std::ranges::contains(members_.list()->members, options_.member)) return {};
+  return MakeError(ErrorCode::kUnavailable, "the node has not joined the cluster{}",
+                   errors.empty() ? "" : ": " + errors.front().message);
+}
+
 bool MemberSession::IsListed() const {
   return has_fetched_members_ && std::ranges::contains(members_.list()->members, options_.member);
 }
@@ -72,6 +86,7 @@ Task<> MemberSession::SendHeartbeats(Address address) {
   for (bool was_failing = false;;) {
     const TimePoint start = clock_.Now();
     const Result<uint64_t> result = co_await SendHeartbeat(address, list_number);
+    if (!result) heartbeat_errors_[address] = result.error();
     if (!std::exchange(was_failing, !result) && !result) {
       LogWarning("heartbeat failed", {{"address", address}, {"error", result.error().message}});
     }
@@ -99,11 +114,17 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
                              .boot_id = boot_id_,
                              .metrics_address = options_.metrics_address,
                              .member_list_number = list_number,
-                             .session_id = session_id_};
+                             .session_id = session_id_,
+                             .start_time_ms = start_time_ms_};
   if (options_.get_activity) heartbeat.activity = options_.get_activity();
   const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
       address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
   if (!reply) co_return std::unexpected(reply.error());
+  const bool had_error = heartbeat_errors_.erase(address) != 0;
+  if (!reply->name_conflict.empty()) {
+    if (!had_error) LogError("node name conflict", {{"error", reply->name_conflict}});
+    heartbeat_errors_[address] = {ErrorCode::kAlreadyExists, reply->name_conflict};
+  }
   on_reply_(reply->round_id);
   if (reply->member_list_number >= members_.list()->number) list_confirmation_time_ = clock_.Now();
   if (clock_.Now() - list_confirmation_time_ > kListRollbackTimeout) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "control/host_agent.h"
@@ -19,9 +20,10 @@ class MemberSession {
 
   // Heartbeats keep the pin session `session_id` active.
   Task<> LoadAndStart(std::string session_id);
-  // See HostAgent for both.
+  // See HostAgent for these three.
   Task<> WaitUntilJoined();
   Task<> Leave();
+  [[nodiscard]] Status CheckJoined() const;
 
   MemberCache& cache() { return members_; }
   [[nodiscard]] const MemberListPtr& list() const { return members_.list(); }
@@ -44,6 +46,9 @@ class MemberSession {
   std::function<void(uint64_t)> on_reply_;
   std::string boot_id_;
   std::string session_id_;
+  int64_t start_time_ms_;
+  // The error of the last heartbeat at each metadata node. A name conflict is kAlreadyExists.
+  std::map<Address, Error> heartbeat_errors_;
   MemberCache members_;
   TimePoint list_confirmation_time_;  // When a metadata node last had a list at least as new.
   bool has_fetched_members_ = false;

@@ -55,7 +55,8 @@ NodeInfo DecodeNode(const wire::NodeStatusT& node) {
           .metrics_address = node.metrics_address,
           .capacity_bytes = member.capacity,
           .heartbeat_age = std::optional<std::chrono::milliseconds>(node.heartbeat_age_ms),
-          .activity = node.activity};
+          .activity = node.activity,
+          .problem = node.problem};
 }
 
 ClientInfo DecodeClient(const wire::ClientActivityT& client) {

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <format>
 
+#include "base/audit_log.h"
 #include "base/checksum.h"
 
 namespace tidepool {
@@ -44,11 +45,20 @@ std::unexpected<Error> MakeMissingPinError(std::string_view dataset, std::string
   return MakeError(ErrorCode::kNotFound, "dataset '{}' has no pin '{}'", dataset, pin);
 }
 
-Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin) {
-  if (peer.name == owner || peer.roles.Contains(Role::kAdmin)) return {};
-  return MakeError(ErrorCode::kPermissionDenied,
-                   "pin '{}' belongs to '{}': only its owner or an administrator can release it",
-                   pin, owner);
+Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string dataset,
+                     std::string_view pin) {
+  if (peer.name == owner) return {};
+  const AuditEvent event{"force_release", peer.name, peer.address, std::move(dataset),
+                         std::format("pin {} of {}", pin, owner)};
+  if (peer.roles.Contains(Role::kAdmin)) {
+    LogAuditStart(event);
+    return {};
+  }
+  const Status refusal = MakeError(
+      ErrorCode::kPermissionDenied,
+      "pin '{}' belongs to '{}': only its owner or an administrator can release it", pin, owner);
+  LogAuditOutcome(event, refusal);
+  return refusal;
 }
 
 wire::MemberT EncodeMember(const Member& member) {

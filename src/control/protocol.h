@@ -65,6 +65,8 @@ inline constexpr ControlMethod<wire::PinQueryT, wire::PinListT> kListPins{9};
 inline constexpr ControlMethod<wire::EmptyT, wire::DatasetListT> kListDatasets{10};
 inline constexpr ControlMethod<wire::DatasetRequestT, wire::VersionListT> kListVersions{11};
 inline constexpr ControlMethod<wire::EmptyT, wire::ClusterStatusT> kGetClusterStatus{12};
+inline constexpr ControlMethod<wire::DescribeRequestT, wire::ClusterDescriptionT> kDescribeCluster{
+    41};
 inline constexpr ControlMethod<wire::DraftRequestT, wire::DraftT> kBeginDraft{13, kPublisherRoles};
 inline constexpr ControlMethod<wire::AttemptRequestT, wire::DraftT> kJoinDraft{14, kPublisherRoles};
 inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter{15,
@@ -138,8 +140,10 @@ std::unexpected<Error> MakeMissingPinError(std::string_view dataset, std::string
 // Returns the VersionInfo::content_id of the version with the serialized `manifest_root`.
 std::string ComputeContentId(std::string_view manifest_root);
 
-// Fails with kPermissionDenied unless `peer` is `owner` or an administrator.
-Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string_view pin);
+// Fails with kPermissionDenied unless `peer` is `owner` or an administrator. The audit log gets
+// every request that is not the owner's.
+Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string dataset,
+                     std::string_view pin);
 
 wire::MemberT EncodeMember(const Member& member);
 Member DecodeMember(wire::MemberT member);

@@ -75,12 +75,14 @@ Status CheckJoin(const DatasetState& state, const DraftRecord& draft,
 
 // Opens `attempt` and fences the open attempt of the same name.
 Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
-                                 const wire::DraftRequestT& request, std::string attempt) {
+                                 const wire::DraftRequestT& request, std::string attempt,
+                                 const Permissions& permissions) {
   DraftRecord draft{.attempt = std::move(attempt),
                     .name = request.name,
                     .token = request.token,
                     .is_checkpoint = request.is_checkpoint,
-                    .created_at_ms = transaction.now_ms()};
+                    .created_at_ms = transaction.now_ms(),
+                    .owner = permissions.name()};
   if (request.base_version) {
     const auto base = transaction.state().ResolveVersion(*request.base_version);
     if (!base) return AddContext(base.error(), "base version");
@@ -90,7 +92,11 @@ Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
       transaction.state().FindLastRecord<DraftRecord>([&](const DraftRecord& other) {
         return other.name == request.name && other.state == DraftState::kOpen;
       });
-  if (previous != nullptr) AbortAttempt(transaction, *previous, "fenced by a newer attempt");
+  if (previous != nullptr) {
+    if (const Status allowed = permissions.CheckDraft(transaction.state(), *previous); !allowed)
+      return std::unexpected(allowed.error());
+    AbortAttempt(transaction, *previous, "fenced by a newer attempt");
+  }
   ++transaction.MutateHead().attempt_count;
   transaction.PutRecord(draft);
   return draft;
@@ -119,11 +125,14 @@ void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::strin
   transaction.SetRecordState(std::move(draft), DraftState::kAborted);
 }
 
-Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request) {
+Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
+                                                    const PeerIdentity& peer) {
   Status valid = ValidateLabel("draft name", request.name);
   if (valid) valid = ValidateLabel("attempt token", request.token);
   if (!valid) co_return std::unexpected(valid.error());
 
+  const Permissions permissions(context_.config.grants, peer.name,
+                                peer.roles.Contains(Role::kAdmin));
   const auto begin_draft = [&](DatasetTransaction& transaction) -> Result<wire::DraftT> {
     const auto encode = [&](const DraftRecord& draft) {
       return EncodeDraft(transaction.state(), draft, context_.SerializeLocation());
@@ -133,16 +142,16 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request)
           return draft.name == request.name && draft.token == request.token;
         });
     if (shared != nullptr) {
-      return CheckJoin(transaction.state(), *shared, request).transform([&] {
-        return encode(*shared);
-      });
+      return permissions.CheckDraft(transaction.state(), *shared)
+          .and_then([&] { return CheckJoin(transaction.state(), *shared, request); })
+          .transform([&] { return encode(*shared); });
     }
     if (const Status space = context_.space.CheckSpaceForDraft(); !space)
       return std::unexpected(space.error());
     std::string attempt =
         FormatAttemptPrefix(context_.epoch().number, transaction.state().head.attempt_count + 1);
     attempt += GenerateId(context_.runtime.random()).substr(attempt.size());
-    return StartAttempt(transaction, request, std::move(attempt)).transform(encode);
+    return StartAttempt(transaction, request, std::move(attempt), permissions).transform(encode);
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, begin_draft);
 }
@@ -324,6 +333,8 @@ Task<Result<bool>> DraftService::CreateVersion(const DatasetState& state,
       return false;
     if (!manifest) return std::unexpected(manifest.error());
     transaction.SetRecordState(**open_draft, DraftState::kCommitted);
+    if (transaction.state().head.last_version == 0)
+      transaction.MutateHead().creator = (*draft)->owner;
     transaction.PutRecord(VersionRecord{.number = ++transaction.MutateHead().last_version,
                                         .attempt = request.attempt,
                                         .draft = (*draft)->name,
@@ -334,7 +345,8 @@ Task<Result<bool>> DraftService::CreateVersion(const DatasetState& state,
                                         .is_checkpoint = (*draft)->is_checkpoint,
                                         .published_at_ms = transaction.now_ms(),
                                         .round_id = context_.round_id(),
-                                        .is_partial = request.is_partial});
+                                        .is_partial = request.is_partial,
+                                        .creator = transaction.state().head.creator});
     return true;
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number);

@@ -22,7 +22,7 @@ class DraftService {
  public:
   explicit DraftService(ServiceContext& context) : context_(context) {}
 
-  Task<Result<wire::DraftT>> BeginDraft(wire::DraftRequestT request);
+  Task<Result<wire::DraftT>> BeginDraft(wire::DraftRequestT request, const PeerIdentity& peer);
   Task<Result<wire::DraftT>> JoinDraft(wire::AttemptRequestT request);
   Task<Status> FinishWriter(wire::WriterRequestT request);
   Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request);

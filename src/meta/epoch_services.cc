@@ -83,13 +83,27 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   wire::SessionT session{
       .id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};
   const uint64_t known_number = heartbeat.member_list_number;
-  if (const Status status = membership.RecordHeartbeat(*member, std::move(heartbeat)); !status)
-    co_return std::unexpected(status.error());
-  if (member->role == NodeRole::kHost && ValidateLabel("session id", session.id))
+  const Result<bool> has_name = membership.RecordHeartbeat(*member, std::move(heartbeat));
+  if (!has_name) co_return std::unexpected(has_name.error());
+  std::string name_conflict = *has_name ? "" : membership.DescribeNameConflict(member->name);
+  if (*has_name && member->role == NodeRole::kHost && ValidateLabel("session id", session.id))
     sessions.ActivateInBackground(std::move(session));
   const uint64_t list_number = co_await membership.WaitForChange(known_number);
   co_return wire::HeartbeatReplyT{.round_id = context.round_id(),
-                                  .member_list_number = list_number};
+                                  .member_list_number = list_number,
+                                  .name_conflict = std::move(name_conflict)};
+}
+
+Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(
+    wire::DescribeRequestT request) {
+  if (const Status status = co_await membership.Refresh(); !status)
+    co_return std::unexpected(status.error());
+  wire::ClusterDescriptionT description = membership.DescribeNode(request.node_name);
+  description.cluster_id = context.epoch().cluster_id;
+  description.source = context.SerializeLocation();
+  description.time_ms = ToUnixMilliseconds(context.runtime.clock().GetWallTime());
+  description.grants_hash = ComputeGrantsHash(context.config.grants);
+  co_return description;
 }
 
 Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,

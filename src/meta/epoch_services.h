@@ -28,6 +28,7 @@ class EpochServices {
   Task<Status> Start(UsedNumbers used_numbers);
 
   Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
+  Task<Result<wire::ClusterDescriptionT>> DescribeCluster(wire::DescribeRequestT request);
 
   ServiceContext context;
   Membership membership{context};

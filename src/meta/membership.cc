@@ -180,7 +180,7 @@ Task<Result<bool>> Membership::WriteChanges() {
   co_return (co_await ReadChanges()).transform([&] { return has_more; });
 }
 
-Status Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT heartbeat) {
+Result<bool> Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT heartbeat) {
   if (heartbeat.activity.size() > kMaxActivitySize) {
     return MakeError(ErrorCode::kInvalidArgument, "a heartbeat's activity exceeds {} bytes",
                      kMaxActivitySize);
@@ -188,18 +188,24 @@ Status Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT heartb
   const auto known = nodes_.find(member.name);
   const bool is_unchanged =
       known != nodes_.end() && IsListed(member) && member == known->second.listed.member;
-  if (Status valid = is_unchanged ? Status() : ValidateMember(member); !valid) return valid;
+  if (Status valid = is_unchanged ? Status() : ValidateMember(member); !valid)
+    return std::unexpected(valid.error());
   if (observed_time_ - last_heartbeat_time_ > 2 * kHeartbeatInterval) {
     // A partition of this metadata node has ended, and the other nodes need time to reconnect.
     for (Node& node : nodes_ | std::views::values) node.evidence_time = observed_time_;
   }
   Node& node = is_unchanged ? known->second : nodes_[member.name];
+  heartbeat_times_by_boot_id_[heartbeat.boot_id] = last_heartbeat_time_ = observed_time_;
+  if (!node.claims.RecordHeartbeat(
+          {heartbeat.start_time_ms, member.addresses.front(), !member.is_available}, observed_time_,
+          observed_time_ - context_.config.absence_timeout)) {
+    return false;
+  }
   node.unlisted_report = is_unchanged ? std::nullopt : std::optional(member);
   node.heartbeat = std::move(heartbeat);
-  node.heartbeat_time = node.evidence_time = last_heartbeat_time_ = observed_time_;
+  node.heartbeat_time = node.evidence_time = observed_time_;
   node.contradiction_count = 0;
-  heartbeat_times_by_boot_id_[node.heartbeat.boot_id] = observed_time_;
-  return {};
+  return true;
 }
 
 Task<uint64_t> Membership::WaitForChange(uint64_t number) {
@@ -238,16 +244,31 @@ wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
 std::vector<wire::NodeStatusT> Membership::GetNodeStatuses() const {
   std::vector<wire::NodeStatusT> statuses;
   for (const Node& node : nodes_ | std::views::values) {
-    if (!IsListed(node.listed.member)) continue;
-    wire::MemberT member = EncodeMember(node.listed.member);
-    member.is_available = member.is_available && IsRecent(node.evidence_time);
-    statuses.push_back({.member = SerializeToString(member),
-                        .heartbeat_age_ms = node.heartbeat_time.transform(
-                            [&](Duration time) { return (observed_time_ - time) / 1ms; }),
-                        .metrics_address = node.heartbeat.metrics_address,
-                        .activity = node.heartbeat.activity});
+    if (IsListed(node.listed.member)) statuses.push_back(GetNodeStatus(node));
   }
   return statuses;
+}
+
+wire::NodeStatusT Membership::GetNodeStatus(const Node& node) const {
+  wire::MemberT member = EncodeMember(node.listed.member);
+  member.is_available = member.is_available && IsRecent(node.evidence_time);
+  return {.member = SerializeToString(member),
+          .heartbeat_age_ms = node.heartbeat_time.transform(
+              [&](Duration time) { return (observed_time_ - time) / 1ms; }),
+          .metrics_address = node.heartbeat.metrics_address,
+          .activity = node.heartbeat.activity,
+          .problem = node.claims.DescribeConflict()};
+}
+
+wire::ClusterDescriptionT Membership::DescribeNode(const std::string& name) const {
+  wire::ClusterDescriptionT description;
+  for (const Node& node : nodes_ | std::views::values) {
+    if (!IsListed(node.listed.member)) continue;
+    ++description.node_count;
+    description.address_count += node.listed.member.addresses.size();
+    if (node.listed.member.name == name) description.nodes = {GetNodeStatus(node)};
+  }
+  return description;
 }
 
 bool Membership::IsStale(const wire::PinGroupT& group) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/control_generated.h"
+#include "meta/name_claims.h"
 #include "meta/service_context.h"
 
 namespace tidepool {
@@ -27,13 +28,19 @@ class Membership {
   // Writes this node's observations and follows the catalog until it is cancelled.
   Task<> MaintainList();
 
-  Status RecordHeartbeat(const Member& member, wire::HeartbeatT heartbeat);
+  // Returns false if another process has the member's name. See NameClaims.
+  Result<bool> RecordHeartbeat(const Member& member, wire::HeartbeatT heartbeat);
+  [[nodiscard]] std::string DescribeNameConflict(const std::string& name) const {
+    return nodes_.at(name).claims.DescribeConflict();
+  }
   // Returns the list's number once it differs from `number`, or after one heartbeat interval.
   Task<uint64_t> WaitForChange(uint64_t number);
 
   // Returns a wire::MemberUpdate. Hosts that have the same list share one buffer.
   Buffer GetSerializedUpdate(const wire::MemberRequestT& request);
   [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
+  // Sets the counts, and the status of the node `name`.
+  [[nodiscard]] wire::ClusterDescriptionT DescribeNode(const std::string& name) const;
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
   // Returns whether the node `name` is unavailable, or has a pin session other than `session_id`.
@@ -54,6 +61,7 @@ class Membership {
     // Counts how often another metadata node has listed it as available since its last heartbeat
     // here. Each doubles the timeout, so a partial partition does not keep changing the list.
     int contradiction_count = 0;
+    NameClaims claims;
   };
 
   Task<Status> ReadChanges();
@@ -64,6 +72,7 @@ class Membership {
   // Writes one transaction, and returns whether changes may remain.
   Task<Result<bool>> WriteChanges();
   [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number) const;
+  [[nodiscard]] wire::NodeStatusT GetNodeStatus(const Node& node) const;
   [[nodiscard]] bool IsRecent(Duration time) const;
 
   ServiceContext& context_;

@@ -46,6 +46,9 @@ MetaConfig ParseMetaConfig(ConfigTable& table) {
   config.gc_interval = table.GetDuration("gc_interval", config.gc_interval);
   config.gc_memory = table.GetSize("gc_memory", config.gc_memory);
   config.draft_timeout = table.GetDuration("draft_timeout", config.draft_timeout);
+  config.grants = ParseGrants(table);
+  if (!config.grants.empty() && config.security.ca_file.empty())
+    table.Reject("security", "grants need [security] credentials, which identify the clients");
   if (!config.source.has_location()) table.Reject("source", "must set endpoints, url or directory");
   if (config.absence_timeout < 2 * kHeartbeatInterval)
     table.Reject("absence_timeout", "must be at least 2s");

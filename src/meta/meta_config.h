@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 #include "io/security.h"
 #include "meta/etcd_catalog.h"
+#include "meta/grants.h"
 #include "source/source_config.h"
 
 namespace tidepool {
@@ -27,6 +29,8 @@ struct MetaConfig {
   Duration gc_interval = 1min;              // 0 disables background collection.
   uint64_t gc_memory = uint64_t{64} << 20;  // For the mark set, which takes 8 bytes a blob.
   Duration draft_timeout = 24h;  // Collection aborts a draft without uploads for this long.
+
+  std::vector<Grant> grants;
 };
 
 MetaConfig ParseMetaConfig(ConfigTable& table);

@@ -9,6 +9,7 @@
 #include "io/event_loop.h"
 #include "meta/epoch_services.h"
 #include "meta/recovery.h"
+#include "meta/request_guard.h"
 
 namespace tidepool {
 namespace {
@@ -44,7 +45,7 @@ MetaService::MetaService(Runtime& runtime, MetaConfig config, MetaDependencies d
       config_(std::move(config)),
       catalog_(std::move(dependencies.catalog)),
       source_(std::move(dependencies.source)),
-      server_(runtime) {}
+      server_(runtime, {.on_refusal = LogRoleRefusal}) {}
 
 MetaService::~MetaService() = default;
 
@@ -83,11 +84,17 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
   };
   RegisterControlMethod(
       server_, method,
-      [this, invoke](Request request, const PeerIdentity& peer) -> Task<Result<Reply>> {
+      [this, method, invoke](Request request, const PeerIdentity& peer) -> Task<Result<Reply>> {
         request_count_.Add();
         Result<Reply> reply;
         if (const std::shared_ptr<EpochServices> services = services_) {
-          reply = ToReply(co_await invoke(*services, std::move(request), peer));
+          RequestGuard guard(config_.grants, method, request, peer);
+          if (const Status allowed = co_await guard.Authorize(services->context.datasets)) {
+            reply = ToReply(co_await invoke(*services, std::move(request), peer));
+          } else {
+            reply = std::unexpected(allowed.error());
+          }
+          guard.Finish(reply);
         } else {
           reply = MakeStartupError();
         }
@@ -107,6 +114,7 @@ void MetaService::RegisterMethods() {
         co_return services_->membership.GetSerializedUpdate(request);
       });
   RegisterEpochMethod(kHeartbeat, std::identity(), &Services::HandleHeartbeat);
+  RegisterEpochMethod(kDescribeCluster, std::identity(), &Services::DescribeCluster);
   RegisterEpochMethod(kOpenVersion, &Services::process_pins, &ProcessPinService::OpenVersion);
   RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
                       &ProcessPinService::ReleasePins);
@@ -131,8 +139,15 @@ void MetaService::RegisterMethods() {
   RegisterControlMethod(
       server_, kGetClusterStatus,
       [this](const wire::EmptyT&, const PeerIdentity&) { return GetClusterStatus(); });
-  RegisterControlMethod(server_, kRecoverCatalog,
-                        [this](const wire::EmptyT&, const PeerIdentity&) { return Recover(); });
+  RegisterControlMethod(
+      server_, kRecoverCatalog,
+      [this](wire::EmptyT, const PeerIdentity& peer) -> Task<Result<wire::RecoverReplyT>> {
+        const AuditEvent event = MakeAuditEvent(kRecoverCatalog.GetId(), peer);
+        LogAuditStart(event);
+        const Result<wire::RecoverReplyT> report = co_await Recover();
+        LogAuditOutcome(event, DiscardValue(report));
+        co_return report;
+      });
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {

@@ -92,7 +92,8 @@ Task<Status> NamedPinService::ReleasePin(wire::NamedReleaseRequestT request,
   const auto start_release = [&](DatasetTransaction& transaction) -> Result<bool> {
     const auto* pin = transaction.state().FindRecord<NamedPinRecord>(request.id);
     if (pin == nullptr) return false;
-    if (const Status allowed = CheckPinOwner(peer, pin->owner, pin->name); !allowed)
+    if (const Status allowed = CheckPinOwner(peer, pin->owner, request.dataset, pin->name);
+        !allowed)
       return std::unexpected(allowed.error());
     if (pin->state >= NamedPinState::kReleasing)
       return pin->release_request_id == request.request_id;

@@ -117,7 +117,8 @@ Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
     // A node has checked the owner itself, or has proof that the holder exited.
     if (!is_released(holder) || peer.roles.Contains(Role::kNode)) continue;
     const std::string pin = FormatProcessPinName(group->id, holder.index);
-    if (Status allowed = CheckPinOwner(peer, holder.owner, pin); !allowed) return allowed;
+    if (Status allowed = CheckPinOwner(peer, holder.owner, group->dataset, pin); !allowed)
+      return allowed;
   }
   if (std::erase_if(group->holders, is_released) == 0) return {};
   if (group->holders.empty()) {

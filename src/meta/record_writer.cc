@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/audit_log.h"
 #include "control/protocol.h"
 #include "meta/source_records.h"
 
@@ -137,11 +138,17 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
 }
 
 Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord version) {
-  const std::string path = GetRecordPath(std::move(dataset), version).Format(catalog_.epoch());
+  const std::string path = GetRecordPath(dataset, version).Format(catalog_.epoch());
   const Result<VersionRecord> stored = co_await CreateSourceRecord(source_, path, version);
   if (stored && (stored->attempt != version.attempt ||
                  stored->delete_request_id != version.delete_request_id)) {
     co_return co_await catalog_.MarkOutdated(std::format("{} is from another request", path));
+  }
+  if (stored && version.state == VersionState::kDeleted && version.delete_request_id.empty()) {
+    LogAuditOutcome({.action = "apply_retention",
+                     .dataset = std::move(dataset),
+                     .target = std::format("version {}", version.number)},
+                    {});
   }
   co_return DiscardValue(stored);
 }

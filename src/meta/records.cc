@@ -1,6 +1,5 @@
 #include "meta/records.h"
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace tidepool {
@@ -31,14 +30,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, at
                                                 writers_digest, manifest_root_base64, object_count,
                                                 total_bytes, is_checkpoint, published_at_ms,
                                                 delete_request_id, late_pin_count, round_id,
-                                                is_partial)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DraftRecord, attempt, state, name, token, base_version,
-                                   is_checkpoint, created_at_ms, abort_reason)
+                                                is_partial, creator)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, name, token,
+                                                base_version, is_checkpoint, created_at_ms,
+                                                abort_reason, owner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
                                    release_request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetentionRecord, sequence, retain_count, request_id, is_pending)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
-                                                release_count, erase_count, history_hash, retention)
+                                                release_count, erase_count, history_hash, retention,
+                                                creator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id, unlogged_revision_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)
@@ -79,28 +80,6 @@ template struct RecordCodec<MemberRecord>;
 std::string FormatSequenceNumber(uint64_t number) { return std::format("{:012}", number); }
 
 int64_t ToUnixMilliseconds(WallTime time) { return time.time_since_epoch() / 1ms; }
-
-namespace {
-
-bool IsUtf8(std::string_view text) try {
-  return !nlohmann::json(text).dump().empty();
-} catch (const nlohmann::json::type_error&) {
-  return false;
-}
-
-}  // namespace
-
-Status ValidateLabel(std::string_view kind, std::string_view label) {
-  constexpr size_t kMaxLabelLength = 255;
-  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
-  if (label.empty() || label.size() > kMaxLabelLength || std::ranges::any_of(label, is_control) ||
-      !IsUtf8(label)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{} {:?} must be 1 to {} bytes of UTF-8 without control characters", kind,
-                     label.substr(0, kMaxLabelLength), kMaxLabelLength);
-  }
-  return {};
-}
 
 Status ValidateId(std::string_view kind, std::string_view id) {
   constexpr size_t kIdLength = 32;

@@ -12,6 +12,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "format/label.h"
 #include "format/members.h"
 
 namespace tidepool {
@@ -50,6 +51,7 @@ struct VersionRecord {
   // A pin round that began before the commit. No pin on the version is older than that round.
   uint64_t round_id = 0;
   bool is_partial = false;  // See CommitOptions.
+  std::string creator;      // DatasetHead::creator, for a recovery.
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {
@@ -76,6 +78,7 @@ struct DraftRecord {
   bool is_checkpoint = false;
   int64_t created_at_ms = 0;
   std::string abort_reason;
+  std::string owner;  // The name of the identity that began the attempt, if it is known.
 
   [[nodiscard]] std::string GetId() const { return attempt; }
   [[nodiscard]] bool IsTombstone() const {
@@ -123,6 +126,7 @@ struct DatasetHead {
   // Of all changes so far. It distinguishes states to which a rollback gave the same revision.
   uint64_t history_hash = 0;
   RetentionRecord retention;
+  std::string creator;  // The owner of the draft that became version 1, if it is known.
 };
 
 // An epoch is the lifetime of one catalog, from initialization or a recovery to the next recovery.
@@ -183,8 +187,6 @@ Result<Record> DecodeRecord(std::string_view text) {
   return text.empty() ? Record{} : RecordCodec<Record>::Decode(text);
 }
 
-// Accepts 1 to 255 bytes of UTF-8 without control characters. `kind` labels the error.
-Status ValidateLabel(std::string_view kind, std::string_view label);
 // Accepts the output of GenerateId.
 Status ValidateId(std::string_view kind, std::string_view id);
 

@@ -56,6 +56,7 @@ class CatalogBuilder {
 
   void AddRecord(const std::string& dataset, VersionRecord version) {
     heads_[dataset].last_version = std::max(heads_[dataset].last_version, version.number);
+    if (!version.creator.empty()) heads_[dataset].creator = version.creator;
     if (version.IsVisible()) {
       visible_datasets_.insert(dataset);
       ++report_.version_count;

@@ -13,6 +13,7 @@
 
 #include "base/log.h"
 #include "mount/directory_tree.h"
+#include "mount/requester.h"
 
 namespace tidepool {
 namespace {
@@ -36,6 +37,10 @@ uint64_t CountSectors(uint64_t byte_count) { return (byte_count + kSectorSize - 
 
 // An errno value cannot carry the cause, so it goes to the log.
 int ReportError(std::string_view path, const Error& error) {
+  if (error.code == ErrorCode::kCancelled && IsRequesterKilled()) {
+    LogWarning("a reader was killed while its request waited for data", {{"path", path}});
+    return -EINTR;
+  }
   LogError("file system request failed", {{"path", path}, {"error", error.message}});
   return -EIO;
 }
@@ -68,6 +73,7 @@ void* InitializeSession(fuse_conn_info* connection, fuse_config* config) {
 }
 
 int GetAttributes(const char* path, struct stat* result, fuse_file_info* /*file*/) {
+  RecordRequester();
   const Result<FileAttributes> attributes =
       GetFileAttributes(GetMountedVersion(), GetRelativePath(path));
   if (!attributes && attributes.error().code == ErrorCode::kNotFound) return -ENOENT;
@@ -84,6 +90,7 @@ int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset, fus
     GetMountState().loader.RecordMiss(fuse_get_context()->pid, GetRelativePath(path),
                                       {static_cast<uint64_t>(offset), size});
   }
+  RecordRequester();
   const Version& version = GetMountedVersion();
   const Result<size_t> byte_count =
       ResolvePath(version, GetRelativePath(path)).and_then([&](const ResolvedPath& resolved) {
@@ -94,6 +101,7 @@ int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset, fus
 }
 
 int OpenDirectory(const char* path, fuse_file_info* file) {
+  RecordRequester();
   const Result<ResolvedPath> resolved = ResolvePath(GetMountedVersion(), GetRelativePath(path));
   if (!resolved) return ReportError(path, resolved.error());
   auto cursor =
@@ -112,6 +120,7 @@ int ReleaseDirectory(const char* /*path*/, fuse_file_info* file) {
 // `offset` counts the entries already returned. `add_entry` returns non-zero once `buffer` is full.
 int ReadDirectory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off_t offset,
                   fuse_file_info* file, fuse_readdir_flags /*flags*/) {
+  RecordRequester();
   for (; offset < std::ssize(kDotEntryNames); ++offset) {
     const char* name = kDotEntryNames.at(static_cast<size_t>(offset));
     if (add_entry(buffer, name, nullptr, offset + 1, FUSE_FILL_DIR_DEFAULTS) != 0) return 0;

@@ -147,11 +147,7 @@ Status Node::ServeMetrics() {
 
 Status Node::CheckReadiness() const {
   if (is_draining_) return MakeError(ErrorCode::kUnavailable, "the node is draining");
-  const Member* listed = placement_->FindMember(member_.name);
-  if (listed == nullptr || *listed != member_) {
-    return MakeError(ErrorCode::kUnavailable, "the node has not joined the cluster");
-  }
-  return {};
+  return agent_->CheckJoined();
 }
 
 void Node::ApplyMembers(const MemberListPtr& members) {

@@ -5,6 +5,7 @@
 
 #include "base/config.h"
 #include "cache/arena.h"
+#include "format/label.h"
 #include "io/address_config.h"
 
 namespace tidepool {
@@ -15,6 +16,12 @@ constexpr uint64_t kMaxDefaultShardCount = 32;
 constexpr uint64_t kMaxSmallShardCount = 8;
 
 void ValidateNodeConfig(const NodeConfig& config, ConfigTable& table) {
+  for (const auto& [key, label] : {std::pair("name", config.name),
+                                   {"rack", config.rack},
+                                   {"advertise_host", config.advertise_host}}) {
+    if (const Status valid = ValidateLabel(key, label); !valid && !label.empty())
+      table.Reject(key, valid.error().message);
+  }
   if (!config.source.has_location()) {
     table.Reject("source", "must set one of endpoints, url and directory");
   }

@@ -56,6 +56,8 @@ struct RpcServerOptions {
   size_t max_calls_per_connection = 16384;
   size_t max_request_bytes_per_connection = size_t{256} << 20;
   ZeroCopyMemory zero_copy_memory;
+  // Called for each request whose peer lacks the method's roles. Optional.
+  std::function<void(Method, const PeerIdentity&, const Status& refusal)> on_refusal;
 };
 
 // Serves registered methods on any number of listeners. Destruction closes every connection and

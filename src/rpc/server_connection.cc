@@ -173,10 +173,12 @@ Status ServerConnection::StartCall(Frame request) {
   const auto& [allowed_roles, handler] = method->second;
   const PeerIdentity& peer = stream_.peer();
   if (!allowed_roles.Intersects(peer.roles)) {
-    return MakeError(
-        ErrorCode::kPermissionDenied,
-        "permission denied: '{}' has the roles [{}], and the request needs one of [{}]", peer.name,
-        peer.roles.ToString(), allowed_roles.ToString());
+    const Status refusal =
+        MakeError(ErrorCode::kPermissionDenied,
+                  "permission denied: '{}' has the roles [{}], and the request needs one of [{}]",
+                  peer.name, peer.roles.ToString(), allowed_roles.ToString());
+    if (server_.options_.on_refusal) server_.options_.on_refusal(method->first, peer, refusal);
+    return refusal;
   }
   if (server_.is_draining_)
     return MakeError(ErrorCode::kUnavailable, "the server is shutting down");

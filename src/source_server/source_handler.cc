@@ -6,6 +6,7 @@
 #include <format>
 #include <utility>
 
+#include "base/audit_log.h"
 #include "base/checksum.h"
 #include "base/units.h"
 #include "format/blob_name.h"
@@ -35,9 +36,14 @@ Status CheckRoles(const HttpExchange& exchange, const S3Request& request) {
     allowed.Add(Role::kPublisher);
   }
   if (exchange.peer().roles.Intersects(allowed)) return {};
-  return MakeError(ErrorCode::kPermissionDenied, "{} {:?} needs one of the roles [{}], not [{}]",
-                   method, request.target.path, allowed.ToString(),
-                   exchange.peer().roles.ToString());
+  const Status refusal =
+      MakeError(ErrorCode::kPermissionDenied, "{} {:?} needs one of the roles [{}], not [{}]",
+                method, request.target.path, allowed.ToString(), exchange.peer().roles.ToString());
+  LogAuditOutcome({.action = "source_request",
+                   .identity = exchange.peer().name,
+                   .address = exchange.peer().address},
+                  refusal);
+  return refusal;
 }
 
 // Returns the size of the object that a PUT request carries.

@@ -77,6 +77,31 @@ def test_dropping_a_version_during_a_metadata_outage_releases_the_gil(
     assert any(start_time + 0.2 < wake_time < end_time - 0.2 for wake_time in wake_times)
 
 
+@pytest.mark.parametrize("uses_node", [True, False])
+def test_close_does_not_wait_for_the_end_of_a_metadata_outage(
+    cluster, dataset, tmp_path, capfd, uses_node
+):
+    cluster.publish(dataset, {"data": CONTENT})
+    lines = cluster.client_config.read_text().splitlines()
+    config = tmp_path / "client.toml"
+    config.write_text(
+        'metadata_timeout = "1h"\n'
+        + "\n".join(line for line in lines if uses_node or not line.startswith("node_"))
+    )
+    version = tidepool.open(dataset, config=config)
+
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        for process in cluster.get_processes("meta"):
+            process.pause()
+            stack.callback(process.resume)
+        executor.submit(version.close).result(timeout=60)
+
+    assert "the metadata service has not confirmed" in capfd.readouterr().err
+    with pytest.raises(tidepool.CancelledError):
+        version.read("data")
+    cluster.wait_for_pin_count(dataset, 0)
+
+
 @pytest.mark.parametrize("is_background", [False, True])
 def test_ctrl_c_cancels_a_read(blocked_version, source, is_background):
     buffer = bytearray(MIB)

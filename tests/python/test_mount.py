@@ -3,8 +3,10 @@ import ctypes
 import errno
 import mmap
 import os
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -192,6 +194,33 @@ def test_termination_ends_a_blocked_read(start_cluster, mount_version, mountpoin
         assert process.wait() == 0
         assert isinstance(read.exception(), OSError)
     cluster.processes["source"].resume()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("flags", [[], ["iflag=direct"]], ids=["buffered", "direct"])
+def test_blocked_reader_can_be_killed(
+    start_cluster, mount_version, mountpoint, flags, signal_number
+):
+    cluster = start_cluster(host_count=1)
+    content = make_bytes(4 * MIB)
+    cluster.publish("tokens", {"data": content})
+    mount_version("tokens", cluster=cluster)
+    path = mountpoint / "data"
+    assert path.stat().st_size == len(content)
+    source = cluster.processes["source"]
+    source.pause()
+    with (
+        subprocess.Popen(["dd", f"if={path}", "of=/dev/null", "bs=4M", *flags]) as reader,
+        ThreadPoolExecutor() as executor,
+    ):
+        try:
+            wait_until(lambda: "(dd) D" in Path(f"/proc/{reader.pid}/stat").read_text())
+            other_read = executor.submit(path.read_bytes)
+            reader.send_signal(signal_number)
+            assert reader.wait(timeout=60) == -signal_number
+        finally:
+            source.resume()
+        assert other_read.result() == content
 
 
 def test_missing_mountpoint_is_named(cluster, dataset, tmp_path):

@@ -1,0 +1,152 @@
+#include "cli/cluster_checks.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/units.h"
+#include "control/meta_channel.h"
+#include "http/http_client.h"
+#include "source/source_identity.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kCheckTimeout = 10s;
+constexpr Duration kSourceRetryTimeout = 2s;
+constexpr Duration kMaxHarmlessClockOffset = 1min;
+constexpr Duration kMaxS3ClockOffset = 15min;
+
+struct MetadataReply {
+  wire::ClusterDescriptionT cluster;
+  Duration clock_offset{};  // The least that the reply proves. Positive if this host is ahead.
+};
+
+Task<Result<MetadataReply>> DescribeCluster(Runtime& runtime, RpcClient& rpc, Address address,
+                                            std::string node_name) {
+  MetaChannel channel(runtime, rpc, {std::move(address)}, kCheckTimeout / 4);
+  const WallTime start_time = runtime.clock().GetWallTime();
+  auto cluster = co_await channel.Call(kDescribeCluster, {.node_name = std::move(node_name)});
+  if (!cluster) co_return std::unexpected(cluster.error());
+  const WallTime remote_time(cluster->time_ms * 1ms);
+  const WallTime end_time = std::max(start_time, runtime.clock().GetWallTime());
+  co_return MetadataReply{*std::move(cluster),
+                          std::clamp(remote_time, start_time, end_time) - remote_time};
+}
+
+Finding CheckClockOffset(Duration offset, const Address& address) {
+  const Duration magnitude = std::chrono::abs(offset);
+  if (magnitude <= kMaxHarmlessClockOffset) {
+    return MakeFinding(Severity::kOk, "within {} of the metadata nodes",
+                       FormatDuration(std::max<Duration>(magnitude, 1s)));
+  }
+  return MakeFinding(magnitude > kMaxS3ClockOffset ? Severity::kFailure : Severity::kWarning,
+                     "this host is {} {} the metadata node {}; S3 signatures and the expiry of "
+                     "credentials depend on the clock",
+                     FormatDuration(magnitude), offset > 0s ? "ahead of" : "behind", address);
+}
+
+Finding CompareClusters(const wire::ClusterDescriptionT& expected,
+                        const wire::ClusterDescriptionT& actual, const Address& address) {
+  if (actual.cluster_id != expected.cluster_id) {
+    return MakeFinding(Severity::kFailure, "{} serves cluster {}, and another node cluster {}",
+                       address, actual.cluster_id, expected.cluster_id);
+  }
+  if (actual.grants_hash != expected.grants_hash)
+    return MakeFinding(Severity::kWarning, "{} has other [[grants]] than another node", address);
+  return {};
+}
+
+// Returns the sum of the samples whose name is `name`.
+double SumSamples(std::string_view metrics, std::string_view name) {
+  double sum = 0;
+  for (const auto range : metrics | std::views::split('\n')) {
+    const std::string line(std::from_range, range);
+    if (line.substr(0, line.find_first_of("{ ")) == name)
+      sum += std::strtod(line.c_str() + line.rfind(' ') + 1, nullptr);
+  }
+  return sum;
+}
+
+}  // namespace
+
+Task<MetadataFindings> CheckMetadata(Runtime& runtime, RpcClient& rpc,
+                                     std::vector<Address> addresses, std::string node_name) {
+  std::vector<Task<Result<MetadataReply>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses)
+    calls.push_back(DescribeCluster(runtime, rpc, address, node_name));
+  const std::vector<Result<MetadataReply>> replies = co_await WhenAll(std::move(calls));
+
+  MetadataFindings findings{.clock = MakeFinding(Severity::kSkipped, "no metadata node answers")};
+  Duration max_offset = Duration::min();
+  for (const auto& [address, reply] : std::views::zip(addresses, replies)) {
+    if (reply && !findings.cluster) findings.cluster = reply->cluster;
+    const Finding finding = reply ? CompareClusters(*findings.cluster, reply->cluster, address)
+                                  : Finding{Severity::kWarning, reply.error().message};
+    if (finding.severity > findings.service.severity) findings.service = finding;
+    if (reply && std::chrono::abs(reply->clock_offset) > max_offset) {
+      max_offset = std::chrono::abs(reply->clock_offset);
+      findings.clock = CheckClockOffset(reply->clock_offset, address);
+    }
+  }
+  if (!findings.cluster) {
+    findings.service.severity = Severity::kFailure;
+  } else if (findings.service.severity == Severity::kOk) {
+    findings.service.message = std::format("{0} of {0} nodes serve cluster {1}", addresses.size(),
+                                           findings.cluster->cluster_id);
+  }
+  co_return findings;
+}
+
+Task<Finding> CheckSource(Runtime& runtime, SourceConfig source, Security security) {
+  source.retry_timeout = kSourceRetryTimeout;
+  const auto store = OpenSourceStore(runtime, source, std::move(security));
+  Status status = DiscardValue(store);
+  if (status) {
+    status = co_await WithTimeout(runtime.clock(), kCheckTimeout,
+                                  CheckSourceIdentity(**store, source, source.identity));
+  }
+  if (!status)
+    co_return MakeFinding(Severity::kFailure, "{}: {}", DescribeSource(source),
+                          status.error().message);
+  co_return MakeFinding(Severity::kOk, "{} is readable, and is the cluster's current source",
+                        DescribeSource(source));
+}
+
+// Reads bypass a node that is missing or has a problem, so that only slows a job.
+Finding CheckNode(const wire::ClusterDescriptionT& cluster, const std::string& node_name,
+                  const Status& connection) {
+  if (!connection) return {Severity::kWarning, connection.error().message};
+  if (cluster.nodes.empty()) {
+    return MakeFinding(Severity::kWarning,
+                       "no member is named {:?}: the node has not joined, or node_name is wrong",
+                       node_name);
+  }
+  const wire::NodeStatusT& node = cluster.nodes.front();
+  if (!node.problem.empty())
+    return MakeFinding(Severity::kFailure, "{}: {}", node_name, node.problem);
+  const auto member = Deserialize<wire::MemberT>(AsBytes(node.member));
+  if (!member || !member->is_available)
+    return MakeFinding(Severity::kWarning, "{} is absent from the cluster", node_name);
+  return MakeFinding(Severity::kOk, "{} is alive, and its socket accepts this client", node_name);
+}
+
+Task<Finding> CheckFlashErrors(Runtime& runtime, Address metrics_address, Security security) {
+  if (metrics_address.empty())
+    co_return MakeFinding(Severity::kSkipped, "the node has no metrics_listen");
+  HttpClient client(runtime,
+                    {.address = std::move(metrics_address), .security = std::move(security)});
+  const Result<HttpResponse> response =
+      co_await WithTimeout(runtime.clock(), kCheckTimeout, client.Send({.target = "/metrics"}));
+  if (!response) co_return Finding{Severity::kSkipped, response.error().message};
+  const double error_count = SumSamples(response->body, "tidepool_flash_errors_total");
+  const double timeout_count = SumSamples(response->body, "tidepool_flash_timeouts_total");
+  const double corrupt_count = SumSamples(response->body, "tidepool_flash_checksum_errors_total");
+  co_return MakeFinding(
+      error_count + timeout_count + corrupt_count == 0 ? Severity::kOk : Severity::kWarning,
+      "{} I/O errors, {} timeouts and {} corrupt reads since the node started", error_count,
+      timeout_count, corrupt_count);
+}
+
+}  // namespace tidepool

@@ -1,0 +1,235 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <memory>
+#include <utility>
+
+#include "base/config.h"
+#include "cli/cluster_checks.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/host_checks.h"
+#include "cli/json.h"
+#include "cli/output.h"
+#include "io/event_loop.h"
+#include "node/node_config.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kNodeConnectTimeout = 3s;
+constexpr Duration kProbeReadTimeout = 30s;
+// Indexed by Severity.
+constexpr std::array<std::string_view, 4> kSeverityNames = {"ok", "skipped", "warning", "failure"};
+
+struct DoctorArguments {
+  std::filesystem::path config_path;
+  std::filesystem::path node_config_path;
+  std::vector<std::string> read_paths;
+  std::vector<std::string> published_datasets;
+  uint64_t host_count = 0;
+  bool is_strict = false;
+  bool is_json = false;
+};
+
+// The name and the result of each check.
+using Findings = std::vector<std::pair<std::string, Finding>>;
+
+// Runs the checks that `config` permits. A check is omitted if one that it depends on has failed.
+class Examination {
+ public:
+  Examination(Runtime& runtime, const DoctorArguments& arguments, ClientConfig config,
+              Security security, Findings& findings)
+      : runtime_(runtime),
+        arguments_(arguments),
+        config_(std::move(config)),
+        security_(std::move(security)),
+        findings_(findings),
+        node_name_(config_.node_name.empty() ? GetHostName() : config_.node_name),
+        rpc_(runtime, security_) {}
+
+  // Returns whether the metadata service and the source are usable.
+  Task<bool> Run() {
+    const MetadataFindings metadata =
+        co_await CheckMetadata(runtime_, rpc_, config_.metadata, node_name_);
+    findings_.emplace_back("metadata", metadata.service);
+    findings_.emplace_back("clock", metadata.clock);
+    if (!metadata.cluster) co_return false;
+    const wire::ClusterDescriptionT& cluster = *metadata.cluster;
+    const bool is_source_usable = co_await ExamineSource(cluster.source);
+
+    const uint64_t host_count = std::max(cluster.node_count, arguments_.host_count);
+    const uint64_t address_count = cluster.node_count == 0
+                                       ? host_count
+                                       : cluster.address_count * host_count / cluster.node_count;
+    // With a node, a client connects to peers only while it bypasses that node.
+    const uint64_t client_address_count =
+        config_.node_socket.empty() ? std::min(address_count, config_.read.max_connections) : 0;
+    findings_.emplace_back("descriptors", CheckDescriptorLimit(getpid(), client_address_count));
+    findings_.emplace_back("neighbor_table", CheckNeighborTable(host_count));
+    co_await ExamineNode(cluster, address_count);
+    co_return is_source_usable;
+  }
+
+ private:
+  Task<bool> ExamineSource(std::string location) {
+    const Result<SourceConfig> source = ApplySourceLocation(config_.source, location);
+    Finding finding{Severity::kFailure, source ? "" : source.error().message};
+    if (source) {
+      findings_.emplace_back("s3_credentials",
+                             CheckS3Credentials(*source, runtime_.clock().GetWallTime()));
+      finding = co_await CheckSource(runtime_, *source, security_);
+    }
+    findings_.emplace_back("source", finding);
+    co_return finding.severity == Severity::kOk;
+  }
+
+  Task<> ExamineNode(const wire::ClusterDescriptionT& cluster, uint64_t address_count) {
+    if (config_.node_socket.empty()) {
+      findings_.emplace_back("node", Finding{Severity::kSkipped, "node_socket is not set"});
+      co_return;
+    }
+    const Result<PeerIdentity> node = co_await WithTimeout(runtime_.clock(), kNodeConnectTimeout,
+                                                           rpc_.Connect(config_.GetNodeAddress()));
+    const Status connection =
+        node ? Status() : AddContext(node.error(), "reads would bypass the host's node");
+    findings_.emplace_back("node", CheckNode(cluster, node_name_, connection));
+    if (!node) co_return;
+    if (const auto& process = node->process)
+      findings_.emplace_back("node_descriptors", CheckDescriptorLimit(process->pid, address_count));
+    if (cluster.nodes.empty()) co_return;
+    Finding flash_errors =
+        co_await CheckFlashErrors(runtime_, cluster.nodes.front().metrics_address, security_);
+    findings_.emplace_back("flash_errors", std::move(flash_errors));
+  }
+
+  Runtime& runtime_;
+  const DoctorArguments& arguments_;
+  ClientConfig config_;
+  Security security_;
+  Findings& findings_;
+  std::string node_name_;
+  RpcClient rpc_;
+};
+
+Finding CheckFlash(EventLoop& loop, std::filesystem::path node_config_path,
+                   const std::filesystem::path& client_config_path) {
+  if (node_config_path.empty()) {
+    node_config_path = client_config_path.parent_path() / "node.toml";
+    if (access(node_config_path.c_str(), R_OK) != 0)
+      return MakeFinding(Severity::kSkipped, "pass the node's configuration as --node-config");
+  }
+  const auto config = ParseConfig(ConfigTable::LoadFile(node_config_path), ParseNodeConfig);
+  if (!config) return {Severity::kFailure, config.error().message};
+  return loop.Run(CheckFlashDirectory(loop, config->cache));
+}
+
+// Reads the first byte of the first object with the key prefix of `path`.
+Status ProbeRead(const Client& client, const std::string& path) {
+  return RunWithVersion({client}, path, {}, [](const VersionContext& context) -> Status {
+    const Result<ListPage> page = context.version.List({.prefix = context.key, .limit = 1});
+    if (!page) return std::unexpected(page.error());
+    if (page->objects.empty())
+      return MakeError(ErrorCode::kNotFound, "no key starts with {:?}", context.key);
+    return DiscardValue(
+        context.version.Read(page->objects.front().key, 0, 1, {.timeout = kProbeReadTimeout}));
+  });
+}
+
+// Uploads one object to a new draft, and aborts the draft.
+Status ProbePublish(const Client& client, const std::string& dataset) {
+  Result<Draft> draft = client.Publish(dataset);
+  if (!draft) return std::unexpected(draft.error());
+  const Status uploaded =
+      draft->Write("probe", AsBytes(dataset)).and_then([&] { return draft->Finish(); });
+  const Status aborted = draft->Abort();
+  return uploaded ? aborted : uploaded;
+}
+
+void ProbeDatasets(const DoctorArguments& arguments, Findings& findings) {
+  const Result<Client> client =
+      Client::Connect({.config_path = arguments.config_path, .bypasses_caches = true});
+  const auto run_probe = [&](std::string name, const std::string& argument, auto probe) {
+    const Status status = client.and_then(std::bind_back(probe, argument));
+    findings.emplace_back(std::move(name), status ? Finding{Severity::kOk, argument}
+                                                  : MakeFinding(Severity::kFailure, "{}: {}",
+                                                                argument, status.error().message));
+  };
+  for (const std::string& path : arguments.read_paths) run_probe("read", path, ProbeRead);
+  for (const std::string& name : arguments.published_datasets)
+    run_probe("publish", name, ProbePublish);
+}
+
+Result<Findings> RunChecks(const DoctorArguments& arguments) {
+  const Result<std::filesystem::path> path = FindClientConfig(arguments.config_path);
+  const auto config = ParseConfig(path.and_then(ConfigTable::LoadFile), ParseClientConfig);
+  if (!config) return std::unexpected(config.error());
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create();
+  const Result<Security> security = LoadSecurity(config->security);
+  Findings findings = {
+      {"certificate", security ? CheckCertificate(config->security, loop->clock().GetWallTime())
+                               : Finding{Severity::kFailure, security.error().message}}};
+  const auto examine_cluster = [&]() -> Task<bool> {
+    co_return co_await Examination(*loop, arguments, *config, *security, findings).Run();
+  };
+  const bool is_usable = security && loop->Run(examine_cluster());
+  findings.emplace_back("flash", CheckFlash(*loop, arguments.node_config_path, *path));
+  if (is_usable) ProbeDatasets(arguments, findings);
+  return findings;
+}
+
+Status RunDoctor(const DoctorArguments& arguments) {
+  const Result<Findings> findings = RunChecks(arguments);
+  if (!findings) return std::unexpected(findings.error());
+  Table table = {{"CHECK", "RESULT", "DETAIL"}};
+  OutputJson json = OutputJson::array();
+  std::vector<std::string> failed_checks;
+  for (const auto& [name, finding] : *findings) {
+    const std::string result(kSeverityNames.at(std::to_underlying(finding.severity)));
+    table.push_back({name, result, finding.message});
+    json.push_back({{"check", name}, {"result", result}, {"detail", finding.message}});
+    if (finding.severity >= (arguments.is_strict ? Severity::kWarning : Severity::kFailure))
+      failed_checks.push_back(name);
+  }
+  if (arguments.is_json) {
+    PrintJson(json);
+  } else {
+    PrintTable(table);
+  }
+  if (Status flushed = FlushOutput(); !flushed || failed_checks.empty()) return flushed;
+  return MakeError(ErrorCode::kConflict, "this host failed the checks: {:n:}", failed_checks);
+}
+
+}  // namespace
+
+void AddDoctorCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<DoctorArguments>();
+  CLI::App& command = *app.add_subcommand("doctor", "Check this host before a job");
+  AddClientConfigOption(command, arguments->config_path);
+  command
+      .add_option("--node-config", arguments->node_config_path,
+                  "The file of the host's node (default: node.toml beside the client.toml)")
+      ->type_name("FILE")
+      ->check(MakeValidator(ValidateNotEmpty));
+  command.add_option("--read", arguments->read_paths, "Also read one byte of it from the source")
+      ->type_name("DATASET[@VERSION][/KEY]");
+  command
+      .add_option("--publish", arguments->published_datasets,
+                  "Also upload one object to a draft of it, and abort the draft")
+      ->type_name("DATASET");
+  command
+      .add_option("--hosts", arguments->host_count,
+                  "Check the limits for this many hosts, if fewer have joined")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_flag("--strict", arguments->is_strict, "Also fail after a warning");
+  AddJsonFlag(command, arguments->is_json);
+  command.group(kClusterGroup)
+      ->footer(
+          "Run it with the job's user, environment and limits.\n\nExample:\n"
+          "  tidepool doctor --read tokens --publish checkpoints");
+  SetAction(command, [arguments] { return RunDoctor(*arguments); });
+}
+
+}  // namespace tidepool

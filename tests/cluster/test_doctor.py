@@ -1,0 +1,191 @@
+"""`tidepool doctor` names what would fail or slow a job on this host."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import run_tidepool, wait_until
+from tests.support.trees import MIB, make_bytes
+
+FAILED = 5
+
+
+def run_doctor(cluster, *arguments, **options):
+    """Returns "RESULT: DETAIL" by the name of each check."""
+    findings = cluster.run_json("doctor", *arguments, **options)
+    return {entry["check"]: f"{entry['result']}: {entry['detail']}" for entry in findings}
+
+
+def write_client_config(cluster, directory, old_text, new_text):
+    text = cluster.client_config.read_text()
+    assert old_text in text
+    path = directory / "client.toml"
+    path.write_text(text.replace(old_text, new_text))
+    return path
+
+
+def write_identity_config(cluster, directory, stem):
+    return write_client_config(cluster, directory, str(cluster.credentials / "admin"), str(stem))
+
+
+def test_healthy_host_passes_and_nothing_is_published(secure_cluster, dataset):
+    secure_cluster.publish(dataset, {"shard": b"content"})
+    node_config = secure_cluster.processes["host-0"].config_file
+
+    findings = run_doctor(
+        secure_cluster, "--node-config", node_config, "--read", dataset, "--publish", dataset
+    )
+
+    checks = "certificate metadata clock source descriptors node flash flash_errors read publish"
+    assert all(findings[check].startswith("ok") for check in checks.split()), findings
+    assert secure_cluster.list_versions(dataset) == [1]
+    assert not list(node_config.parent.glob("flash/probe-*"))
+
+
+def test_missing_permission_and_dataset_fail(secure_cluster, dataset, tmp_path):
+    config = write_identity_config(secure_cluster, tmp_path, secure_cluster.credentials / "reader")
+
+    findings = run_doctor(
+        secure_cluster, "-c", config, "--read", dataset, "--publish", dataset, exit_code=FAILED
+    )
+
+    assert re.match("failure.*does not exist", findings["read"])
+    assert re.match(r"failure.*roles \[reader\]", findings["publish"])
+
+
+def test_certificate_that_expires_soon_is_a_warning(secure_cluster, dataset, tmp_path):
+    credentials = secure_cluster.credentials
+    run_tidepool("init", credentials, "--name", dataset, "--role", "reader", "--days", "3")
+    config = write_identity_config(secure_cluster, tmp_path, credentials / dataset)
+
+    findings = run_doctor(secure_cluster, "-c", config)
+
+    assert re.match(f"warning.*CN={dataset} must be renewed before", findings["certificate"])
+    run_doctor(secure_cluster, "-c", config, "--strict", exit_code=FAILED)
+
+
+@pytest.mark.parametrize(
+    ("identity", "expected"), [("admin", "cannot verify"), ("absent", "cannot load")]
+)
+def test_unusable_certificate_fails(secure_cluster, tmp_path, identity, expected):
+    run_tidepool("init", tmp_path)
+    config = write_identity_config(secure_cluster, tmp_path, tmp_path / identity)
+    findings = run_doctor(secure_cluster, "-c", config, exit_code=FAILED)
+    assert findings["certificate"].startswith(f"failure: {expected}")
+
+
+@pytest.mark.parametrize(
+    ("offset_s", "expected"), [(300, "warning.* ahead of"), (-3600, "failure.* behind")]
+)
+def test_clock_offset_is_reported(cluster, tmp_path, offset_s, expected):
+    library = Path(shutil.which("tidepool")).with_name("libclock_offset.so")
+    (tmp_path / "offset").write_text(str(offset_s))
+    prefix = ["env", f"LD_PRELOAD={library}", f"CLOCK_OFFSET_FILE={tmp_path / 'offset'}"]
+    prefix.append("ASAN_OPTIONS=verify_asan_link_order=0")
+
+    findings = run_doctor(cluster, command_prefix=prefix, exit_code=None)
+
+    assert re.match(expected, findings["clock"])
+
+
+def test_limits_are_checked_for_the_planned_size(cluster, tmp_path):
+    config = write_client_config(cluster, tmp_path, "node_socket", "# node_socket")
+    prefix = ["prlimit", "--nofile=1024"]
+
+    small = run_doctor(cluster, "-c", config, command_prefix=prefix)
+    large = run_doctor(cluster, "-c", config, "--hosts", 1_000_000, command_prefix=prefix)
+
+    assert small["descriptors"].startswith("ok")
+    assert large["descriptors"].startswith("warning: RLIMIT_NOFILE is 1024: raise it")
+    assert run_doctor(cluster, "--hosts", 1_000_000)["node_descriptors"].startswith("warning")
+    is_visible = Path("/proc/sys/net/ipv4/neigh/default/gc_thresh3").exists()
+    assert small["neighbor_table"].startswith("ok" if is_visible else "skipped")
+    assert large["neighbor_table"].startswith("warning" if is_visible else "skipped")
+
+
+@pytest.mark.parametrize(
+    ("directory", "expected"), [(".", "flash_size is 60.0 TiB"), ("absent", "No such file")]
+)
+def test_flash_that_is_too_small_or_absent_fails(cluster, tmp_path, directory, expected):
+    config = shutil.copy(cluster.client_config, tmp_path)
+    (tmp_path / "node.toml").write_text(f"""
+        metadata = ["127.0.0.1:1"]
+        source.directory = "source"
+        cache.flash_size = "60 TiB"
+        cache.flash_directory = "{directory}"
+    """)
+    assert re.match(
+        f"failure.*{expected}", run_doctor(cluster, "-c", config, exit_code=FAILED)["flash"]
+    )
+
+
+def test_corrupt_flash_is_a_warning(start_cluster):
+    cluster = start_cluster(host_count=1, memory="16MiB")
+    cluster.publish("tokens", {"shard": make_bytes(48 * MIB)})
+    cluster.run("warm", "tokens")
+    node = cluster.processes["host-0"]
+    node.stop()
+    for path in node.directory.glob("flash/*.data"):
+        path.write_bytes(b"")
+    node.start()
+    cluster.run("cat", "tokens/shard")
+
+    assert run_doctor(cluster)["flash_errors"].startswith("warning")
+
+
+def test_unmounted_source_fails(start_cluster, tmp_path):
+    cluster = start_cluster("--source", tmp_path / "source", host_count=0)
+    (tmp_path / "mount").mkdir()
+    config = tmp_path / "client.toml"
+    config.write_text(f'{cluster.client_config.read_text()}\n[source]\ndirectory = "mount"\n')
+
+    findings = run_doctor(cluster, "-c", config, exit_code=FAILED)
+
+    assert re.match("failure.*empty or not mounted", findings["source"])
+
+
+def test_s3_credentials_are_checked(start_cluster, minio, tmp_path):
+    source = f"s3://{minio.create_bucket()}/pool"
+    cluster = start_cluster("--source", source, host_count=1, environment=minio.environment)
+    findings = run_doctor(cluster)
+    assert re.match("ok.*does not expire", findings["s3_credentials"])
+    assert findings["source"].startswith("ok")
+
+    wrong_secret = ["env", "AWS_SECRET_ACCESS_KEY=wrong"]
+    findings = run_doctor(cluster, command_prefix=wrong_secret, exit_code=FAILED)
+    assert re.match("failure.*SignatureDoesNotMatch", findings["source"])
+
+    findings = run_doctor(cluster, command_prefix=["env", "AWS_SESSION_TOKEN=a"], exit_code=FAILED)
+    assert re.match("warning.*is temporary", findings["s3_credentials"])
+
+    credentials = {
+        "Version": 1,
+        "AccessKeyId": minio.environment["AWS_ACCESS_KEY_ID"],
+        "SecretAccessKey": minio.environment["AWS_SECRET_ACCESS_KEY"],
+        "Expiration": "2099-01-01T00:00:00Z",
+    }
+    (tmp_path / "keys").write_text(json.dumps(credentials))
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = cat {tmp_path / 'keys'}\n")
+    profile = ["env", "-u", "AWS_ACCESS_KEY_ID", f"AWS_CONFIG_FILE={tmp_path / 'config'}"]
+    profile.append(f"AWS_SHARED_CREDENTIALS_FILE={tmp_path / 'absent'}")
+    findings = run_doctor(cluster, command_prefix=profile)
+    assert re.match("ok.*valid until 2099-01-01", findings["s3_credentials"])
+
+
+def test_stopped_node_and_metadata_nodes_are_reported(start_cluster):
+    cluster = start_cluster(host_count=1)
+    first, second = cluster.get_processes("meta")
+    cluster.processes["host-0"].kill()
+    first.kill()
+
+    findings = run_doctor(cluster)
+    assert re.match("warning.*bypass", findings["node"])
+    assert re.match(f"warning.*{first.address}", findings["metadata"])
+
+    second.pause()
+    assert run_doctor(cluster, exit_code=FAILED)["metadata"].startswith("failure")
+    second.resume()
+    wait_until(lambda: cluster.run("doctor", exit_code=None).returncode == 0)
