@@ -153,7 +153,7 @@ Result<CertificateSummary> VerifyCertificate(const SecurityConfig& security) {
   SSL_CTX* tls = loaded->tls->get();
   X509* certificate = SSL_CTX_get0_certificate(tls);
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(tls, &intermediates);
+  SSL_CTX_get0_chain_certs(tls, static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
   if (X509_STORE_CTX_init(context.get(), SSL_CTX_get_cert_store(tls), certificate, intermediates) !=
           1 ||
