@@ -135,8 +135,8 @@ Task<Finding> CheckFlashDirectory(Runtime& runtime, CacheConfig cache) {
   if (cache.flash_size == 0) co_return MakeFinding(Severity::kSkipped, "flash_size is 0");
   const std::string& directory = cache.flash_directory;
   const Result<uint64_t> free_bytes = co_await runtime.disk().GetFreeSpace(directory);
-  const Status probe =
-      free_bytes ? co_await ProbeDirectIo(runtime, directory) : DiscardValue(free_bytes);
+  Status probe = DiscardValue(free_bytes);
+  if (probe) probe = co_await ProbeDirectIo(runtime, directory);
   if (GetErrorCode(probe) == ErrorCode::kPermissionDenied)
     co_return MakeFinding(Severity::kSkipped, "{}; run as the node's user", probe.error().message);
   if (!probe) co_return Finding{Severity::kFailure, probe.error().message};
