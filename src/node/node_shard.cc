@@ -1,5 +1,6 @@
 #include "node/node_shard.h"
 
+#include <atomic>
 #include <string>
 #include <utility>
 
@@ -9,6 +10,10 @@
 
 namespace tidepool {
 namespace {
+
+// On a host with one core, allocating the arena beside a restore slows it by a quarter. A node
+// therefore waits for its memory, but not for as long as a large one takes.
+constexpr Duration kMaxPopulationWait = 5s;
 
 // Peers that stop reading can keep at most an eighth of a shard's pages from being reused.
 ZeroCopyMemory GetZeroCopyMemory(const Arena& arena) {
@@ -45,8 +50,14 @@ Task<Status> NodeShard::Start() {
     LogError("continuing without flash", {{"error", status.error().message}});
   }
   if (context_.arena->descriptor()) {  // Simulated nodes have private arenas, which stay sparse.
-    populating_thread_ = std::jthread(
-        [this](const std::stop_token& stop) { context_.arena->PopulateShard(index_, stop); });
+    const auto is_populated = std::make_shared<std::atomic<bool>>();
+    populating_thread_ = std::jthread([this, is_populated](const std::stop_token& stop) {
+      context_.arena->PopulateShard(index_, stop);
+      *is_populated = true;
+    });
+    Clock& clock = runtime_.clock();
+    const TimePoint deadline = clock.Now() + kMaxPopulationWait;
+    while (!*is_populated && clock.Now() < deadline) co_await clock.Sleep(10ms);
   }
   CreateEngine();
   co_return ListenForPeers();
