@@ -74,7 +74,8 @@ class InterceptedSource final : public SourceStore {
   InterceptedSource(SourceStore& source, Breakpoint& breakpoint)
       : source_(source), breakpoint_(breakpoint) {}
 
-  Task<Status> ReadScattered(BlobLocation blob, uint64_t offset, std::vector<Buffer> destinations,
+  Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
+                             std::vector<ReadDestination> destinations,
                              SourceReadOptions options) override {
     return breakpoint_.Intercept(source_.ReadScattered(blob, offset, destinations, options));
   }

@@ -141,7 +141,8 @@ Task<Status> DirectoryStore::Read(BackendRead read) {
   const auto file = co_await OpenForReading(read.key);
   if (!file) co_return std::unexpected(file.error());
   size_t filled_size = 0;
-  for (const Buffer& destination : read.destinations) {
+  for (const ReadDestination& part : read.destinations) {
+    const Buffer destination = part.get_buffer();
     const auto count = co_await (*file)->ReadAt(read.offset + filled_size, destination);
     last_response_time_ = runtime_.clock().Now();
     if (!count) co_return std::unexpected(count.error());

@@ -285,7 +285,8 @@ class S3Backend final : public SourceBackend {
       co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
                           range, begin);
     }
-    for (const Buffer& destination : DropPrefix(read.destinations, skipped_size)) {
+    for (const ReadDestination& part : DropPrefix(read.destinations, skipped_size)) {
+      const Buffer destination = part.get_buffer();
       const auto record_progress = [&, start = transfer.filled_size](size_t size) {
         record_activity();
         transfer.filled_size = start + size;

@@ -12,12 +12,22 @@ namespace tidepool {
 // A BlobLocation::version is an entity tag with its quotes, or this prefix and an S3 version id.
 inline constexpr std::string_view kVersionIdPrefix = "id:";
 
-// Returns `buffers` without their first `size` bytes.
-inline std::vector<Buffer> DropPrefix(std::span<const Buffer> buffers, size_t size) {
-  std::vector<Buffer> rest;
-  for (const Buffer& buffer : buffers) {
-    if (size < buffer.size()) rest.push_back(buffer.Slice(size));
-    size -= std::min(size, buffer.size());
+inline size_t GetTotalSize(std::span<const ReadDestination> destinations) {
+  size_t size = 0;
+  for (const ReadDestination& destination : destinations) size += destination.size;
+  return size;
+}
+
+// Returns `destinations` without their first `size` bytes.
+inline std::vector<ReadDestination> DropPrefix(std::span<const ReadDestination> destinations,
+                                               size_t size) {
+  std::vector<ReadDestination> rest;
+  for (const ReadDestination& destination : destinations) {
+    if (size < destination.size) {
+      rest.push_back(size == 0 ? destination
+                               : ReadDestination::Wrap(destination.get_buffer().Slice(size)));
+    }
+    size -= std::min(size, destination.size);
   }
   return rest;
 }
@@ -26,7 +36,7 @@ struct BackendRead {
   std::string key;
   std::string version;
   uint64_t offset = 0;
-  std::vector<Buffer> destinations;  // Filled in order. None is empty.
+  std::vector<ReadDestination> destinations;  // Filled in order. None is empty.
   Urgency urgency;
   std::function<void(size_t)> on_progress;
   std::function<void()> on_reissue;    // Called if the attempt sends a second request.

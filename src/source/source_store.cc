@@ -33,7 +33,8 @@ class RetryingSourceStore final : public SourceStore {
  public:
   explicit RetryingSourceStore(std::unique_ptr<SourceRouter> router) : router_(std::move(router)) {}
 
-  Task<Status> ReadScattered(BlobLocation blob, uint64_t offset, std::vector<Buffer> destinations,
+  Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
+                             std::vector<ReadDestination> destinations,
                              SourceReadOptions options) override {
     return ReadRange(std::move(blob), offset, std::move(destinations),
                      {options.urgency, options.demanded}, std::move(options.on_progress),
@@ -148,14 +149,16 @@ class RetryingSourceStore final : public SourceStore {
                           kMaxGetSize);
     }
     Buffer content = Buffer::Allocate(object->size);
-    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0,
-                                             std::vector(1, content), MakeBoundedPolicy());
+    const Status status =
+        co_await ReadRange({.key = key, .version = object->version}, 0,
+                           std::vector(1, ReadDestination::Wrap(content)), MakeBoundedPolicy());
     co_return status.transform([&] { return std::move(content); });
   }
 
   // A retry requests only the bytes that are still missing.
-  Task<Status> ReadRange(BlobLocation blob, uint64_t offset, std::vector<Buffer> destinations,
-                         RequestPolicy policy, std::function<void(size_t)> on_progress = {},
+  Task<Status> ReadRange(BlobLocation blob, uint64_t offset,
+                         std::vector<ReadDestination> destinations, RequestPolicy policy,
+                         std::function<void(size_t)> on_progress = {},
                          TimePoint* silence_start = nullptr) {
     const auto target = FindTarget(blob);
     if (!target) co_return std::unexpected(target.error());
@@ -210,8 +213,8 @@ class RetryingSourceStore final : public SourceStore {
     uint64_t offset = 0;
     for (const Buffer& part : parts) {
       const Buffer stored = Buffer::Allocate(part.size());
-      const Status status =
-          co_await ReadRange({.key = key}, offset, std::vector(1, stored), MakeBoundedPolicy());
+      const Status status = co_await ReadRange(
+          {.key = key}, offset, std::vector(1, ReadDestination::Wrap(stored)), MakeBoundedPolicy());
       if (!status) co_return std::unexpected(status.error());
       if (!std::ranges::equal(stored.span(), part.span())) co_return false;
       offset += part.size();

@@ -32,6 +32,17 @@ struct SourceObject {
   bool is_versioned = false;
 };
 
+// Memory for a part of a read. `get_buffer` is first called when that part starts to arrive, so a
+// waiting read holds none. It may be called again, and returns `size` bytes.
+struct ReadDestination {
+  static ReadDestination Wrap(Buffer buffer) {
+    return {buffer.size(), [buffer] { return buffer; }};
+  }
+
+  size_t size = 0;
+  std::function<Buffer()> get_buffer;
+};
+
 struct SourceReadOptions {
   Urgency urgency;
   // Optional. Setting it raises a read that is still queued to Priority::kDemand.
@@ -96,12 +107,13 @@ class SourceStore {
   // kPermissionDenied if it lies outside the import roots. The caller verifies the bytes.
   Task<Status> Read(BlobLocation blob, uint64_t offset, Buffer destination,
                     SourceReadOptions options) {
-    return ReadScattered(std::move(blob), offset, {std::move(destination)}, std::move(options));
+    return ReadScattered(std::move(blob), offset, {ReadDestination::Wrap(std::move(destination))},
+                         std::move(options));
   }
 
   // Like Read, with one request for the concatenation of `destinations`.
   virtual Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
-                                     std::vector<Buffer> destinations,
+                                     std::vector<ReadDestination> destinations,
                                      SourceReadOptions options) = 0;
 
   // Stores the concatenation of `parts` atomically, and returns once it is durable.

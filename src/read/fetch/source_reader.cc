@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/scope/defer.hpp>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -51,7 +52,6 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
   const BlockRange span{GetFirstRun(blocks).begin, static_cast<uint32_t>(std::bit_width(blocks))};
   PendingRange range{.transfer = transfer,
                      .blocks = span,
-                     .bytes = transfer.AllocateBlocks(span),
                      .urgency = urgency,
                      .demanded = demanded,
                      .silence_start = silence_start};
@@ -88,7 +88,7 @@ void SourceReader::StartRequest() {
   const PendingRange& first = pending_ranges_.front();
   const BlobLocation& blob = first.transfer.chunk().blob;
   const auto request = std::make_shared<Request>();
-  std::vector<Buffer> destinations;
+  std::vector<ReadDestination> destinations;
   Urgency urgency = first.urgency;
   uint64_t end_offset = first.GetOffset();
   const auto is_adjacent = [&](const PendingRange& range) {
@@ -105,16 +105,26 @@ void SourceReader::StartRequest() {
     if (range.demanded.is_set()) request->demanded.Set();
     urgency.priority = std::min(urgency.priority, range.urgency.priority);
     urgency.needed_at = std::min(urgency.needed_at, range.urgency.needed_at);
-    destinations.push_back(range.bytes);
-    end_offset += range.bytes.size();
+    destinations.push_back({range.GetSize(), std::bind_front(&Request::GetBuffer, request.get(),
+                                                             end_offset, range.GetSize())});
+    end_offset += range.GetSize();
   } while (!pending_ranges_.empty() && is_adjacent(pending_ranges_.front()));
   urgency.batch_id = 0;
   request->task.Spawn(
       RunRequest(*request, blob, first.GetOffset(), std::move(destinations), urgency));
 }
 
+Buffer SourceReader::Request::GetBuffer(uint64_t offset, size_t size) {
+  for (PendingRange& range : ranges) {
+    if (range.GetOffset() != offset) continue;
+    if (range.bytes.empty()) range.bytes = range.transfer.AllocateBlocks(range.blocks);
+    return range.bytes;
+  }
+  return Buffer::Allocate(size);
+}
+
 Task<> SourceReader::RunRequest(Request& request, BlobLocation blob, uint64_t offset,
-                                std::vector<Buffer> destinations, Urgency urgency) {
+                                std::vector<ReadDestination> destinations, Urgency urgency) {
   const auto add_received_blocks = [&](size_t received_size) {
     for (PendingRange& range : request.ranges) AddReceivedBlocks(range, offset + received_size);
   };
@@ -134,7 +144,7 @@ Task<> SourceReader::RunRequest(Request& request, BlobLocation blob, uint64_t of
 void SourceReader::AddReceivedBlocks(PendingRange& range, uint64_t end_offset) {
   const Chunk& chunk = range.transfer.chunk();
   if (end_offset <= range.GetOffset()) return;
-  const bool is_complete = end_offset >= range.GetOffset() + range.bytes.size();
+  const bool is_complete = end_offset >= range.GetOffset() + range.GetSize();
   const BlockRange received{range.next_block,
                             is_complete
                                 ? range.blocks.end

@@ -42,10 +42,11 @@ class SourceReader {
     [[nodiscard]] uint64_t GetOffset() const {
       return transfer.chunk().offset + blocks.byte_offset();
     }
+    [[nodiscard]] uint32_t GetSize() const { return transfer.chunk().GetByteCount(blocks); }
 
     ChunkTransfer& transfer;
     BlockRange blocks;
-    Buffer bytes;
+    Buffer bytes;  // Empty until they start to arrive.
     Urgency urgency;
     Event& demanded;
     const TimePoint*& silence_start;
@@ -56,6 +57,9 @@ class SourceReader {
   };
 
   struct Request {
+    // Returns the memory for `size` bytes at `offset`, which are discarded if their range is gone.
+    Buffer GetBuffer(uint64_t offset, size_t size);
+
     IntrusiveList<PendingRange> ranges;  // Those that are still needed, by offset.
     Event demanded;
     TimePoint silence_start = kNoDeadline;
@@ -67,7 +71,7 @@ class SourceReader {
   // Moves the first of `pending_ranges_` and its adjacent successors into a new request.
   void StartRequest();
   Task<> RunRequest(Request& request, BlobLocation blob, uint64_t offset,
-                    std::vector<Buffer> destinations, Urgency urgency);
+                    std::vector<ReadDestination> destinations, Urgency urgency);
 
   // Adds the blocks of `range` that end by `end_offset` of the blob to its transfer.
   void AddReceivedBlocks(PendingRange& range, uint64_t end_offset);
