@@ -77,7 +77,7 @@ void ChunkHandle::Commit(BlockRange blocks, const Buffer& bytes) const {
   for (;;) {
     BlockRange absent = GetFirstRun(ToBlockMask(blocks) & ~entry_->present);
     if (absent.empty()) return;
-    const Buffer pages = memory.AllocatePages(entry_, absent.size());
+    const Buffer pages = memory.AllocatePages(entry_, absent);
     if (pages.empty()) return;
     absent.end = absent.begin + CountBlocks(pages.size());
     std::ranges::copy(bytes.span().subspan(absent.byte_offset() - blocks.byte_offset(),
@@ -104,7 +104,7 @@ bool ChunkHandle::RetainPublished() const {
 
 // Returns whole pages for all of `blocks`, or none.
 Buffer ChunkHandle::AllocatePages(BlockRange blocks) const {
-  Buffer pages = cache_->memory_->AllocatePages(entry_, blocks.size());
+  Buffer pages = cache_->memory_->AllocatePages(entry_, blocks);
   if (CountBlocks(pages.size()) == blocks.size()) return pages;
   cache_->stats_.allocation_failures.Add();
   return {};

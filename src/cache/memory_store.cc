@@ -26,7 +26,7 @@ MemoryStore::MemoryStore(std::shared_ptr<Arena> arena, uint32_t shard_index, Cac
       stats_(stats),
       on_release_(std::move(on_release)),
       allocator_(shard_.page_count),
-      is_uncommitted_(shard_.page_count) {}
+      page_states_(shard_.page_count) {}
 
 EntryPin MemoryStore::PinEntry(const ChunkKey& key) {
   MemoryEntry& entry = entries_[key];
@@ -59,12 +59,16 @@ Buffer MemoryStore::GetPages(const EntryPin& entry, BlockRange blocks) const {
   return {entry, {shard_.GetPage(pages[0]), count * kBlockSize}};
 }
 
-Buffer MemoryStore::AllocatePages(const EntryPin& entry, uint32_t page_count) {
-  MakeSpace(page_count);
-  const PageRun run = allocator_.Allocate(page_count);
+Buffer MemoryStore::AllocatePages(const EntryPin& entry, BlockRange blocks) {
+  MakeSpace(blocks.size());
+  const PageRun run = allocator_.Allocate(blocks.size());
   if (run.count == 0) return {};
-  std::fill_n(is_uncommitted_.begin() + run.first, run.count, true);
-  buffer_page_count_ += run.count;
+  for (uint32_t index = 0; index < run.count; ++index) {
+    const bool is_buffer = !ContainsBlock(entry->retained, blocks.begin + index);
+    page_states_[run.first + index] =
+        is_buffer ? PageState::kForBuffer : PageState::kForRetainedBlock;
+    if (is_buffer) ++buffer_page_count_;
+  }
   UpdateUsage();
   // The pin keeps adopted pages from being reallocated while this Buffer exists.
   std::shared_ptr<const void> owner(nullptr,
@@ -77,14 +81,13 @@ bool MemoryStore::AdoptPages(MemoryEntry& entry, BlockRange blocks, const std::b
       reinterpret_cast<uintptr_t>(bytes) - reinterpret_cast<uintptr_t>(shard_.pages);
   if (offset % kBlockSize != 0 || offset / kBlockSize >= shard_.page_count) return false;
   auto page = static_cast<uint32_t>(offset / kBlockSize);
-  if (!is_uncommitted_[page]) return false;
+  if (page_states_[page] == PageState::kFreeOrCommitted) return false;
   UnlinkEntry(entry);
   for (uint32_t block = blocks.begin; block < blocks.end; ++block, ++page) {
     if (ContainsBlock(entry.present, block)) continue;
     entry.pages.insert(entry.pages.begin() + GetPagePosition(entry, block), page);
     entry.present |= BlockMask{1} << block;
-    is_uncommitted_[page] = false;
-    --buffer_page_count_;
+    ResetPageState(page);
     shard_.index.Insert(entry.key, block, page);
   }
   LinkEntry(entry);
@@ -192,12 +195,15 @@ void MemoryStore::EvictBlocks(MemoryEntry& entry, BlockMask blocks) {
 void MemoryStore::FreeUncommittedPages(PageRun run) {
   if (!on_release_) return;
   for (uint32_t page = run.first; page < run.first + run.count; ++page) {
-    if (!is_uncommitted_[page]) continue;
-    is_uncommitted_[page] = false;
-    allocator_.Free({page, 1});
-    --buffer_page_count_;
+    if (ResetPageState(page)) allocator_.Free({page, 1});
   }
   UpdateUsage();
+}
+
+bool MemoryStore::ResetPageState(uint32_t page) {
+  const PageState state = std::exchange(page_states_[page], PageState::kFreeOrCommitted);
+  if (state == PageState::kForBuffer) --buffer_page_count_;
+  return state != PageState::kFreeOrCommitted;
 }
 
 void MemoryStore::UpdateUsage() {

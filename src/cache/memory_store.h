@@ -54,9 +54,9 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   // Returns the whole pages of the longest contiguous and present prefix of `blocks`.
   [[nodiscard]] Buffer GetPages(const EntryPin& entry, BlockRange blocks) const;
 
-  // Returns up to `page_count` uncommitted contiguous pages, and none only if all pages are pinned.
+  // Returns uncommitted contiguous pages for a prefix of `blocks`, and none only if all are pinned.
   // It evicts idle blocks, then retained blocks in ascending priority.
-  Buffer AllocatePages(const EntryPin& entry, uint32_t page_count);
+  Buffer AllocatePages(const EntryPin& entry, BlockRange blocks);
   // Makes the absent ones of `blocks` present without a copy. Returns false, and does nothing,
   // unless `bytes` starts at an uncommitted page.
   bool AdoptPages(MemoryEntry& entry, BlockRange blocks, const std::byte* bytes);
@@ -68,6 +68,9 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   [[nodiscard]] uint32_t page_count() const { return allocator_.page_count(); }
 
  private:
+  // An uncommitted page is for a buffer, or for a block whose space retention already counts.
+  enum class PageState : uint8_t { kFreeOrCommitted, kForBuffer, kForRetainedBlock };
+
   void UnpinEntry(MemoryEntry& entry);
   void UnlinkEntry(MemoryEntry& entry);
   void LinkEntry(MemoryEntry& entry);
@@ -75,6 +78,8 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   void EvictIdleEntry();
   void EvictBlocks(MemoryEntry& entry, BlockMask blocks);
   void FreeUncommittedPages(PageRun run);
+  // Returns whether `page` was uncommitted.
+  bool ResetPageState(uint32_t page);
   void UpdateUsage();
 
   std::shared_ptr<Arena> arena_;
@@ -82,8 +87,8 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   CacheStats& stats_;
   ReleaseHandler on_release_;
   PageAllocator allocator_;
-  std::vector<bool> is_uncommitted_;  // By page.
-  // Uncommitted pages, and the pages of pinned entries other than those of `retained` blocks.
+  std::vector<PageState> page_states_;
+  // The uncommitted and pinned pages, other than those of `retained` blocks.
   uint32_t buffer_page_count_ = 0;
   uint32_t peak_buffer_page_count_ = 0;
 
