@@ -12,7 +12,10 @@ namespace {
 
 // Memory that buffers have used is withheld from retention for one to two of these windows.
 constexpr Duration kBufferWindow = 2s;
-// At least this fraction of memory is withheld, for idle blocks and pending flash writes.
+// Buffers of this fraction of the capacity cost as large a fraction of the hits, which is accepted.
+constexpr uint64_t kAllowanceDivisor = 64;
+// That much is always withheld, for idle blocks and pending flash writes, up to this fraction of
+// memory.
 constexpr uint32_t kIdleMemoryDivisor = 16;
 
 // Returns the pages of the present `blocks`, copied only if they are not contiguous.
@@ -83,10 +86,25 @@ void ChunkCache::RecordSharedMemoryHit(const ChunkKey& key) {
   retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present, runtime_.clock().Now()));
 }
 
-void ChunkCache::SetTierShare(const TierShare& share) { retained_->SetTierShare(share); }
+void ChunkCache::SetTierShare(const TierShare& share) {
+  owned_fraction_ = share.owned_fraction;
+  retained_->SetTierShare(share);
+}
 
 uint64_t ChunkCache::GetBufferLimit() const {
   return uint64_t{memory_->page_count()} * kBlockSize / 2;
+}
+
+// The dataset's size predicts a full cache from the first read on. Retention yields to buffers, so
+// they get only half of the free space, or they would keep it free.
+uint64_t ChunkCache::GetBufferAllowance(const Chunk& chunk) const {
+  const uint64_t capacity = GetTotalCapacity();
+  const auto expected_size =
+      std::max<double>(static_cast<double>(stats_.retained_bytes.value()),
+                       static_cast<double>(chunk.dataset_size) * owned_fraction_);
+  const double free_size = std::max(static_cast<double>(capacity) - expected_size, 0.0);
+  return std::min(std::max(capacity / kAllowanceDivisor, static_cast<uint64_t>(free_size / 2)),
+                  GetBufferLimit());
 }
 
 uint64_t ChunkCache::GetTotalCapacity() const {
@@ -110,9 +128,11 @@ void ChunkCache::UpdateRetainedCapacity() {
     previous_peak = std::exchange(current_peak, 0);
     window_start_ = now;
   }
-  const uint32_t withheld_count =
-      std::max({current_peak, previous_peak, memory_->page_count() / kIdleMemoryDivisor});
-  retained_->SetCapacity(GetTotalCapacity() - (uint64_t{withheld_count} * kBlockSize));
+  const uint64_t idle_count =
+      std::min<uint64_t>(memory_->page_count() / kIdleMemoryDivisor,
+                         GetTotalCapacity() / kBlockSize / kAllowanceDivisor);
+  const auto withheld_count = std::max<uint64_t>({current_peak, previous_peak, idle_count});
+  retained_->SetCapacity(GetTotalCapacity() - (withheld_count * kBlockSize));
 }
 
 // Restores the invariants: flash holds only retained blocks, and memory protects the retained

@@ -60,6 +60,9 @@ class ChunkCache {
 
   // Returns how many bytes prefetches and relays may keep pinned.
   [[nodiscard]] uint64_t GetBufferLimit() const;
+  // Returns how many bytes of buffers cost few hits, given that the dataset of `chunk` is being
+  // read: a small part of the capacity, or more if the data fits.
+  [[nodiscard]] uint64_t GetBufferAllowance(const Chunk& chunk) const;
   [[nodiscard]] const CacheStats& stats() const { return stats_; }
 
  private:
@@ -80,6 +83,7 @@ class ChunkCache {
   CacheConfig config_;
   CacheShard shard_;
   CacheStats stats_;
+  double owned_fraction_ = 1;
   std::shared_ptr<MemoryStore> memory_;
   std::unique_ptr<FlashStore> flash_;
   std::unique_ptr<RetainedSet> retained_;

@@ -10,21 +10,31 @@ namespace {
 
 constexpr size_t kMaxActivePrefetchCount = 64;
 constexpr size_t kMetadataLookahead = 32;
+constexpr TimePoint kReadAheadPosition = TimePoint::min();
 
 }  // namespace
 
-Prefetcher::Prefetcher(const ClientContext& context, ManifestReader& manifest, uint64_t job_id)
-    : context_(context), manifest_(manifest), job_id_(job_id) {
+Prefetcher::Prefetcher(const ClientContext& context, ManifestReader& manifest,
+                       PrefetchSchedule& schedule, uint64_t job_id)
+    : context_(context), manifest_(manifest), schedule_(schedule), job_id_(job_id) {
   dispatcher_.Spawn(DispatchRanges());
 }
 
-void Prefetcher::Announce(std::string key, ByteRange range, TimePoint needed_at,
-                          std::optional<ResolvedExtent> extent) {
-  if (range.empty() || queue_.size() == kMaxQueuedRangeCount) return;
-  const Rank rank(needed_at, next_sequence_++);
-  const QueuedRange& queued =
-      queue_[rank] = {.key = std::move(key), .range = range, .extent = std::move(extent)};
-  queue_by_position_.emplace(queued.key, range.begin, rank);
+void Prefetcher::Announce(std::string key, ByteRange range, TimePoint needed_at) {
+  const TimePoint position = schedule_.RecordAnnouncement(GetRangeId(key, range.begin), needed_at);
+  QueueRange(position, {.key = std::move(key), .range = range});
+}
+
+void Prefetcher::ReadAhead(std::string key, ByteRange range, std::optional<ResolvedExtent> extent) {
+  QueueRange(kReadAheadPosition,
+             {.key = std::move(key), .range = range, .extent = std::move(extent)});
+}
+
+void Prefetcher::QueueRange(TimePoint position, QueuedRange range) {
+  if (range.range.empty() || queue_.size() == kMaxQueuedRangeCount) return;
+  const Rank rank(position, next_sequence_++);
+  const QueuedRange& queued = queue_[rank] = std::move(range);
+  queue_by_position_.emplace(queued.key, queued.range.begin, rank);
   state_changed_.NotifyAll();
 }
 
@@ -46,12 +56,24 @@ void Prefetcher::CancelPrefetch(const ChunkSlice& slice) {
   if (!queue_.empty()) state_changed_.NotifyAll();
 }
 
+TimePoint Prefetcher::GetDispatchTime(bool is_inside_stripe) const {
+  if (queue_.empty()) return kNoDeadline;
+  const TimePoint position = queue_.begin()->first.first;
+  const bool is_read_ahead = position == kReadAheadPosition;
+  // Early prefetches can all be waiting for memory, which must not block read-ahead.
+  const size_t max_count = (is_read_ahead ? 2 : 1) * kMaxActivePrefetchCount;
+  if (!is_inside_stripe && active_prefetches_.size() >= max_count) return kNoDeadline;
+  // The node would release a range that is needed later before it is read.
+  return is_read_ahead ? position : schedule_.GetReadTime(position) - kMaxLeadTime;
+}
+
 Task<> Prefetcher::DispatchRanges() {
+  Clock& clock = context_.runtime.clock();
   // The chunks of a stripe start together, which lets their source reads merge.
   for (bool is_inside_stripe = false;;) {
-    while (queue_.empty() ||
-           (!is_inside_stripe && active_prefetches_.size() >= kMaxActivePrefetchCount)) {
-      co_await state_changed_.Wait();
+    if (const TimePoint time = GetDispatchTime(is_inside_stripe); time > clock.Now()) {
+      co_await WaitUntil(clock, time, state_changed_);
+      continue;
     }
     RequestUpcomingMetadata();
     const Rank rank = queue_.begin()->first;
@@ -95,10 +117,17 @@ void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {
   }
 }
 
-Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint needed_at) {
-  const Urgency urgency{.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = needed_at};
+Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint position) {
+  Clock& clock = context_.runtime.clock();
+  Task<Result<Tier>> prefetch =
+      position == kReadAheadPosition
+          ? context_.engine.Prefetch(
+                slice.chunk, slice.blocks(),
+                {.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = clock.Now()})
+          : PrefetchOnSchedule(context_.engine, clock, schedule_, position, slice.chunk,
+                               slice.blocks(), job_id_);
   context_.host_cache.RecordPrefetchStart(slice);
-  const Result<Tier> tier = co_await context_.engine.Prefetch(slice.chunk, slice.blocks(), urgency);
+  const Result<Tier> tier = co_await std::move(prefetch);
   if (tier) context_.host_cache.RecordPrefetchEnd(slice, *tier);
   active_prefetches_.erase({slice.chunk->key, slice.end()});
   state_changed_.NotifyAll();

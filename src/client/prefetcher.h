@@ -8,6 +8,7 @@
 
 #include "client/client_context.h"
 #include "client/read_ahead.h"
+#include "read/prefetch_schedule.h"
 
 namespace tidepool {
 
@@ -18,18 +19,25 @@ class Prefetcher {
   // Announcements beyond this many waiting ranges are ignored.
   static constexpr size_t kMaxQueuedRangeCount = 65536;
 
-  Prefetcher(const ClientContext& context, ManifestReader& manifest, uint64_t job_id);
+  Prefetcher(const ClientContext& context, ManifestReader& manifest, PrefetchSchedule& schedule,
+             uint64_t job_id);
 
-  // If `extent` is set, it maps `range` to chunks in place of the manifest's entry for `key`.
-  void Announce(std::string key, ByteRange range, TimePoint needed_at,
-                std::optional<ResolvedExtent> extent = std::nullopt);
+  // Returns the id under which the schedule knows the range of `key` that starts at `offset`.
+  static uint64_t GetRangeId(std::string_view key, uint64_t offset) {
+    return ComputeHash64(AsBytes(key), offset);
+  }
+
+  void Announce(std::string key, ByteRange range, TimePoint needed_at);
+  // Queues a range that is due at once. If `extent` is set, it maps `range` to chunks in place of
+  // the manifest's entry for `key`.
+  void ReadAhead(std::string key, ByteRange range, std::optional<ResolvedExtent> extent);
   // Called when a read starts: removes `range` from the ranges that are still queued.
   void DiscardQueuedRange(const std::string& key, ByteRange range);
   // Called when `slice` was read: cancels its prefetch if that still waits for buffer space.
   void CancelPrefetch(const ChunkSlice& slice);
 
  private:
-  // A deadline, and a sequence number that keeps equal deadlines in the announced order.
+  // A position in the schedule, and a sequence number that keeps equal ones in the announced order.
   using Rank = std::pair<TimePoint, uint64_t>;
   // A chunk and the end of the prefetched range in it.
   using SliceId = std::pair<ChunkKey, uint32_t>;
@@ -41,14 +49,18 @@ class Prefetcher {
     bool is_metadata_requested = false;
   };
 
+  void QueueRange(TimePoint position, QueuedRange range);
+  // Returns when the first queued range can be dispatched, unless the state changes.
+  [[nodiscard]] TimePoint GetDispatchTime(bool is_inside_stripe) const;
   Task<> DispatchRanges();
   void RequestUpcomingMetadata();
   // Moves the start of a queued range to `begin`, and removes the range if it becomes empty.
   void AdvanceRange(Rank rank, uint64_t begin);
-  Task<> PrefetchSlice(ChunkSlice slice, TimePoint needed_at);
+  Task<> PrefetchSlice(ChunkSlice slice, TimePoint position);
 
   ClientContext context_;
   ManifestReader& manifest_;
+  PrefetchSchedule& schedule_;
   uint64_t job_id_;
   uint64_t next_sequence_ = 0;
   std::map<Rank, QueuedRange> queue_;

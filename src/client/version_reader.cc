@@ -57,7 +57,7 @@ VersionReader::VersionReader(const ClientContext& context, const ReadPlan& plan,
                                            std::move(root), job_id)),
       read_ahead_(context.config.read_ahead),
       pack_read_ahead_(context.config.read_ahead / 4),
-      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, job_id)) {}
+      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, schedule_, job_id)) {}
 
 std::optional<ObjectInfo> VersionReader::StatCached(std::string_view key) const {
   return manifest_.FindCachedExtent(key, 0).transform(std::bind_front(DescribeObject, key));
@@ -83,6 +83,9 @@ Task<Result<ManifestPagePtr>> VersionReader::LoadListedPage(PageReference refere
 }
 
 LocalRead VersionReader::ReadLocal(std::string_view key, uint64_t offset, MutableByteView buffer) {
+  if (schedule_.has_announcements()) {
+    schedule_.RecordReadStart(Prefetcher::GetRangeId(key, offset), context_.runtime.clock().Now());
+  }
   const ByteRange range = MakeRange(offset, buffer.size());
   std::optional<ResolvedExtent> resolved = manifest_.FindCachedExtent(key, offset);
   LocalRead local{.is_metadata_cached = resolved && resolved->chunks};
@@ -186,7 +189,7 @@ void VersionReader::StartReadAhead(std::string_view key, ByteRange range,
   context_.post(
       [weak_reader = weak_from_this(), key = std::string(key), range, extent = std::move(extent)] {
         if (const auto reader = weak_reader.lock(); reader && reader->prefetcher_) {
-          reader->prefetcher_->Announce(key, range, reader->context_.runtime.clock().Now(), extent);
+          reader->prefetcher_->ReadAhead(key, range, extent);
           if (extent) reader->LoadLeavesAfter(*extent->leaf);
         }
       });

@@ -78,6 +78,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   ReadAheadPolicy pack_read_ahead_;
   std::string leaves_requested_after_;
   Event closed_;
+  PrefetchSchedule schedule_;
   std::unique_ptr<Prefetcher> prefetcher_;  // Null once closed.
   TaskGroup page_loads_;
 };

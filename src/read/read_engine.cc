@@ -49,7 +49,8 @@ struct ReadEngine::Components {
         source(clock, dependencies.source, flow, dependencies.stats, dependencies.activity),
         fetcher({clock, rpc, dependencies.stats, hints, routing, stalls, source},
                 dependencies.cache),
-        local_reader(clock, fetcher, routing, flow, dependencies.stats, dependencies.activity),
+        local_reader(clock, fetcher, routing, flow, dependencies.cache, dependencies.stats,
+                     dependencies.activity),
         peer_server(clock, fetcher, routing, flow, local_reader, dependencies.stats,
                     config.peer_bandwidth) {
     if (dependencies.cache == nullptr) return;
@@ -104,15 +105,18 @@ Task<Status> ReadEngine::Read(ChunkPtr chunk, uint32_t offset, MutableByteView d
   return components_->local_reader.Read(std::move(chunk), offset, destination, urgency);
 }
 
-Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency) {
+Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency,
+                                        bool is_early) {
   const BlockMask mask = ToBlockMask({blocks.begin, std::min(blocks.end, chunk->block_count())});
   if (mask == 0) co_return Tier::kMemory;
   const std::optional<Hop> host = components_->routing.router().FindHostNodeHop(*chunk);
   if (!host || components_->stalls.health().IsSuspected(host->address)) {
-    co_return co_await components_->local_reader.Prefetch(std::move(chunk), mask, urgency);
+    co_return co_await components_->local_reader.Prefetch(std::move(chunk), mask, urgency,
+                                                          is_early);
   }
   wire::FetchRequestT request = MakeFetchRequest(*chunk, mask, urgency, components_->clock.Now());
   request.mode = wire::FetchMode::Prefetch;
+  request.is_early = is_early;
   const Duration timeout = (request.needed_in_ms * 1ms) + (2 * kSilenceTimeout);
   co_return co_await components_->fetcher.RunWithoutPayload(*chunk, *host, std::move(request),
                                                             timeout);

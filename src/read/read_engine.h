@@ -82,8 +82,10 @@ class ReadEngine {
 
   // Buffers `blocks` in the host's node, or in this engine if no node is configured. It first waits
   // for buffer space, and returns the tier that held the blocks. They are kept until they are read
-  // or some seconds after `urgency.needed_at`.
-  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency);
+  // or some seconds after `urgency.needed_at`. With `is_early`, it waits for space that the node's
+  // cache can spare.
+  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency,
+                              bool is_early = false);
 
   // Tells the host's node that these chunks were read from its shared memory, so that it releases
   // their prefetch buffers. `byte_count` is added to the node's count of memory hits.

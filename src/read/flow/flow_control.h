@@ -35,6 +35,10 @@ class FlowControl {
   // For the reads that originate on this host.
   ReadWindow& read_window() { return read_window_; }
 
+  [[nodiscard]] uint64_t GetUsedBytes(FlowQueue queue) const {
+    return queues_.at(std::to_underlying(queue)).used_cost();
+  }
+
   [[nodiscard]] uint64_t buffer_limit() const { return buffer_limit_; }
 
   // The largest window of a job.

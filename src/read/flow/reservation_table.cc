@@ -17,8 +17,9 @@ std::shared_ptr<BufferReservation> ReservationTable::AddReservation(const ChunkK
   const TimePoint now = clock_.Now();
   auto reservation = std::make_shared<BufferReservation>(blocks);
   reservations_.emplace(key, reservation.get());
-  tasks_.Spawn(KeepUntilReleased(key, reservation,
-                                 std::clamp(needed_at, now, now + kMaxLeadTime) + kGracePeriod));
+  // A job that stalls meanwhile is late in proportion, and must not lose what it has prefetched.
+  const Duration lead_time = std::clamp(needed_at, now, now + kMaxLeadTime) - now;
+  tasks_.Spawn(KeepUntilReleased(key, reservation, now + (2 * lead_time) + kGracePeriod));
   return reservation;
 }
 

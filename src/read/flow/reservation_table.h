@@ -14,6 +14,7 @@ struct BufferReservation {
   BlockMask unread_blocks = 0;
   std::shared_ptr<const void> pin;  // The owner of the blocks.
   FairQueue::Permit permit;
+  FairQueue::Permit early_permit;
   Event released;
 };
 
@@ -22,7 +23,7 @@ class ReservationTable {
   explicit ReservationTable(Clock& clock) : clock_(clock) {}
 
   // Creates a reservation for a read that is expected at `needed_at`. The caller attaches what it
-  // keeps alive. It expires some seconds later.
+  // keeps alive. It expires some seconds later, and the later the further ahead it was made.
   std::shared_ptr<BufferReservation> AddReservation(const ChunkKey& key, BlockMask blocks,
                                                     TimePoint needed_at);
 

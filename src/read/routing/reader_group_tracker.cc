@@ -57,9 +57,13 @@ void ReaderGroupTracker::RecordDecline(const Chunk& chunk, TimePoint now) {
   version.herd_expiry = now;
 }
 
-bool ReaderGroupTracker::IsClusterHerd(const Chunk& chunk, TimePoint now) const {
+bool ReaderGroupTracker::IsHerd(const Chunk& chunk, TimePoint now) const {
   const VersionState* version = FindVersion(chunk);
-  return version != nullptr && now < version->herd_expiry && !version->cohort;
+  return version != nullptr && now < version->herd_expiry;
+}
+
+bool ReaderGroupTracker::IsClusterHerd(const Chunk& chunk, TimePoint now) const {
+  return IsHerd(chunk, now) && !FindVersion(chunk)->cohort;
 }
 
 void ReaderGroupTracker::RecordRedirect(const Chunk& chunk, const std::string& relay,

@@ -43,6 +43,7 @@ class ReaderGroupTracker {
   // Records that a tree parent declined `chunk`. The host leaves a cohort whose members decline
   // most of its requests, since they no longer read what it reads.
   void RecordDecline(const Chunk& chunk, TimePoint now);
+  [[nodiscard]] bool IsHerd(const Chunk& chunk, TimePoint now) const;
   [[nodiscard]] bool IsClusterHerd(const Chunk& chunk, TimePoint now) const;
 
   // Records that a request for `chunk` was redirected to the host named `relay`.

@@ -53,6 +53,10 @@ class Routing {
   [[nodiscard]] bool IsOwnerRequest(const FetchRequest& request) const;
   Admission AdmitRequest(const FetchRequest& request, BlockAvailability availability);
 
+  [[nodiscard]] bool IsHerd(const Chunk& chunk) const {
+    return tracker_.IsHerd(chunk, clock_.Now());
+  }
+
   // The first hosts of a herd get most redirects, so they pass their children on to the tree.
   [[nodiscard]] bool ShouldMoveToTree(const FetchRequest& request) const;
 

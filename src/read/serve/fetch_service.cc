@@ -64,8 +64,8 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
 }
 
 Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& request) {
-  const Result<Tier> tier =
-      co_await local_reader_.Prefetch(request.chunk, request.fields.blocks, request.urgency);
+  const Result<Tier> tier = co_await local_reader_.Prefetch(
+      request.chunk, request.fields.blocks, request.urgency, request.fields.is_early);
   if (!tier) co_return std::unexpected(tier.error());
   wire::FetchReplyT reply = MakeReply(wire::ReplyKind::Prefetched);
   reply.tier = std::to_underlying(*tier);

@@ -4,6 +4,7 @@
 #include <boost/scope/scope_exit.hpp>
 #include <utility>
 
+#include "cache/chunk_cache.h"
 #include "read/activity.h"
 #include "read/protocol.h"
 
@@ -18,13 +19,15 @@ Task<Result<Tier>> WaitForRelease(BufferReservation& reservation) {
 }  // namespace
 
 LocalReader::LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
-                         ReadStats& stats, ActivityRecorder* activity)
+                         const ChunkCache* cache, ReadStats& stats, ActivityRecorder* activity)
     : clock_(clock),
       fetcher_(fetcher),
       routing_(routing),
       flow_(flow),
+      cache_(cache),
       stats_(stats),
       activity_(activity),
+      early_prefetches_(clock, 0),
       reservations_(clock) {}
 
 void LocalReader::SetSharedMemoryReader(SharedMemoryReader read_shared) {
@@ -64,20 +67,26 @@ Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView 
 
 // The reservation exists while the prefetch is queued, so a read that overtakes the prefetch
 // cancels it.
-Task<Result<Tier>> LocalReader::Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency) {
+Task<Result<Tier>> LocalReader::Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency,
+                                         bool is_early) {
   const auto reservation = reservations_.AddReservation(chunk->key, blocks, urgency.needed_at);
   boost::scope::scope_exit release([&] { reservation->released.Set(); });
-  const Result<Tier> tier = co_await WhenAny(
-      FillReservation(*reservation, std::move(chunk), urgency), WaitForRelease(*reservation));
+  const Result<Tier> tier =
+      co_await WhenAny(FillReservation(*reservation, std::move(chunk), urgency, is_early),
+                       WaitForRelease(*reservation));
   release.set_active(!tier);
   co_return tier;
 }
 
 Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, ChunkPtr chunk,
-                                                Urgency urgency) {
+                                                Urgency urgency, bool is_early) {
   const BlockMask blocks = reservation.unread_blocks;
   if (blocks == 0) co_return Tier::kMemory;
   urgency.batch_id = routing_.router().GetBatchId(*chunk);
+  if (is_early && cache_ != nullptr) {
+    early_prefetches_.SetCapacity(cache_->GetBufferAllowance(*chunk));
+    reservation.early_permit = co_await early_prefetches_.Acquire(urgency, CountMaskBytes(blocks));
+  }
   reservation.permit =
       co_await flow_.AcquirePermit(FlowQueue::kPrefetchBuffer, urgency, CountMaskBytes(blocks));
   Subscription subscription = fetcher_.Subscribe(std::move(chunk), blocks, kReaderLevel, urgency);
@@ -99,9 +108,15 @@ void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
 Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   const uint64_t missing_bytes = CountMaskBytes(subscription.GetMissingBlocks());
   std::optional<ReadWindow::Slot> slot;
+  TaskGroup pacing;
   if (missing_bytes > 0) {
     slot = co_await flow_.read_window().AcquireSlot(subscription.urgency(), missing_bytes,
                                                     subscription.demanded());
+    // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
+    if (cache_ != nullptr && subscription.urgency().priority == Priority::kDemand &&
+        !routing_.IsHerd(subscription.chunk())) {
+      co_await PaceFetch(subscription, *slot, pacing);
+    }
   }
   if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk())) {
     subscription.transfer()->RecordOwnerRead(subscription.blocks());
@@ -109,6 +124,26 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   const Status status = co_await subscription.WaitForBlocks();
   if (slot && status) flow_.read_window().RecordCompletion(*slot);
   co_return status;
+}
+
+Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot,
+                              TaskGroup& tasks) {
+  const uint64_t allowance = cache_->GetBufferAllowance(subscription.chunk());
+  if (allowance >= slot.job->size) co_return;
+  FetchPacer& pacer = slot.job->pacer;
+  const auto update_usage = [this, &pacer, allowance] {
+    const uint64_t used_bytes = cache_->stats().buffer_bytes.value();
+    const uint64_t prefetched_bytes = flow_.GetUsedBytes(FlowQueue::kPrefetchBuffer);
+    pacer.SetBufferUsage({allowance, used_bytes - std::min(used_bytes, prefetched_bytes)});
+  };
+  update_usage();
+  auto permit = co_await pacer.AcquirePermit(subscription.urgency(), slot.byte_count);
+  slot.ticket = pacer.RecordStart();
+  tasks.Spawn([this, &pacer, update_usage, permit = std::move(permit)]() mutable -> Task<> {
+    co_await clock_.Sleep(pacer.GetPermitDuration());
+    update_usage();
+    permit.reset();
+  });
 }
 
 void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,

@@ -13,9 +13,9 @@ namespace tidepool {
 // peers never enter it, so a full window cannot deadlock two hosts.
 class LocalReader {
  public:
-  // `activity` is optional.
-  LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow, ReadStats& stats,
-              ActivityRecorder* activity);
+  // `cache` and `activity` are optional.
+  LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
+              const ChunkCache* cache, ReadStats& stats, ActivityRecorder* activity);
 
   void SetSharedMemoryReader(SharedMemoryReader read_shared);
 
@@ -25,7 +25,7 @@ class LocalReader {
 
   // See ReadEngine::Read and ReadEngine::Prefetch.
   Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination, Urgency urgency);
-  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency);
+  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency, bool is_early);
 
   // Keeps the blocks that `subscription` relays to a peer, because this host reads them soon.
   void ReserveRelayedBlocks(const Subscription& subscription);
@@ -33,8 +33,10 @@ class LocalReader {
 
  private:
   Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
-                                     Urgency urgency);
+                                     Urgency urgency, bool is_early);
   Task<Status> FetchWithinWindow(Subscription& subscription);
+  // Waits for the turn of `slot`, and spawns in `tasks` the release of its permit.
+  Task<> PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot, TaskGroup& tasks);
   void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
                       TimePoint start_time);
   void RecordActivity(const Subscription& subscription, TimePoint start_time);
@@ -46,9 +48,11 @@ class LocalReader {
   Fetcher& fetcher_;
   Routing& routing_;
   FlowControl& flow_;
+  const ChunkCache* cache_;
   ReadStats& stats_;
   ActivityRecorder* activity_;
   SharedMemoryReader read_shared_;
+  FairQueue early_prefetches_;  // Within the cache's buffer allowance.
   ReservationTable reservations_;
 };
 

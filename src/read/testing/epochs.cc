@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "read/prefetch_schedule.h"
+
 namespace tidepool {
 namespace {
 
@@ -43,6 +45,7 @@ struct Batch {
 
 struct HostJob {
   Semaphore prefetch_slots{kPrefetchConcurrency};
+  PrefetchSchedule schedule;
   std::deque<Batch> batches;
 };
 
@@ -88,14 +91,19 @@ class EpochJob {
   void StartBatches(size_t host_index, size_t step) {
     const size_t end_step = std::min(
         options_.step_count, step + 1 + std::max(options_.prefetch_steps, options_.announce_steps));
+    PrefetchSchedule& schedule = hosts_[host_index].schedule;
+    const TimePoint now = cluster_.clock().Now();
     for (size_t distance = 0; step + distance < end_step; ++distance) {
       Batch& batch = hosts_[host_index].batches[step + distance];
       if (distance <= options_.prefetch_steps) {
-        if (!std::exchange(batch.is_issued, true)) batch.read.Spawn(ReadBatch(host_index, batch));
+        if (std::exchange(batch.is_issued, true)) continue;
+        schedule.RecordReadStart(step + distance, now);
+        batch.read.Spawn(ReadBatch(host_index, batch));
       } else if (!std::exchange(batch.is_announced, true)) {
         const Duration delay = options_.compute_time * (distance - options_.prefetch_steps);
+        const TimePoint position = schedule.RecordAnnouncement(step + distance, now + delay);
         for (const Slice& slice : batch.slices) {
-          batch.prefetches.Spawn(PrefetchSlice(host_index, batch, slice, delay));
+          batch.prefetches.Spawn(PrefetchSlice(host_index, batch, slice, position));
         }
       }
     }
@@ -109,14 +117,14 @@ class EpochJob {
     batch_time_ += cluster_.clock().Now() - start_time;
   }
 
-  Task<> PrefetchSlice(size_t host_index, const Batch& batch, Slice slice, Duration delay) {
-    const TimePoint needed_at = cluster_.clock().Now() + delay;
+  Task<> PrefetchSlice(size_t host_index, const Batch& batch, Slice slice, TimePoint position) {
     const Permit slot = co_await hosts_[host_index].prefetch_slots.Acquire();
     if (batch.is_issued) co_return;
     const BlockRange blocks{slice.offset / kBlockSize,
                             static_cast<uint32_t>(CountBlocks(slice.offset + slice.length))};
-    std::ignore = co_await cluster_.hosts()[host_index].client->engine.Prefetch(
-        slice.chunk, blocks, {.priority = Priority::kPrefetch, .needed_at = needed_at});
+    std::ignore =
+        co_await PrefetchOnSchedule(cluster_.hosts()[host_index].client->engine, cluster_.clock(),
+                                    hosts_[host_index].schedule, position, slice.chunk, blocks, 0);
   }
 
   ReadCluster& cluster_;
