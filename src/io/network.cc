@@ -16,7 +16,8 @@ Task<Status> Stream::ReadExactly(MutableByteView buffer) {
   co_return Status{};
 }
 
-Task<Status> Stream::WriteZeroCopy(std::span<const ByteView> /*parts*/, FileRange /*range*/) {
+Task<Status> Stream::WriteZeroCopy(std::span<const ByteView> /*parts*/,
+                                   ResidentFileRange /*range*/) {
   co_return MakeError(ErrorCode::kInternal, "the stream to {} does not support zero-copy writes",
                       peer().address);
 }

@@ -32,7 +32,7 @@ struct PeerIdentity {
 };
 
 // Bytes of a file whose pages are in memory.
-struct FileRange {
+struct ResidentFileRange {
   int descriptor = -1;
   uint64_t offset = 0;
   size_t size = 0;
@@ -54,7 +54,7 @@ class Stream {
   [[nodiscard]] virtual bool SupportsZeroCopy() const { return false; }
   // Writes `parts`, then `range` without copying it. The kernel refers to the pages of `range`
   // after the call returns, so they must not change until the peer has read them.
-  virtual Task<Status> WriteZeroCopy(std::span<const ByteView> parts, FileRange range);
+  virtual Task<Status> WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range);
   // Authenticates an accepted stream; a server calls it first. Connect() has already called it.
   virtual Task<Status> Handshake() = 0;
   // Starts TLS with `server_address` on a connected plaintext stream, such as a proxy's tunnel.

@@ -97,7 +97,7 @@ Task<Status> Socket::WriteParts(std::span<const ByteView> parts, int flags) {
   co_return Status{};
 }
 
-Task<Status> Socket::WriteZeroCopy(std::span<const ByteView> parts, FileRange range) {
+Task<Status> Socket::WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range) {
   if (Status status = co_await WriteParts(parts, MSG_MORE); !status) co_return status;
   BlockSigpipeOnThread();
   auto offset = static_cast<off_t>(range.offset);

@@ -34,7 +34,7 @@ class Socket {
   Task<Result<size_t>> ReadSome(MutableByteView buffer);
   // `flags` are those of sendmsg().
   Task<Status> WriteParts(std::span<const ByteView> parts, int flags = 0);
-  Task<Status> WriteZeroCopy(std::span<const ByteView> parts, FileRange range);
+  Task<Status> WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range);
 
   [[nodiscard]] std::unexpected<Error> MakeSocketError(int error_number) const;
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }

@@ -47,7 +47,7 @@ class SocketStream final : public Stream {
 
   [[nodiscard]] bool SupportsZeroCopy() const override { return !tls_; }
 
-  Task<Status> WriteZeroCopy(std::span<const ByteView> parts, FileRange range) override {
+  Task<Status> WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range) override {
     return tls_ ? Stream::WriteZeroCopy(parts, range) : socket_->WriteZeroCopy(parts, range);
   }
 
