@@ -87,7 +87,23 @@ def open_object(version: Version, key: str) -> ObjectReader:
     return ObjectReader(_RawObjectReader(version, key, size), size)
 
 
-class ObjectWriter(io.RawIOBase):
+class DiscardableFile(io.RawIOBase):
+    """A write-only file that is discarded, not closed, if an exception leaves its `with` block."""
+
+    def writable(self) -> bool:
+        return True
+
+    def discard(self) -> None:
+        raise NotImplementedError
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if exception_type is None:
+            self.close()
+        else:
+            self.discard()
+
+
+class ObjectWriter(DiscardableFile):
     """A write-only binary file that streams one object of any size into a draft.
 
     `close` adds the object to the draft. The object is discarded if an exception leaves the
@@ -100,9 +116,6 @@ class ObjectWriter(io.RawIOBase):
         self._native = native
         self._on_close = on_close
         self._position = 0
-
-    def writable(self) -> bool:
-        return True
 
     def tell(self) -> int:
         return self._position
@@ -125,12 +138,6 @@ class ObjectWriter(io.RawIOBase):
             super().close()
             self._on_close(self)
             del self._native
-
-    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
-            self.close()
-        else:
-            self.discard()
 
     def __del__(self) -> None:
         self.discard()

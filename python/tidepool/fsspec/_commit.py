@@ -1,7 +1,6 @@
 """The drafts behind fsspec writes, and the files and transactions that commit them."""
 
 import contextlib
-import io
 import itertools
 import os
 import secrets
@@ -20,7 +19,7 @@ from tidepool.errors import (
     PermissionDeniedError,
     TidepoolError,
 )
-from tidepool.files import ObjectWriter
+from tidepool.files import DiscardableFile, ObjectWriter
 
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
@@ -94,11 +93,8 @@ class PendingCommit:
             self.abort()
 
 
-class WritableFile(io.RawIOBase):
-    """Streams one object. `close` adds it to its draft, and then commits `pending` if it is set.
-
-    An exception that leaves the `with` block discards the object.
-    """
+class WritableFile(DiscardableFile):
+    """Streams one object. `close` adds it to its draft, and then commits `pending` if set."""
 
     mode = "wb"
 
@@ -107,9 +103,6 @@ class WritableFile(io.RawIOBase):
         self._writer = writer
         self._pending = pending
         self._process_id = os.getpid()
-
-    def writable(self) -> bool:
-        return True
 
     def tell(self) -> int:
         return self._writer.tell()
@@ -133,12 +126,6 @@ class WritableFile(io.RawIOBase):
             self._writer.discard()
             if self._pending:
                 self._pending.abort()
-
-    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
-            self.close()
-        else:
-            self.discard()
 
     def __del__(self) -> None:
         # Like any file, it is closed with its last reference: `torch.save(state, fs.open(...))`.
