@@ -1,8 +1,10 @@
 #include "client/client_config.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/config.h"
+#include "base/resource_limits.h"
 #include "format/chunk.h"
 #include "io/address_config.h"
 #include "tidepool/client.h"
@@ -15,6 +17,11 @@ std::filesystem::path GetEnvironmentPath(const char* name) {
   return value == nullptr ? "" : value;
 }
 
+// A host may run 64 loader processes, which then use at most an eighth of its memory.
+uint64_t ComputeManifestCacheSize() {
+  return std::clamp(ReadResourceLimits().memory_size / 512, uint64_t{32} << 20, uint64_t{1} << 30);
+}
+
 }  // namespace
 
 ClientConfig ParseClientConfig(ConfigTable& table) {
@@ -23,7 +30,7 @@ ClientConfig ParseClientConfig(ConfigTable& table) {
   config.node_socket = table.GetPath("node_socket");
   config.node_name = table.GetString("node_name");
   config.metadata_timeout = table.GetDuration("metadata_timeout", config.metadata_timeout);
-  config.manifest_cache = table.GetSize("manifest_cache", config.manifest_cache);
+  config.manifest_cache = table.GetSize("manifest_cache", ComputeManifestCacheSize());
   config.upload_buffer = table.GetSize("upload_buffer", config.upload_buffer);
   if (config.upload_buffer < kChunkSize) table.Reject("upload_buffer", "must be at least 1 MiB");
   config.read_ahead = table.GetSize("read_ahead", config.read_ahead);

@@ -21,7 +21,8 @@ struct ClientConfig {
   std::string node_name;    // That node's member name, if known.
   // How long a metadata operation is retried before it fails.
   Duration metadata_timeout = 30s;
-  // Verified manifest pages and checksum tables, for all versions together.
+  // Verified manifest pages and checksum tables, for all versions together. The key's default
+  // depends on the memory that the process may use.
   uint64_t manifest_cache = uint64_t{64} << 20;
   // The bytes that one writer uploads at a time.
   uint64_t upload_buffer = uint64_t{128} << 20;

@@ -27,10 +27,15 @@ struct ClientContext {
   // Returns a reader that loads the metadata of `version` through the cache tiers.
   [[nodiscard]] ManifestReader MakeManifestReader(const DatasetPath& version, ManifestPagePtr root,
                                                   uint64_t job_id) const {
-    auto read_chunk = [&engine = engine, job_id](ChunkPtr chunk, MutableByteView output) {
-      return engine.Read(std::move(chunk), 0, output, {.job_id = job_id});
+    auto read_chunk = [&engine = engine, job_id](ChunkPtr chunk, uint32_t offset,
+                                                 MutableByteView output) {
+      return engine.Read(std::move(chunk), offset, output, {.job_id = job_id});
     };
-    return {version, std::move(root), manifest_cache, read_chunk};
+    return {version,
+            std::move(root),
+            manifest_cache,
+            {.read = read_chunk,
+             .read_shared = std::bind_front(&HostCache::ReadMetadata, &host_cache)}};
   }
 };
 

@@ -35,6 +35,13 @@ class HostCache {
   // makes no system call, except to wake an idle event loop for the first report of a burst.
   size_t Read(const ChunkSlice& slice, MutableByteView output);
 
+  // Fills `output` from `offset` of a page, or returns false. It counts no hit. Thread-safe.
+  [[nodiscard]] bool ReadMetadata(const Chunk& page, uint32_t offset,
+                                  MutableByteView output) const {
+    const std::shared_ptr<const ArenaView> arena = arena_.load(std::memory_order_acquire);
+    return arena && arena->Read(page, offset, output) == output.size();
+  }
+
   // Like Read, for the event loop, which leaves large copies to worker threads.
   Task<size_t> ReadAsync(ChunkSlice slice, MutableByteView output);
 

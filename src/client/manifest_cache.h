@@ -1,12 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_node_map.hpp>
 #include <deque>
 #include <memory>
 #include <mutex>
 #include <shared_mutex>
-#include <unordered_map>
-#include <vector>
 
 #include "format/manifest_page.h"
 
@@ -54,18 +53,34 @@ class ClockCache {
   size_t capacity_;
   mutable std::shared_mutex mutex_;
   size_t size_ = 0;
-  std::unordered_map<Hash128, Entry> entries_;
+  boost::unordered_node_map<Hash128, Entry, std::hash<Hash128>> entries_;
   std::deque<Hash128> eviction_queue_;
 };
 
-using SegmentChunks = std::vector<ChunkPtr>;
+using TableBlockPtr = std::shared_ptr<const Buffer>;
 
-// The verified metadata that a process keeps in private memory, for all of its versions.
-struct ManifestCache {
-  explicit ManifestCache(size_t capacity) : pages(capacity / 2), segments(capacity / 2) {}
+// The verified metadata that a process keeps in private memory, for all of its versions. What it
+// lacks is looked up in the host node's shared memory. Thread-safe.
+class ManifestCache {
+ public:
+  explicit ManifestCache(size_t capacity) : pages(capacity / 2), table_blocks(capacity / 2) {}
+
+  // Decides whether a page or block that was found in shared memory is inserted. Parsing a page
+  // costs as much as several excerpts, so only pages in frequent use are worth it. The choice is
+  // pseudorandom, because a fixed period could always fall on the same step of a lookup.
+  bool ShouldPromote() {
+    return MixBits(shared_hit_count_.fetch_add(1, std::memory_order_relaxed) + 1) %
+               kMeanHitsPerPromotion ==
+           0;
+  }
 
   ClockCache<ManifestPage> pages;
-  ClockCache<SegmentChunks> segments;
+  ClockCache<Buffer> table_blocks;
+
+ private:
+  static constexpr uint64_t kMeanHitsPerPromotion = 64;
+
+  std::atomic<uint64_t> shared_hit_count_ = 0;
 };
 
 }  // namespace tidepool

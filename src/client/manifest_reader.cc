@@ -1,6 +1,7 @@
 #include "client/manifest_reader.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/task_group.h"
@@ -9,14 +10,29 @@
 namespace tidepool {
 namespace {
 
-size_t EstimateMemorySize(const SegmentChunks& chunks) {
-  constexpr size_t kAllocationOverhead = 96;
-  size_t size = 2 * kAllocationOverhead;
-  for (const ChunkPtr& chunk : chunks) {
-    size += sizeof(Chunk) + kAllocationOverhead + chunk->blob.store.size() +
-            chunk->blob.key.size() + std::span(chunk->checksums).size_bytes();
-  }
-  return size;
+// The map node, the queue entry and two control blocks of a cached table block.
+constexpr size_t kTableBlockOverhead = 192;
+
+// The result of a thread's last FindCachedExtent(). Consecutive lookups often share an extent: a
+// Stat() and its read, or the reads of one stream.
+struct RecentExtent {
+  uint64_t reader_id = 0;
+  std::string key;
+  ResolvedExtent resolved;
+};
+
+uint64_t GenerateReaderId() {
+  static std::atomic<uint64_t> next_id = 1;
+  return next_id.fetch_add(1, std::memory_order_relaxed);
+}
+
+Hash128 GetTableBlockId(const PageReference& table, uint32_t block) {
+  return {.high = ComputeHash64(AsBytes(table.blob), table.offset + (uint64_t{block} * kBlockSize)),
+          .low = table.checksums[block]};
+}
+
+BlockRange GetAllBlocks(const PageReference& reference) {
+  return {0, static_cast<uint32_t>(reference.checksums.size())};
 }
 
 // Calls `visit(begin, end)` for the parts of `range` between multiples of `alignment`.
@@ -39,6 +55,13 @@ Status ResolveSegmentLink(ResolvedExtent& resolved, ManifestPagePtr table) {
   });
 }
 
+Result<ManifestPagePtr> ParseAndCachePage(ManifestCache& cache, const PageReference& reference,
+                                          ByteView bytes) {
+  Result<ManifestPagePtr> page = ManifestPage::Parse(reference, bytes);
+  if (page) cache.pages.Insert(reference.GetId(), *page, (*page)->GetMemorySize());
+  return page;
+}
+
 // A missing or short blob is damage. Callers take kNotFound for an absent key, which some replace
 // with a default value, and kOutOfRange for the end of an object.
 std::unexpected<Error> MakeBlobError(Error error, std::string_view context) {
@@ -49,13 +72,28 @@ std::unexpected<Error> MakeBlobError(Error error, std::string_view context) {
 
 }  // namespace
 
+BlockRange ResolvedExtent::FindMissingTableBlocks(uint64_t begin, uint64_t end) const {
+  if (!extent.segment->checksum_table) return {};
+  const auto get_block = [&](uint64_t offset) {
+    return static_cast<uint32_t>((extent.segment_offset + offset - extent.object_offset) /
+                                 kBytesPerTableBlock);
+  };
+  end = std::clamp(end, begin + 1, extent.object_offset + extent.length);
+  BlockRange blocks{get_block(begin), get_block(end - 1) + 1};
+  while (!blocks.empty() && table_blocks[blocks.begin]) ++blocks.begin;
+  while (!blocks.empty() && table_blocks[blocks.end - 1]) --blocks.end;
+  return blocks;
+}
+
 ChunkSlice ResolvedExtent::GetSlice(uint64_t begin, uint64_t end) const {
   const uint64_t extent_offset = begin - extent.object_offset;
   const uint64_t segment_offset = extent.segment_offset + extent_offset;
   const uint32_t chunk_offset = segment_offset % kChunkSize;
   const auto length =
       std::min<uint64_t>({end - begin, extent.length - extent_offset, kChunkSize - chunk_offset});
-  return {.chunk = (*chunks)[segment_offset / kChunkSize],
+  const TableBlockPtr& block = table_blocks[segment_offset / kBytesPerTableBlock];
+  return {.chunk = extent.segment->MakeChunkAt(segment_offset, block ? block->span() : ByteView(),
+                                               *prototype),
           .offset = chunk_offset,
           .length = static_cast<uint32_t>(length),
           .object_offset = begin};
@@ -68,19 +106,50 @@ Chunk MakeChunkPrototype(std::string_view dataset, uint64_t version, uint64_t to
 }
 
 ManifestReader::ManifestReader(const DatasetPath& version, ManifestPagePtr root,
-                               ManifestCache& cache, ChunkReader read_chunk)
-    : name_(FormatDatasetPath(version)),
+                               ManifestCache& cache, MetadataSource source)
+    : id_(GenerateReaderId()),
+      name_(FormatDatasetPath(version)),
       root_(std::move(root)),
       prototype_(
           MakeChunkPrototype(version.dataset, version.version, root_->summary().totals.byte_count)),
       cache_(cache),
-      read_chunk_(std::move(read_chunk)) {}
+      source_(std::move(source)) {}
+
+ManifestPagePtr ManifestReader::FindCachedPage(const PageReference& reference,
+                                               const auto& parse_excerpt) const {
+  if (ManifestPagePtr cached = cache_.pages.Find(reference.GetId())) return cached;
+  std::optional<Buffer> bytes = ReadSharedBlocks(reference, GetAllBlocks(reference));
+  if (!bytes) return nullptr;
+  // LoadPage() reports a malformed page.
+  if (!cache_.ShouldPromote()) return parse_excerpt(*std::move(bytes)).value_or(nullptr);
+  return ParseAndCachePage(cache_, reference, bytes->span()).value_or(nullptr);
+}
 
 std::optional<ResolvedExtent> ManifestReader::FindCachedExtent(std::string_view key,
                                                                uint64_t offset) const {
+  thread_local RecentExtent recent;
+  if (recent.reader_id == id_ && recent.resolved.Contains(offset) && recent.key == key) {
+    recent.resolved.prototype = &prototype_;  // This object may have moved.
+    return recent.resolved;
+  }
   ManifestPagePtr page = root_;
   if (DescendCachedPages(page, {key, offset}) != nullptr) return std::nullopt;
-  return ResolveInLeaf(std::move(page), {key, offset});
+  std::optional<ResolvedExtent> resolved = ResolveInLeaf(std::move(page), {key, offset});
+  if (resolved && resolved->extent.segment != nullptr) {
+    recent.reader_id = id_;
+    recent.key = key;
+    recent.resolved = *resolved;
+  }
+  return resolved;
+}
+
+bool ManifestReader::FindCachedChecksums(ResolvedExtent& resolved, uint64_t offset) const {
+  if (resolved.extent.segment == nullptr) return false;
+  const BlockRange missing = resolved.FindMissingTableBlocks(offset, offset + 1);
+  if (missing.empty()) return true;
+  TableBlockPtr& block = resolved.table_blocks[missing.begin];
+  block = FindCachedTableBlock(*resolved.extent.segment->checksum_table, missing.begin);
+  return block != nullptr;
 }
 
 Task<Result<ResolvedExtent>> ManifestReader::FindExtent(std::string_view key, uint64_t offset) {
@@ -101,26 +170,61 @@ Task<Result<ResolvedExtent>> ManifestReader::FindExtent(std::string_view key, ui
 Task<Result<ResolvedExtent>> ManifestReader::FindExtentWithSegment(std::string_view key,
                                                                    uint64_t offset) {
   Result<ResolvedExtent> resolved = co_await FindExtent(key, offset);
-  if (!resolved || resolved->extent.link.table == nullptr || resolved->segment_table)
-    co_return resolved;
-  co_return (co_await LoadPage(*resolved->extent.link.table))
-      .and_then(std::bind_front(ResolveSegmentLink, std::ref(*resolved)))
-      .transform([&] { return *std::move(resolved); });
+  if (!resolved) co_return resolved;
+  co_return (co_await LoadSegment(*resolved)).transform([&] { return *std::move(resolved); });
 }
 
-Task<Result<ResolvedExtent>> ManifestReader::LoadExtent(std::string_view key, uint64_t offset) {
-  Result<ResolvedExtent> resolved = co_await FindExtentWithSegment(key, offset);
-  if (!resolved) co_return resolved;
-  if (!resolved->Contains(offset)) {
+Task<Status> ManifestReader::LoadSegment(ResolvedExtent& resolved) {
+  if (resolved.extent.link.table == nullptr || resolved.segment_table) co_return {};
+  co_return (co_await LoadPage(*resolved.extent.link.table))
+      .and_then(std::bind_front(ResolveSegmentLink, std::ref(resolved)));
+}
+
+Task<Result<ResolvedExtent>> ManifestReader::LoadExtent(std::string_view key, uint64_t offset,
+                                                        uint64_t length) {
+  ResolvedExtent resolved;
+  const uint64_t end = offset + std::min<uint64_t>(length, kMaxSegmentSize);
+  co_return (co_await SeekExtent(key, resolved, offset, end)).transform([&] {
+    return std::move(resolved);
+  });
+}
+
+Task<Status> ManifestReader::SeekExtent(std::string_view key, ResolvedExtent& resolved,
+                                        uint64_t begin, uint64_t end) {
+  if (!resolved.Contains(begin)) {
+    Result<ResolvedExtent> found = co_await FindExtent(key, begin);
+    if (!found) co_return std::unexpected(found.error());
+    resolved = *std::move(found);
+  }
+  if (!resolved.Contains(begin)) {
     co_return MakeError(ErrorCode::kMalformedData, "key {:?} in {} has no extent at offset {}", key,
-                        name_, offset);
+                        name_, begin);
   }
-  if (!resolved->chunks) {
-    auto chunks = co_await LoadChunks(*resolved->extent.segment);
-    if (!chunks) co_return std::unexpected(chunks.error());
-    resolved->chunks = *std::move(chunks);
+  if (Status status = co_await LoadSegment(resolved); !status) co_return status;
+  co_return co_await LoadChecksums(resolved, begin, end);
+}
+
+Task<Status> ManifestReader::LoadChecksums(ResolvedExtent& resolved, uint64_t begin, uint64_t end) {
+  BlockRange missing = resolved.FindMissingTableBlocks(begin, end);
+  if (missing.empty()) co_return {};
+  const PageReference& table = *resolved.extent.segment->checksum_table;
+  for (uint32_t block = missing.begin; block < missing.end; ++block) {
+    resolved.table_blocks[block] = FindCachedTableBlock(table, block);
   }
-  co_return resolved;
+  missing = resolved.FindMissingTableBlocks(begin, end);
+  if (missing.empty()) co_return {};
+  const Result<Buffer> bytes = co_await ReadBlocks(table, missing);
+  if (!bytes) co_return std::unexpected(bytes.error());
+  for (uint32_t block = missing.begin; block < missing.end; ++block) {
+    const ByteView rest = bytes->span().subspan(size_t{block - missing.begin} * kBlockSize);
+    // A copy, so that the cache can free each block by itself.
+    auto copy = std::make_shared<const Buffer>(
+        Buffer::Copy(rest.first(std::min<size_t>(rest.size(), kBlockSize))));
+    cache_.table_blocks.Insert(GetTableBlockId(table, block), copy,
+                               copy->size() + kTableBlockOverhead);
+    resolved.table_blocks[block] = std::move(copy);
+  }
+  co_return {};
 }
 
 Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_t offset,
@@ -136,8 +240,10 @@ Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_
   }
   length = std::min(length, extent.object_size - offset);
 
-  if (concurrency == 1) {
-    co_return (co_await VisitSlicesSerially(key, offset, offset + length, visit)).transform([&] {
+  const uint64_t end = offset + length;
+
+  if (concurrency == 1 || length == 0) {
+    co_return (co_await VisitSlicesSerially(key, *first, offset, end, visit)).transform([&] {
       return length;
     });
   }
@@ -145,12 +251,16 @@ Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_
   // Segments are whole multiples of kMaxStripeSize, so the first extent fixes every boundary. The
   // chunks of a stripe start together, which lets their source reads merge.
   const uint64_t begin = extent.segment_offset + offset - extent.object_offset;
-  const auto visit_chunk = [&](uint64_t chunk_begin, uint64_t chunk_end) {
-    return VisitSlicesSerially(key, offset + chunk_begin - begin, offset + chunk_end - begin,
-                               visit);
-  };
-  const auto visit_stripe = [&](uint64_t stripe_begin, uint64_t stripe_end) {
-    return VisitAlignedParts({stripe_begin, stripe_end}, kChunkSize, concurrency, visit_chunk);
+  const auto visit_stripe = [&](uint64_t stripe_begin, uint64_t stripe_end) -> Task<Status> {
+    ResolvedExtent resolved = *first;
+    const Status status = co_await SeekExtent(key, resolved, offset + stripe_begin - begin, end);
+    if (!status) co_return status;
+    const auto visit_chunk = [&](uint64_t chunk_begin, uint64_t chunk_end) {
+      return VisitSlicesSerially(key, resolved, offset + chunk_begin - begin,
+                                 offset + chunk_end - begin, visit);
+    };
+    co_return co_await VisitAlignedParts({stripe_begin, stripe_end}, kChunkSize, concurrency,
+                                         visit_chunk);
   };
   const size_t stripe_concurrency = std::max<size_t>(concurrency * kChunkSize / kMaxStripeSize, 1);
   co_return (co_await VisitAlignedParts({begin, begin + length}, kMaxStripeSize, stripe_concurrency,
@@ -158,53 +268,64 @@ Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_
       .transform([&] { return length; });
 }
 
-Task<Status> ManifestReader::VisitSlicesSerially(std::string_view key, uint64_t begin, uint64_t end,
+Task<Status> ManifestReader::VisitSlicesSerially(std::string_view key, ResolvedExtent resolved,
+                                                 uint64_t begin, uint64_t end,
                                                  const SliceVisitor& visit) {
   while (begin < end) {
-    const Result<ResolvedExtent> resolved = co_await LoadExtent(key, begin);
-    if (!resolved) co_return std::unexpected(resolved.error());
-    ChunkSlice slice = resolved->GetSlice(begin, end);
+    if (Status status = co_await SeekExtent(key, resolved, begin, end); !status) co_return status;
+    ChunkSlice slice = resolved.GetSlice(begin, end);
     begin += slice.length;
     if (Status status = co_await visit(std::move(slice)); !status)
-      co_return MakeBlobError(status.error(), std::format("key {:?} of {}", key, name_));
+      co_return MakeSliceError(status.error(), key);
   }
   co_return {};
 }
 
+std::unexpected<Error> ManifestReader::MakeSliceError(Error error, std::string_view key) const {
+  return MakeBlobError(std::move(error), std::format("key {:?} of {}", key, name_));
+}
+
 Task<Result<ManifestPagePtr>> ManifestReader::LoadPage(PageReference reference) {
   if (auto cached = cache_.pages.Find(reference.GetId())) co_return cached;
-  const Result<Buffer> bytes = co_await ReadPageBytes(reference);
-  if (!bytes) co_return std::unexpected(bytes.error());
-  // Concurrent loads share one fetch, and only the first parses the page.
-  if (auto cached = cache_.pages.Find(reference.GetId())) co_return cached;
-  Result<ManifestPagePtr> page = ManifestPage::Parse(reference, bytes->span());
-  if (page) cache_.pages.Insert(reference.GetId(), *page, (*page)->GetMemorySize());
-  co_return page;
-}
-
-Task<Result<std::shared_ptr<const SegmentChunks>>> ManifestReader::LoadChunks(
-    const Segment& segment) {
-  const Hash128 id = GetSegmentCacheId(segment);
-  Result<Buffer> table;
-  if (const std::optional<PageReference>& reference = segment.checksum_table) {
-    table = co_await ReadPageBytes(*reference);
-    if (auto cached = cache_.segments.Find(id)) co_return cached;
-    const Status status =
-        table.and_then([&](const Buffer& bytes) { return reference->VerifyBytes(bytes.span()); });
-    if (!status) co_return std::unexpected(status.error());
+  std::optional<Buffer> bytes = ReadSharedBlocks(reference, GetAllBlocks(reference));
+  if (!bytes) {
+    Result<Buffer> fetched = co_await ReadBlocks(reference, GetAllBlocks(reference));
+    if (!fetched) co_return std::unexpected(fetched.error());
+    // Concurrent loads share one fetch, and only the first parses the page.
+    if (auto cached = cache_.pages.Find(reference.GetId())) co_return cached;
+    bytes = *std::move(fetched);
   }
-  co_return segment.MakeChunks(table->span(), prototype_).transform([&](SegmentChunks chunks) {
-    auto shared = std::make_shared<const SegmentChunks>(std::move(chunks));
-    cache_.segments.Insert(id, shared, EstimateMemorySize(*shared));
-    return shared;
-  });
+  co_return ParseAndCachePage(cache_, reference, bytes->span());
 }
 
-Task<Result<Buffer>> ManifestReader::ReadPageBytes(const PageReference& reference) {
+TableBlockPtr ManifestReader::FindCachedTableBlock(const PageReference& table,
+                                                   uint32_t block) const {
+  const Hash128 id = GetTableBlockId(table, block);
+  if (TableBlockPtr cached = cache_.table_blocks.Find(id)) return cached;
+  std::optional<Buffer> bytes = ReadSharedBlocks(table, {block, block + 1});
+  if (!bytes) return nullptr;
+  auto copy = std::make_shared<const Buffer>(*std::move(bytes));
+  if (cache_.ShouldPromote()) {
+    cache_.table_blocks.Insert(id, copy, copy->size() + kTableBlockOverhead);
+  }
+  return copy;
+}
+
+std::optional<Buffer> ManifestReader::ReadSharedBlocks(const PageReference& reference,
+                                                       BlockRange blocks) const {
+  const Result<ChunkPtr> chunk = reference.ToChunk(prototype_);
+  if (!chunk) return std::nullopt;
+  Buffer bytes = Buffer::Allocate((*chunk)->GetByteCount(blocks));
+  if (!source_.read_shared(**chunk, blocks.byte_offset(), bytes.span())) return std::nullopt;
+  return bytes;
+}
+
+Task<Result<Buffer>> ManifestReader::ReadBlocks(const PageReference& reference, BlockRange blocks) {
   Result<ChunkPtr> chunk = reference.ToChunk(prototype_);
   if (!chunk) co_return std::unexpected(chunk.error());
-  Buffer bytes = Buffer::Allocate(reference.length);
-  const Status status = co_await read_chunk_(*std::move(chunk), bytes.span());
+  Buffer bytes = Buffer::Allocate((*chunk)->GetByteCount(blocks));
+  const Status status =
+      co_await source_.read(*std::move(chunk), blocks.byte_offset(), bytes.span());
   if (!status) co_return MakeBlobError(status.error(), "cannot read the manifest of " + name_);
   co_return bytes;
 }
@@ -212,8 +333,11 @@ Task<Result<Buffer>> ManifestReader::ReadPageBytes(const PageReference& referenc
 const ChildPage* ManifestReader::DescendCachedPages(ManifestPagePtr& page,
                                                     ManifestPosition position) const {
   while (const ChildPage* child = page->FindChild(position)) {
-    ManifestPagePtr cached = cache_.pages.Find(child->reference.GetId());
-    if (!cached) return child;
+    ManifestPagePtr cached = FindCachedPage(child->reference, [&](Buffer bytes) {
+      return ManifestPage::ParseExcerpt(std::move(bytes), position);
+    });
+    // Falling heights end the descent even in a malformed manifest.
+    if (!cached || cached->summary().height != child->summary.height) return child;
     page = std::move(cached);
   }
   return nullptr;
@@ -223,24 +347,14 @@ std::optional<ResolvedExtent> ManifestReader::ResolveInLeaf(ManifestPagePtr leaf
                                                             ManifestPosition position) const {
   const std::optional<Extent> extent = leaf->FindExtent(position);
   if (!extent) return std::nullopt;
-  ResolvedExtent resolved{.leaf = std::move(leaf), .extent = *extent};
-  if (const PageReference* reference = extent->link.table) {
-    // FindExtentWithSegment() reports an invalid link.
-    if (ManifestPagePtr table = cache_.pages.Find(reference->GetId())) {
-      std::ignore = ResolveSegmentLink(resolved, std::move(table));
-    }
-  }
-  if (resolved.extent.segment != nullptr && resolved.Contains(position.second)) {
-    resolved.chunks = cache_.segments.Find(GetSegmentCacheId(*resolved.extent.segment));
-  }
+  ResolvedExtent resolved{.leaf = std::move(leaf), .extent = *extent, .prototype = &prototype_};
+  if (extent->link.table == nullptr) return resolved;
+  ManifestPagePtr table = FindCachedPage(*extent->link.table, [&](Buffer bytes) {
+    return ManifestPage::ParseSegmentExcerpt(std::move(bytes), extent->link.index);
+  });
+  // LoadSegment() reports an invalid link.
+  if (table) std::ignore = ResolveSegmentLink(resolved, std::move(table));
   return resolved;
-}
-
-Hash128 ManifestReader::GetSegmentCacheId(const Segment& segment) const {
-  // Versions share segments, but their chunks carry different eviction inputs.
-  Hash128 id = segment.GetId();
-  id.low ^= MixBits(prototype_.dataset_id + prototype_.version);
-  return id;
 }
 
 }  // namespace tidepool

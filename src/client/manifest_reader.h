@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -26,29 +27,42 @@ struct ChunkSlice {
   }
 };
 
-// An extent together with the pages that it points into.
+// An extent together with the metadata that it points into. Its ManifestReader must outlive it.
 struct ResolvedExtent {
-  ManifestPagePtr leaf;
+  ManifestPagePtr leaf;  // This page and the next may be excerpts.
   ManifestPagePtr segment_table;
   Extent extent;  // With a link, its segment is null until `segment_table` is loaded.
-  std::shared_ptr<const SegmentChunks> chunks;  // Null until the checksum table is loaded.
+  // The blocks of the segment's checksum table. Each is null until it is loaded.
+  std::array<TableBlockPtr, kMaxSegmentSize / kBytesPerTableBlock> table_blocks;
+  const Chunk* prototype = nullptr;
 
   [[nodiscard]] bool Contains(uint64_t offset) const {
     return offset - extent.object_offset < extent.length;
   }
   [[nodiscard]] bool IsPacked() const {
-    return extent.length > 0 && extent.length < extent.segment->length;
+    return extent.segment != nullptr && extent.length < extent.segment->length;
   }
   // Returns an extent that presents the whole segment as one object.
   [[nodiscard]] ResolvedExtent GetWholeSegment() const {
     const uint32_t size = extent.segment->length;
-    return {.leaf = leaf,
-            .segment_table = segment_table,
-            .extent = {.object_size = size, .length = size, .segment = extent.segment},
-            .chunks = chunks};
+    ResolvedExtent whole = *this;
+    whole.extent = {.object_size = size, .length = size, .segment = extent.segment};
+    return whole;
   }
-  // Returns the first slice of the object's range [begin, end). The extent must contain `begin`.
+  // Returns the table blocks from the first to the last that is not loaded and holds checksums of
+  // the object's range [begin, end). The extent must contain `begin`, and have its segment.
+  [[nodiscard]] BlockRange FindMissingTableBlocks(uint64_t begin, uint64_t end) const;
+  // Returns the first slice of the object's range [begin, end). The checksum of the byte at `begin`
+  // must be loaded.
   [[nodiscard]] ChunkSlice GetSlice(uint64_t begin, uint64_t end) const;
+};
+
+// How a ManifestReader obtains verified bytes of metadata chunks. Both functions fill the buffer
+// from an offset in the chunk.
+struct MetadataSource {
+  std::function<Task<Status>(ChunkPtr, uint32_t, MutableByteView)> read;
+  // Returns false unless the host node's memory has the bytes. Thread-safe.
+  std::function<bool(const Chunk&, uint32_t, MutableByteView)> read_shared;
 };
 
 // Returns a chunk that holds only the eviction inputs of a version.
@@ -57,28 +71,38 @@ Chunk MakeChunkPrototype(std::string_view dataset, uint64_t version, uint64_t to
 // Maps the keys and ranges of one version to chunks, loading pages and checksum tables on demand.
 class ManifestReader {
  public:
-  // Fills the buffer with a whole metadata chunk.
-  using ChunkReader = std::function<Task<Status>(ChunkPtr, MutableByteView)>;
   using SliceVisitor = std::function<Task<Status>(ChunkSlice)>;
 
   ManifestReader(const DatasetPath& version, ManifestPagePtr root, ManifestCache& cache,
-                 ChunkReader read_chunk);
+                 MetadataSource source);
 
-  // Returns the key's last extent that starts at or before `offset`, with its chunks if they are
+  // "Cached" means in private memory or in the host node's shared memory.
+  // Returns the key's last extent that starts at or before `offset`, with its segment if that is
   // cached. Returns nullopt if the key is absent or a page is not cached. Thread-safe.
   [[nodiscard]] std::optional<ResolvedExtent> FindCachedExtent(std::string_view key,
                                                                uint64_t offset) const;
+  // Adds the checksums that GetSlice(offset, ...) needs to `resolved`, which must contain `offset`.
+  // Returns false if they or the segment are not cached. Thread-safe.
+  bool FindCachedChecksums(ResolvedExtent& resolved, uint64_t offset) const;
   // Like FindCachedExtent, but loads pages. An absent key is kNotFound.
   Task<Result<ResolvedExtent>> FindExtent(std::string_view key, uint64_t offset);
   // Like FindExtent, but also loads the segment table that the extent links to.
   Task<Result<ResolvedExtent>> FindExtentWithSegment(std::string_view key, uint64_t offset);
-  // Returns the extent that contains `offset`, which must be inside the object, with its chunks.
-  Task<Result<ResolvedExtent>> LoadExtent(std::string_view key, uint64_t offset);
+  // Returns the extent that contains `offset`, which must be inside the object, with the checksums
+  // of its part of the `length` bytes from there.
+  Task<Result<ResolvedExtent>> LoadExtent(std::string_view key, uint64_t offset,
+                                          uint64_t length = 1);
+  // Adds the checksums of the object's range [begin, end) to `resolved`, which must contain `begin`
+  // and have its segment.
+  Task<Status> LoadChecksums(ResolvedExtent& resolved, uint64_t begin, uint64_t end);
 
   // Visits the slices of a range, in order and up to `concurrency` at a time. Returns the range's
   // length after clamping it to the object.
   Task<Result<uint64_t>> VisitSlices(std::string_view key, uint64_t offset, uint64_t length,
                                      size_t concurrency, SliceVisitor visit);
+
+  // Converts the error of reading a slice of `key` to the error that VisitSlices returns.
+  [[nodiscard]] std::unexpected<Error> MakeSliceError(Error error, std::string_view key) const;
 
   [[nodiscard]] const ManifestPagePtr& root() const { return root_; }
   Task<Result<ManifestPagePtr>> LoadPage(PageReference reference);
@@ -88,17 +112,28 @@ class ManifestReader {
   const ChildPage* DescendCachedPages(ManifestPagePtr& page, ManifestPosition position) const;
   [[nodiscard]] std::optional<ResolvedExtent> ResolveInLeaf(ManifestPagePtr leaf,
                                                             ManifestPosition position) const;
-  [[nodiscard]] Hash128 GetSegmentCacheId(const Segment& segment) const;
-  Task<Result<Buffer>> ReadPageBytes(const PageReference& reference);
-  Task<Result<std::shared_ptr<const SegmentChunks>>> LoadChunks(const Segment& segment);
-  Task<Status> VisitSlicesSerially(std::string_view key, uint64_t begin, uint64_t end,
-                                   const SliceVisitor& visit);
+  // Returns null, the page, or the excerpt from `parse_excerpt(bytes)`.
+  [[nodiscard]] ManifestPagePtr FindCachedPage(const PageReference& reference,
+                                               const auto& parse_excerpt) const;
+  [[nodiscard]] TableBlockPtr FindCachedTableBlock(const PageReference& table,
+                                                   uint32_t block) const;
+  [[nodiscard]] std::optional<Buffer> ReadSharedBlocks(const PageReference& reference,
+                                                       BlockRange blocks) const;
+  Task<Result<Buffer>> ReadBlocks(const PageReference& reference, BlockRange blocks);
+  Task<Status> LoadSegment(ResolvedExtent& resolved);
+  // Makes `resolved`, any extent of `key`, the one that contains `begin`, with the checksums of its
+  // part of [begin, end).
+  Task<Status> SeekExtent(std::string_view key, ResolvedExtent& resolved, uint64_t begin,
+                          uint64_t end);
+  Task<Status> VisitSlicesSerially(std::string_view key, ResolvedExtent resolved, uint64_t begin,
+                                   uint64_t end, const SliceVisitor& visit);
 
+  uint64_t id_;
   std::string name_;
   ManifestPagePtr root_;
   Chunk prototype_;
   ManifestCache& cache_;
-  ChunkReader read_chunk_;
+  MetadataSource source_;
 };
 
 }  // namespace tidepool

@@ -17,7 +17,34 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
     return {{.dataset = "tokens", .version = 1},
             ManifestPage::ParseRoot(root).value(),
             cache,
-            std::bind_front(&MemoryBlobStore::ReadChunk, this)};
+            {.read = std::bind_front(&ManifestReaderTest::FetchMetadata, this),
+             .read_shared = std::bind_front(&ManifestReaderTest::ReadSharedMetadata, this)}};
+  }
+
+  Task<Status> FetchMetadata(ChunkPtr chunk, uint32_t offset, MutableByteView output) {
+    const Buffer bytes = Buffer::Allocate(chunk->length);
+    const Status status = co_await ReadChunk(chunk, bytes.span());
+    std::ranges::copy(bytes.span().subspan(offset, output.size()), output.begin());
+    fetched_byte_count_ += output.size();
+    co_return status;
+  }
+
+  // With `has_shared_memory_`, the host's node holds every page.
+  bool ReadSharedMetadata(const Chunk& chunk, uint32_t offset, MutableByteView output) {
+    if (!has_shared_memory_) return false;
+    const ByteView blob = AsBytes(blobs.at(chunk.blob.key));
+    std::ranges::copy(blob.subspan(chunk.offset + offset, output.size()), output.begin());
+    return true;
+  }
+
+  // Resolves the start of an object without loading anything, and reads its first slice.
+  std::string ReadCachedSlice(const ManifestReader& reader, const std::string& key) {
+    ResolvedExtent resolved = reader.FindCachedExtent(key, 0).value();
+    EXPECT_TRUE(reader.FindCachedChecksums(resolved, 0));
+    const ChunkSlice slice = resolved.GetSlice(0, kToEnd);
+    const Buffer bytes = Buffer::Allocate(slice.chunk->length);
+    EXPECT_TRUE(simulator.Run(ReadChunk(slice.chunk, bytes.span())));
+    return std::string(AsString(bytes.span().subspan(slice.offset, slice.length)));
   }
 
   Result<std::string> ReadRange(ManifestReader& reader, const std::string& key, uint64_t offset,
@@ -36,6 +63,8 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
   }
 
   ManifestCache cache_{16 << 20};
+  bool has_shared_memory_ = false;
+  size_t fetched_byte_count_ = 0;
 };
 
 TEST_F(ManifestReaderTest, RangesMatchContentAtEveryBoundaryEvenWithoutCache) {
@@ -78,7 +107,7 @@ TEST_F(ManifestReaderTest, LookupReadsOnlyItsPathAndCachesIt) {
   EXPECT_FALSE(reader.FindCachedExtent("31415", 0));
   EXPECT_TRUE(simulator.Run(reader.LoadExtent("31415", 0)));
   EXPECT_EQ(read_count, reader.root()->summary().height);
-  EXPECT_TRUE(reader.FindCachedExtent("31415", 0).value().chunks);
+  EXPECT_EQ(ReadCachedSlice(reader, "31415"), "abc");
 }
 
 TEST_F(ManifestReaderTest, ReadsObjectsThroughSegmentTablesAlsoInRewrittenLeaves) {
@@ -93,7 +122,63 @@ TEST_F(ManifestReaderTest, ReadsObjectsThroughSegmentTablesAlsoInRewrittenLeaves
     }
     EXPECT_EQ(ReadRange(reader, "150000+", 0, kToEnd), "new");
   }
-  EXPECT_TRUE(OpenManifest(root, cache_).FindCachedExtent("149500", 0).value().chunks);
+  EXPECT_EQ(ReadCachedSlice(OpenManifest(root, cache_), "149500"), "149500");
+}
+
+TEST_F(ManifestReaderTest, ReadFetchesOnlyTheTableBlocksOfItsRange) {
+  const std::string content = GenerateContent(kMaxSegmentSize, 1);
+  const ManifestRoot root = WriteFragment({{"shard", content}});
+  ManifestReader reader = OpenManifest(root, cache_);
+  for (const size_t offset : {kMaxSegmentSize - 100, kBytesPerTableBlock}) {
+    EXPECT_EQ(ReadRange(reader, "shard", offset, 100), content.substr(offset, 100));
+    EXPECT_EQ(fetched_byte_count_, kBlockSize);
+  }
+  EXPECT_EQ(ReadRange(reader, "shard", kBytesPerTableBlock - 1, 2),
+            content.substr(kBytesPerTableBlock - 1, 2));
+  EXPECT_EQ(fetched_byte_count_, 2 * kBlockSize);
+
+  ManifestCache other_cache(1 << 20);
+  read_count = 0;
+  EXPECT_TRUE(simulator.Run(OpenManifest(root, other_cache).LoadExtent("shard", 0, kToEnd)));
+  EXPECT_EQ(read_count, 1);
+}
+
+TEST_F(ManifestReaderTest, SharedMemoryServesLookupsWithoutAPrivateCache) {
+  const std::string content = GenerateContent(5 << 20, 1);
+  const ManifestRoot change = WriteFragment({{"150000+", content}, {"150001+", ""}});
+  const ManifestRoot root = Merge({{.root = change}}, WriteCompactManifest()).value().root;
+  has_shared_memory_ = true;
+  ManifestCache empty_cache(0);
+  ManifestReader reader = OpenManifest(root, empty_cache);
+  for (int number = 100'000; number < 228'000; number += 251) {
+    const std::string key = std::to_string(number);
+    ASSERT_EQ(ReadCachedSlice(reader, key), key);
+    ASSERT_EQ(GetErrorCode(ReadRange(reader, key + "-", 0, 1)), ErrorCode::kNotFound);
+  }
+  EXPECT_TRUE(ReadRange(reader, "150000+", 0, kToEnd) == content);
+  EXPECT_EQ(ReadRange(reader, "150001+", 0, kToEnd), "");
+  EXPECT_EQ(fetched_byte_count_, 0);
+}
+
+TEST_F(ManifestReaderTest, FrequentlyUsedMetadataMovesToThePrivateCache) {
+  Changes objects;
+  for (int index = 0; index < 5000; ++index) {
+    objects.emplace_back(std::to_string(index), GenerateContent(500, index));
+  }
+  const ManifestReader reader = OpenReader(objects, cache_);
+  has_shared_memory_ = true;
+  for (int count = 0; count < 1000; ++count) {
+    ResolvedExtent resolved = reader.FindCachedExtent(count % 2 == 0 ? "1234" : "999", 0).value();
+    ASSERT_TRUE(reader.FindCachedChecksums(resolved, 0));
+  }
+  has_shared_memory_ = false;
+  EXPECT_EQ(ReadCachedSlice(reader, "1234"), objects[1234].second);
+}
+
+TEST_F(ManifestReaderTest, ConsecutiveLookupsOfOneKeyKeepVersionsApart) {
+  for (const char* content : {"old", "new"}) {
+    EXPECT_EQ(ReadCachedSlice(OpenReader({{"key", content}}, cache_), "key"), content);
+  }
 }
 
 TEST(ClockCacheTest, EvictsUnreferencedEntriesFirst) {

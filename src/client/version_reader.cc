@@ -88,24 +88,27 @@ LocalRead VersionReader::ReadLocal(std::string_view key, uint64_t offset, Mutabl
   }
   const ByteRange range = MakeRange(offset, buffer.size());
   std::optional<ResolvedExtent> resolved = manifest_.FindCachedExtent(key, offset);
-  LocalRead local{.is_metadata_cached = resolved && resolved->chunks};
+  LocalRead local{.is_metadata_cached = resolved && resolved->extent.segment != nullptr};
   const uint64_t object_size = resolved ? resolved->extent.object_size : kToEnd;
   const uint64_t end = std::min(range.end, object_size);
-  while (resolved && resolved->chunks && offset + local.length < end) {
+  while (resolved && offset + local.length < end) {
     const uint64_t position = offset + local.length;
     if (!resolved->Contains(position)) {
       resolved = manifest_.FindCachedExtent(key, position);
-      continue;
+      if (!resolved || !resolved->Contains(position)) break;
     }
-    const ChunkSlice slice = resolved->GetSlice(position, end);
+    if (!manifest_.FindCachedChecksums(*resolved, position)) break;
+    ChunkSlice slice = resolved->GetSlice(position, end);
     const size_t length =
         context_.host_cache.Read(slice, buffer.subspan(local.length, slice.length));
     local.length += length;
-    if (length < slice.length) break;
+    if (length == slice.length) continue;
+    if (length == 0 && position + slice.length == end) local.remainder = std::move(slice);
+    break;
   }
   local.is_complete = resolved && offset + local.length == end;
 
-  if (resolved && resolved->chunks) ReadAheadInPack(*resolved, range, local.is_complete);
+  if (resolved) ReadAheadInPack(*resolved, range, local.is_complete);
   const ByteRange ahead =
       read_ahead_.RecordReadStart(key, range, local.is_complete, context_.runtime.clock().Now());
   if (!ahead.empty() && ahead.begin < object_size) StartReadAhead(key, ahead);
@@ -118,20 +121,26 @@ Task<Result<size_t>> VersionReader::FinishRead(std::string key, uint64_t offset,
   if (closed_.is_set()) co_return co_await FailWhenClosed();
   const ByteRange range = MakeRange(offset, buffer.size());
   prefetcher_->DiscardQueuedRange(key, range);
-  Result<size_t> length =
-      co_await ApplyTimeout(context_.runtime.clock(), options,
-                            WhenAny(FetchRemainder(key, offset, buffer, local), FailWhenClosed()));
+  Result<size_t> length = co_await ApplyTimeout(
+      context_.runtime.clock(), options,
+      WhenAny(FetchRemainder(key, offset, buffer, std::move(local)), FailWhenClosed()));
   read_ahead_.RecordReadEnd(key, range);
   co_return length;
 }
 
 Task<Result<size_t>> VersionReader::FetchRemainder(std::string_view key, uint64_t offset,
                                                    MutableByteView buffer, LocalRead local) {
+  if (local.remainder.chunk) {
+    const uint32_t length = local.remainder.length;
+    const Status status =
+        co_await ReadSlice(std::move(local.remainder), buffer.subspan(local.length, length));
+    if (!status) co_return manifest_.MakeSliceError(status.error(), key);
+    co_return local.length + length;
+  }
   auto read_slice = [&](ChunkSlice slice) {
     if (!local.is_metadata_cached && slice.object_offset == 0) {
       const std::optional<ResolvedExtent> object = manifest_.FindCachedExtent(key, 0);
-      if (object && object->chunks)
-        ReadAheadInPack(*object, {0, buffer.size()}, /*is_local_hit=*/true);
+      if (object) ReadAheadInPack(*object, {0, buffer.size()}, /*is_local_hit=*/true);
     }
     const MutableByteView output = buffer.subspan(slice.object_offset - offset, slice.length);
     return ReadSlice(std::move(slice), output);
@@ -181,7 +190,25 @@ void VersionReader::ReadAheadInPack(const ResolvedExtent& object, ByteRange rang
   // Merging small reads saves requests even if the caller pipelines them.
   pack_read_ahead_.RecordReadEnd(pack, range);
   const ByteRange clamped{ahead.begin, std::min<uint64_t>(ahead.end, extent.segment->length)};
-  if (!clamped.empty()) StartReadAhead(pack, clamped, object.GetWholeSegment());
+  if (clamped.empty()) return;
+  ResolvedExtent whole = object.GetWholeSegment();
+  if (manifest_.FindCachedChecksums(whole, clamped.begin) &&
+      manifest_.FindCachedChecksums(whole, clamped.end - 1)) {
+    StartReadAhead(pack, clamped, std::move(whole));
+    return;
+  }
+  context_.post([weak_reader = weak_from_this(), whole = std::move(whole), clamped] {
+    const auto reader = weak_reader.lock();
+    if (reader && reader->page_loads_.size() < kMaxDetachedPageLoadCount) {
+      reader->page_loads_.Spawn(reader->LoadTableAndReadAhead(whole, clamped));
+    }
+  });
+}
+
+Task<> VersionReader::LoadTableAndReadAhead(ResolvedExtent pack, ByteRange range) {
+  if (co_await manifest_.LoadChecksums(pack, range.begin, range.end)) {
+    StartReadAhead(pack.extent.segment->blob.key, range, pack);
+  }
 }
 
 void VersionReader::StartReadAhead(std::string_view key, ByteRange range,

@@ -19,6 +19,7 @@ struct LocalRead {
   size_t length = 0;  // The verified prefix of the buffer.
   bool is_complete = false;
   bool is_metadata_cached = false;
+  ChunkSlice remainder;  // Has a chunk if the rest of the read is known to be this one slice.
 };
 
 // The event-loop side of a Version, whose methods it mirrors. Only the methods that say so are
@@ -64,6 +65,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output);
   Task<Result<size_t>> FailWhenClosed();
   void ReadAheadInPack(const ResolvedExtent& object, ByteRange range, bool is_local_hit);
+  Task<> LoadTableAndReadAhead(ResolvedExtent pack, ByteRange range);
   void StartReadAhead(std::string_view key, ByteRange range,
                       std::optional<ResolvedExtent> extent = std::nullopt);
   void LoadLeavesAfter(const ManifestPage& leaf);

@@ -18,26 +18,15 @@ constexpr uint32_t kMaxHeight = 16;
 // arrays repeat one element.
 constexpr size_t kMaxSegmentCount = kMaxPageSize / sizeof(wire::Extent);
 
-bool IsInsideSegment(std::span<const Segment> segments, uint32_t index, uint32_t offset,
-                     uint32_t length) {
-  return index < segments.size() && uint64_t{offset} + length <= segments[index].length;
-}
-
-bool IsValidExtent(const wire::Extent& extent, const ManifestPage& leaf) {
-  if (extent.length() == 0) return extent.object_size() == 0 && extent.object_offset() == 0;
-  const bool has_segment = extent.segment_table_number() == 0
-                               ? IsInsideSegment(leaf.segments(), extent.segment_index(),
-                                                 extent.segment_offset(), extent.length())
-                               : extent.segment_table_number() <= leaf.segment_tables().size();
-  return has_segment && !extent.is_removal() && extent.object_size() <= INT64_MAX &&
-         extent.length() <= extent.object_size() &&
-         extent.object_offset() <= extent.object_size() - extent.length();
-}
-
 // Returns the first index in [0, count] for which `is_before` is false.
 size_t FindPartitionPoint(size_t count, auto is_before) {
   const auto indexes = std::views::iota(uint32_t{0}, static_cast<uint32_t>(count));
   return std::ranges::partition_point(indexes, is_before) - indexes.begin();
+}
+
+// Returns the last index in [0, count) for which `is_before` is true, or else 0.
+size_t FindLastBefore(size_t count, auto is_before) {
+  return std::max<size_t>(FindPartitionPoint(count, is_before), 1) - 1;
 }
 
 }  // namespace
@@ -68,16 +57,33 @@ PageSummary SummarizeChildren(std::span<const ChildPage> children) {
   return summary;
 }
 
-Result<ManifestPagePtr> ManifestPage::ParseRoot(std::string_view root) {
-  if (root.empty() || root.size() > kMaxPageSize) return MakeMalformedPageError("invalid size");
+Result<ManifestPagePtr> ManifestPage::Decode(Buffer bytes, const auto& parse) {
   auto page = std::make_shared<ManifestPage>();
-  Status status = page->SetBytes(Buffer::Copy(AsBytes(root)));
+  Status status = page->SetBytes(std::move(bytes));
   if (const auto* frame = status ? page->table_->compressed_page() : nullptr) {
     status = DecompressPage(std::as_bytes(std::span(frame->data(), frame->size())))
-                 .and_then([&](Buffer bytes) { return page->SetBytes(std::move(bytes)); });
+                 .and_then([&](Buffer plain) { return page->SetBytes(std::move(plain)); });
   }
-  if (status) status = page->table_->height() == 0 ? page->ParseLeaf() : page->ParseChildren();
+  if (status) status = parse(*page);
   return status.transform([&] { return ManifestPagePtr(std::move(page)); });
+}
+
+Result<ManifestPagePtr> ManifestPage::ParseRoot(std::string_view root) {
+  if (root.empty() || root.size() > kMaxPageSize) return MakeMalformedPageError("invalid size");
+  return Decode(Buffer::Copy(AsBytes(root)), std::mem_fn(&ManifestPage::ParseAllEntries));
+}
+
+Result<ManifestPagePtr> ManifestPage::ParseExcerpt(Buffer bytes, ManifestPosition position) {
+  if (bytes.size() > kMaxPageSize) return MakeMalformedPageError("invalid size");
+  return Decode(std::move(bytes), [&](ManifestPage& page) {
+    return page.table_->height() == 0 ? page.ParseExtentAt(position) : page.ParseChildAt(position);
+  });
+}
+
+Result<ManifestPagePtr> ManifestPage::ParseSegmentExcerpt(Buffer bytes, uint32_t segment_index) {
+  return Decode(std::move(bytes), [&](ManifestPage& page) {
+    return page.ParseSegments({segment_index, size_t{segment_index} + 1}, {0, 0});
+  });
 }
 
 Result<ManifestPagePtr> ManifestPage::Parse(const PageReference& reference, ByteView bytes) {
@@ -98,19 +104,63 @@ Status ManifestPage::SetBytes(Buffer bytes) {
   return {};
 }
 
-Status ManifestPage::ParseSegments() {
+Status ManifestPage::ParseAllEntries() {
+  if (table_->height() > 0) return ParseChildren({});
+  Status status = ParseSegments({}, {}).and_then([&] { return CheckExtentArrays(); }).and_then([&] {
+    return ParseExtents({});
+  });
+  if (!status || keys_.empty()) return status;
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    summary_.totals.AddExtent(GetKey(index), GetExtent(index));
+  }
+  std::tie(summary_.first_key, summary_.first_offset) = GetPosition(0);
+  std::tie(summary_.last_key, summary_.last_offset) = GetPosition(keys_.size() - 1);
+  return {};
+}
+
+Status ManifestPage::ParseChildAt(ManifestPosition position) {
+  const auto* children = table_->children();
+  const size_t index = FindLastBefore(flatbuffers::VectorLength(children), [&](uint32_t candidate) {
+    const wire::ChildPage& child = *children->Get(candidate);
+    return ManifestPosition(child.first_key()->string_view(), child.first_offset()) <= position;
+  });
+  return ParseChildren({index, index + 1});
+}
+
+Status ManifestPage::ParseExtentAt(ManifestPosition position) {
+  const auto* keys = table_->keys();
+  const size_t count = flatbuffers::VectorLength(keys);
+  if (Status status = CheckExtentArrays(); !status || count == 0) return status;
+  const size_t index = FindLastBefore(count, [&](uint32_t candidate) {
+    return ManifestPosition(keys->Get(candidate)->string_view(),
+                            table_->extents()->Get(candidate)->object_offset()) <= position;
+  });
+  summary_.last_key = keys->Get(count - 1)->string_view();
+  const wire::Extent& extent = *table_->extents()->Get(index);
+  const size_t segment_index = extent.segment_index();
+  const size_t table_number = extent.segment_table_number();
+  const Status status = table_number == 0
+                            ? ParseSegments({segment_index, segment_index + 1}, {0, 0})
+                            : ParseSegments({0, 0}, {table_number - 1, table_number});
+  return status.and_then([&] { return ParseExtents({index, index + 1}); });
+}
+
+Status ManifestPage::ParseSegments(IndexRange segments, IndexRange tables) {
   const size_t table_count = flatbuffers::VectorLength(table_->segment_tables());
   if (table_->segments() == nullptr ||
       table_->segments()->size() + table_count > kMaxSegmentCount) {
     return MakeMalformedPageError("invalid segment count");
   }
-  segments_.reserve(table_->segments()->size());
-  for (const wire::Segment* encoded : *table_->segments()) {
-    std::optional<Segment> segment = DecodeSegment(*encoded);
+  first_segment_index_ = segments.begin;
+  first_table_index_ = tables.begin;
+  segments.end = std::min<size_t>(segments.end, table_->segments()->size());
+  segments_.reserve(segments.end - std::min(segments.begin, segments.end));
+  for (size_t index = segments.begin; index < segments.end; ++index) {
+    std::optional<Segment> segment = DecodeSegment(*table_->segments()->Get(index));
     if (!segment) return MakeMalformedPageError("invalid segment");
     segments_.push_back(*std::move(segment));
   }
-  for (size_t index = 0; index < table_count; ++index) {
+  for (size_t index = tables.begin; index < std::min(tables.end, table_count); ++index) {
     std::optional<PageReference> reference = DecodeReference(*table_->segment_tables()->Get(index));
     if (!reference) return MakeMalformedPageError("invalid reference to a segment table");
     segment_tables_.push_back(*std::move(reference));
@@ -118,39 +168,41 @@ Status ManifestPage::ParseSegments() {
   return {};
 }
 
-Status ManifestPage::ParseLeaf() {
-  if (Status status = ParseSegments(); !status) return status;
-  const auto* extents = table_->extents();
-  const size_t count = flatbuffers::VectorLength(extents);
+Status ManifestPage::CheckExtentArrays() const {
+  const size_t count = flatbuffers::VectorLength(table_->extents());
   if (flatbuffers::VectorLength(table_->keys()) != count ||
-      (count > 0 && !HasAlignedElements(*extents))) {
+      (count > 0 && !HasAlignedElements(*table_->extents()))) {
     return MakeMalformedPageError("inconsistent arrays");
   }
-  if (count == 0) return {};
-  extents_ = extents->Get(0);
-  keys_.reserve(count);
-  for (size_t index = 0; index < count; ++index) {
-    const std::string_view key = table_->keys()->Get(index)->string_view();
-    if (!ValidateKey(key)) return MakeMalformedPageError("invalid key");
-    keys_.emplace_back(AsBytes(key).data() - bytes_.data(), key.size());
-    if (!IsValidExtent(extents_[index], *this)) return MakeMalformedPageError("invalid extent");
-    if (index > 0 && GetPosition(index - 1) >= GetPosition(index)) {
-      return MakeMalformedPageError("unsorted extents");
-    }
-    summary_.totals.AddExtent(GetKey(index), GetExtent(index));
-  }
-  std::tie(summary_.first_key, summary_.first_offset) = GetPosition(0);
-  std::tie(summary_.last_key, summary_.last_offset) = GetPosition(count - 1);
   return {};
 }
 
-Status ManifestPage::ParseChildren() {
+Status ManifestPage::ParseExtents(IndexRange range) {
+  const size_t end = std::min<size_t>(range.end, flatbuffers::VectorLength(table_->extents()));
+  if (end == 0) return {};
+  extents_ = table_->extents()->Get(range.begin);
+  keys_.reserve(end - range.begin);
+  for (size_t index = 0; index < end - range.begin; ++index) {
+    const std::string_view key = table_->keys()->Get(range.begin + index)->string_view();
+    if (!ValidateKey(key)) return MakeMalformedPageError("invalid key");
+    keys_.emplace_back(AsBytes(key).data() - bytes_.data(), key.size());
+    if (!IsValidExtent(extents_[index])) return MakeMalformedPageError("invalid extent");
+    if (index > 0 && GetPosition(index - 1) >= GetPosition(index)) {
+      return MakeMalformedPageError("unsorted extents");
+    }
+  }
+  return {};
+}
+
+Status ManifestPage::ParseChildren(IndexRange range) {
   if (table_->height() > kMaxHeight || table_->children() == nullptr ||
       table_->children()->empty()) {
     return MakeMalformedPageError("invalid height or child count");
   }
-  for (const wire::ChildPage* encoded : *table_->children()) {
-    std::optional<ChildPage> child = DecodeChildPage(*encoded, table_->height() - 1);
+  const size_t end = std::min<size_t>(range.end, table_->children()->size());
+  for (size_t index = range.begin; index < end; ++index) {
+    std::optional<ChildPage> child =
+        DecodeChildPage(*table_->children()->Get(index), table_->height() - 1);
     if (!child) return MakeMalformedPageError("invalid child");
     // Disjoint ranges also prevent a page from being reachable along several paths.
     if (!children_.empty() && children_.back().summary.last() >= child->summary.first()) {
@@ -160,6 +212,23 @@ Status ManifestPage::ParseChildren() {
   }
   summary_ = SummarizeChildren(children_);
   return {};
+}
+
+bool ManifestPage::IsInsideSegment(uint32_t index, uint32_t offset, uint32_t length) const {
+  return index - first_segment_index_ < segments_.size() &&
+         uint64_t{offset} + length <= segments_[index - first_segment_index_].length;
+}
+
+bool ManifestPage::IsValidExtent(const wire::Extent& extent) const {
+  if (extent.length() == 0) return extent.object_size() == 0 && extent.object_offset() == 0;
+  const size_t table_number = extent.segment_table_number();
+  const bool has_segment =
+      table_number == 0
+          ? IsInsideSegment(extent.segment_index(), extent.segment_offset(), extent.length())
+          : table_number - 1 - first_table_index_ < segment_tables_.size();
+  return has_segment && !extent.is_removal() && extent.object_size() <= INT64_MAX &&
+         extent.length() <= extent.object_size() &&
+         extent.object_offset() <= extent.object_size() - extent.length();
 }
 
 size_t ManifestPage::GetMemorySize() const {
@@ -200,18 +269,19 @@ Extent ManifestPage::GetExtent(size_t index) const {
                 .is_removal = encoded.is_removal()};
   if (extent.length == 0) return extent;
   if (const size_t number = encoded.segment_table_number(); number > 0) {
-    extent.link = {.table = &segment_tables_[number - 1], .index = encoded.segment_index()};
+    extent.link = {.table = &segment_tables_[number - 1 - first_table_index_],
+                   .index = encoded.segment_index()};
   } else {
-    extent.segment = &segments_[encoded.segment_index()];
+    extent.segment = &segments_[encoded.segment_index() - first_segment_index_];
   }
   return extent;
 }
 
 Result<const Segment*> ManifestPage::GetLinkedSegment(const Extent& extent) const {
-  if (!IsInsideSegment(segments_, extent.link.index, extent.segment_offset, extent.length)) {
+  if (!IsInsideSegment(extent.link.index, extent.segment_offset, extent.length)) {
     return MakeMalformedPageError("an extent contradicts its segment table");
   }
-  return &segments_[extent.link.index];
+  return &segments_[extent.link.index - first_segment_index_];
 }
 
 size_t ManifestPage::FindLowerBound(std::string_view key) const {

@@ -100,6 +100,14 @@ class ManifestPage {
   static Result<ManifestPagePtr> ParseRoot(std::string_view root);
   static Result<ManifestPagePtr> Parse(const PageReference& reference, ByteView bytes);
 
+  // An excerpt decodes and validates a single entry, and behaves like a page without the others.
+  // Of its summary, only `height` and a leaf's `last_key` describe the whole page. The caller must
+  // have verified `bytes` against the checksums in the page's reference.
+  // Returns the excerpt that answers FindChild(position) or FindExtent(position).
+  static Result<ManifestPagePtr> ParseExcerpt(Buffer bytes, ManifestPosition position);
+  // Returns the excerpt of a segment table that answers GetLinkedSegment() for `segment_index`.
+  static Result<ManifestPagePtr> ParseSegmentExcerpt(Buffer bytes, uint32_t segment_index);
+
   [[nodiscard]] const PageSummary& summary() const { return summary_; }
   [[nodiscard]] size_t GetMemorySize() const;
   // Returns kMalformedData unless this page is what its parent recorded in `child`.
@@ -134,11 +142,24 @@ class ManifestPage {
   };
   static_assert(kMaxPageSize <= UINT16_MAX + 1);
 
+  // The elements [begin, end) of an encoded array. `end` may exceed the array's size.
+  struct IndexRange {
+    size_t begin = 0;
+    size_t end = SIZE_MAX;
+  };
+
+  static Result<ManifestPagePtr> Decode(Buffer bytes, const auto& parse);
   [[nodiscard]] ManifestPosition GetPosition(size_t index) const;
+  [[nodiscard]] bool IsInsideSegment(uint32_t index, uint32_t offset, uint32_t length) const;
+  [[nodiscard]] bool IsValidExtent(const wire::Extent& extent) const;
   Status SetBytes(Buffer bytes);
-  Status ParseSegments();
-  Status ParseLeaf();
-  Status ParseChildren();
+  Status ParseSegments(IndexRange segments, IndexRange tables);
+  [[nodiscard]] Status CheckExtentArrays() const;
+  Status ParseExtents(IndexRange range);
+  Status ParseChildren(IndexRange range);
+  Status ParseAllEntries();
+  Status ParseChildAt(ManifestPosition position);
+  Status ParseExtentAt(ManifestPosition position);
 
   Buffer bytes_;
   std::vector<KeyLocation> keys_;
@@ -148,6 +169,9 @@ class ManifestPage {
   PageSummary summary_;
   std::vector<PageReference> segment_tables_;
   std::vector<ChildPage> children_;
+  // The encoded indexes of `segments_[0]` and `segment_tables_[0]`: 0 except in an excerpt.
+  size_t first_segment_index_ = 0;
+  size_t first_table_index_ = 0;
 };
 
 }  // namespace tidepool

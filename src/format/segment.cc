@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 namespace tidepool {
 
@@ -23,30 +22,21 @@ std::string Segment::GetPartName(uint32_t part_index) const {
   return part_size == 0 ? blob.key : std::format("{}.{}", blob.key, part_index);
 }
 
-Result<std::vector<ChunkPtr>> Segment::MakeChunks(ByteView table, const Chunk& prototype) const {
-  if (!checksum_table) table = std::as_bytes(std::span(checksums));
-  if (table.size() != CountBlocks(length) * sizeof(uint64_t)) {
-    return MakeError(ErrorCode::kMalformedData,
-                     "checksum table of {} bytes does not match a segment of {} bytes",
-                     table.size(), length);
-  }
+ChunkPtr Segment::MakeChunkAt(uint32_t position, ByteView table_block,
+                              const Chunk& prototype) const {
+  position -= position % kChunkSize;
+  if (!checksum_table) table_block = std::as_bytes(std::span(checksums));
   const uint32_t blob_size = part_size == 0 ? length : part_size;
-  std::vector<ChunkPtr> chunks;
-  for (uint32_t position = 0; position < length; position += kChunkSize) {
-    Chunk chunk = prototype;
-    chunk.blob = {
-        .store = blob.store, .key = GetPartName(position / blob_size), .version = blob.version};
-    chunk.offset = offset + (position % blob_size);
-    chunk.length = std::min(kChunkSize, length - position);
-    chunk.checksums.resize(CountBlocks(chunk.length));
-    const size_t table_size = chunk.checksums.size() * sizeof(uint64_t);
-    std::memcpy(chunk.checksums.data(), table.data(), table_size);
-    table = table.subspan(table_size);
-    Result<ChunkPtr> made = MakeChunk(std::move(chunk));
-    if (!made) return std::unexpected(made.error());
-    chunks.push_back(*std::move(made));
-  }
-  return chunks;
+  Chunk chunk = prototype;
+  chunk.blob = {
+      .store = blob.store, .key = GetPartName(position / blob_size), .version = blob.version};
+  chunk.offset = offset + (position % blob_size);
+  chunk.length = std::min(kChunkSize, length - position);
+  chunk.checksums.resize(CountBlocks(chunk.length));
+  const MutableByteView output = std::as_writable_bytes(std::span(chunk.checksums));
+  const size_t table_offset = position % kBytesPerTableBlock / kBlockSize * sizeof(uint64_t);
+  std::ranges::copy(table_block.subspan(table_offset, output.size()), output.begin());
+  return MakeChunk(std::move(chunk)).value();
 }
 
 }  // namespace tidepool

@@ -14,6 +14,8 @@ namespace tidepool {
 inline constexpr uint32_t kMaxSegmentSize = 64 << 20;
 // A shorter checksum table is stored in the manifest leaf, which saves a round trip.
 inline constexpr size_t kMaxInlineChecksumCount = 64;
+// The bytes of a segment whose checksums fill one block of its checksum table.
+inline constexpr uint32_t kBytesPerTableBlock = kBlockSize / sizeof(uint64_t) * kBlockSize;
 
 // A run of stored bytes with one table of block checksums. It holds part of a large object or many
 // packed small ones. Blocks and chunks count from its start.
@@ -33,10 +35,11 @@ struct Segment {
   [[nodiscard]] uint32_t CountParts() const;
   [[nodiscard]] std::string GetPartName(uint32_t part_index) const;
 
-  // Returns the chunks in order, with the eviction inputs of `prototype`. `table` holds the
-  // verified bytes of `checksum_table`, and is ignored if the checksums are inline.
-  [[nodiscard]] Result<std::vector<ChunkPtr>> MakeChunks(ByteView table,
-                                                         const Chunk& prototype) const;
+  // Returns the chunk that contains the byte at `position`, with the eviction inputs of
+  // `prototype`. `table_block` is the verified block `position / kBytesPerTableBlock` of
+  // `checksum_table`, and is ignored if the checksums are inline. The segment must be valid.
+  [[nodiscard]] ChunkPtr MakeChunkAt(uint32_t position, ByteView table_block,
+                                     const Chunk& prototype) const;
 };
 
 }  // namespace tidepool

@@ -21,10 +21,9 @@ std::vector<std::string> MakeSeedInputs() {
           std::string(AsString(CompressPage(AsBytes(leaf)).span()))};
 }
 
-void RunInput(MutableByteView input) {
-  const auto parsed = ManifestPage::ParseRoot(AsString(input));
-  if (!parsed) return;
-  const ManifestPage& page = **parsed;
+namespace {
+
+void CheckPage(const ManifestPage& page) {
   for (const ChildPage& child : page.children()) {
     assert(page.FindChild(child.summary.first()) == &child);
     std::ignore = child.reference.ToChunk({});
@@ -40,9 +39,28 @@ void RunInput(MutableByteView input) {
     assert(!segment || uint64_t{extent.segment_offset} + extent.length <= (*segment)->length);
   }
   for (const Segment& segment : page.segments()) {
-    const std::string table(segment.checksum_table ? segment.checksum_table->length : 0, 'x');
-    std::ignore = segment.MakeChunks(AsBytes(table), {});
+    const std::string table_block(kBlockSize, 'x');
+    for (const uint32_t position : {uint32_t{0}, segment.length - 1}) {
+      std::ignore = segment.MakeChunkAt(position, AsBytes(table_block), {});
+    }
   }
+}
+
+}  // namespace
+
+void RunInput(MutableByteView input) {
+  const Buffer bytes = Buffer::Copy(input);
+  if (bytes.empty()) return;
+  const auto page = ManifestPage::ParseRoot(AsString(input));
+  if (page) CheckPage(**page);
+  for (const std::string_view key : {"", "1500", "large", "linked", "z"}) {
+    const auto excerpt = ManifestPage::ParseExcerpt(bytes, {key, 0});
+    assert(excerpt || !page);
+    if (excerpt) CheckPage(**excerpt);
+    assert(!page || (*page)->FindExtent({key, 0}).has_value() ==
+                        (*excerpt)->FindExtent({key, 0}).has_value());
+  }
+  if (const auto excerpt = ManifestPage::ParseSegmentExcerpt(bytes, 1)) CheckPage(**excerpt);
 }
 
 }  // namespace tidepool
