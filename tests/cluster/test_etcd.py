@@ -236,10 +236,16 @@ def test_nospace_alarm_that_history_caused_ends_by_itself(start_cluster):
     cluster.stop("--only", "meta")
     write_values(cluster, ["one key"] * 32)
     restart_with_quota(cluster, 4 * 2**20)
+    members = cluster.get_processes("etcd")
+
+    def has_alarm():
+        run_etcdctl(members, "put", "one key", "value", check=False)
+        return b"NOSPACE" in run_etcdctl(members, "alarm", "list", check=False)
+
+    wait_until(has_alarm)
     cluster.start("--only", "meta")
 
-    assert any("NOSPACE" in meta.log_file.read_text() for meta in cluster.get_processes("meta"))
-    wait_until(lambda: not run_etcdctl(cluster.get_processes("etcd"), "alarm", "list"))
+    wait_until(lambda: not run_etcdctl(members, "alarm", "list"))
     assert cluster.run("cat", "tokens/key").stdout == b"value"
     assert cluster.publish("tokens", {"key": b"new"}) == 2
 
