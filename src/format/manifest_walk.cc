@@ -1,6 +1,9 @@
 #include "format/manifest_walk.h"
 
-#include "format/manifest_cursor.h"
+#include <ranges>
+#include <vector>
+
+#include "base/task_group.h"
 
 namespace tidepool {
 namespace {
@@ -14,24 +17,31 @@ constexpr size_t kMaxVisitedPageCount = size_t{1} << 20;
 Task<Status> ManifestWalker::Walk(ManifestRoot root) {
   Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
   if (!root_page) co_return std::unexpected(root_page.error());
-  ManifestCursor cursor(loader_, *std::move(root_page), kConcurrentPageCount);
-  Status status;
-  while (status && !cursor.IsAtEnd()) {
-    if (const ChildPage* page = cursor.PeekPage()) {
-      visit_blob_(page->reference.blob);
-      if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
-      if (visited_pages_.insert(page->reference.GetId()).second) {
-        status = co_await cursor.EnterPage();
-      } else {
-        cursor.SkipPage();
-      }
-    } else {
-      status = co_await LoadSegmentTables(*cursor.leaf());
-      if (status) status = VisitLeaf(*cursor.leaf());
-      cursor.SkipLeaf();
+  co_return co_await VisitPage(*std::move(root_page));
+}
+
+// The recursion is as deep as the manifest, whose heights VerifySummary checks.
+Task<Status> ManifestWalker::VisitPage(ManifestPagePtr page) {
+  if (Status status = co_await LoadSegmentTables(*page); !status) co_return status;
+  if (Status status = VisitLeaf(*page); !status) co_return status;
+  std::vector<const ChildPage*> new_children;
+  for (const ChildPage& child : page->children()) {
+    visit_blob_(child.reference.blob);
+    if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
+    if (visited_pages_.insert(child.reference.GetId()).second) new_children.push_back(&child);
+  }
+  for (const auto chunk : new_children | std::views::chunk(kConcurrentPageCount)) {
+    std::vector<Task<Result<ManifestPagePtr>>> loads;
+    for (const ChildPage* child : chunk) loads.push_back(loader_(child->reference));
+    const std::vector<Result<ManifestPagePtr>> pages = co_await WhenAll(std::move(loads));
+    for (const auto& [child, loaded] : std::views::zip(chunk, pages)) {
+      if (!loaded) co_return std::unexpected(loaded.error());
+      Status status = (*loaded)->VerifySummary(*child);
+      if (status) status = co_await VisitPage(*loaded);
+      if (!status) co_return status;
     }
   }
-  co_return status;
+  co_return {};
 }
 
 Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {

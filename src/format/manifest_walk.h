@@ -24,6 +24,7 @@ class ManifestWalker {
   Task<Status> Walk(ManifestRoot root);
 
  private:
+  Task<Status> VisitPage(ManifestPagePtr page);
   Task<Status> LoadSegmentTables(const ManifestPage& leaf);
   Status VisitLeaf(const ManifestPage& leaf);
   void VisitSegment(const Segment& segment);

@@ -37,8 +37,9 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
   if (!request.is_direct) reply.adopted_session_ids = FindSessionsToAdopt(request);
   if (status) status = co_await index_refreshes_.Submit({}, {});
   if (!status) co_return std::unexpected(status.error());
-  if (!reply.adopted_session_ids.empty() && co_await rounds_.CheckRound() != reply.round_id)
-    reply.adopted_session_ids.clear();
+  if (!reply.adopted_session_ids.empty()) {
+    if (co_await rounds_.CheckRound() != reply.round_id) reply.adopted_session_ids.clear();
+  }
   const Roster& roster = context_.roster.current();
   for (const wire::SessionT& session : roster.sessions | std::views::values) {
     if (roster.IsAwaited(session) && std::ranges::contains(request.boot_ids, session.boot_id))

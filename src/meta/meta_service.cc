@@ -227,9 +227,10 @@ Task<> MetaService::FollowEpochs() {
   CatalogSpace space(runtime_.clock(), *catalog_);
   while (true) {
     Error error = (co_await RunEpoch()).error();
-    if (error.code == ErrorCode::kStorageFull && co_await space.MeasureUsage() &&
-        space.usage().has_alarm)
-      std::ignore = co_await space.MaintainSpace();
+    if (error.code == ErrorCode::kStorageFull) {
+      const Status measured = co_await space.MeasureUsage();
+      if (measured && space.usage().has_alarm) std::ignore = co_await space.MaintainSpace();
+    }
     if (error.code == ErrorCode::kConflict) error.message += kRecoveryInstruction;
     if (error.message != startup_error_.message)
       LogWarning("not serving", {{"reason", error.message}});

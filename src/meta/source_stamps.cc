@@ -143,7 +143,8 @@ Task<> SourceStamps::DeleteStampsBefore(uint64_t sequence) {
         co_await ListSourceKeys(source_, GetEndpointKey(index, catalog_.epoch().id + "/"));
     if (!keys) co_return;
     for (const std::string& key : *keys) {
-      if (key >= end_key || !co_await source_.Delete(key)) break;
+      if (key >= end_key) break;
+      if (!co_await source_.Delete(key)) break;
     }
   }
 }

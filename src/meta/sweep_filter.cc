@@ -26,8 +26,8 @@ Task<Result<std::set<std::string>>> SweepFilter::FindDatasetsToSweep(
   const auto check_dataset = [&](size_t index) -> Task<Status> {
     const DatasetState& state = *states[index];
     const auto blobs = listed->find(state.name);
-    if (blobs != listed->end() && co_await IsClean(state, blobs->second))
-      datasets.erase(state.name);
+    if (blobs == listed->end()) co_return {};
+    if (co_await IsClean(state, blobs->second)) datasets.erase(state.name);
     co_return {};
   };
   const Status status =

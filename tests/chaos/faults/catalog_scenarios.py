@@ -121,19 +121,19 @@ async def roll_back_one_member(cluster):
     host = cluster.hosts[2]
     restored, lagging, current = cluster.random.sample(cluster.metadata, 3)
     async with _publish_without_load(cluster) as dataset, contextlib.AsyncExitStack() as stack:
-        async with contextlib.AsyncExitStack() as metadata_outage:
-            async with cluster.keep_partitioned([lagging], [restored, current]):
-                await _save_etcd_disks(cluster, cluster.keep_paused, [restored])
-                await stack.enter_async_context(pause_pinned_reader(cluster, host, dataset))
-                await stack.enter_async_context(cluster.keep_paused([host], "node"))
-                await metadata_outage.enter_async_context(
-                    cluster.keep_killed(cluster.metadata, "meta")
-                )
-                # The member that has the pin would refuse the new leader's log.
-                member_outage = await stack.enter_async_context(contextlib.AsyncExitStack())
-                await member_outage.enter_async_context(cluster.keep_killed([current], "etcd"))
-                async with cluster.keep_paused([lagging], "etcd"):
-                    await _restore_etcd_disks(cluster, [restored])
+        async with (
+            contextlib.AsyncExitStack() as metadata_outage,
+            cluster.keep_partitioned([lagging], [restored, current]),
+        ):
+            await _save_etcd_disks(cluster, cluster.keep_paused, [restored])
+            await stack.enter_async_context(pause_pinned_reader(cluster, host, dataset))
+            await stack.enter_async_context(cluster.keep_paused([host], "node"))
+            await metadata_outage.enter_async_context(cluster.keep_killed(cluster.metadata, "meta"))
+            # The member that has the pin would refuse the new leader's log.
+            member_outage = await stack.enter_async_context(contextlib.AsyncExitStack())
+            await member_outage.enter_async_context(cluster.keep_killed([current], "etcd"))
+            async with cluster.keep_paused([lagging], "etcd"):
+                await _restore_etcd_disks(cluster, [restored])
         await _delete_after_rollback(cluster, dataset)
         async with cluster.keep_killed([restored, lagging], "etcd"):
             for endpoint in cluster.metadata:
