@@ -171,6 +171,34 @@ TEST_F(EventLoopTest, ReportsAnEndOfStreamThatArrivesWithTheLastBytes) {
   }
 }
 
+// A low-water mark above the bytes that are still to come would make a read wait forever.
+TEST_F(EventLoopTest, ExpectedReadsEndWhereverTheWriterPauses) {
+  for (const Security& security :
+       {Security(), IssueCredentials("ca", "node", "serverAuth,clientAuth")}) {
+    const StreamPair streams = ConnectStreams(security);
+    for (const size_t size : {1, 5000, 16'384, 16'385, 100'000, 262'144, 1, 3'000'000, 7}) {
+      std::string sent(size, 0);
+      std::ranges::generate(sent, std::ref(loop_->random()));
+      TaskGroup writer;
+      writer.Spawn([&]() -> Task<> {
+        for (const auto piece : AsBytes(sent) | std::views::chunk((size / 3) + 1)) {
+          co_await loop_->clock().Sleep(1ms);
+          EXPECT_TRUE(co_await streams.second->Write(piece));
+        }
+      });
+      const Buffer received = Buffer::Allocate(size);
+      for (MutableByteView rest = received.span(); !rest.empty();) {
+        const auto count =
+            loop_->Run(WithTimeout(loop_->clock(), 30s, streams.first->ReadExpected(rest)));
+        ASSERT_GT(count.value_or(0), 0) << rest.size() << " of " << size << " bytes are missing";
+        rest = rest.subspan(*count);
+      }
+      loop_->Run(writer.Join());
+      EXPECT_TRUE(AsString(received.span()) == sent);
+    }
+  }
+}
+
 TEST_F(EventLoopTest, TlsTransfersPartsWhileBlockedWritersHoldAllRecordBuffers) {
   const Security node = IssueCredentials("ca", "node", "serverAuth,clientAuth");
   std::string content(16 << 20, 0);

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "io/address.h"
 #include "io/file_descriptor.h"
 #include "io/security.h"
@@ -38,6 +39,12 @@ struct ResidentFileRange {
   size_t size = 0;
 };
 
+// Bytes that have arrived on a stream, and that no read has returned.
+struct UnreadInput {
+  size_t size = 0;  // With TLS, of the records.
+  Duration age{};   // Of the latest of them.
+};
+
 // An ordered byte stream, closed on destruction. One read and one write may be pending at a time,
 // and both must end or be cancelled before the stream is destroyed. A cancelled operation never
 // touches its buffer again; after a cancelled write the stream can only be destroyed. Connection
@@ -48,6 +55,10 @@ class Stream {
 
   // Reads at least one byte, or returns 0 at the end of the stream.
   virtual Task<Result<size_t>> ReadSome(MutableByteView buffer) = 0;
+  // Like ReadSome(), when the peer is already sending enough bytes to fill `buffer`. It may wait
+  // for many of them, which saves wake-ups, and GetUnreadInput() then shows their progress.
+  virtual Task<Result<size_t>> ReadExpected(MutableByteView buffer) { return ReadSome(buffer); }
+  [[nodiscard]] virtual UnreadInput GetUnreadInput() const { return {}; }
   // Writes all of `parts`, in order.
   virtual Task<Status> WriteParts(std::span<const ByteView> parts) = 0;
   // Whether WriteZeroCopy() is available, which it is on sockets without TLS.

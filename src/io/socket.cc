@@ -1,5 +1,8 @@
 #include "io/socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -16,6 +19,8 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kMaxBytesPerTurn = 1 << 20;
+// A larger wait saves little more, and delays the processing of the first bytes.
+constexpr size_t kMaxReceiveLowWaterMark = 256 << 10;
 
 std::span<iovec> SkipBytes(std::span<iovec> vectors, size_t byte_count) {
   while (!vectors.empty() && byte_count >= vectors.front().iov_len) {
@@ -44,8 +49,13 @@ void BlockSigpipeOnThread() {
 Socket::Socket(Reactor& reactor, CloseOnForkDescriptor descriptor, Address address)
     : reactor_(reactor), descriptor_(std::move(descriptor)), address_(std::move(address)) {}
 
-Waiter Socket::WaitReadable() {
+Waiter Socket::WaitReadable(size_t expected_size) {
   if (std::exchange(read_bytes_, 0) >= kMaxBytesPerTurn) return reactor_.Yield();
+  // The kernel reports an edge if the queued bytes already reach a new mark.
+  const auto mark = static_cast<int>(std::min(expected_size, kMaxReceiveLowWaterMark));
+  if (std::exchange(receive_low_water_mark_, mark) != mark) {
+    setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
+  }
   return readiness_.WaitReadable();
 }
 
@@ -66,12 +76,21 @@ ssize_t Socket::TryRead(MutableByteView buffer) {
   return size;
 }
 
-Task<Result<size_t>> Socket::ReadSome(MutableByteView buffer) {
+Task<Result<size_t>> Socket::ReadSome(MutableByteView buffer, size_t expected_size) {
   while (true) {
     if (const ssize_t size = TryRead(buffer); size >= 0) co_return size;
     if (errno != EAGAIN) co_return MakeSocketError(errno);
-    co_await WaitReadable();
+    co_await WaitReadable(expected_size);
   }
+}
+
+UnreadInput Socket::GetUnreadInput() const {
+  int size = 0;
+  if (ioctl(descriptor(), FIONREAD, &size) != 0 || size == 0) return {};
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  return {static_cast<size_t>(size), info.tcpi_last_data_recv * 1ms};
 }
 
 Task<Status> Socket::WriteParts(std::span<const ByteView> parts, int flags) {

@@ -25,13 +25,16 @@ class Socket {
   // Keeps `slot` until the socket is closed.
   void HoldSlot(ConnectionSlot slot) { slot_ = std::move(slot); }
 
-  // Both must directly follow an operation that failed with EAGAIN or EINPROGRESS.
-  [[nodiscard]] Waiter WaitReadable();
+  // Both must directly follow an operation that failed with EAGAIN or EINPROGRESS. An
+  // `expected_size` above 1, which needs TCP, lets the wait last until that many bytes have
+  // arrived.
+  [[nodiscard]] Waiter WaitReadable(size_t expected_size = 1);
   [[nodiscard]] Waiter WaitWritable();
 
   // Like recv(), but also fails with EAGAIN when the reader must yield.
   ssize_t TryRead(MutableByteView buffer);
-  Task<Result<size_t>> ReadSome(MutableByteView buffer);
+  Task<Result<size_t>> ReadSome(MutableByteView buffer, size_t expected_size);
+  [[nodiscard]] UnreadInput GetUnreadInput() const;
   // `flags` are those of sendmsg().
   Task<Status> WriteParts(std::span<const ByteView> parts, int flags = 0);
   Task<Status> WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range);
@@ -48,6 +51,7 @@ class Socket {
   // The bytes transferred since the last wait in each direction.
   size_t read_bytes_ = 0;
   size_t written_bytes_ = 0;
+  int receive_low_water_mark_ = 1;
   Address address_;
 };
 

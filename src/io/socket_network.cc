@@ -52,8 +52,9 @@ void ConfigureTcp(int descriptor) {
   };
   ReplaceBbr(descriptor);
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  // Unsent data stays in user space, where it can still be overtaken or cancelled.
-  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10);
+  // Unsent data stays in user space, where it can still be overtaken or cancelled. The mark admits
+  // one reply of a slow connection, so that its sender wakes once for it.
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 << 10);
   // A connection to a machine that has vanished fails after 30 to 40 s.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 20);

@@ -38,7 +38,16 @@ class SocketStream final : public Stream {
   }
 
   Task<Result<size_t>> ReadSome(MutableByteView buffer) override {
-    return tls_ ? tls_->ReadSome(buffer) : socket_->ReadSome(buffer);
+    return tls_ ? tls_->ReadSome(buffer, 1) : socket_->ReadSome(buffer, 1);
+  }
+
+  Task<Result<size_t>> ReadExpected(MutableByteView buffer) override {
+    const size_t size = IsUnix() ? 1 : buffer.size();
+    return tls_ ? tls_->ReadSome(buffer, size) : socket_->ReadSome(buffer, size);
+  }
+
+  [[nodiscard]] UnreadInput GetUnreadInput() const override {
+    return IsUnix() ? UnreadInput() : socket_->GetUnreadInput();
   }
 
   Task<Status> WriteParts(std::span<const ByteView> parts) override {

@@ -84,8 +84,10 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
       return size;
     });
     BIO_meth_set_read(method, [](BIO* bio, char* data, int capacity) {
-      const ssize_t size = static_cast<TlsSession*>(BIO_get_data(bio))
-                               ->ReceiveRecords(std::as_writable_bytes(std::span(data, capacity)));
+      TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+      const ssize_t size =
+          session.ReceiveRecords(std::as_writable_bytes(std::span(data, capacity)));
+      if (size > 0) session.partial_record_size_ += size;
       BIO_clear_retry_flags(bio);
       if (size < 0 && errno == EAGAIN) BIO_set_retry_read(bio);
       if (size == 0) BIO_set_flags(bio, BIO_FLAGS_IN_EOF);
@@ -146,13 +148,14 @@ Task<Status> TlsSession::Handshake(PeerIdentity& peer) {
   co_return Status{};
 }
 
-Task<Result<size_t>> TlsSession::ReadSome(MutableByteView buffer) {
+Task<Result<size_t>> TlsSession::ReadSome(MutableByteView buffer, size_t expected_size) {
   size_t total_size = 0;
   ERR_clear_error();
   while (read_status_ && total_size < buffer.size()) {
     const MutableByteView rest = buffer.subspan(total_size);
     if (size_t size = 0; SSL_read_ex(ssl_.get(), rest.data(), rest.size(), &size) == 1) {
       total_size += size;
+      partial_record_size_ = 0;
       // A short record ends a part, and the caller may have another destination for the next.
       if (size < kGatherSize) break;
       continue;
@@ -161,7 +164,9 @@ Task<Result<size_t>> TlsSession::ReadSome(MutableByteView buffer) {
     if (ssl_error == SSL_ERROR_ZERO_RETURN) break;
     if (ssl_error != SSL_ERROR_WANT_READ) read_status_ = MakeTlsError(ssl_error);
     if (!read_status_ || total_size > 0) break;
-    co_await socket_.WaitReadable();
+    // Records are longer than their plaintext, so at least this many bytes are still to come.
+    co_await socket_.WaitReadable(expected_size -
+                                  std::min(partial_record_size_, expected_size - 1));
     ERR_clear_error();
   }
   if (total_size == 0 && !read_status_) co_return std::unexpected(read_status_.error());

@@ -39,7 +39,8 @@ class TlsSession {
 
   // Performs the handshake without reading past its end, and sets `peer.name` and `peer.roles`.
   Task<Status> Handshake(PeerIdentity& peer);
-  Task<Result<size_t>> ReadSome(MutableByteView buffer);
+  // It may wait until the records of `expected_size` bytes have arrived.
+  Task<Result<size_t>> ReadSome(MutableByteView buffer, size_t expected_size);
   Task<Status> WriteParts(std::span<const ByteView> parts);
 
  private:
@@ -56,9 +57,10 @@ class TlsSession {
   RecordBufferPool& buffers_;
   bool is_established_ = false;
   RecordBufferPool::Lease received_records_;
-  ByteView unread_records_;      // The part of `received_records_` that OpenSSL has not read.
-  std::string pending_records_;  // What OpenSSL has written.
-  Status read_status_;           // An error is returned after the bytes that preceded it.
+  ByteView unread_records_;         // The part of `received_records_` that OpenSSL has not read.
+  std::string pending_records_;     // What OpenSSL has written.
+  size_t partial_record_size_ = 0;  // What OpenSSL has read since it last returned bytes.
+  Status read_status_;              // An error is returned after the bytes that preceded it.
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
 };
 

@@ -89,10 +89,7 @@ Task<> ClientConnection::WaitForClose() {
 }
 
 ConnectionProgress ClientConnection::GetProgress() const {
-  if (reader_ == nullptr) return {};
-  return {.is_connected = true,
-          .received_bytes = reader_->received_bytes(),
-          .last_receive_time = reader_->last_receive_time()};
+  return reader_ != nullptr ? reader_->SampleProgress() : ConnectionProgress();
 }
 
 Task<> ClientConnection::RunConnection(Security security, Duration connect_timeout,

@@ -6,6 +6,8 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kSkipBufferSize = 64 << 10;
+// Sampling a stream costs a system call, and timers have no finer resolution than this.
+constexpr Duration kMinSampleInterval = 1ms;
 
 Status ValidatePrefix(const FramePrefix& prefix, const Address& sender) {
   if (prefix.version != kProtocolVersion || prefix.type > FrameType::kAcknowledgement) {
@@ -41,6 +43,18 @@ Task<Result<Frame>> FrameReader::ReadHeader() {
   co_return frame;
 }
 
+ConnectionProgress FrameReader::SampleProgress() {
+  const TimePoint now = clock_.Now();
+  if (now < next_sample_time_) return progress_;
+  next_sample_time_ = now + kMinSampleInterval;
+  const UnreadInput input = stream_.GetUnreadInput();
+  if (received_bytes_ + input.size > progress_.received_bytes) {
+    progress_.received_bytes = received_bytes_ + input.size;
+    progress_.last_receive_time = std::max(progress_.last_receive_time, now - input.age);
+  }
+  return progress_;
+}
+
 Task<Status> FrameReader::SkipPayload() {
   const Buffer discarded = Buffer::Allocate(kSkipBufferSize);
   Status status;
@@ -60,7 +74,10 @@ Task<Status> FrameReader::ReadBytes(MutableByteView output) {
     if (output.empty()) co_return Status{};
 
     const bool bypasses_buffer = output.size() >= kBufferSize;
-    const auto size = co_await stream_.ReadSome(bypasses_buffer ? output : buffer_.span());
+    if (bypasses_buffer) next_sample_time_ = progress_.last_receive_time + kMinSampleInterval;
+    auto read = bypasses_buffer ? stream_.ReadExpected(output) : stream_.ReadSome(buffer_.span());
+    const auto size = co_await read;
+    next_sample_time_ = kNoDeadline;
     if (!size) co_return std::unexpected(size.error());
     if (*size == 0) co_return stream_.MakeClosedError();
     if (received_bytes_ == 0 && StartsWithTlsRecord(buffer_.span().first(*size))) {
@@ -70,7 +87,8 @@ Task<Status> FrameReader::ReadBytes(MutableByteView output) {
                           stream_.peer().address);
     }
     received_bytes_ += *size;
-    last_receive_time_ = clock_.Now();
+    progress_.received_bytes = std::max(progress_.received_bytes, received_bytes_);
+    progress_.last_receive_time = clock_.Now();
     if (bypasses_buffer) {
       output = output.subspan(*size);
     } else {

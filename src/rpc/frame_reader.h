@@ -2,6 +2,7 @@
 
 #include "io/clock.h"
 #include "io/network.h"
+#include "rpc/connection_progress.h"
 #include "rpc/frame.h"
 
 namespace tidepool {
@@ -17,10 +18,12 @@ class FrameReader {
   // cancelled, after which ReadHeader() continues with the next frame.
   Task<Status> ReadPayload(MutableByteView payload) { return ReadBytes(payload); }
 
+  // Includes the bytes that the stream has accumulated for the current read.
+  ConnectionProgress SampleProgress();
+
   // The stream position at which the current frame ends.
   [[nodiscard]] uint64_t frame_end() const { return frame_end_; }
   [[nodiscard]] uint64_t received_bytes() const { return received_bytes_; }
-  [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
 
  private:
   static constexpr size_t kBufferSize = 4096;
@@ -35,7 +38,8 @@ class FrameReader {
   ByteView buffered_;  // The unparsed part of `buffer_`.
   uint64_t received_bytes_ = 0;
   uint64_t frame_end_ = 0;
-  TimePoint last_receive_time_;
+  ConnectionProgress progress_{.is_connected = true};
+  TimePoint next_sample_time_ = kNoDeadline;  // Set during Stream::ReadExpected().
 };
 
 }  // namespace tidepool

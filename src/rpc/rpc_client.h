@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "io/runtime.h"
+#include "rpc/connection_progress.h"
 #include "rpc/message.h"
 #include "rpc/method.h"
 
@@ -46,13 +47,6 @@ class ClientCall {
  private:
   RpcClient* client_;
   std::unique_ptr<ClientCallState> state_;
-};
-
-// Receive progress of a connection over all of its calls, partial frames included.
-struct ConnectionProgress {
-  bool is_connected = false;
-  uint64_t received_bytes = 0;
-  TimePoint last_receive_time;
 };
 
 struct RpcClientOptions {
