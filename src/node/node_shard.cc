@@ -73,7 +73,8 @@ void NodeShard::CreateEngine() {
                                                                 .cache = &cache_,
                                                                 .node_name = context_.config.name,
                                                                 .role = context_.config.role,
-                                                                .activity = &context_.activity});
+                                                                .activity = &context_.activity,
+                                                                .shard_index = index_});
   engine_->RegisterMethods(peer_server_);
   engine_->RegisterMethods(local_server_);
 }

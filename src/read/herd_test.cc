@@ -90,6 +90,29 @@ TEST_P(HerdTest, NoHostIsContactedByMostOfAHerd) {
   EXPECT_EQ(cluster_->GetSourceBytes(), kMiB + kBlockSize);
 }
 
+TEST_P(HerdTest, SmallReadsOfALargeClusterUseOnlyGridNeighbors) {
+  StartCluster(64 * kMiB, {.host_count = 288, .memory_size = 4 * kMiB, .regional_count = 0});
+  const StepOptions steps{
+      .step_count = 1, .compute_time = 4s, .reads_per_step = 1, .read_size = kBlockSize};
+  ExpectSuccess(RunSteps(*cluster_, chunks_, steps));
+  const std::vector<size_t> fan_outs = cluster_->GetPeerTraffic().fan_outs;
+  ExpectSuccess(RunSteps(*cluster_, chunks_, {.step_count = 3, .read_size = kBlockSize}));
+  EXPECT_EQ(cluster_->GetPeerTraffic().fan_outs.at(288 / 2), fan_outs.at(288 / 2));
+}
+
+TEST_P(HerdTest, HostThatCannotReachAnOwnerOrTheSourceReadsThroughANeighbor) {
+  StartCluster(2 * kMiB, {.host_count = 288, .memory_size = 4 * kMiB, .regional_count = 0});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  ClusterMachine& reader = GetReader(100);
+  ExpectSuccess(cluster_->Read(reader, chunks_[1]));
+  cluster_->simulator().RunFor(3s);
+  for (const std::string& name : {GetOwner().member.name, std::string("source")}) {
+    network().Block(name, reader.member.name);
+  }
+  EXPECT_LT(MeasureDuration(cluster_->Read(reader, chunks_[0])), 1s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 2 * kMiB);
+}
+
 TEST_P(HerdTest, RestoresWithAPausedDirectoryAndCoordinator) {
   StartCluster(24 * kMiB, {.host_count = 40, .memory_size = 64 * kMiB});
   cluster_->hosts().front().node->process.SetPaused(true);

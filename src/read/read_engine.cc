@@ -44,7 +44,8 @@ struct ReadEngine::Components {
                  .node_name = dependencies.node_name,
                  .node_role = dependencies.cache != nullptr ? std::optional(dependencies.role)
                                                             : std::nullopt,
-                 .max_unread_relay_bytes = flow.max_job_bytes()}),
+                 .max_unread_relay_bytes = flow.max_job_bytes(),
+                 .shard_index = dependencies.shard_index}),
         stalls(clock, rpc, dependencies.stats, dependencies.activity, config, flow.buffer_limit()),
         source(clock, dependencies.source, flow, dependencies.stats, dependencies.activity),
         fetcher({clock, rpc, dependencies.stats, hints, routing, stalls, source},

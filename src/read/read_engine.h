@@ -36,6 +36,7 @@ struct ReadEngineDependencies {
   std::string node_name;
   NodeRole role = NodeRole::kHost;
   ActivityRecorder* activity = nullptr;
+  size_t shard_index = 0;
 };
 
 // Copies and verifies the bytes at `offset` of a chunk, and returns false on a miss.

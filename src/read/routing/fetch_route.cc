@@ -47,6 +47,10 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
     routing_.discovery_.SampleChunk(chunk_, CountMaskBytes(blocks_), /*is_shared=*/false);
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
+  routing_.grid_.RecordFetch();
+  if (max_level_ >= kFirstTreeLevel && !relay_plan_.uses_tree) {
+    routing_.grid_.InsertForwardingHop(hops_, chunk_, CountMaskBytes(blocks_));
+  }
   std::ranges::reverse(hops_);
   // An owner asks the host that it sent to the source before it reads another copy.
   const std::string* name =

@@ -20,6 +20,8 @@ constexpr double kDistancePerRedirect = 0.025;
 constexpr double kLeafDistance = 0.85;
 
 constexpr size_t kMinGroupSize = 32;
+// With fewer rows, a host soon has a connection to every other one.
+constexpr size_t kMinGridRowCount = 8;
 
 // In a large cluster, a directory has as many members as there are groups.
 size_t GetGroupSize(size_t host_count) {
@@ -186,17 +188,53 @@ const Member* Router::FindAvailableHost(size_t first_index) const {
   return host == hosts.end() ? nullptr : *host;
 }
 
-std::vector<Hop> Router::GetNeighborHops() const {
-  std::vector<Hop> hops;
-  if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree) return hops;
+std::vector<const Member*> Router::GetTreeNeighbors() const {
+  std::vector<const Member*> hosts;
+  if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree)
+    return hosts;
   if (auto hop = FindDirectoryHop({}).or_else([&] { return FindCoordinatorHop({}); })) {
-    hops.push_back(std::move(*hop));
+    hosts.push_back(placement_->FindMember(hop->node_name));
   }
   for (const uint64_t offset : {0U, kChunkSize}) {
     const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
-    if (parents.empty()) continue;
-    AppendHop(hops, placement_->hosts()[parents.front().host_index], MakeShardSelector({}),
-              {.kind = HopKind::kTreeParent});
+    if (!parents.empty()) hosts.push_back(placement_->hosts()[parents.front().host_index]);
+  }
+  return hosts;
+}
+
+bool Router::UsesGrid() const {
+  return node_role_ && host_index_ && host_count() > kMinGridRowCount * kMinGroupSize;
+}
+
+std::vector<const Member*> Router::GetGridNeighbors() const {
+  if (!host_index_) return {};
+  const size_t width = UsesGrid() ? GetGroupSize(host_count()) : host_count();
+  const size_t own_index = *host_index_;
+  std::vector<const Member*> hosts;
+  // Each host starts with its successor, so that none is probed by all of its neighbors at once.
+  for (size_t distance = 1; distance < host_count(); ++distance) {
+    const size_t index = (own_index + distance) % host_count();
+    if (index / width == own_index / width || index % width == own_index % width) {
+      hosts.push_back(placement_->hosts()[index]);
+    }
+  }
+  return hosts;
+}
+
+std::vector<Hop> Router::FindForwardingHops(const Chunk& chunk, std::string_view owner_name) const {
+  const size_t width = GetGroupSize(host_count());
+  const size_t own_index = *host_index_;
+  const size_t owner_index = placement_->FindHostIndex(owner_name).value_or(own_index);
+  std::vector<Hop> hops;
+  // The host in the own row comes first, because a row tends to be one rack.
+  for (const auto& [row_host, column_host] :
+       {std::pair(own_index, owner_index), std::pair(owner_index, own_index)}) {
+    const size_t index = (row_host / width * width) + (column_host % width);
+    if (index >= host_count() || index == owner_index) continue;
+    AppendHop(hops, placement_->hosts()[index], chunk,
+              {.kind = HopKind::kForwarder,
+               .level = kFirstRedirectLevel,
+               .source_distance = kRedirectDistance});
   }
   return hops;
 }

@@ -31,6 +31,7 @@ enum class HopKind : uint8_t {
   kTreeParent,
   kDirectory,  // Sends no blocks: it names a host of the same group that requested them earlier.
   kRedirectParent,
+  kForwarder,  // A neighbor that asks the owner on behalf of this host.
   kOwner,
   kRegional,
   kAlternate,  // The second-ranked host, which coalesces if the owner and regional node fail.
@@ -104,7 +105,17 @@ class Router {
   [[nodiscard]] std::optional<Hop> FindCoordinatorHop(const ChunkKey& stripe_key) const;
 
   // Returns the few hosts that this one contacts first in a herd of a cluster with several groups.
-  [[nodiscard]] std::vector<Hop> GetNeighborHops() const;
+  [[nodiscard]] std::vector<const Member*> GetTreeNeighbors() const;
+
+  // Returns whether this is a host node of a cluster that is large enough for a NeighborGrid.
+  [[nodiscard]] bool UsesGrid() const;
+
+  // Returns the other hosts of this host's row and column, or all of them without a grid.
+  [[nodiscard]] std::vector<const Member*> GetGridNeighbors() const;
+
+  // Returns the neighbors that share a row or column with `owner_name`. Requires UsesGrid().
+  [[nodiscard]] std::vector<Hop> FindForwardingHops(const Chunk& chunk,
+                                                    std::string_view owner_name) const;
 
   [[nodiscard]] ChunkKey GetHostStripeKey(const Chunk& chunk) const {
     return placement_->GetPlacementKey(chunk, NodeRole::kHost);

@@ -5,8 +5,6 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kNeighborProbeInterval = 3s;
-
 // With a larger backlog, a regional node limits the rate of a cold restore and is bypassed. That
 // leaves an owner with the only copy, so a herd of the whole cluster, which needs only one host's
 // rate, may first queue most of a read window.
@@ -25,20 +23,12 @@ Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats&
       tracker_(options.max_unread_relay_bytes),
       discovery_(clock_, rpc, router_, tracker_),
       owner_redirector_(options.relay_mode, runtime.random()),
-      directory_redirector_(options.relay_mode, runtime.random()) {
-  if (options.node_role) neighbor_probes_.Spawn(ProbeNeighborsPeriodically(hints));
-}
+      directory_redirector_(options.relay_mode, runtime.random()),
+      grid_(clock_, rpc, hints, router_, options.shard_index) {}
 
 void Routing::RegisterMethods(RpcServer& server) {
   server.RegisterUnary(kCensusMethod, {Role::kNode},
                        std::bind_front(&ReaderGroupDiscovery::HandleRequest, &discovery_));
-}
-
-Task<> Routing::ProbeNeighborsPeriodically(HintSender& hints) {
-  while (true) {
-    co_await clock_.Sleep(kNeighborProbeInterval);
-    for (const Hop& hop : router_.GetNeighborHops()) hints.SendHint(hop.address, kProbeMethod, {});
-  }
 }
 
 bool Routing::IsOwnerRequest(const FetchRequest& request) const {

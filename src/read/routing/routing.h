@@ -7,6 +7,7 @@
 #include "read/protocol.h"
 #include "read/read_stats.h"
 #include "read/routing/fetch_route.h"
+#include "read/routing/neighbor_grid.h"
 #include "read/routing/reader_group_discovery.h"
 #include "read/routing/reader_group_tracker.h"
 #include "read/routing/redirector.h"
@@ -21,6 +22,7 @@ struct RoutingOptions {
   std::string node_name;
   std::optional<NodeRole> node_role;  // Empty in a client.
   uint64_t max_unread_relay_bytes = 0;
+  size_t shard_index = 0;
 };
 
 // What a node has of the blocks that a peer requests.
@@ -75,9 +77,6 @@ class Routing {
   [[nodiscard]] bool ShouldBeBypassed(const FetchRequest& request,
                                       BlockAvailability availability) const;
 
-  // Keeps the connections to Router::GetNeighborHops() open, so that a herd need not wait for them.
-  Task<> ProbeNeighborsPeriodically(HintSender& hints);
-
   Clock& clock_;
   ReadStats& stats_;
   Router router_;
@@ -88,7 +87,7 @@ class Routing {
   TreeEdges tree_edges_;
   uint64_t upload_backlog_ = 0;
   TimePoint bypass_resume_time_;  // Until then this host doubts that it can reach the source.
-  TaskGroup neighbor_probes_;
+  NeighborGrid grid_;
 };
 
 }  // namespace tidepool
