@@ -139,6 +139,14 @@ TEST_P(ReadEngineTest, OwnerCachesTheChunkOfACancelledRead) {
   EXPECT_EQ(GetDeliveredBytes(GetReader(), Tier::kPeer), kMiB);
 }
 
+TEST_P(ReadEngineTest, OwnerCachesAChunkThatWasReadBeforeItsConnectionOpened) {
+  StartCluster(kMiB, {.regional_count = 0});
+  GetOwner().machine.link().extra_latency = 200ms;
+  ExpectSuccess(ReadFirstChunk());
+  cluster_->simulator().RunFor(4s);
+  EXPECT_NE(GetOwner().node->cache->Open(chunks_[0]).GetResidentBlocks(), 0);
+}
+
 TEST_P(ReadEngineTest, RequestsThePayloadAfterASharedMemoryMiss) {
   StartCluster(kMiB);
   GetReader().arena = Arena::CreatePrivate(kMinShardMemorySize);

@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "base/log.h"
+#include "base/serialization.h"
 #include "read/fetch/receive_buffer.h"
 #include "read/fetch/source_reader.h"
+#include "read/hint_sender.h"
 #include "read/routing/routing.h"
 
 namespace tidepool {
@@ -120,6 +122,7 @@ void UpstreamFetch::Finish(Status status) {
   source_attempt_.CancelAll();
   monitor_.RecordFetchEnd();
   for (Attempt& attempt : attempts_) {
+    if (attempt.request && status) InformUnreachedOwner(attempt.hop);
     if (attempt.request && attempt.is_stalled) {
       attempt.request->SampleConnection();
       monitor_.RecordLostAttempt(attempt.latency_class, attempt.hop,
@@ -130,6 +133,20 @@ void UpstreamFetch::Finish(Status status) {
   is_finished_ = true;
   status_ = std::move(status);
   transfer_->changed().NotifyAll();
+}
+
+// An owner completes the misses that it retains, but only if their request reaches it.
+void UpstreamFetch::InformUnreachedOwner(const Hop& hop) {
+  if (hop.kind != HopKind::kOwner || dependencies_.rpc.GetProgress(hop.address).is_connected ||
+      route_.IsHot()) {
+    return;
+  }
+  wire::FetchRequestT request = MakeFetchRequest(
+      transfer_->chunk(), blocks_, {.priority = Priority::kPrefetch, .job_id = urgency_.job_id},
+      dependencies_.clock.Now());
+  request.mode = wire::FetchMode::Warm;
+  request.level = kOwnerLevel;
+  dependencies_.hints.SendHint(hop.address, kFetchMethod, Serialize(request));
 }
 
 // After a failure, the subscriptions find their blocks missing and start another fetch.

@@ -57,6 +57,7 @@ class UpstreamFetch {
   void StartNodeAttempt(Hop hop);
   void StartSourceAttempt();
   void Finish(Status status);
+  void InformUnreachedOwner(const Hop& hop);
 
   Task<> ReadFlash();
   Task<> ReadSource();

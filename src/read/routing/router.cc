@@ -218,6 +218,9 @@ std::vector<const Member*> Router::GetGridNeighbors() const {
       hosts.push_back(placement_->hosts()[index]);
     }
   }
+  for (const Member& member : placement_->member_list().members) {
+    if (member.role == NodeRole::kRegional) hosts.push_back(&member);
+  }
   return hosts;
 }
 

@@ -110,7 +110,8 @@ class Router {
   // Returns whether this is a host node of a cluster that is large enough for a NeighborGrid.
   [[nodiscard]] bool UsesGrid() const;
 
-  // Returns the other hosts of this host's row and column, or all of them without a grid.
+  // Returns the other hosts of this host's row and column, or all of them without a grid, and the
+  // regional nodes.
   [[nodiscard]] std::vector<const Member*> GetGridNeighbors() const;
 
   // Returns the neighbors that share a row or column with `owner_name`. Requires UsesGrid().
