@@ -13,6 +13,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kCheckTimeout = 10s;
+constexpr Duration kMetadataTimeout = 5s;
 constexpr Duration kSourceRetryTimeout = 2s;
 constexpr Duration kMaxHarmlessClockOffset = 1min;
 constexpr Duration kMaxS3ClockOffset = 15min;
@@ -24,7 +25,7 @@ struct MetadataReply {
 
 Task<Result<MetadataReply>> DescribeCluster(Runtime& runtime, RpcClient& rpc, Address address,
                                             std::string node_name) {
-  MetaChannel channel(runtime, rpc, {std::move(address)}, kCheckTimeout / 4);
+  MetaChannel channel(runtime, rpc, {std::move(address)}, kMetadataTimeout);
   const WallTime start_time = runtime.clock().GetWallTime();
   auto cluster = co_await channel.Call(kDescribeCluster, {.node_name = std::move(node_name)});
   if (!cluster) co_return std::unexpected(cluster.error());

@@ -19,7 +19,7 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kNodeConnectTimeout = 3s;
+constexpr Duration kNodeConnectTimeout = 5s;
 constexpr Duration kProbeReadTimeout = 30s;
 // Indexed by Severity.
 constexpr std::array<std::string_view, 4> kSeverityNames = {"ok", "skipped", "warning", "failure"};

@@ -2,6 +2,7 @@
 
 import json
 import re
+import resource
 import shutil
 from pathlib import Path
 
@@ -91,7 +92,9 @@ def test_clock_offset_is_reported(cluster, tmp_path, offset_s, expected):
     assert re.match(expected, findings["clock"])
 
 
-def test_limits_are_checked_for_the_planned_size(cluster, tmp_path):
+def test_limits_are_checked_for_the_planned_size(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+    resource.prlimit(cluster.processes["host-0"].get_pid(), resource.RLIMIT_NOFILE, (1024, 1024))
     config = write_client_config(cluster, tmp_path, "node_socket", "# node_socket")
     prefix = ["prlimit", "--nofile=1024"]
 
