@@ -5,6 +5,7 @@
 #include <format>
 #include <memory>
 
+#include "batch_read.h"
 #include "bindings.h"
 #include "blocking_call.h"
 #include "conversions.h"
@@ -56,6 +57,31 @@ void RequestHugePages(std::span<std::byte> buffer) {
   }
 }
 
+uint64_t ClampToObject(uint64_t length, uint64_t offset, const ObjectInfo& object) {
+  return std::min(length, object.size - std::min(offset, object.size));
+}
+
+// A bytes object that a read fills before Python code sees it.
+class NewBytes {
+ public:
+  explicit NewBytes(size_t size)
+      : object_(nb::steal(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)))) {
+    if (!object_.is_valid()) throw nb::python_error();
+    buffer_ = std::as_writable_bytes(std::span(PyBytes_AsString(object_.ptr()), size));
+    RequestHugePages(buffer_);
+  }
+
+  [[nodiscard]] std::span<std::byte> buffer() const { return buffer_; }
+  [[nodiscard]] nb::object GetPrefix(size_t byte_count) const {
+    if (byte_count == buffer_.size()) return object_;
+    return nb::bytes(buffer_.data(), byte_count);
+  }
+
+ private:
+  nb::object object_;
+  std::span<std::byte> buffer_;
+};
+
 // One read, with the Python object that it fills. Not thread-safe.
 class ReadOperation {
  public:
@@ -70,12 +96,9 @@ class ReadOperation {
     uint64_t size = ConvertLength(length);
     if (size > kMaxUncheckedLength) {
       const ObjectInfo object = CallBlocking([&] { return version_.Stat(key_, options_); });
-      size = std::min(size, object.size - std::min(offset_, object.size));
+      size = ClampToObject(size, offset_, object);
     }
-    new_bytes_ = nb::steal(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
-    if (!new_bytes_.is_valid()) throw nb::python_error();
-    destination_ = std::as_writable_bytes(std::span(PyBytes_AsString(new_bytes_.ptr()), size));
-    RequestHugePages(destination_);
+    destination_ = new_bytes_.emplace(size).buffer();
   }
 
   // The result is the number of bytes written to `buffer`.
@@ -106,16 +129,15 @@ class ReadOperation {
 
  private:
   [[nodiscard]] nb::object MakeResult(size_t byte_count) const {
-    if (caller_buffer_) return nb::int_(byte_count);
-    if (byte_count == destination_.size()) return new_bytes_;
-    return nb::bytes(destination_.data(), byte_count);
+    if (new_bytes_) return new_bytes_->GetPrefix(byte_count);
+    return nb::int_(byte_count);
   }
 
   Version version_;
   std::string key_;
   uint64_t offset_;
   ReadOptions options_;
-  nb::object new_bytes_;
+  std::optional<NewBytes> new_bytes_;
   std::optional<BufferView> caller_buffer_;
   std::span<std::byte> destination_;
   PendingRead pending_;  // Last, so that it is cancelled before the destination is released.
@@ -136,6 +158,42 @@ std::unique_ptr<ReadOperation> StartRead(const Version& version, ByteString key,
   operation->SetDestination(destination);
   operation->Start();
   return operation;
+}
+
+// Key, offset and length.
+using RangeTuple = std::tuple<ByteString, int64_t, std::optional<int64_t>>;
+
+nb::list ReadRanges(const Version& version, const std::vector<RangeTuple>& ranges,
+                    std::optional<double> timeout) {
+  const ReadOptions options = MakeReadOptions(timeout);
+  std::vector<std::string_view> long_range_keys;
+  for (const auto& [key, offset, length] : ranges) {
+    if (ConvertLength(length) > kMaxUncheckedLength) long_range_keys.push_back(key.bytes);
+  }
+  std::vector<ObjectInfo> objects;
+  if (!long_range_keys.empty()) {
+    objects = CallBlocking([&] { return StatMany(version, long_range_keys, options); });
+  }
+
+  std::vector<NewBytes> outputs;
+  std::vector<ReadRequest> requests;
+  outputs.reserve(ranges.size());
+  requests.reserve(ranges.size());
+  auto object = objects.begin();
+  for (const auto& [key, signed_offset, length] : ranges) {
+    const uint64_t offset = ConvertToUnsigned(signed_offset, "offset");
+    uint64_t size = ConvertLength(length);
+    if (size > kMaxUncheckedLength) size = ClampToObject(size, offset, *object++);
+    requests.push_back(
+        {.key = key.bytes, .offset = offset, .buffer = outputs.emplace_back(size).buffer()});
+  }
+  const std::vector<size_t> lengths =
+      CallBlocking([&] { return ReadMany(version, requests, options); });
+  nb::list results;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    results.append(outputs[index].GetPrefix(lengths[index]));
+  }
+  return results;
 }
 
 // Key, offset, length and the seconds until the range is needed.
@@ -213,6 +271,7 @@ void BindVersion(nb::module_& module) {
       .def("diff_page", DiffOnePage)
       .def("read", RunRead<Length>, "key"_a, "offset"_a, "length"_a.none(), "timeout"_a.none())
       .def("read_into", RunRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a, "timeout"_a.none())
+      .def("read_many", ReadRanges, "ranges"_a, "timeout"_a.none())
       .def("start_read", StartRead<Length>, "key"_a, "offset"_a, "length"_a.none(),
            "timeout"_a.none(), nb::keep_alive<0, 1>())
       .def("start_read_into", StartRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a,

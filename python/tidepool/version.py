@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import batched, islice
 from typing import TYPE_CHECKING, Any, Self
 
 from tidepool import _native
@@ -22,17 +22,22 @@ if TYPE_CHECKING:
 # A key for a whole object, or a key, an offset and a length.
 type RangeLike = str | tuple[str, int, int | None]
 
-_READ_MANY_CONCURRENCY = 256
+type _RangeTuple = tuple[str, int, int | None]
+
+# Bounds the memory for ranges that turn out shorter than their `length`.
+_READ_MANY_BATCH_SIZE = 1024
 # The time between two items of a stream that is assumed until it has been measured.
 _INITIAL_INTERVAL_SECONDS = 0.01
 
 
-def _convert_ranges(ranges: Iterable[RangeLike | ObjectInfo]) -> Iterator[Range]:
+def _convert_ranges(ranges: Iterable[RangeLike | ObjectInfo]) -> Iterator[_RangeTuple]:
     if isinstance(ranges, str | bytes):
         raise TypeError(f"ranges must be an iterable of keys or ranges, got the key {ranges!r}")
     for item in ranges:
         if isinstance(item, ObjectInfo):
-            yield Range(item.key, 0, item.size)
+            yield item.key, 0, item.size
+        elif isinstance(item, tuple) and len(item) == len(Range._fields):
+            yield item
         else:
             yield Range(item) if isinstance(item, str | bytes) else Range(*item)
 
@@ -109,8 +114,8 @@ class Version:
         self, ranges: Iterable[RangeLike], *, timeout: float | None = None
     ) -> list[bytes]:
         """Read `ranges` concurrently and return their bytes in order. `timeout` is per range."""
-        reads = (self.start_read(*item, timeout=timeout) for item in _convert_ranges(ranges))
-        return list(_wait_in_order(reads, _READ_MANY_CONCURRENCY))
+        batches = batched(_convert_ranges(ranges), _READ_MANY_BATCH_SIZE)
+        return [data for batch in batches for data in self._native.read_many(batch, timeout)]
 
     def prefetch(self, ranges: Iterable[RangeLike], *, needed_in: float = 1.0) -> None:
         """Announce that `ranges` will be read in `needed_in` seconds, and return at once."""
@@ -129,9 +134,11 @@ class Version:
         announced = self._announce_ranges(_convert_ranges(ranges), prefetch_count)
         return _wait_in_order((self.start_read(*item) for item in announced), concurrency)
 
-    def _announce_ranges(self, ranges: Iterator[Range], prefetch_count: int) -> Iterator[Range]:
+    def _announce_ranges(
+        self, ranges: Iterator[_RangeTuple], prefetch_count: int
+    ) -> Iterator[_RangeTuple]:
         """Yield `ranges`, each announced early with a deadline from the consumer's mean rate."""
-        announced: deque[Range] = deque()
+        announced: deque[_RangeTuple] = deque()
         start_time = time.monotonic()
         for index, item in enumerate(ranges):
             if announced:

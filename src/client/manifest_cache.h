@@ -32,6 +32,7 @@ class ClockCache {
     eviction_queue_.push_back(id);
     size_ += size;
     while (size_ > capacity_) {
+      is_full_.store(true, std::memory_order_relaxed);
       const auto entry = entries_.find(eviction_queue_.front());
       eviction_queue_.pop_front();
       if (entry->second.is_referenced.exchange(false, std::memory_order_relaxed)) {
@@ -43,6 +44,14 @@ class ClockCache {
     }
   }
 
+  // Decides whether a value that was just found in shared memory is worth inserting. An insertion
+  // costs as much as about 10 such uses, and gains less in a full cache, where it evicts another
+  // value. The choice is pseudorandom, because a fixed period could always skip one value.
+  bool ShouldPromote() {
+    const uint64_t mean_use_count = is_full_.load(std::memory_order_relaxed) ? 256 : 16;
+    return MixBits(++shared_use_count_) % mean_use_count == 0;
+  }
+
  private:
   struct Entry {
     std::shared_ptr<const Value> value;
@@ -52,6 +61,8 @@ class ClockCache {
 
   size_t capacity_;
   mutable std::shared_mutex mutex_;
+  std::atomic<bool> is_full_ = false;
+  std::atomic<uint64_t> shared_use_count_ = 0;
   size_t size_ = 0;
   boost::unordered_node_map<Hash128, Entry, std::hash<Hash128>> entries_;
   std::deque<Hash128> eviction_queue_;
@@ -61,26 +72,11 @@ using TableBlockPtr = std::shared_ptr<const Buffer>;
 
 // The verified metadata that a process keeps in private memory, for all of its versions. What it
 // lacks is looked up in the host node's shared memory. Thread-safe.
-class ManifestCache {
- public:
+struct ManifestCache {
   explicit ManifestCache(size_t capacity) : pages(capacity / 2), table_blocks(capacity / 2) {}
-
-  // Decides whether a page or block that was found in shared memory is inserted. Parsing a page
-  // costs as much as several excerpts, so only pages in frequent use are worth it. The choice is
-  // pseudorandom, because a fixed period could always fall on the same step of a lookup.
-  bool ShouldPromote() {
-    return MixBits(shared_hit_count_.fetch_add(1, std::memory_order_relaxed) + 1) %
-               kMeanHitsPerPromotion ==
-           0;
-  }
 
   ClockCache<ManifestPage> pages;
   ClockCache<Buffer> table_blocks;
-
- private:
-  static constexpr uint64_t kMeanHitsPerPromotion = 64;
-
-  std::atomic<uint64_t> shared_hit_count_ = 0;
 };
 
 }  // namespace tidepool

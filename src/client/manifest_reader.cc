@@ -121,7 +121,7 @@ ManifestPagePtr ManifestReader::FindCachedPage(const PageReference& reference,
   std::optional<Buffer> bytes = ReadSharedBlocks(reference, GetAllBlocks(reference));
   if (!bytes) return nullptr;
   // LoadPage() reports a malformed page.
-  if (!cache_.ShouldPromote()) return parse_excerpt(*std::move(bytes)).value_or(nullptr);
+  if (!cache_.pages.ShouldPromote()) return parse_excerpt(*std::move(bytes)).value_or(nullptr);
   return ParseAndCachePage(cache_, reference, bytes->span()).value_or(nullptr);
 }
 
@@ -178,15 +178,6 @@ Task<Status> ManifestReader::LoadSegment(ResolvedExtent& resolved) {
   if (resolved.extent.link.table == nullptr || resolved.segment_table) co_return {};
   co_return (co_await LoadPage(*resolved.extent.link.table))
       .and_then(std::bind_front(ResolveSegmentLink, std::ref(resolved)));
-}
-
-Task<Result<ResolvedExtent>> ManifestReader::LoadExtent(std::string_view key, uint64_t offset,
-                                                        uint64_t length) {
-  ResolvedExtent resolved;
-  const uint64_t end = offset + std::min<uint64_t>(length, kMaxSegmentSize);
-  co_return (co_await SeekExtent(key, resolved, offset, end)).transform([&] {
-    return std::move(resolved);
-  });
 }
 
 Task<Status> ManifestReader::SeekExtent(std::string_view key, ResolvedExtent& resolved,
@@ -305,7 +296,7 @@ TableBlockPtr ManifestReader::FindCachedTableBlock(const PageReference& table,
   std::optional<Buffer> bytes = ReadSharedBlocks(table, {block, block + 1});
   if (!bytes) return nullptr;
   auto copy = std::make_shared<const Buffer>(*std::move(bytes));
-  if (cache_.ShouldPromote()) {
+  if (cache_.table_blocks.ShouldPromote()) {
     cache_.table_blocks.Insert(id, copy, copy->size() + kTableBlockOverhead);
   }
   return copy;

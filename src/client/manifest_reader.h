@@ -88,13 +88,10 @@ class ManifestReader {
   Task<Result<ResolvedExtent>> FindExtent(std::string_view key, uint64_t offset);
   // Like FindExtent, but also loads the segment table that the extent links to.
   Task<Result<ResolvedExtent>> FindExtentWithSegment(std::string_view key, uint64_t offset);
-  // Returns the extent that contains `offset`, which must be inside the object, with the checksums
-  // of its part of the `length` bytes from there.
-  Task<Result<ResolvedExtent>> LoadExtent(std::string_view key, uint64_t offset,
-                                          uint64_t length = 1);
-  // Adds the checksums of the object's range [begin, end) to `resolved`, which must contain `begin`
-  // and have its segment.
-  Task<Status> LoadChecksums(ResolvedExtent& resolved, uint64_t begin, uint64_t end);
+  // Makes `resolved` the extent that contains `begin`, which must be inside the object, with the
+  // checksums of its part of [begin, end). On entry it is empty or any extent of `key`.
+  Task<Status> SeekExtent(std::string_view key, ResolvedExtent& resolved, uint64_t begin,
+                          uint64_t end);
 
   // Visits the slices of a range, in order and up to `concurrency` at a time. Returns the range's
   // length after clamping it to the object.
@@ -121,10 +118,7 @@ class ManifestReader {
                                                        BlockRange blocks) const;
   Task<Result<Buffer>> ReadBlocks(const PageReference& reference, BlockRange blocks);
   Task<Status> LoadSegment(ResolvedExtent& resolved);
-  // Makes `resolved`, any extent of `key`, the one that contains `begin`, with the checksums of its
-  // part of [begin, end).
-  Task<Status> SeekExtent(std::string_view key, ResolvedExtent& resolved, uint64_t begin,
-                          uint64_t end);
+  Task<Status> LoadChecksums(ResolvedExtent& resolved, uint64_t begin, uint64_t end);
   Task<Status> VisitSlicesSerially(std::string_view key, ResolvedExtent resolved, uint64_t begin,
                                    uint64_t end, const SliceVisitor& visit);
 

@@ -37,6 +37,11 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
     return true;
   }
 
+  Status LoadMetadata(ManifestReader& reader, const std::string& key) {
+    ResolvedExtent resolved;
+    return simulator.Run(reader.SeekExtent(key, resolved, 0, kToEnd));
+  }
+
   // Resolves the start of an object without loading anything, and reads its first slice.
   std::string ReadCachedSlice(const ManifestReader& reader, const std::string& key) {
     ResolvedExtent resolved = reader.FindCachedExtent(key, 0).value();
@@ -94,9 +99,9 @@ TEST_F(ManifestReaderTest, RangesMatchContentAtEveryBoundaryEvenWithoutCache) {
 TEST_F(ManifestReaderTest, SmallVersionNeedsAtMostOneMetadataRead) {
   ManifestReader reader =
       OpenReader({{"small", "abc"}, {"large", GenerateContent(5 << 20, 1)}}, cache_);
-  EXPECT_TRUE(simulator.Run(reader.LoadExtent("small", 0)));
+  EXPECT_TRUE(LoadMetadata(reader, "small"));
   EXPECT_EQ(read_count, 0);
-  EXPECT_TRUE(simulator.Run(reader.LoadExtent("large", 0)));
+  EXPECT_TRUE(LoadMetadata(reader, "large"));
   EXPECT_EQ(read_count, 1);
 }
 
@@ -105,7 +110,7 @@ TEST_F(ManifestReaderTest, LookupReadsOnlyItsPathAndCachesIt) {
   for (int index = 0; index < 50'000; ++index) objects.emplace_back(std::to_string(index), "abc");
   ManifestReader reader = OpenReader(objects, cache_);
   EXPECT_FALSE(reader.FindCachedExtent("31415", 0));
-  EXPECT_TRUE(simulator.Run(reader.LoadExtent("31415", 0)));
+  EXPECT_TRUE(LoadMetadata(reader, "31415"));
   EXPECT_EQ(read_count, reader.root()->summary().height);
   EXPECT_EQ(ReadCachedSlice(reader, "31415"), "abc");
 }
@@ -139,7 +144,8 @@ TEST_F(ManifestReaderTest, ReadFetchesOnlyTheTableBlocksOfItsRange) {
 
   ManifestCache other_cache(1 << 20);
   read_count = 0;
-  EXPECT_TRUE(simulator.Run(OpenManifest(root, other_cache).LoadExtent("shard", 0, kToEnd)));
+  ManifestReader other_reader = OpenManifest(root, other_cache);
+  EXPECT_TRUE(LoadMetadata(other_reader, "shard"));
   EXPECT_EQ(read_count, 1);
 }
 

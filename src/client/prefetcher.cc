@@ -78,15 +78,16 @@ Task<> Prefetcher::DispatchRanges() {
     RequestUpcomingMetadata();
     const Rank rank = queue_.begin()->first;
     const QueuedRange next = queue_.begin()->second;
-    Result<ResolvedExtent> resolved = next.extent.value_or(ResolvedExtent());
-    if (!next.extent) resolved = co_await manifest_.LoadExtent(next.key, next.range.begin);
+    ResolvedExtent resolved = next.extent.value_or(ResolvedExtent());
+    const Status status =
+        co_await manifest_.SeekExtent(next.key, resolved, next.range.begin, next.range.end);
     if (!queue_.contains(rank) || queue_.at(rank).range != next.range) continue;
-    if (!resolved) {
+    if (!status) {
       AdvanceRange(rank, next.range.end);
       continue;
     }
-    ChunkSlice slice = resolved->GetSlice(next.range.begin, next.range.end);
-    queue_.at(rank).range.end = std::min(next.range.end, resolved->extent.object_size);
+    ChunkSlice slice = resolved.GetSlice(next.range.begin, next.range.end);
+    queue_.at(rank).range.end = std::min(next.range.end, resolved.extent.object_size);
     AdvanceRange(rank, next.range.begin + slice.length);
     is_inside_stripe =
         queue_.contains(rank) && (slice.chunk->offset + slice.end()) % kMaxStripeSize != 0;
@@ -97,13 +98,21 @@ Task<> Prefetcher::DispatchRanges() {
 }
 
 void Prefetcher::RequestUpcomingMetadata() {
-  for (QueuedRange& queued : queue_ | std::views::values | std::views::take(kMetadataLookahead)) {
+  for (auto& [rank, queued] : queue_ | std::views::take(kMetadataLookahead)) {
     if (metadata_loads_.size() == kMetadataLookahead) return;
     if (queued.extent || std::exchange(queued.is_metadata_requested, true)) continue;
-    metadata_loads_.Spawn([this, queued]() -> Task<> {
-      std::ignore = co_await manifest_.LoadExtent(queued.key, queued.range.begin);
-    });
+    metadata_loads_.Spawn(LoadMetadata(rank));
   }
+}
+
+Task<> Prefetcher::LoadMetadata(Rank rank) {
+  // With cached metadata, the dispatcher has usually finished the range before this task starts.
+  if (!queue_.contains(rank)) co_return;
+  const QueuedRange queued = queue_.at(rank);
+  ResolvedExtent resolved;
+  const Status status =
+      co_await manifest_.SeekExtent(queued.key, resolved, queued.range.begin, queued.range.end);
+  if (status && queue_.contains(rank)) queue_.at(rank).extent = std::move(resolved);
 }
 
 void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {

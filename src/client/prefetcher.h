@@ -54,6 +54,7 @@ class Prefetcher {
   [[nodiscard]] TimePoint GetDispatchTime(bool is_inside_stripe) const;
   Task<> DispatchRanges();
   void RequestUpcomingMetadata();
+  Task<> LoadMetadata(Rank rank);
   // Moves the start of a queued range to `begin`, and removes the range if it becomes empty.
   void AdvanceRange(Rank rank, uint64_t begin);
   Task<> PrefetchSlice(ChunkSlice slice, TimePoint position);

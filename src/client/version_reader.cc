@@ -190,25 +190,7 @@ void VersionReader::ReadAheadInPack(const ResolvedExtent& object, ByteRange rang
   // Merging small reads saves requests even if the caller pipelines them.
   pack_read_ahead_.RecordReadEnd(pack, range);
   const ByteRange clamped{ahead.begin, std::min<uint64_t>(ahead.end, extent.segment->length)};
-  if (clamped.empty()) return;
-  ResolvedExtent whole = object.GetWholeSegment();
-  if (manifest_.FindCachedChecksums(whole, clamped.begin) &&
-      manifest_.FindCachedChecksums(whole, clamped.end - 1)) {
-    StartReadAhead(pack, clamped, std::move(whole));
-    return;
-  }
-  context_.post([weak_reader = weak_from_this(), whole = std::move(whole), clamped] {
-    const auto reader = weak_reader.lock();
-    if (reader && reader->page_loads_.size() < kMaxDetachedPageLoadCount) {
-      reader->page_loads_.Spawn(reader->LoadTableAndReadAhead(whole, clamped));
-    }
-  });
-}
-
-Task<> VersionReader::LoadTableAndReadAhead(ResolvedExtent pack, ByteRange range) {
-  if (co_await manifest_.LoadChecksums(pack, range.begin, range.end)) {
-    StartReadAhead(pack.extent.segment->blob.key, range, pack);
-  }
+  if (!clamped.empty()) StartReadAhead(pack, clamped, object.GetWholeSegment());
 }
 
 void VersionReader::StartReadAhead(std::string_view key, ByteRange range,

@@ -65,7 +65,6 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output);
   Task<Result<size_t>> FailWhenClosed();
   void ReadAheadInPack(const ResolvedExtent& object, ByteRange range, bool is_local_hit);
-  Task<> LoadTableAndReadAhead(ResolvedExtent pack, ByteRange range);
   void StartReadAhead(std::string_view key, ByteRange range,
                       std::optional<ResolvedExtent> extent = std::nullopt);
   void LoadLeavesAfter(const ManifestPage& leaf);

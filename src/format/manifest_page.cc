@@ -1,6 +1,7 @@
 #include "format/manifest_page.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "base/serialization.h"
@@ -22,6 +23,13 @@ constexpr size_t kMaxSegmentCount = kMaxPageSize / sizeof(wire::Extent);
 size_t FindPartitionPoint(size_t count, auto is_before) {
   const auto indexes = std::views::iota(uint32_t{0}, static_cast<uint32_t>(count));
   return std::ranges::partition_point(indexes, is_before) - indexes.begin();
+}
+
+// Returns up to 8 bytes of `key` from `offset`, as a number that sorts like them.
+uint64_t AbbreviateKey(std::string_view key, size_t offset) {
+  uint64_t abbreviation = 0;
+  key.copy(reinterpret_cast<char*>(&abbreviation), sizeof(abbreviation), offset);
+  return std::byteswap(abbreviation);
 }
 
 // Returns the last index in [0, count) for which `is_before` is true, or else 0.
@@ -211,6 +219,12 @@ Status ManifestPage::ParseChildren(IndexRange range) {
     children_.push_back(*std::move(child));
   }
   summary_ = SummarizeChildren(children_);
+  common_prefix_length_ =
+      std::ranges::mismatch(summary_.first_key, summary_.last_key).in1 - summary_.first_key.begin();
+  child_abbreviations_.reserve(children_.size());
+  for (const ChildPage& child : children_) {
+    child_abbreviations_.push_back(AbbreviateKey(child.summary.first_key, common_prefix_length_));
+  }
   return {};
 }
 
@@ -244,8 +258,14 @@ Status ManifestPage::VerifySummary(const ChildPage& child) const {
 }
 
 const ChildPage* ManifestPage::FindChild(ManifestPosition position) const {
-  const size_t end = FindPartitionPoint(
-      children_.size(), [&](size_t index) { return children_[index].summary.first() <= position; });
+  const std::string_view prefix(summary_.first_key.data(), common_prefix_length_);
+  if (!position.first.starts_with(prefix)) return nullptr;
+  const uint64_t abbreviation = AbbreviateKey(position.first, common_prefix_length_);
+  const size_t end = FindPartitionPoint(children_.size(), [&](size_t index) {
+    if (child_abbreviations_[index] != abbreviation)
+      return child_abbreviations_[index] < abbreviation;
+    return children_[index].summary.first() <= position;
+  });
   if (end == 0 || children_[end - 1].summary.last_key < position.first) return nullptr;
   return &children_[end - 1];
 }

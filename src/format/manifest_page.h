@@ -169,6 +169,10 @@ class ManifestPage {
   PageSummary summary_;
   std::vector<PageReference> segment_tables_;
   std::vector<ChildPage> children_;
+  // A search index that is contiguous, unlike the keys: the 8 bytes of each child's first key that
+  // follow the `common_prefix_length_` bytes shared by all keys of the page.
+  std::vector<uint64_t> child_abbreviations_;
+  size_t common_prefix_length_ = 0;
   // The encoded indexes of `segments_[0]` and `segment_tables_[0]`: 0 except in an excerpt.
   size_t first_segment_index_ = 0;
   size_t first_table_index_ = 0;

@@ -41,6 +41,15 @@ def test_timeout_raises_a_retryable_error(blocked_version):
     assert raised.value.is_retryable
 
 
+def test_read_many_applies_its_timeout(blocked_version, source):
+    ranges = [("data", offset, 100) for offset in range(0, len(CONTENT), 50_000)]
+    with pytest.raises(tidepool.DeadlineExceededError):
+        blocked_version.read_many(ranges, timeout=0.1)
+    source.resume()
+    expected = [CONTENT[offset : offset + length] for _, offset, length in ranges]
+    assert blocked_version.read_many(ranges) == expected
+
+
 def test_blocked_read_releases_the_gil(blocked_version, source):
     with ThreadPoolExecutor() as executor:
         read = executor.submit(blocked_version.read, "data")

@@ -93,6 +93,28 @@ def test_read_many_keeps_request_order(version):
     assert version.read_many([*ranges, "empty", version.stat("data")]) == [*expected, b"", CONTENT]
 
 
+def test_read_many_clamps_ranges_in_a_long_input(version):
+    end = len(CONTENT)
+    ranges = [("data", end - 3, 100), ["data", end - 5], ("data", end, 2 << 20)] * 1000
+    assert version.read_many(iter(ranges)) == [CONTENT[-3:], CONTENT[-5:], b""] * 1000
+    assert version.read_many([]) == []
+
+
+@pytest.mark.parametrize(
+    ("bad_range", "error"),
+    [
+        ("absent", tidepool.NotFoundError),
+        (("absent", 0, 1), tidepool.NotFoundError),
+        (("data", len(CONTENT) + 1, 1), tidepool.OutOfRangeError),
+        (("data", -1, 1), tidepool.InvalidArgumentError),
+        (("data", 0, -1), tidepool.InvalidArgumentError),
+    ],
+)
+def test_read_many_raises_the_error_of_a_range(version, bad_range, error):
+    with pytest.raises(error):
+        version.read_many([("data", 0, 10), bad_range, "data"])
+
+
 @pytest.mark.parametrize("prefetch_count", [0, 3])
 def test_stream_accepts_endless_input(version, prefetch_count):
     stream = version.stream(itertools.cycle(["data", "empty"]), prefetch_count=prefetch_count)
