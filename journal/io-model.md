@@ -79,6 +79,9 @@ or receivers that excuse checksum failures. It also does nothing with TLS, which
 loopback has unless it is `--insecure`. A gain of 12% of a node's time did not justify that. Large
 replies and low-water marks delay the status frames on which failover depends.
 
+Later measurements on faster and slower links reversed most of these decisions; see
+[transport-cost.md](transport-cost.md).
+
 Half of nginx's CPU time is out of reach this way. In `peer_hits`, `tcp_sendmsg` and `tcp_recvmsg`
 with the link shaping are 70% of a node's samples, or 1.0 s/GiB, and the client's copy and checksum
 are 0.2 s/GiB. That alone is half of nginx's 2.4 s/GiB.
