@@ -45,6 +45,8 @@ All 51 of those tests passed on their first run, and the code still had these bu
 
 ## Restored snapshots
 
+The watermark and the majority rule below were later replaced by the [roster](pin-roster.md).
+
 A snapshot has the right cluster id and epoch. The first design detected it by a decreasing revision,
 by the source's records, and by a watermark that trails the catalog into the source. In 2 of 3,000
 seeds all three missed it, and a pinned version was collected: the snapshot lacked only process pins,

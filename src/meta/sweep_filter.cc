@@ -54,6 +54,10 @@ Task<bool> SweepFilter::IsClean(const DatasetState& state, NameSetDigest blobs) 
   const CleanDataset current{blobs, state.head.history_hash};
   const auto known = clean_datasets_.find(state.name);
   if (known != clean_datasets_.end() && known->second == current) co_return true;
+  // Its collection usually marks the dataset anyway.
+  if (std::ranges::contains(state.GetRecords<VersionRecord>(), VersionState::kDeleted,
+                            &VersionRecord::state))
+    co_return false;
 
   MarkSet marks(std::max<size_t>(
       kMinMarkCapacity, context_.config.gc_memory / sizeof(uint64_t) / kDatasetConcurrency));
