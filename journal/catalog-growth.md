@@ -46,8 +46,8 @@ exact, and the times are upper bounds. The changes were measured together, excep
 | Again on the same metadata node, without changes | | 3 |
 
 The cursor's read-ahead was a wrong guess: it loaded the neighbours of each new page, which the walk then
-skipped. What remains is one request for each distinct page, and each version of a longer chain rewrites more
-pages. A deletion still marks every other version of its dataset.
+skipped. What remains is one request for each stored page: in virtual time, a chain of 1,000 versions made
+22,191 loads of 22,191 distinct pages. Each version of a longer chain writes more pages. A deletion still marks every other version of its dataset.
 
 ## A full etcd
 

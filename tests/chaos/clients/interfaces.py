@@ -68,7 +68,7 @@ class GatewayVersion(RecordedVersion):
 
 def resume_download_after_pause(context, dataset, key):
     """Starts a download of `latest`, and stops until SIGCONT, by when that version is deleted."""
-    options = ["--config", context.client.config_path, "--threads", 1]
+    options = ["--config", context.client.config_path, "--threads", 1, "--insecure"]
     path = f"/{dataset}/latest/{key}"
     with run_server("gateway", *options) as gateway:
         first = gateway.send_request("GET", path)

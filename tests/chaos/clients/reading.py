@@ -90,7 +90,7 @@ def read_pinned_versions(context, mean_hold_s):
 
 def read_through_gateway(context):
     options = ["--config", context.client.config_path, "--threads", 1, "--pin-timeout", "3s"]
-    with run_server("gateway", *options) as gateway:
+    with run_server("gateway", "--insecure", *options) as gateway:
         while context.wait_interval(0.2):
             dataset = context.random.choice(_ALL_DATASETS)
             with contextlib.suppress(tidepool.TidepoolError):
