@@ -37,6 +37,20 @@ TEST_F(FlashTest, ContentsSurviveAKill) {
   EXPECT_EQ(stats().flash_written_bytes.value(), 0);
 }
 
+TEST_F(FlashTest, RecordsWithoutAStripeHashStayReadable) {
+  constexpr size_t kStripeHashIndex = 5;
+  SimFileContents& index = GetContents("index");
+  for (uint64_t offset = 0; offset < index.size(); offset += FlashIndex::kSlotSize) {
+    std::array<uint64_t, 8> words{};
+    index.Read(offset, std::as_writable_bytes(std::span(words)));
+    words[kStripeHashIndex] = 0;
+    words.back() = ComputeChecksum(std::as_bytes(std::span(words).first<7>()));
+    index.Write(offset, std::as_bytes(std::span(words)));
+  }
+  StartCache();
+  EXPECT_EQ(ScanDataset(), kChunkCount);
+}
+
 TEST_F(FlashTest, FlushKeepsTheLatestBlocks) {
   const TestChunk data = MakeTestChunk(100, {.length = 40'000});
   ReadBlocks(data, {1, 3});

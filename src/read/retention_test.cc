@@ -1,0 +1,46 @@
+// Tests that buffers displace little retained data, and that this slows no job.
+#include "read/testing/epochs.h"
+#include "read/testing/read_fixture.h"
+
+namespace tidepool {
+namespace {
+
+class RetentionTest : public ReadFixture {
+ protected:
+  // The caches hold half of the dataset, and each step reads an eighth of a host's memory.
+  EpochResult RunJob(const EpochOptions& options) {
+    StartCluster(256 * kMiB, {.host_count = 2, .memory_size = 64 * kMiB, .regional_count = 0});
+    const std::vector<DatasetRange> ranges = SplitDataset(chunks_, kMiB);
+    ExpectSuccess(ReadDatasetOnce(*cluster_, chunks_, ranges));
+    return ExpectSuccess(RunEpochs(*cluster_, chunks_, ranges, options));
+  }
+};
+
+TEST_P(RetentionTest, AnnouncementsOfAPunctualJobCostFewHits) {
+  const EpochResult result = RunJob({.step_count = 32, .announce_steps = 20});
+  EXPECT_LT(result.source_ratio, 0.6);
+  EXPECT_LT(result.stall_fraction, 0.01);
+}
+
+TEST_P(RetentionTest, JobThatReliesOnAnnouncementsStopsStalling) {
+  const EpochResult result = RunJob({.step_count = 48, .prefetch_steps = 0, .announce_steps = 4});
+  EXPECT_LT(result.stall_fraction, 0.04);
+}
+
+TEST_P(RetentionTest, ReadsThatWaitForTheSourceHoldNoMemoryAndAreAllInFlight) {
+  StartCluster(128 * kMiB, {.host_count = 1,
+                            .memory_size = 64 * kMiB,
+                            .regional_count = 0,
+                            .source_limits = {.latency_median = 2s, .latency_p99 = 2s}});
+  ClusterMachine& host = cluster_->hosts().front();
+  faults_.Spawn([&]() -> Task<> { std::ignore = co_await ReadAllChunks(host, 16); });
+  cluster_->simulator().RunFor(1s);
+  EXPECT_EQ(host.node->cache->stats().memory_bytes.value(), 0);
+  cluster_->simulator().RunFor(2s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 16 * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RetentionTest, testing::Values(1));
+
+}  // namespace
+}  // namespace tidepool
