@@ -116,7 +116,8 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--source-p99-ms", arguments.source_p99_ms)->check(CLI::NonNegativeNumber);
   app.add_option("--data-mib", arguments.data_mib)->check(CLI::PositiveNumber);
   app.add_option("--read-kib", arguments.read_kib, "Mean size")->check(CLI::PositiveNumber);
-  app.add_option("--sigma", arguments.sigma, "Of the sizes' logarithm")->check(CLI::Range(0.0, 3.0));
+  app.add_option("--sigma", arguments.sigma, "Of the sizes' logarithm")
+      ->check(CLI::Range(0.0, 3.0));
   app.add_flag("--warm-ranges", arguments.warms_ranges, "Warm with the job's ranges, not 4 MiB");
   app.add_option("--steps", arguments.job.step_count)->check(CLI::Range(2, 1000000));
   app.add_option("--compute-ms", arguments.compute_ms)->check(CLI::PositiveNumber);
