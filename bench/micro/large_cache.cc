@@ -66,7 +66,10 @@ class Shard {
  private:
   static constexpr uint64_t kCallsPerSample = 16;
 
-  void SelectChunk(uint32_t chunk_index) { chunk_.key = {chunk_index, MixBits(chunk_index + 1)}; }
+  void SelectChunk(uint32_t chunk_index) {
+    chunk_.key = {chunk_index, MixBits(chunk_index + 1)};
+    chunk_.offset = uint64_t{chunk_index} * kChunkSize;
+  }
 
   void FinishCall() {
     if (++call_count_ % kCallsPerSample != 0) return;

@@ -30,6 +30,16 @@ constexpr BlockRange PopFirstRun(BlockMask& mask) {
   return run;
 }
 
+// Extends each run of `mask` to multiples of `alignment`, a power of two up to 64.
+constexpr BlockMask AlignRuns(BlockMask mask, uint32_t alignment) {
+  BlockMask aligned = 0;
+  while (mask != 0) {
+    const BlockRange run = PopFirstRun(mask);
+    aligned |= ToBlockMask({run.begin & -alignment, (run.end + alignment - 1) & -alignment});
+  }
+  return aligned;
+}
+
 constexpr uint32_t CountSetBlocks(BlockMask mask) {
   return static_cast<uint32_t>(std::popcount(mask));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "format/chunk.h"
@@ -8,7 +9,8 @@
 namespace tidepool {
 
 // Consecutive blocks of one chunk that were admitted together: the unit of eviction and of flash
-// records. A scan makes one extent per chunk, and small reads make one per range.
+// records. A scan makes one extent per chunk, and small reads make one per range,
+// rounded to GetExtentAlignment. Blocks that nobody has read yet are absent from memory and flash.
 struct CacheExtent {
   ChunkKey key;
   uint64_t dataset_tag = 0;  // Identifies the dataset and version.
@@ -46,10 +48,17 @@ constexpr uint64_t GetExpectedExtentCount(uint64_t capacity) {
 }
 
 // Returns how many extents a shard of `capacity` bytes tracks. The limit bounds the memory of the
-// bookkeeping, and binds only in caches above 512 MiB whose extents average below 512 KiB.
+// bookkeeping.
 constexpr uint64_t GetMaxExtentCount(uint64_t capacity) {
   const uint64_t page_count = capacity / kBlockSize;
   return std::min<uint64_t>(page_count, 32768 + (page_count / 32));
+}
+
+// Returns the size in blocks, from 1 to 32, at which GetMaxExtentCount extents fill `capacity`.
+constexpr uint32_t GetExtentAlignment(uint64_t capacity) {
+  const uint64_t page_count = std::max<uint64_t>(capacity / kBlockSize, 1);
+  const uint64_t extent_count = std::max<uint64_t>(GetMaxExtentCount(capacity), 1);
+  return std::bit_ceil(static_cast<uint32_t>(((page_count - 1) / extent_count) + 1));
 }
 
 }  // namespace tidepool

@@ -148,15 +148,21 @@ void ChunkCache::SynchronizeStores(const ChunkKey& key) {
 }
 
 void ChunkCache::ReleaseAbsentBlocks(const ChunkKey& key) {
+  const BlockMask present_blocks = memory_->GetPresentBlocks(key);
   const BlockMask flash_blocks = flash_ ? flash_->index().GetBlocks(key) : 0;
-  retained_->RemoveBlocks(key, ~(memory_->GetPresentBlocks(key) | flash_blocks));
+  retained_->RemoveEmptyExtents(key, present_blocks | flash_blocks);
+  if (flash_ && (present_blocks & ~flash_blocks & flash_->index().GetReservedBlocks(key)) != 0) {
+    reserved_writes_.insert(key);
+  }
   StartFlashWriter();
 }
 
-const MemoryEntry* ChunkCache::FindNextFlashWrite() const {
+bool ChunkCache::HasFlashWrite() const {
+  if (!flash_->IsWritable()) return false;
+  if (!reserved_writes_.empty()) return true;
   const MemoryEntry* entry = memory_->FindBestRetainedEntry();
-  if (entry == nullptr || !flash_->IsWritable()) return nullptr;
-  return flash_->index().HasSpace(CountSetBlocks(entry->retained)) ? entry : nullptr;
+  return entry != nullptr && flash_->index().HasSpace(CountSetBlocks(
+                                 entry->retained & ~flash_->index().GetReservedBlocks(entry->key)));
 }
 
 void ChunkCache::StartFlashWriter() {
@@ -164,7 +170,7 @@ void ChunkCache::StartFlashWriter() {
   if (!flash_->IsWritable() && flash_write_resumption_.empty()) {
     flash_write_resumption_.Spawn(ResumeFlashWrites());
   }
-  if (flash_writers_.size() < kFlashWriteConcurrency && FindNextFlashWrite() != nullptr) {
+  if (flash_writers_.size() < kFlashWriteConcurrency && HasFlashWrite()) {
     flash_writers_.Spawn(RunFlashWriter());
   }
 }
@@ -177,20 +183,23 @@ Task<> ChunkCache::ResumeFlashWrites() {
 }
 
 Task<> ChunkCache::RunFlashWriter() {
-  while (const MemoryEntry* entry = FindNextFlashWrite()) {
-    if (!co_await WriteToFlash(memory_->PinEntry(entry->key))) break;
+  while (HasFlashWrite()) {
+    const bool is_reserved = !reserved_writes_.empty();
+    const ChunkKey key = is_reserved ? reserved_writes_.extract(reserved_writes_.begin()).value()
+                                     : memory_->FindBestRetainedEntry()->key;
+    const BlockMask blocks = is_reserved ? flash_->index().GetReservedBlocks(key) : ~BlockMask{0};
+    if (!co_await WriteToFlash(memory_->PinEntry(key), blocks)) break;
   }
 }
 
-Task<Status> ChunkCache::WriteToFlash(EntryPin entry) {
-  for (BlockMask pending = entry->retained & entry->present; pending != 0;
+Task<Status> ChunkCache::WriteToFlash(EntryPin entry, BlockMask blocks) {
+  for (BlockMask pending = blocks & entry->retained & entry->present; pending != 0;
        pending &= entry->retained) {
-    std::optional<CacheExtent> extent = retained_->FindExtent(entry->key, pending);
+    const std::optional<CacheExtent> extent = retained_->FindExtent(entry->key, pending);
     if (!extent) break;
-    extent->blocks = GetFirstRun(pending & ToBlockMask(extent->blocks));
-    pending &= ~ToBlockMask(extent->blocks);
-    const Status status =
-        co_await flash_->Write(*extent, GatherPages(*memory_, entry, extent->blocks));
+    const BlockRange run = GetFirstRun(pending & ToBlockMask(extent->blocks));
+    pending &= ~ToBlockMask(run);
+    const Status status = co_await flash_->Write(*extent, run, GatherPages(*memory_, entry, run));
     SynchronizeStores(entry->key);
     if (!status) co_return status;
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <set>
 
 #include "base/task_group.h"
 #include "cache/arena.h"
@@ -73,11 +74,11 @@ class ChunkCache {
   void UpdateRetainedCapacity();
   void SynchronizeStores(const ChunkKey& key);
   void ReleaseAbsentBlocks(const ChunkKey& key);
-  [[nodiscard]] const MemoryEntry* FindNextFlashWrite() const;
+  [[nodiscard]] bool HasFlashWrite() const;
   void StartFlashWriter();
   Task<> ResumeFlashWrites();
   Task<> RunFlashWriter();
-  Task<Status> WriteToFlash(std::shared_ptr<MemoryEntry> entry);
+  Task<Status> WriteToFlash(std::shared_ptr<MemoryEntry> entry, BlockMask blocks);
 
   Runtime& runtime_;
   CacheConfig config_;
@@ -90,6 +91,8 @@ class ChunkCache {
   // The peak buffer use in the window that started at `window_start_`, and in the one before it.
   std::array<uint32_t, 2> peak_buffer_page_counts_ = {};
   TimePoint window_start_;
+  // Chunks with unwritten blocks whose extent already has pages on flash, even if flash is full.
+  std::set<ChunkKey> reserved_writes_;
   TaskGroup flash_writers_;
   TaskGroup flash_write_resumption_;  // Separate, so that a flush does not wait for a failing disk.
 };

@@ -94,6 +94,8 @@ bool ChunkHandle::RecordRead(BlockRange blocks) const {
     cache_->UpdateRetainedCapacity();
     cache_->retained_->RecordRead(*chunk_, uncounted, now);
   }
+  // Memory has no state for the blocks of a retained extent that have never arrived.
+  if ((mask & ~(entry_->present | entry_->retained)) != 0) cache_->SynchronizeStores(chunk_->key);
   return (mask & ~cache_->retained_->GetBlocks(chunk_->key)) == 0;
 }
 

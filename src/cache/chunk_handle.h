@@ -48,7 +48,7 @@ class ChunkHandle {
   void Commit(BlockRange blocks, const Buffer& bytes) const;
 
   // Counts a read of `blocks`, hit or miss, and returns whether they are all retained. Retained
-  // blocks that are still absent when the chunk is unpinned are forgotten. Only the chunk's owner
+  // extents that have no block when the chunk is unpinned are forgotten. Only the chunk's owner
   // and regional nodes call it, so each tier retains one copy. Reads of the same blocks in quick
   // succession count once.
   bool RecordRead(BlockRange blocks) const;

@@ -38,7 +38,7 @@ class EvictionPolicy {
 
   // Counts a read of `fraction` of the resident `extent`, through the dataset that it names.
   virtual void RecordHit(const CacheExtent& extent, double fraction) = 0;
-  virtual void RecordMiss(const CacheExtent& /*extent*/) {}
+  virtual void RecordMiss(const CacheExtent& /*extent*/, double /*fraction*/) {}
 
   // Removes and returns the least valuable resident. Returns nullopt if there is none, or if
   // `candidate` is not null and is less valuable still.

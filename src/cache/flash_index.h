@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/sync.h"
@@ -16,10 +17,12 @@
 
 namespace tidepool {
 
-// An extent that is stored in consecutive pages of the data file.
+// An extent that has consecutive pages of the data file. Its blocks can be written at any time.
 struct FlashRecord {
   CacheExtent extent;
   uint32_t first_page = 0;
+  uint32_t write_count = 0;  // Writes in progress, which keep the pages allocated.
+  BlockMask stored_blocks = 0;
 
   [[nodiscard]] PageRun pages() const { return {first_page, extent.blocks.size()}; }
 };
@@ -39,26 +42,34 @@ class FlashIndex {
     Buffer bytes;
   };
 
+  struct BlockWrite {
+    uint32_t slot = 0;
+    uint32_t first_page = 0;
+    BlockRange blocks;
+  };
+
   explicit FlashIndex(uint32_t page_count);
 
   // Appends the stored slots in `bytes`, which are untrusted. It skips invalid records, and those
   // that overlap the blocks or pages of an earlier one.
   void LoadSlots(ByteView bytes);
-  // Returns the next changed sectors, and marks them clean.
-  std::optional<SectorWrite> TakeDirtySectors();
+  // Returns the next changed sectors from the file offset `min_offset` on, and marks them clean.
+  std::optional<SectorWrite> TakeDirtySectors(uint64_t min_offset = 0);
   void MarkDirty(const SectorWrite& failed_write);
   Task<> WaitUntilDirty();
 
   [[nodiscard]] bool HasSpace(uint32_t page_count) const;
-  // Reserves pages for a prefix of `extent`. Pass the result to Insert or CancelReservation.
-  std::optional<FlashRecord> Reserve(CacheExtent extent);
-  void CancelReservation(const FlashRecord& record) { allocator_.Free(record.pages()); }
-  // Cancels the reservation instead if a block is already stored or no slot is free.
-  void Insert(const FlashRecord& record);
+  // Returns the pages for a prefix of `blocks`, which are part of `extent`, or nullopt if there is
+  // no space. The first write reserves pages for all of `extent`. Pass the result to FinishWrite.
+  std::optional<BlockWrite> StartWrite(const CacheExtent& extent, BlockRange blocks);
+  void FinishWrite(const BlockWrite& write, bool has_succeeded);
   // Removes every record of `key` that overlaps `blocks`.
   void Erase(const ChunkKey& key, BlockMask blocks);
 
+  // Returns the stored blocks.
   [[nodiscard]] BlockMask GetBlocks(const ChunkKey& key) const;
+  // Returns the blocks that have pages, stored or not.
+  [[nodiscard]] BlockMask GetReservedBlocks(const ChunkKey& key) const;
   // Returns the pages of the longest prefix of `blocks` that is stored consecutively.
   [[nodiscard]] PageRun FindPages(const ChunkKey& key, BlockRange blocks) const;
   // `visit` may call Erase.
@@ -74,8 +85,10 @@ class FlashIndex {
   void MarkSectorDirty(uint64_t sector);
   static constexpr size_t kSlotsPerSector = kSectorSize / kSlotSize;
 
-  [[nodiscard]] bool OverlapsStoredBlocks(const CacheExtent& extent) const;
-  [[nodiscard]] const FlashRecord* FindRecord(const ChunkKey& key, uint32_t block) const;
+  std::optional<uint32_t> AddRecord(CacheExtent extent, uint32_t block);
+  void FreeSlot(uint32_t slot);
+  [[nodiscard]] std::span<const uint32_t> GetSlots(const ChunkKey& key) const;
+  [[nodiscard]] std::optional<uint32_t> FindSlot(const ChunkKey& key, uint32_t block) const;
 
   PageAllocator allocator_;
   size_t max_slot_count_;

@@ -101,7 +101,10 @@ Task<> FlashStore::LoadIndex() {
 Task<Status> FlashStore::SaveIndex() {
   const Permit lock = co_await index_write_lock_.Acquire();
   stats_.flash_bytes.Set(static_cast<int64_t>(index_.used_size()));
-  while (const auto write = index_.TakeDirtySectors()) {
+  // One pass, because small writes can change sectors faster than they are saved.
+  uint64_t offset = 0;
+  while (const auto write = index_.TakeDirtySectors(offset)) {
+    offset = write->offset + write->bytes.size();
     const Status status = co_await index_file_->WriteAt(write->offset, write->bytes);
     if (status) continue;
     index_.MarkDirty(*write);
@@ -189,24 +192,23 @@ Task<Result<Buffer>> FlashStore::ReadQueued(ChunkKey key, BlockRange blocks,
   co_return operation->pages;
 }
 
-Task<Status> FlashStore::Write(CacheExtent extent, Buffer pages) {
-  while (!extent.blocks.empty()) {
-    const std::optional<FlashRecord> record = index_.Reserve(extent);
-    if (!record) co_return MakeError(ErrorCode::kStorageFull, "the flash cache is full");
-    const Buffer part = pages.Slice(0, record->extent.size());
+Task<Status> FlashStore::Write(CacheExtent extent, BlockRange blocks, Buffer pages) {
+  while (!blocks.empty()) {
+    const std::optional<FlashIndex::BlockWrite> write = index_.StartWrite(extent, blocks);
+    if (!write) co_return MakeError(ErrorCode::kStorageFull, "the flash cache is full");
+    const Buffer part = pages.Slice(0, size_t{write->blocks.size()} * kBlockSize);
     co_await WaitForBandwidth(part.size(), {});
     const Status status =
-        co_await data_file_->WriteAt(uint64_t{record->first_page} * kBlockSize, part);
+        co_await data_file_->WriteAt(uint64_t{write->first_page} * kBlockSize, part);
+    index_.FinishWrite(*write, status.has_value());
     if (!status) {
-      index_.CancelReservation(*record);
       ReportError(status.error());
       co_return status;
     }
-    index_.Insert(*record);
     RecordProgress();
     stats_.flash_written_bytes.Add(part.size());
     pages = pages.Slice(part.size());
-    extent.blocks.begin = record->extent.blocks.end;
+    blocks.begin = write->blocks.end;
   }
   co_return {};
 }

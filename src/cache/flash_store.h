@@ -42,8 +42,9 @@ class FlashStore {
   // memory, and is called only when the read leaves the queue.
   Task<Result<Buffer>> Read(ChunkKey key, BlockRange blocks, std::function<Buffer()> allocate);
 
-  // Stores `pages`, the aligned whole pages of `extent`. After an error only a prefix is stored.
-  Task<Status> Write(CacheExtent extent, Buffer pages);
+  // Stores `pages`, the aligned whole pages of `blocks`, which are part of `extent`. After an error
+  // only a prefix is stored.
+  Task<Status> Write(CacheExtent extent, BlockRange blocks, Buffer pages);
 
   // Writes the changed part of the index. The store also does so 500 ms after a change.
   Task<Status> SaveIndex();

@@ -204,6 +204,70 @@ TEST_F(FlashTest, ChangedShardCountDropsForeignChunksAndFiles) {
   EXPECT_EQ(machine_.file_system().ListFiles().size(), 2);
 }
 
+// A cache that is large enough for extents of 32 blocks. Its files and memory stay sparse.
+class LargeFlashTest : public CacheFixture {
+ protected:
+  void SetUp() override {
+    config_.flash_size = 32 * kGiB;
+    ASSERT_EQ(GetExtentAlignment(config_.flash_size), 32);
+    StartCache();
+  }
+
+  // Reads every second block of `data`, from `first_block` on, and returns the number of hits.
+  int ReadAlternateBlocks(const TestChunk& data, uint32_t first_block) {
+    int hit_count = 0;
+    for (uint32_t block = first_block; block < data.chunk->block_count(); block += 2) {
+      hit_count += ReadBlocks(data, {block, block + 1}) ? 1 : 0;
+    }
+    simulator_.RunFor(5s);
+    return hit_count;
+  }
+};
+
+TEST_F(LargeFlashTest, SmallReadsFillAnExtentAcrossRestarts) {
+  const TestChunk data = MakeTestChunk(1, {.length = (50 * kBlockSize) - 100});
+  EXPECT_EQ(ReadAlternateBlocks(data, 0), 0);
+  StartCache();
+  EXPECT_EQ(ReadAlternateBlocks(data, 1), 0);
+  EXPECT_EQ(stats().flash_written_bytes.value(), 25 * kBlockSize);
+  EXPECT_EQ(stats().flash_checksum_errors.value(), 0) << "absent blocks were read from flash";
+  StartCache();
+  EXPECT_TRUE(ReadBlocks(data, data.chunk->all_blocks()));
+  EXPECT_EQ(stats().flash_bytes.value(), 50 * kBlockSize);
+}
+
+TEST_F(LargeFlashTest, FailedWriteIntoAnExtentIsRepeated) {
+  const TestChunk data = MakeTestChunk(1);
+  ReadAlternateBlocks(data, 0);
+  machine_.file_system().conditions().is_full = true;
+  ReadAlternateBlocks(data, 1);
+  machine_.file_system().conditions().is_full = false;
+  simulator_.RunFor(10s);
+  StartCache();
+  EXPECT_TRUE(ReadBlocks(data, data.chunk->all_blocks()));
+}
+
+TEST(FlashIndexTest, PagesOfAnErasedRecordStayAllocatedDuringItsWrite) {
+  FlashIndex index(kBlocksPerChunk);
+  const CacheExtent extent = {.key = {1, 1}, .blocks = {0, kBlocksPerChunk}};
+  const auto write = index.StartWrite(extent, {3, 4}).value();
+  index.Erase(extent.key, ~BlockMask{0});
+  EXPECT_FALSE(index.StartWrite(extent, {3, 4}));
+  index.FinishWrite(write, /*has_succeeded=*/true);
+  EXPECT_EQ(index.GetBlocks(extent.key), 0);
+  EXPECT_EQ(index.used_size(), 0);
+}
+
+TEST(FlashIndexTest, LoadsASlotOfFormatVersion1WithoutTheLaterFields) {
+  // Version 1, data, blocks [2, 6), page 8; the key, dataset tag and size; two reserved words.
+  std::array<uint64_t, 8> slot = {0x0000'0008'06'02'00'01, 11, 12, 13, 14};
+  slot.back() = ComputeChecksum(std::as_bytes(std::span(slot).first(7)));
+  FlashIndex index(kBlocksPerChunk);
+  index.LoadSlots(std::as_bytes(std::span(slot)));
+  EXPECT_EQ(index.GetBlocks({11, 12}), ToBlockMask({2, 6}));
+  EXPECT_EQ(index.FindPages({11, 12}, {3, 64}), PageRun(9, 3));
+}
+
 TEST_F(FlashTest, RefusesFilesThatAnotherNodeUses) {
   ChunkCache other(machine_.AddProcess(), config_);
   EXPECT_EQ(simulator_.Run(other.OpenFlash()).error().code, ErrorCode::kConflict);

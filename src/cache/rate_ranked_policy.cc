@@ -53,23 +53,26 @@ void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
   AdvanceTime(byte_count);
   Resident& resident = residents_[resident_indexes_.at(extent.id())];
   resident.extent = extent;
-  Dataset& dataset = CountRead(extent, byte_count, resident.reads);
-  UpdateSkew(dataset, resident, byte_count);
+  Dataset& dataset = CountRead(extent, fraction, resident.reads);
+  // Small sequential reads would find their extent's count raised by the reads just before them.
+  if (fraction == 1 || GetAge(resident.reads) > kTickTime)
+    UpdateSkew(dataset, resident, byte_count);
   resident.last_read_pass = dataset.pass_count;
   resident.reads = {resident.reads.count + static_cast<float>(fraction * count_weight_), GetTick()};
 }
 
-void RateRankedPolicy::RecordMiss(const CacheExtent& extent) {
-  const auto byte_count = static_cast<double>(extent.size());
+void RateRankedPolicy::RecordMiss(const CacheExtent& extent, double fraction) {
+  const double byte_count = fraction * static_cast<double>(extent.size());
   AdvanceTime(byte_count);
   const ExtentReads reads = history_.GetReads(extent.id());
-  Dataset& dataset = CountRead(extent, byte_count, reads);
+  Dataset& dataset = CountRead(extent, fraction, reads);
   // Without this decay, a scan that is ranked by count would get no hit that could correct that.
   dataset.skew.Add(0, GetSampleWeight(byte_count));
   const double read_rate = GetActivity(dataset) * GetTypicalCount(dataset) / GetScorePerReadRate();
   dataset.reuse_window = dataset.reuse_times.FindBestWindow(kMinReuseAdvantage * read_rate);
   history_.Reserve(kHistoryEntriesPerResident * residents_.size());
-  history_.SetReads(extent.id(), {reads.count + static_cast<float>(count_weight_), GetTick()});
+  history_.SetReads(extent.id(),
+                    {reads.count + static_cast<float>(fraction * count_weight_), GetTick()});
 }
 
 std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate) {
@@ -107,8 +110,9 @@ std::optional<CacheExtent> RateRankedPolicy::Remove(uint64_t id) {
   return removed.extent;
 }
 
-RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent, double byte_count,
+RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent, double fraction,
                                                        ExtentReads prior_reads) {
+  const double byte_count = fraction * static_cast<double>(extent.size());
   Dataset& dataset =
       datasets_.try_emplace(extent.dataset_tag, Dataset{.last_read_time = time_}).first->second;
   dataset.size = extent.dataset_size;
@@ -123,8 +127,10 @@ RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent
   if (!IsOutlier(dataset, prior_reads.count)) {
     dataset.ordinary_read_bytes += byte_count * count_weight_;
     dataset.pass_count += byte_count / GetOwnedSize(dataset);
-    dataset.prior_count.Add(prior_reads.count / count_weight_, GetSampleWeight(byte_count));
-    dataset.reuse_times.AddSample(GetAge(prior_reads),
+    // Reads of the extent's other blocks are no evidence that these blocks were read before.
+    dataset.prior_count.Add(std::max((prior_reads.count / count_weight_) - (1 - fraction), 0.0),
+                            GetSampleWeight(byte_count));
+    dataset.reuse_times.AddSample(GetAge(fraction > 0.5 ? prior_reads : ExtentReads()),
                                   byte_count / static_cast<double>(options_.capacity));
   }
   return dataset;

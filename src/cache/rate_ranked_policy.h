@@ -23,7 +23,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   explicit RateRankedPolicy(PolicyOptions options);
 
   void RecordHit(const CacheExtent& extent, double fraction) override;
-  void RecordMiss(const CacheExtent& extent) override;
+  void RecordMiss(const CacheExtent& extent, double fraction) override;
   std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
   void Insert(const CacheExtent& extent) override;
   std::optional<CacheExtent> Remove(uint64_t id) override;
@@ -62,7 +62,7 @@ class RateRankedPolicy final : public EvictionPolicy {
     ReuseWindow reuse_window;
   };
 
-  Dataset& CountRead(const CacheExtent& extent, double byte_count, ExtentReads prior_reads);
+  Dataset& CountRead(const CacheExtent& extent, double fraction, ExtentReads prior_reads);
   void UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count);
   [[nodiscard]] bool IsOutlier(const Dataset& dataset, float read_count) const;
   [[nodiscard]] double GetSampleWeight(double byte_count) const;

@@ -8,6 +8,9 @@ namespace {
 // Metadata is about 0.05% of large objects, but each small page of it takes a whole cache page.
 constexpr double kMetadataShare = 0.25;
 
+// Bounds the time of one call. Each call admits far less, so expired extents delay no eviction.
+constexpr int kMaxExpiredCountPerCall = 32;
+
 uint64_t GetShareSize(uint64_t capacity, double share) {
   return static_cast<uint64_t>(static_cast<double>(capacity) * share);
 }
@@ -20,6 +23,7 @@ RetainedSet::RetainedSet(const CacheConfig& config, PolicyOptions options, Cache
       reverse_rank_(options.reverse_rank),
       capacity_(options.capacity),
       max_extent_count_(GetMaxExtentCount(options.capacity)),
+      extent_alignment_(GetExtentAlignment(options.capacity)),
       stats_(stats),
       on_change_(std::move(on_change)),
       policy_(CreateEvictionPolicy(config.eviction_policy, options)) {
@@ -39,9 +43,20 @@ void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now
     found->second.dataset_size = chunk.dataset_size;
     found->second.stripe_hash = GetStripeHash(chunk);
     RecordHits(chunk.key, blocks);
-    blocks &= ~found->second.blocks;
   }
-  while (blocks != 0) AdmitExtent(MakeCacheExtent(chunk, PopFirstRun(blocks)));
+  const BlockMask retained = GetBlocks(chunk.key);
+  blocks &= ~retained;
+  BlockMask candidates = blocks;
+  if (chunk.kind == ChunkKind::kData) {
+    candidates |=
+        AlignRuns(blocks, extent_alignment_) & ToBlockMask(chunk.all_blocks()) & ~retained;
+  }
+  while (candidates != 0) {
+    const BlockRange run = PopFirstRun(candidates);
+    const double read_block_count = CountSetBlocks(blocks & ToBlockMask(run));
+    if (read_block_count > 0)
+      AdmitExtent(MakeCacheExtent(chunk, run), read_block_count / run.size());
+  }
 }
 
 void RetainedSet::RecordHits(const ChunkKey& key, BlockMask blocks) {
@@ -82,6 +97,14 @@ void RetainedSet::RemoveBlocks(const ChunkKey& key, BlockMask blocks) {
   }
 }
 
+void RetainedSet::RemoveEmptyExtents(const ChunkKey& key, BlockMask stored_blocks) {
+  for (BlockMask unchecked = ~stored_blocks; const auto extent = FindExtent(key, unchecked);) {
+    const BlockMask blocks = ToBlockMask(extent->blocks);
+    unchecked &= ~blocks;
+    if ((blocks & stored_blocks) == 0) RemoveBlocks(key, blocks);
+  }
+}
+
 BlockMask RetainedSet::GetBlocks(const ChunkKey& key) const {
   const auto found = chunks_.find(key);
   return found == chunks_.end() ? 0 : found->second.blocks;
@@ -110,7 +133,7 @@ uint64_t RetainedSet::GetPriority(const ChunkKey& key) const {
          (GetStableRank(found->second.stripe_hash, reverse_rank_) >> 2);
 }
 
-void RetainedSet::AdmitExtent(const CacheExtent& extent) {
+void RetainedSet::AdmitExtent(const CacheExtent& extent, double read_fraction) {
   const bool is_metadata = extent.kind == ChunkKind::kMetadata;
   if (is_metadata) {
     while (metadata_.byte_count() + extent.size() > GetShareSize(capacity_, kMetadataShare)) {
@@ -119,7 +142,7 @@ void RetainedSet::AdmitExtent(const CacheExtent& extent) {
       FinishEviction(*victim);
     }
   } else {
-    policy_->RecordMiss(extent);
+    policy_->RecordMiss(extent, read_fraction);
   }
   if (extent.size() > capacity_ || !MakeSpace(extent.size(), is_metadata ? nullptr : &extent)) {
     stats_.rejected_bytes.Add(extent.size());
@@ -132,7 +155,9 @@ void RetainedSet::AdmitExtent(const CacheExtent& extent) {
 
 // Expired extents stay until the policy needs their space.
 void RetainedSet::ExpireCheckpoints(TimePoint now) {
-  while (const std::optional<CacheExtent> extent = checkpoints_.PopExpired(now)) {
+  for (int count = 0; count < kMaxExpiredCountPerCall; ++count) {
+    const std::optional<CacheExtent> extent = checkpoints_.PopExpired(now);
+    if (!extent) return;
     policy_->Insert(*extent);
     chunks_.at(extent->key).pool = Pool::kPolicy;
     stats_.checkpoint_bytes.Add(-static_cast<int64_t>(extent->size()));

@@ -37,6 +37,8 @@ class RetainedSet {
   void InsertExtent(const CacheExtent& extent);
   // Removes the extents of `key` that overlap `blocks`.
   void RemoveBlocks(const ChunkKey& key, BlockMask blocks);
+  // Removes the extents of `key` that have none of `stored_blocks`.
+  void RemoveEmptyExtents(const ChunkKey& key, BlockMask stored_blocks);
 
   [[nodiscard]] BlockMask GetBlocks(const ChunkKey& key) const;
   // Returns the first extent of `key` that overlaps `blocks`.
@@ -57,7 +59,7 @@ class RetainedSet {
     Pool pool = Pool::kPolicy;
   };
 
-  void AdmitExtent(const CacheExtent& extent);
+  void AdmitExtent(const CacheExtent& extent, double read_fraction);
   void ExpireCheckpoints(TimePoint now);
   bool MakeSpace(uint64_t size, const CacheExtent* candidate);
   void TrackExtent(const CacheExtent& extent, Pool pool);
@@ -69,6 +71,7 @@ class RetainedSet {
   bool reverse_rank_;
   uint64_t capacity_;
   uint64_t max_extent_count_;
+  uint32_t extent_alignment_;
   CacheStats& stats_;
   ChangeHandler on_change_;
 

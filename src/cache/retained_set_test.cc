@@ -6,6 +6,8 @@
 #include <ranges>
 #include <vector>
 
+#include "cache/trace_replay.h"
+
 namespace tidepool {
 namespace {
 
@@ -73,6 +75,26 @@ TEST_F(RetainedSetTest, RangesOfOneChunkAreSeparateExtents) {
   EXPECT_EQ(retained.GetBlocks(chunk.key), ToBlockMask({4, 8}) | ToBlockMask({16, 64}));
   retained.RemoveBlocks(chunk.key, ToBlockMask({63, 64}));
   EXPECT_EQ(tier_.stats.retained_bytes.value(), 4 * kBlockSize);
+}
+
+// The dataset has twice the size of the cache, and eight times as many blocks as it has extents.
+TEST(LargeRetainedSetTest, ScansOfSingleBlocksFillTheCache) {
+  constexpr uint64_t kCapacity = 2 * kGiB;
+  const std::vector<Chunk> chunks = MakeDataset(1, 1, 2 * kCapacity / kChunkSize);
+  for (const ScanOrder order : {ScanOrder::kFixed, ScanOrder::kReshuffled}) {
+    CacheStats stats;
+    RetainedSet retained({}, {.capacity = kCapacity}, stats, [](const ChunkKey&) {});
+    Random random(1);
+    const Trace trace = MakeScanTrace(0, chunks.size() * kBlocksPerChunk, 2, order, random);
+    uint64_t evicted_bytes = 0;
+    for (const auto& [index, read] : std::views::enumerate(trace)) {
+      if (index == std::ssize(trace) / 2) evicted_bytes = stats.evicted_bytes.value();
+      retained.RecordRead(chunks[read.chunk_index / kBlocksPerChunk],
+                          BlockMask{1} << (read.chunk_index % kBlocksPerChunk), {});
+    }
+    EXPECT_EQ(stats.retained_bytes.value(), kCapacity);
+    EXPECT_LT(stats.evicted_bytes.value() - evicted_bytes, kCapacity / 20);
+  }
 }
 
 TEST_F(RetainedSetTest, MissesOfAScanAreWholeStripes) {

@@ -24,7 +24,8 @@ void RepairChecksums(MutableByteView bytes) {
 std::vector<std::string> MakeSeedInputs() {
   FlashIndex index(kPageCount);
   for (uint32_t block = 0; block < 40; block += 10) {
-    index.Insert(index.Reserve({.key = {1, block / 20}, .blocks = {block, block + 8}}).value());
+    const CacheExtent extent = {.key = {1, block / 20}, .blocks = {block, block + 8}};
+    index.FinishWrite(index.StartWrite(extent, {block, block + 6}).value(), true);
   }
   const Buffer sector = index.TakeDirtySectors().value().bytes;
   return {std::string(AsString(sector.span().first(4 * FlashIndex::kSlotSize)))};
@@ -35,7 +36,8 @@ void RunInput(MutableByteView input) {
   FlashIndex index(kPageCount);
   index.LoadSlots(input);
   index.ForEachExtent([&](const auto& extent) {
-    const PageRun pages = index.FindPages(extent.key, extent.blocks);
+    const PageRun pages = index.FindPages(
+        extent.key, GetFirstRun(index.GetBlocks(extent.key) & ToBlockMask(extent.blocks)));
     assert(pages.count > 0 && uint64_t{pages.first} + pages.count <= kPageCount);
   });
   index.ForEachExtent(
