@@ -10,7 +10,7 @@ struct CacheStats {
   Gauge buffer_bytes;  // Pages that are pinned and not retained.
   Gauge flash_bytes;
   Gauge retained_bytes;    // In memory or flash, counted once.
-  Gauge checkpoint_bytes;  // The part of `retained_bytes` in the checkpoint share.
+  Gauge checkpoint_bytes;  // The part of `retained_bytes` of current publishes.
 
   Counter admitted_bytes;
   Counter rejected_bytes;

@@ -14,7 +14,7 @@ void CheckpointPool::Add(const CacheExtent& extent, uint64_t dataset_id, TimePoi
   }
   publish->extents.Push(extent);
   for (Publish& older : std::ranges::subrange(publishes_.begin(), publish)) {
-    if (older.dataset_id == dataset_id) older.expiry_time = now + kSettleTime;
+    if (older.dataset_id == dataset_id && !older.is_stale) older.expiry_time = now + kSettleTime;
   }
   if (publishes_.size() > kMaxPublishCount) publishes_.front().expiry_time = now;
 }
@@ -44,7 +44,9 @@ std::optional<CacheExtent> CheckpointPool::Remove(uint64_t id) {
 std::optional<CacheExtent> CheckpointPool::PopExpired(TimePoint now) {
   publishes_.remove_if([](const Publish& publish) { return publish.extents.empty(); });
   for (Publish& publish : publishes_) {
-    if (publish.expiry_time > now) continue;
+    publish.is_stale = publish.expiry_time <= now;
+    if (!publish.is_stale || (!publish.last_read && publishes_.size() <= kMaxPublishCount))
+      continue;
     std::optional<CacheExtent> extent = publish.extents.PopOldest();
     if (extent && publish.last_read) {
       extent->dataset_tag = publish.last_read->dataset_tag;
@@ -55,17 +57,30 @@ std::optional<CacheExtent> CheckpointPool::PopExpired(TimePoint now) {
   return std::nullopt;
 }
 
+std::optional<CacheExtent> CheckpointPool::PopStale() {
+  for (Publish& publish : publishes_) {
+    if (!publish.is_stale || publish.last_read || publish.extents.empty()) continue;
+    publish.is_incomplete = true;
+    return publish.extents.PopOldest();
+  }
+  return std::nullopt;
+}
+
 std::optional<CacheExtent> CheckpointPool::PopOldest(std::optional<uint64_t> protected_tag) {
   for (Publish& publish : publishes_) {
     if (publish.attempt_tag == protected_tag) break;
-    if (auto extent = publish.extents.PopOldest()) return extent;
+    if (publish.extents.empty()) continue;
+    publish.is_incomplete = true;
+    return publish.extents.PopOldest();
   }
   return std::nullopt;
 }
 
 uint64_t CheckpointPool::GetByteCount() const {
   uint64_t byte_count = 0;
-  for (const Publish& publish : publishes_) byte_count += publish.extents.byte_count();
+  for (const Publish& publish : publishes_) {
+    if (!publish.is_stale) byte_count += publish.extents.byte_count();
+  }
   return byte_count;
 }
 

@@ -29,12 +29,15 @@ class CheckpointPool {
   bool RecordRead(const CacheExtent& extent);
   std::optional<CacheExtent> Remove(uint64_t id);
 
-  // Removes an extent of a publish that is superseded or has expired. If the publish has been read,
-  // the extent names the version that it was read as.
+  // Removes an extent of a publish that is superseded or has expired. It names the version that the
+  // publish was read as. Such a publish that nobody has read stays in the pool, and is stale.
   std::optional<CacheExtent> PopExpired(TimePoint now);
+  // Removes an extent of the oldest stale publish.
+  std::optional<CacheExtent> PopStale();
   // Removes an extent of the oldest publish, unless that is the attempt `protected_tag`.
   std::optional<CacheExtent> PopOldest(std::optional<uint64_t> protected_tag);
 
+  // Excludes stale publishes.
   [[nodiscard]] uint64_t GetByteCount() const;
 
  private:
@@ -43,6 +46,7 @@ class CheckpointPool {
     uint64_t attempt_tag = 0;
     TimePoint expiry_time;
     bool is_incomplete = false;
+    bool is_stale = false;
     std::optional<CacheExtent> last_read;
     ExtentQueue extents;
   };

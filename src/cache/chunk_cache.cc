@@ -83,7 +83,8 @@ ChunkHandle ChunkCache::Open(ChunkPtr chunk) {
 
 void ChunkCache::RecordSharedMemoryHit(const ChunkKey& key) {
   const EntryPin entry = memory_->PinEntry(key);
-  retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present, runtime_.clock().Now()));
+  const TimePoint now = runtime_.clock().Now();
+  retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present, now), now);
 }
 
 void ChunkCache::SetTierShare(const TierShare& share) {

@@ -99,6 +99,11 @@ bool ChunkHandle::RecordRead(BlockRange blocks) const {
   return (mask & ~cache_->retained_->GetBlocks(chunk_->key)) == 0;
 }
 
+void ChunkHandle::MakeSpaceForWarm() const {
+  cache_->UpdateRetainedCapacity();
+  cache_->retained_->MakeSpaceForWarm(*chunk_, cache_->runtime_.clock().Now());
+}
+
 bool ChunkHandle::RetainPublished() const {
   cache_->UpdateRetainedCapacity();
   return cache_->retained_->AddPublished(*chunk_, cache_->runtime_.clock().Now());

@@ -53,7 +53,10 @@ class ChunkHandle {
   // succession count once.
   bool RecordRead(BlockRange blocks) const;
 
-  // Retains a chunk that is being published, and returns false if the checkpoint share is full.
+  // Evicts data that no job is reading, so that the next RecordRead finds space for the chunk.
+  void MakeSpaceForWarm() const;
+
+  // Retains a chunk that is being published, and returns false if there is no space for it.
   // Chunk::version must differ between the publish attempts of a dataset.
   bool RetainPublished() const;
 

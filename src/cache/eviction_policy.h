@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -30,6 +31,8 @@ constexpr uint64_t GetStableRank(uint64_t stripe_hash, bool reverse_rank) {
   return reverse_rank && stripe_hash != 0 ? ~stripe_hash : stripe_hash;
 }
 
+using ExtentPredicate = std::function<bool(const CacheExtent&)>;
+
 // Decides which extents a cache admits and evicts. It does no I/O and is not thread-safe. On a miss
 // the caller calls RecordMiss, then Evict with the extent until it fits, then Insert if it does.
 class EvictionPolicy {
@@ -43,6 +46,11 @@ class EvictionPolicy {
   // Removes and returns the least valuable resident. Returns nullopt if there is none, or if
   // `candidate` is not null and is less valuable still.
   virtual std::optional<CacheExtent> Evict(const CacheExtent* candidate) = 0;
+  // Removes and returns a resident that satisfies `predicate`, if it finds one. Policies that admit
+  // every miss have no need to look.
+  virtual std::optional<CacheExtent> EvictIf(const ExtentPredicate& /*predicate*/) {
+    return std::nullopt;
+  }
   virtual void Insert(const CacheExtent& extent) = 0;
   // Removes and returns the resident with CacheExtent::id() `id`, if there is one.
   virtual std::optional<CacheExtent> Remove(uint64_t id) = 0;

@@ -30,7 +30,8 @@ constexpr double kMinSkew = 0.005;
 constexpr size_t kSkewSampleAttemptCount = 8;
 // A reuse window must beat the hit rate of a fixed subset by this factor.
 constexpr double kMinReuseAdvantage = 1.5;
-constexpr size_t kSampleCount = 64;  // Residents that one eviction compares.
+constexpr size_t kSampleCount = 64;       // Residents that one eviction compares.
+constexpr size_t kMaxSearchCount = 1024;  // Residents that EvictIf examines.
 constexpr size_t kHistoryEntriesPerResident = 8;
 constexpr double kMaxCountWeight = 2;  // All counts are rescaled at this weight.
 // The part of their capacity that downstream caches are assumed to retain; buffers take the rest.
@@ -86,6 +87,23 @@ std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate)
     const double score = ComputeScore(resident);
     if (score < lowest_score) {
       lowest_score = score;
+      victim = &resident;
+    }
+  }
+  return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
+}
+
+std::optional<CacheExtent> RateRankedPolicy::EvictIf(const ExtentPredicate& predicate) {
+  const Resident* victim = nullptr;
+  const size_t first_index = random_();
+  for (size_t count = 0;
+       count < std::min(residents_.size(), victim == nullptr ? kMaxSearchCount : kSampleCount);
+       ++count) {
+    const bool is_exhaustive = residents_.size() <= kMaxSearchCount;
+    const Resident& resident =
+        residents_[(is_exhaustive ? first_index + count : random_()) % residents_.size()];
+    if (predicate(resident.extent) &&
+        (victim == nullptr || ComputeScore(resident) < ComputeScore(*victim))) {
       victim = &resident;
     }
   }

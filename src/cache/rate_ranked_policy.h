@@ -25,6 +25,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   void RecordHit(const CacheExtent& extent, double fraction) override;
   void RecordMiss(const CacheExtent& extent, double fraction) override;
   std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
+  std::optional<CacheExtent> EvictIf(const ExtentPredicate& predicate) override;
   void Insert(const CacheExtent& extent) override;
   std::optional<CacheExtent> Remove(uint64_t id) override;
   void SetTierShare(const TierShare& share) override { share_ = share; }

@@ -35,6 +35,11 @@ void RetainedSet::SetCapacity(uint64_t capacity) {
   MakeSpace(0, nullptr);
 }
 
+void RetainedSet::SetTierShare(const TierShare& share) {
+  owned_fraction_ = share.owned_fraction;
+  policy_->SetTierShare(share);
+}
+
 void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now) {
   ExpireCheckpoints(now);
   if (const auto found = chunks_.find(chunk.key); found != chunks_.end()) {
@@ -42,12 +47,13 @@ void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now
     found->second.dataset_tag = GetDatasetTag(chunk);
     found->second.dataset_size = chunk.dataset_size;
     found->second.stripe_hash = GetStripeHash(chunk);
-    RecordHits(chunk.key, blocks);
+    RecordHits(chunk.key, blocks, now);
   }
   const BlockMask retained = GetBlocks(chunk.key);
   blocks &= ~retained;
   BlockMask candidates = blocks;
   if (chunk.kind == ChunkKind::kData) {
+    active_datasets_.RecordRead(GetDatasetTag(chunk), now);
     candidates |=
         AlignRuns(blocks, extent_alignment_) & ToBlockMask(chunk.all_blocks()) & ~retained;
   }
@@ -59,11 +65,13 @@ void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now
   }
 }
 
-void RetainedSet::RecordHits(const ChunkKey& key, BlockMask blocks) {
+void RetainedSet::RecordHits(const ChunkKey& key, BlockMask blocks, TimePoint now) {
   while (const std::optional<CacheExtent> extent = FindExtent(key, blocks)) {
     const double read_block_count = CountSetBlocks(blocks & ToBlockMask(extent->blocks));
     blocks &= ~ToBlockMask(extent->blocks);
-    if (metadata_.MoveToBack(extent->id()) || checkpoints_.RecordRead(*extent)) continue;
+    if (metadata_.MoveToBack(extent->id())) continue;
+    active_datasets_.RecordRead(extent->dataset_tag, now);
+    if (checkpoints_.RecordRead(*extent)) continue;
     policy_->RecordHit(*extent, read_block_count / extent->blocks.size());
   }
 }
@@ -72,9 +80,10 @@ bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
   ExpireCheckpoints(now);
   RemoveBlocks(chunk.key, ~BlockMask{0});
   const CacheExtent extent = MakeCacheExtent(chunk, chunk.all_blocks());
-  const uint64_t share_size = GetShareSize(capacity_, checkpoint_share_);
-  while (checkpoints_.GetByteCount() + extent.size() > share_size) {
-    const std::optional<CacheExtent> victim = checkpoints_.PopOldest(extent.dataset_tag);
+  while (ExceedsCheckpointShare(extent.size()) &&
+         (checkpoint_share_ == 0 || !HasSpace(extent.size()))) {
+    const std::optional<CacheExtent> victim =
+        checkpoints_.PopStale().or_else([&] { return checkpoints_.PopOldest(extent.dataset_tag); });
     if (!victim) {
       checkpoints_.MarkIncomplete(extent.dataset_tag);
       return false;
@@ -87,6 +96,28 @@ bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
   stats_.admitted_bytes.Add(extent.size());
   on_change_(chunk.key);
   return true;
+}
+
+// A node does not learn that a version was collected, only that nobody reads it any more.
+void RetainedSet::MakeSpaceForWarm(const Chunk& chunk, TimePoint now) {
+  const uint64_t dataset_tag = GetDatasetTag(chunk);
+  const auto is_unused = [&](const CacheExtent& extent) {
+    return extent.dataset_tag != dataset_tag && !active_datasets_.IsActive(extent.dataset_tag, now);
+  };
+  const bool does_version_fit =
+      static_cast<double>(chunk.dataset_size) * owned_fraction_ <= static_cast<double>(capacity_);
+  const uint64_t size =
+      uint64_t{CountSetBlocks(ToBlockMask(chunk.all_blocks()) & ~GetBlocks(chunk.key))} *
+      kBlockSize;
+  while (!HasSpace(size)) {
+    std::optional<CacheExtent> victim =
+        checkpoints_.PopStale().or_else([&] { return policy_->EvictIf(is_unused); });
+    if (!victim && does_version_fit && !active_datasets_.HasOtherThan(dataset_tag, now)) {
+      victim = checkpoints_.PopOldest(std::nullopt);
+    }
+    if (!victim) return;
+    FinishEviction(*victim);
+  }
 }
 
 void RetainedSet::RemoveBlocks(const ChunkKey& key, BlockMask blocks) {
@@ -157,19 +188,35 @@ void RetainedSet::AdmitExtent(const CacheExtent& extent, double read_fraction) {
 void RetainedSet::ExpireCheckpoints(TimePoint now) {
   for (int count = 0; count < kMaxExpiredCountPerCall; ++count) {
     const std::optional<CacheExtent> extent = checkpoints_.PopExpired(now);
-    if (!extent) return;
+    if (!extent) break;
     policy_->Insert(*extent);
     chunks_.at(extent->key).pool = Pool::kPolicy;
-    stats_.checkpoint_bytes.Add(-static_cast<int64_t>(extent->size()));
     on_change_(extent->key);
   }
+  UpdateGauges();
+}
+
+bool RetainedSet::HasSpace(uint64_t size) const {
+  return byte_count_ + size <= capacity_ && (size == 0 || extent_count_ < max_extent_count_);
+}
+
+bool RetainedSet::ExceedsCheckpointShare(uint64_t added_size) const {
+  return checkpoints_.GetByteCount() + added_size > GetShareSize(capacity_, checkpoint_share_);
+}
+
+// Publishes that are stale or exceed their share only use space that nothing else needs.
+std::optional<CacheExtent> RetainedSet::PopUnprotectedCheckpoint() {
+  return checkpoints_.PopStale().or_else([&] {
+    return ExceedsCheckpointShare(0) ? checkpoints_.PopOldest(std::nullopt) : std::nullopt;
+  });
 }
 
 // Evicts until an extent of `size` bytes fits. With a `candidate`, it evicts only extents that the
 // policy values less; without one, it takes from the other pools once the policy has none left.
 bool RetainedSet::MakeSpace(uint64_t size, const CacheExtent* candidate) {
-  while (byte_count_ + size > capacity_ || (size > 0 && extent_count_ >= max_extent_count_)) {
-    std::optional<CacheExtent> victim = policy_->Evict(candidate);
+  while (!HasSpace(size)) {
+    std::optional<CacheExtent> victim =
+        PopUnprotectedCheckpoint().or_else([&] { return policy_->Evict(candidate); });
     if (!victim && candidate == nullptr) {
       victim = checkpoints_.PopOldest(std::nullopt).or_else([&] { return metadata_.PopOldest(); });
     }

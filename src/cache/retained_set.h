@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "cache/active_datasets.h"
 #include "cache/block_mask.h"
 #include "cache/cache_stats.h"
 #include "cache/checkpoint_pool.h"
@@ -25,14 +26,17 @@ class RetainedSet {
 
   // Evicts down to `capacity` bytes.
   void SetCapacity(uint64_t capacity);
-  void SetTierShare(const TierShare& share) { policy_->SetTierShare(share); }
+  void SetTierShare(const TierShare& share);
 
   // Counts a read of `blocks`, and admits those that are not retained if they are worth it.
   void RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now);
   // Counts a read of those of `blocks` that are retained.
-  void RecordHits(const ChunkKey& key, BlockMask blocks);
-  // Retains all of a newly published chunk, and returns false if the checkpoint share is full.
+  void RecordHits(const ChunkKey& key, BlockMask blocks, TimePoint now);
+  // Retains all of a newly published chunk, and returns false if both the checkpoint share and
+  // the cache are full.
   bool AddPublished(const Chunk& chunk, TimePoint now);
+  // Makes space for `chunk` by evicting data that no job is reading, as far as there is any.
+  void MakeSpaceForWarm(const Chunk& chunk, TimePoint now);
   // Retains `extent` without evicting, counting a read or reporting a change.
   void InsertExtent(const CacheExtent& extent);
   // Removes the extents of `key` that overlap `blocks`.
@@ -61,6 +65,9 @@ class RetainedSet {
 
   void AdmitExtent(const CacheExtent& extent, double read_fraction);
   void ExpireCheckpoints(TimePoint now);
+  [[nodiscard]] bool HasSpace(uint64_t size) const;
+  [[nodiscard]] bool ExceedsCheckpointShare(uint64_t added_size) const;
+  std::optional<CacheExtent> PopUnprotectedCheckpoint();
   bool MakeSpace(uint64_t size, const CacheExtent* candidate);
   void TrackExtent(const CacheExtent& extent, Pool pool);
   void UntrackExtent(const CacheExtent& extent);
@@ -75,11 +82,13 @@ class RetainedSet {
   CacheStats& stats_;
   ChangeHandler on_change_;
 
+  double owned_fraction_ = 1;
   uint64_t byte_count_ = 0;
   uint64_t extent_count_ = 0;
   boost::unordered_flat_map<ChunkKey, RetainedChunk, std::hash<ChunkKey>> chunks_;
   ExtentQueue metadata_;  // Least recently used first.
   CheckpointPool checkpoints_;
+  ActiveDatasets active_datasets_;
   std::unique_ptr<EvictionPolicy> policy_;
 };
 

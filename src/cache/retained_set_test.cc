@@ -50,6 +50,14 @@ struct TestTier {
     for (const Chunk& chunk : chunks) retained.AddPublished(chunk, now);
   }
 
+  void WarmChunks(std::span<const Chunk> chunks) {
+    for (const Chunk& chunk : chunks) {
+      now += 1ms;
+      retained.MakeSpaceForWarm(chunk, now);
+      retained.RecordRead(chunk, kAllBlocks, now);
+    }
+  }
+
   [[nodiscard]] int64_t CountRetained(std::span<const Chunk> chunks) const {
     return std::ranges::count_if(
         chunks, [&](const Chunk& chunk) { return retained.GetBlocks(chunk.key) != 0; });
@@ -77,10 +85,10 @@ TEST_F(RetainedSetTest, RangesOfOneChunkAreSeparateExtents) {
   EXPECT_EQ(tier_.stats.retained_bytes.value(), 4 * kBlockSize);
 }
 
-// The dataset has twice the size of the cache, and eight times as many blocks as it has extents.
+// The cache has more than three times as many blocks as it can have extents.
 TEST(LargeRetainedSetTest, ScansOfSingleBlocksFillTheCache) {
   constexpr uint64_t kCapacity = 2 * kGiB;
-  const std::vector<Chunk> chunks = MakeDataset(1, 1, 2 * kCapacity / kChunkSize);
+  const std::vector<Chunk> chunks = MakeDataset(1, 1, kCapacity / kChunkSize * 9 / 8);
   for (const ScanOrder order : {ScanOrder::kFixed, ScanOrder::kReshuffled}) {
     CacheStats stats;
     RetainedSet retained({}, {.capacity = kCapacity}, stats, [](const ChunkKey&) {});
@@ -211,7 +219,57 @@ TEST_F(RetainedSetTest, NewCheckpointReplacesAnOldOneWithinTheShare) {
   EXPECT_EQ(tier_.CountRetained(tokens_), 75);
 }
 
+TEST_F(RetainedSetTest, CheckpointsThatFitInAnOtherwiseEmptyCacheAreFullyRetained) {
+  for (uint64_t version = 1; version <= 4; ++version) {
+    const std::vector<Chunk> checkpoint = MakeDataset(2, version, 70);
+    tier_.PublishChunks(checkpoint);
+    EXPECT_EQ(tier_.CountRetained(checkpoint), 70);
+    tier_.now += 30min;
+  }
+  tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 75) << "the part beyond the share must yield to reads";
+}
+
+TEST_F(RetainedSetTest, WarmDisplacesDataThatNobodyReadsAnyMore) {
+  const std::vector<Chunk> collected = MakeDataset(2, 1, 100);
+  for (int epoch = 0; epoch < 3; ++epoch) tier_.ReadChunks(collected);
+  tier_.PublishChunks(MakeDataset(3, 1, 20));
+  const std::vector<Chunk> warmed = MakeDataset(4, 1, 100);
+  tier_.WarmChunks(warmed);
+  EXPECT_EQ(tier_.CountRetained(warmed), 100);
+}
+
+TEST_F(RetainedSetTest, WarmTakesNothingFromARunningJobThatRanksHigher) {
+  const std::vector<Chunk> samples = MakeDataset(2, 1, 70);
+  const std::vector<Chunk> checkpoint = MakeDataset(3, 1, 20);
+  const std::vector<Chunk> warmed = MakeDataset(4, 1, 60);
+  tier_.PublishChunks(checkpoint);
+  for (size_t step = 0; step < 30; ++step) {
+    tier_.ReadChunks(samples);
+    tier_.now += 2s;
+    tier_.WarmChunks(std::span(warmed).subspan(2 * step, 2));
+  }
+  EXPECT_EQ(tier_.CountRetained(samples), 70);
+  EXPECT_EQ(tier_.CountRetained(checkpoint), 20);
+}
+
+TEST_F(RetainedSetTest, LargeExpiredCheckpointLeavesThePoolOverManyCalls) {
+  CacheStats stats;
+  int change_count = 0;
+  RetainedSet retained({}, {.capacity = 4 * kGiB}, stats, [&](const ChunkKey&) { ++change_count; });
+  for (const Chunk& chunk : tokens_) retained.AddPublished(chunk, {});
+  retained.RecordRead(tokens_.front(), kAllBlocks, {});
+  change_count = 0;
+  for (const Chunk& chunk : tokens_) {
+    const int earlier_count = change_count;
+    retained.RecordRead(chunk, kAllBlocks, TimePoint() + CheckpointPool::kLifetime);
+    ASSERT_LT(change_count - earlier_count, 50);
+  }
+  EXPECT_EQ(change_count, tokens_.size());
+}
+
 TEST_F(RetainedSetTest, PublishLargerThanTheShareLeavesItWhenRead) {
+  tier_.ReadChunks(MakeDataset(2, 1, 100));
   tier_.PublishChunks(tokens_);
   EXPECT_EQ(tier_.stats.checkpoint_bytes.value(), 25 * kMiB);
   EXPECT_EQ(tier_.ReadChunks(tokens_).size(), 375);

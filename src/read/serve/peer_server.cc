@@ -32,7 +32,10 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
                                Subscription& subscription) {
   ChunkTransfer& transfer = *subscription.transfer();
   const int level = request.fields.level;
-  if (routing_.IsOwnerRequest(request)) transfer.RecordOwnerRead(subscription.blocks());
+  if (routing_.IsOwnerRequest(request)) {
+    if (request.fields.mode == wire::FetchMode::Warm) transfer.cache_handle()->MakeSpaceForWarm();
+    transfer.RecordOwnerRead(subscription.blocks());
+  }
   const Admission admission = routing_.AdmitRequest(
       request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),
                 .is_retained = transfer.is_retained()});
