@@ -130,11 +130,11 @@ void Arena::PopulateShard(size_t shard_index, const std::stop_token& stop) const
   for (size_t offset = layout_.GetPagesOffset(shard_index), size = 0;
        offset < end && !stop.stop_requested(); offset += size) {
     size = std::min(end - offset, kHugePageSize - (offset % kHugePageSize));
-    // Under default system settings, shared memory gets huge pages only on request. A failure means
-    // an older kernel or fragmented memory, where further attempts would be slow.
+    // Under default system settings, shared memory gets huge pages only on request. EINVAL means
+    // that the kernel has none to give. After other errors, compaction can still find the next one.
     if (has_huge_pages && size == kHugePageSize) {
       madvise(base_ + offset, kSystemPageSize, kAdvicePopulateWrite);  // It must not be empty.
-      has_huge_pages = madvise(base_ + offset, size, kAdviceCollapse) == 0 || errno == EAGAIN;
+      has_huge_pages = madvise(base_ + offset, size, kAdviceCollapse) == 0 || errno != EINVAL;
     }
     madvise(base_ + offset, size, kAdvicePopulateWrite);
   }
