@@ -41,6 +41,31 @@ Five more alternating runs of the same mount code on six cores gave 1,126 agains
 64 MiB reads the reading thread is on a CPU for 76% to 86% of the time, in the kernel's page cache. An
 infinitely fast mount process would therefore gain at most about 30%, and the code stays as it is.
 
+## Read-ahead for mappings
+
+A page fault waits for one 128 KiB request, and the reading thread allocates its pages. The mount now detects
+sequential misses and calls `posix_fadvise` on its own files from four threads, which was rejected above. Copying
+a mapping of 1 GiB of memory hits, five runs at a raised priority on a machine at a load average of 40 to 90:
+
+| Design | GiB/s | CPU s/GiB: reader, mount |
+|---|--:|--:|
+| Before | 0.79 to 0.89 | 0.95, 0.9 |
+| `MADV_HUGEPAGE` in the reader, in the hope of large folios | 0.82 to 0.97 | 0.95, 0.75 |
+| 4 threads, 128 KiB a call | 1.27 to 2.18 | 0.28, 1.5 |
+| 1 thread, 256 KiB a call through `POSIX_FADV_SEQUENTIAL` | 1.35 to 1.66 | 0.29, 1.35 |
+| 2 threads | 2.08 to 2.46 | 0.28, 1.5 |
+| 2 threads, 4 MiB for each turn instead of 1 | 1.59 to 2.42 | 0.29, 1.3 |
+| **4 threads** | 2.89 to 3.09 | 0.26, 1.6 |
+
+The first three rows ran at twice the load of the others. The reader's 0.26 s, for mapping and copying 4 KiB pages,
+bounds the rate at 3.8 GiB/s. At normal priority and a load average of 100, the third row gave only 0.74 against 0.57,
+because the gain comes from other cores.
+
+`FUSE_NOTIFY_STORE` was not built. It waits uninterruptibly for a page that an unanswered request has locked, while it
+holds `/dev/fuse` open, so a killed mount could hang for ever. The loader's threads have their own descriptor table for
+the same reason. Passthrough needs `CAP_SYS_ADMIN` and a complete local file. The remaining cost is that the mountpoint
+is busy while a window is requested.
+
 ## libfuse
 
 - `stat(1)` and safetensors hung on the mount while `os.stat` worked. The kernel stack showed a
