@@ -31,7 +31,7 @@ struct FilledCache {
   std::unique_ptr<EventLoop> loop = EventLoop::Create();
   std::shared_ptr<Arena> arena = Arena::CreateShared(2 * kChunkCount * kChunkSize, 1).value();
   ChunkCache cache{*loop, {}, {.arena = arena}};
-  ArenaView view = ArenaView::Map(*arena->descriptor()).value();
+  ArenaView view = ArenaView::Map(arena->descriptor()->get()).value();
   std::vector<ChunkPtr> chunks;
   std::vector<std::byte> heap_copy{kChunkCount * kChunkSize};
 };
@@ -82,7 +82,7 @@ void MeasureFirstPass(benchmark::State& state) {
   std::vector<std::byte> output(kChunkSize);
   size_t byte_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    const ArenaView view = ArenaView::Map(*cache.arena->descriptor()).value();
+    const ArenaView view = ArenaView::Map(cache.arena->descriptor()->get()).value();
     for (const ChunkPtr& chunk : cache.chunks) byte_count += view.Read(*chunk, 0, output);
   }
   state.SetBytesProcessed(static_cast<int64_t>(byte_count));

@@ -67,6 +67,8 @@ Result<std::shared_ptr<Arena>> Arena::MapMemory(Layout layout, int protection, i
   if (base == MAP_FAILED) return MakeSystemError(errno, "cannot map the cache memory");
   madvise(base, layout.GetSize(), MADV_HUGEPAGE);
   madvise(base, layout.GetSize(), MADV_DONTDUMP);
+  // A child never unmaps its parent's objects, so it would keep this memory after a node's restart.
+  if (descriptor >= 0) madvise(base, layout.GetSize(), MADV_DONTFORK);
   return std::shared_ptr<Arena>(new Arena(layout, static_cast<std::byte*>(base)));
 }
 

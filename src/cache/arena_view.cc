@@ -31,8 +31,8 @@ bool CopyVerifiedBlock(const std::byte* page, const std::byte* next_page, uint64
 
 }  // namespace
 
-Result<ArenaView> ArenaView::Map(const FileDescriptor& descriptor) {
-  return Arena::MapReadOnly(descriptor.get()).transform([](std::shared_ptr<const Arena> arena) {
+Result<ArenaView> ArenaView::Map(int descriptor) {
+  return Arena::MapReadOnly(descriptor).transform([](std::shared_ptr<const Arena> arena) {
     return ArenaView(std::move(arena));
   });
 }

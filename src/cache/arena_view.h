@@ -13,11 +13,11 @@ enum class CopyMode : uint8_t {
 };
 
 // A client's read-only view of its node's memory cache. A read takes no lock, makes no system call
-// and needs no running node. Thread-safe; copies share the mapping, which survives fork().
+// and needs no running node. Thread-safe; copies share the mapping, which a forked child lacks.
 class ArenaView {
  public:
   // `descriptor` is the PeerIdentity::shared_descriptor of a connection to the node's socket.
-  static Result<ArenaView> Map(const FileDescriptor& descriptor);
+  static Result<ArenaView> Map(int descriptor);
 
   explicit ArenaView(std::shared_ptr<const Arena> arena) : arena_(std::move(arena)) {}
 

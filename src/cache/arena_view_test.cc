@@ -19,7 +19,7 @@ class ArenaViewTest : public CacheFixture {
   void SetUp() override { StartCache({.arena = arena_}); }
 
   std::shared_ptr<Arena> arena_ = Arena::CreateShared(4 * kMiB, 1).value();
-  ArenaView view_ = ArenaView::Map(*arena_->descriptor()).value();
+  ArenaView view_ = ArenaView::Map(arena_->descriptor()->get()).value();
 };
 
 TEST_F(ArenaViewTest, ReadsAnyByteRangeAfterTheNodeIsGone) {
@@ -86,11 +86,11 @@ TEST_F(ArenaViewTest, ClientsCannotModifyTheArena) {
 
 TEST_F(ArenaViewTest, RefusesAnUnknownFormatOrWrongSize) {
   const FileDescriptor file(memfd_create("arena-test", MFD_CLOEXEC));
-  EXPECT_EQ(ArenaView::Map(file).error().code, ErrorCode::kMalformedData);
+  EXPECT_EQ(ArenaView::Map(file.get()).error().code, ErrorCode::kMalformedData);
   std::array<char, 64> header{};
   ASSERT_EQ(pread(arena_->descriptor()->get(), header.data(), header.size(), 0), header.size());
   ASSERT_EQ(write(file.get(), header.data(), header.size()), header.size());
-  EXPECT_EQ(ArenaView::Map(file).error().code, ErrorCode::kMalformedData);
+  EXPECT_EQ(ArenaView::Map(file.get()).error().code, ErrorCode::kMalformedData);
 }
 
 TEST(ArenaTest, PopulatingAShardInUseChangesNoByte) {

@@ -127,7 +127,7 @@ TEST_F(EventLoopTest, UnixSocketPassesDescriptorAndReplacesOnlyAStaleFile) {
   const auto memory = std::make_shared<FileDescriptor>(memfd_create("test", MFD_CLOEXEC));
   ASSERT_EQ(ftruncate(memory->get(), 123), 0);
   StartEchoServer(address, {.shared_descriptor = memory});
-  EXPECT_EQ(lseek(ExchangeBytes(address, {}).value().shared_descriptor->get(), 0, SEEK_END), 123);
+  EXPECT_EQ(lseek(*ExchangeBytes(address, {}).value().shared_descriptor, 0, SEEK_END), 123);
   EXPECT_EQ(last_client_.process.value_or(PeerIdentity::LocalProcess()).pid, getpid());
 }
 

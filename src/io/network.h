@@ -28,8 +28,9 @@ struct PeerIdentity {
   RoleSet roles = kAllRoles;  // A plaintext peer has every role.
   std::string name;           // The certificate's common name; empty for plaintext.
   std::optional<LocalProcess> process;
-  // On the connecting side: the listener's ListenOptions::shared_descriptor.
-  std::shared_ptr<const FileDescriptor> shared_descriptor;
+  // On the connecting side: the listener's ListenOptions::shared_descriptor. It is closed with the
+  // last pointer, and in forked children.
+  std::shared_ptr<const int> shared_descriptor;
 };
 
 // Bytes of a file whose pages are in memory.

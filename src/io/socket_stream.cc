@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "io/close_on_fork.h"
 #include "io/tls.h"
 
 namespace tidepool {
@@ -120,7 +121,9 @@ class SocketStream final : public Stream {
     if (control != nullptr && control->cmsg_type == SCM_RIGHTS) {
       int descriptor = -1;
       std::memcpy(&descriptor, CMSG_DATA(control), sizeof(int));
-      peer_.shared_descriptor = std::make_shared<FileDescriptor>(descriptor);
+      const auto owner =
+          std::make_shared<CloseOnForkDescriptor>(OpenCloseOnFork([&] { return descriptor; }));
+      peer_.shared_descriptor = {owner, &owner->get()};
     }
     message.text.resize(size);
     if (message.text != kGreeting) {

@@ -57,7 +57,8 @@ class SimListener final : public Listener {
     PeerIdentity server_identity{.address = address_};
     if (is_unix_) {
       client_identity.process = server_identity.process = PeerIdentity::LocalProcess{};
-      server_identity.shared_descriptor = options_.shared_descriptor;
+      if (const auto& file = options_.shared_descriptor)
+        server_identity.shared_descriptor = {file, &file->get()};
     }
     backlog_.push_back(
         std::make_unique<SimStream>(network_, clock_, requests, replies, client_identity));

@@ -90,6 +90,18 @@ def test_forked_child_outlives_the_pin_of_its_parent(client, version):
     wait_until(lambda: count_pins(client, version.dataset) == 0)
 
 
+def count_arena_references():
+    mappings = Path("/proc/self/maps").read_text().splitlines()
+    descriptors = [os.path.realpath(path) for path in Path("/proc/self/fd").iterdir()]
+    return sum("memfd:tidepool-cache" in name for name in mappings + descriptors)
+
+
+def test_forked_child_does_not_keep_the_memory_of_a_node_that_restarts(version):
+    wait_until(lambda: version.read("data") and count_arena_references())
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        assert pool.apply(count_arena_references) == 0
+
+
 def test_fork_during_reads_disturbs_neither_process(client, version):
     def read_all_objects(_):
         assert version.read_many(version.list_keys()) == [CONTENT]
