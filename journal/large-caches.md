@@ -48,12 +48,24 @@ policy was rejected: unread data has no score there, so a new checkpoint would n
 
 A node does not know what was collected. A list of collected versions in the heartbeat reply would tell it, and was not
 built. Instead a `warm` evicts versions whose reads have stopped, by the clock. The policy's own idleness is counted in
-bytes read, and rejects the first part of a warm. So a warm cannot tell collected data from an idle validation set.
+bytes read, and rejects the first part of a warm. So a warm cannot tell collected data from an idle validation set,
+and data that was read with pauses stays protected for twice the longest.
+
+| MiB cached of 680, on a real node with 768 MiB | Before | After |
+|---|--:|--:|
+| A checkpoint in an empty cache | 179 | 680 |
+| A warm directly after collecting a dataset that filled the cache | 644 | 666 |
+| The same, if that dataset's reads had a pause of 3 s | 594 | 615 |
+| The same, 9 s after the collection | 640 | 663 |
+
+These are single runs. The remaining 14 to 17 MiB are probably the buffers of the warm itself.
 
 ## Start and defaults
 
 A node populated its arena before it listened. It now does so on a background thread, with `MADV_POPULATE_WRITE`, which
-changes no byte. The earlier design, first touch on the event loop, remains the worst case of the first seconds.
+changes no byte. With 6 GiB it served after 0.1 to 0.3 s instead of 6.6 to 16.2, in three alternating runs. With 64 GiB
+it served after 0.4 s, and had its memory after 26 s. Allocating beside a restore slows a host with one core, so the node
+now waits for its memory for at most 5 s.
 
 A host's default memory is a quarter of what it may use. Three quarters of a cgroup's limit would suit a pod of its own,
 and kill a trainer that shares the cgroup. Threads are limited by the quota and by a quarter of the machine's cores: a
@@ -61,11 +73,14 @@ quarter of the quota would have cut a pod of 8 cores from 8 threads to 2.
 
 ## Further cliffs
 
+The 64 GiB node was started and stopped, but not filled: the machine ran short of memory.
+
 | Found with | Cliff | Outcome |
 |---|---|---|
-| 64 GiB of memory | The first failed `MADV_COLLAPSE` ended all attempts: 0.3% huge pages, 127 MiB of page tables, and 9 s to exit | It continues |
+| 64 GiB of memory | The first failed `MADV_COLLAPSE` ended all attempts: 0.3% huge pages, 127 MiB of page tables, and 9 s to exit | It continues. With 6 GiB, three runs had 99%, against 47% to 99% |
 | A restart | Forked loader workers kept the parent's mapping and descriptor, and so the dead node's whole arena beside the new one | Neither is inherited |
 | A cgroup | `memory_size` was compared only with physical memory | Refused at start |
 | Reading the code | Saving the flash index restarted at the lowest changed sector, so small writes could starve the rest | One pass for each save |
+| A real node with full indexes for 8 TiB | It starts in 11.5 s, with 25 s of CPU time on 8 threads, and takes 4.8 GiB | Left |
 | 8 TiB of flash | Rescaling the read counts blocks a shard for 15 ms, once in 12 capacities of reads | Left |
 | 64 GiB shard, small reads | Tables are sized for whole chunks, and growing them blocks for up to 30 ms while the cache fills | Left |
