@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -100,6 +101,13 @@ struct Progress {
 // Runs on the calling thread, several times a second and once at the end.
 using ProgressCallback = std::function<void(const Progress&)>;
 
+struct DamageReport {
+  static constexpr size_t kMaxErrorCount = 1000;
+
+  uint64_t damaged_count = 0;
+  std::map<std::string, Error> errors;  // Of the first kMaxErrorCount damaged keys.
+};
+
 // Receives the number of bytes read. It runs at most once: inside ReadAsync for a local hit,
 // otherwise on the client's I/O thread, where it must not block or call a blocking method.
 using ReadCallback = std::move_only_function<void(Result<size_t>)>;
@@ -171,6 +179,12 @@ class Version {
   // Loads the objects that `key` selects into the cluster's caches, which retain what fits.
   [[nodiscard]] Status Warm(std::string_view key = {}, const ProgressCallback& on_progress = {},
                             KeyMatch match = KeyMatch::kPrefix) const;
+
+  // Reads the objects that `key` selects, and reports those that cannot be read. It checks the
+  // source tier if the client has ClientOptions::bypasses_caches.
+  [[nodiscard]] Result<DamageReport> Verify(std::string_view key = {},
+                                            const ProgressCallback& on_progress = {},
+                                            KeyMatch match = KeyMatch::kPrefix) const;
 
   // Asks the cache nodes how many bytes of the objects that `key` selects they retain now.
   [[nodiscard]] Result<uint64_t> CountCachedBytes(std::string_view key = {},

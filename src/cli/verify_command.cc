@@ -1,30 +1,32 @@
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/progress_bar.h"
 #include "cli/selection_command.h"
 
 namespace tidepool {
 namespace {
 
 Status RunVerify(const VersionContext& context, const ObjectSelection& selection) {
-  constexpr size_t kMaxListedObjectCount = 1000;
+  const Result<Progress> totals = selection.CountTotals();
+  if (!totals) return std::unexpected(totals.error());
+  std::optional<ProgressBar> bar("Verifying");
+  const auto show_progress = [&](Progress progress) {
+    progress.total_object_count = totals->total_object_count;
+    progress.total_byte_count = totals->total_byte_count;
+    bar->Update(progress);
+  };
+  const Result<DamageReport> report = context.version.Verify(
+      selection.prefix(), show_progress, selection.object() ? KeyMatch::kExact : KeyMatch::kPrefix);
+  bar.reset();
+  if (!report) return std::unexpected(report.error());
+
+  const uint64_t damaged_count = report->damaged_count;
   OutputJson damaged_objects = OutputJson::array();
   std::string damage_report;
-  uint64_t damaged_count = 0;
-  std::string last_damaged_key;
-  const auto record_damage = [&](const RangePiece& piece) -> Status {
-    if (piece.status || piece.key == last_damaged_key) return {};
-    const Error& error = piece.status.error();
-    if (error.IsRetryable() || error.code == ErrorCode::kCancelled) return piece.status;
-    last_damaged_key = piece.key;
-    if (++damaged_count <= kMaxListedObjectCount) {
-      damaged_objects.push_back({{"key", piece.key}, {"error", error}});
-      damage_report += std::format("\n{:?}: {}", piece.key, EscapeText(error.message));
-    }
-    return {};
-  };
-  const Result<Progress> totals =
-      ReadSelection(context.version, selection, "Verifying", record_damage);
-  if (!totals) return std::unexpected(totals.error());
+  for (const auto& [key, error] : report->errors) {
+    damaged_objects.push_back({{"key", key}, {"error", error}});
+    damage_report += std::format("\n{:?}: {}", key, EscapeText(error.message));
+  }
   PrintSummary(context, "Checked", *totals,
                damaged_count == 0 ? ": every checksum matches" : ":" + damage_report,
                {{"damaged_count", damaged_count}, {"damaged_objects", damaged_objects}});

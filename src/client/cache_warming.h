@@ -2,22 +2,11 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <string>
 
-#include "client/manifest_reader.h"
-#include "client/progress_counters.h"
+#include "client/chunk_walk.h"
 #include "read/read_engine.h"
 
 namespace tidepool {
-
-// The objects of a version that `key` selects.
-struct ObjectSet {
-  ManifestReader& manifest;
-  std::function<Task<Result<ListPage>>(ListOptions)> list;
-  std::string key;
-  KeyMatch match = KeyMatch::kPrefix;
-};
 
 Task<Status> WarmObjects(ReadEngine& engine, ObjectSet objects, ProgressCounters& progress);
 

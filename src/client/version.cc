@@ -254,6 +254,19 @@ Status Version::Warm(std::string_view key, const ProgressCallback& on_progress,
   });
 }
 
+Result<DamageReport> Version::Verify(std::string_view key, const ProgressCallback& on_progress,
+                                     KeyMatch match) const {
+  DamageReport report;
+  return impl_->GetReader()
+      .and_then([&](PinnedReader* pinned) {
+        return pinned->thread.RunWithProgress(
+            std::bind_front(&VersionReader::Verify, pinned->reader.get(), std::string(key), match,
+                            std::ref(report)),
+            on_progress);
+      })
+      .transform([&] { return std::move(report); });
+}
+
 Result<uint64_t> Version::CountCachedBytes(std::string_view key,
                                            const ProgressCallback& on_progress,
                                            KeyMatch match) const {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/object_listing.h"
+#include "client/object_verifier.h"
 #include "client/task_pool.h"
 
 namespace tidepool {
@@ -229,6 +230,12 @@ ObjectSet VersionReader::SelectObjects(std::string key, KeyMatch match) {
 
 Task<Status> VersionReader::Warm(std::string key, KeyMatch match, ProgressCounters& progress) {
   return WarmObjects(context_.engine, SelectObjects(std::move(key), match), progress);
+}
+
+Task<Status> VersionReader::Verify(std::string key, KeyMatch match, DamageReport& report,
+                                   ProgressCounters& progress) {
+  return VerifyObjects(context_.engine, SelectObjects(std::move(key), match), {.job_id = job_id_},
+                       report, progress);
 }
 
 Task<Status> VersionReader::CountCachedBytes(std::string key, KeyMatch match, uint64_t& byte_count,

@@ -51,6 +51,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
 
   void Prefetch(std::vector<PrefetchRange> ranges);
   Task<Status> Warm(std::string key, KeyMatch match, ProgressCounters& progress);
+  Task<Status> Verify(std::string key, KeyMatch match, DamageReport& report,
+                      ProgressCounters& progress);
   Task<Status> CountCachedBytes(std::string key, KeyMatch match, uint64_t& byte_count,
                                 ProgressCounters& progress);
   Task<Result<std::vector<PlannedRange>>> Plan(std::string key, uint64_t offset, uint64_t length);

@@ -1,11 +1,14 @@
 """`tidepool ls`, `cat`, `get`, `plan`, `warm` and `verify`."""
 
 import json
+import math
 import os
+import random
 from pathlib import Path
 
 import pytest
 
+import tidepool
 from tests.support.trees import KIB, MIB, make_bytes, read_tree
 
 SHARD = make_bytes(5 * MIB + 17)
@@ -216,3 +219,27 @@ def test_verify_finds_source_damage_behind_a_warm_cache(cluster, dataset, tmp_pa
     assert [entry["key"] for entry in report["damaged_objects"]] == ["cold", "warm"]
     assert "checksum" in cluster.run("get", f"{dataset}/cold", tmp_path, exit_code=6).stderr
     assert list(tmp_path.iterdir()) == []
+
+
+def test_verify_reads_a_block_of_small_objects_once(start_cluster):
+    cluster = start_cluster(host_count=0)
+    object_count, object_size = 40_000, 200
+    keys = [f"{index:05}" for index in range(object_count)]
+    random.Random(1).shuffle(keys)
+    with tidepool.Client(cluster.directory).publish("small") as draft:
+        for key in keys:
+            draft.write(key, key.encode().ljust(object_size))
+
+    def get_read_bytes():
+        return cluster.processes["source"].get_metric("tidepool_source_server_read_bytes_total")
+
+    initial_bytes = get_read_bytes()
+    assert cluster.run_json("verify", "small")["object_count"] == object_count
+    stored_bytes = sum(blob.stat().st_size for blob in cluster.list_blobs("small"))
+    assert object_count * object_size <= get_read_bytes() - initial_bytes <= 1.1 * stored_bytes
+
+    with cluster.list_blobs("small")[-1].open("r+b") as blob:
+        blob.write(b"damage")
+    report = cluster.run_json("verify", "small", exit_code=6)
+    first_block_keys = keys[: math.ceil(16 * KIB / object_size)]
+    assert [entry["key"] for entry in report["damaged_objects"]] == sorted(first_block_keys)

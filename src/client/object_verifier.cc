@@ -1,0 +1,90 @@
+#include "client/object_verifier.h"
+
+#include <bit>
+#include <map>
+#include <unordered_map>
+#include <unordered_set>
+#include <utility>
+
+#include "base/sync.h"
+#include "cache/block_mask.h"
+
+namespace tidepool {
+namespace {
+
+class ObjectVerifier {
+ public:
+  ObjectVerifier(ReadEngine& engine, Urgency urgency, DamageReport& report)
+      : engine_(engine), urgency_(urgency), report_(report) {}
+
+  Task<Status> VerifySlices(const std::vector<ObjectSlice>& slices) {
+    const ChunkPtr& chunk = slices.front().chunk;
+    if (slices.front().length == chunk->length) {
+      const Status status = co_await ReadBlocks(chunk, chunk->all_blocks());
+      co_return status ? status : RecordDamage(slices.front().key, status.error());
+    }
+    PackedChunk& packed = packed_chunks_[chunk->key];
+    const Permit permit = co_await packed.mutex.Acquire();
+    BlockMask blocks = 0;
+    for (const ObjectSlice& slice : slices) blocks |= ToBlockMask(slice.blocks());
+    blocks &= ~packed.intact_blocks;
+    if (blocks == 0) co_return {};
+    // One request includes the gaps, which later pages of the listing probably need.
+    const BlockRange range{GetFirstRun(blocks).begin,
+                           static_cast<uint32_t>(std::bit_width(blocks))};
+    if (!co_await ReadBlocks(chunk, range)) co_return co_await FindDamagedSlices(slices);
+    packed.intact_blocks |= ToBlockMask(range);
+    co_return {};
+  }
+
+  Status RecordDamage(const std::string& key, const Error& error) {
+    if (error.IsRetryable() || error.code == ErrorCode::kCancelled) return std::unexpected(error);
+    if (!damaged_key_hashes_.insert(ComputeHash128(AsBytes(key))).second) return {};
+    ++report_.damaged_count;
+    report_.errors.emplace(key, error);
+    if (report_.errors.size() > DamageReport::kMaxErrorCount) {
+      report_.errors.erase(std::prev(report_.errors.end()));
+    }
+    return {};
+  }
+
+ private:
+  struct PackedChunk {
+    BlockMask intact_blocks = 0;
+    Semaphore mutex{1};
+  };
+
+  Task<Status> ReadBlocks(ChunkPtr chunk, BlockRange blocks) {
+    const Buffer bytes = Buffer::Allocate(chunk->GetByteCount(blocks));
+    co_return co_await engine_.Read(std::move(chunk), blocks.byte_offset(), bytes.span(), urgency_);
+  }
+
+  Task<Status> FindDamagedSlices(const std::vector<ObjectSlice>& slices) {
+    std::map<BlockMask, Status> results;
+    for (const ObjectSlice& slice : slices) {
+      const auto [entry, is_new] = results.try_emplace(ToBlockMask(slice.blocks()));
+      if (is_new) entry->second = co_await ReadBlocks(slice.chunk, slice.blocks());
+      if (entry->second) continue;
+      if (Status status = RecordDamage(slice.key, entry->second.error()); !status) co_return status;
+    }
+    co_return {};
+  }
+
+  ReadEngine& engine_;
+  Urgency urgency_;
+  DamageReport& report_;
+  std::unordered_map<ChunkKey, PackedChunk> packed_chunks_;
+  std::unordered_set<Hash128> damaged_key_hashes_;
+};
+
+}  // namespace
+
+Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgency,
+                           DamageReport& report, ProgressCounters& progress) {
+  ObjectVerifier verifier(engine, urgency, report);
+  co_return co_await ForEachChunk(std::move(objects), progress,
+                                  std::bind_front(&ObjectVerifier::VerifySlices, &verifier),
+                                  std::bind_front(&ObjectVerifier::RecordDamage, &verifier));
+}
+
+}  // namespace tidepool
