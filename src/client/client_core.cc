@@ -144,11 +144,10 @@ ReadCounters ClientCore::GetReadCounters() const {
 }
 
 Result<ClientContext> ClientCore::GetContext(const std::string& source_location) {
+  const Result<SourceConfig> source_config = ApplySourceLocation(config_.source, source_location);
+  if (!source_config) return std::unexpected(source_config.error());
   if (!engine_) {
-    auto source =
-        ApplySourceLocation(config_.source, source_location).and_then([&](SourceConfig config) {
-          return OpenSourceStore(runtime_, std::move(config), environment_.security);
-        });
+    auto source = OpenSourceStore(runtime_, *source_config, environment_.security);
     if (!source) return std::unexpected(source.error());
     source_ = *std::move(source);
     engine_ = std::make_unique<ReadEngine>(
@@ -168,6 +167,7 @@ Result<ClientContext> ClientCore::GetContext(const std::string& source_location)
       }
     });
   }
+  source_->SetIdentity(source_config->identity);
   return ClientContext{.runtime = runtime_,
                        .config = config_,
                        .post = environment_.post,

@@ -212,6 +212,8 @@ Task<Status> DraftWriter::CheckSourceOnce() {
   if (!config) co_return std::unexpected(config.error());
   Status status = co_await CheckSourceIdentity(context_.source, *config, config->identity);
   is_source_checked_ = status.has_value();
+  // The draft stays usable once the right disk is attached.
+  if (GetErrorCode(status) == ErrorCode::kConflict) status.error().code = ErrorCode::kUnavailable;
   co_return status;
 }
 

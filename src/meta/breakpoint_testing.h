@@ -92,6 +92,7 @@ class InterceptedSource final : public SourceStore {
   Task<Status> Delete(std::string key) override {
     return breakpoint_.Intercept(source_.Delete(key));
   }
+  void SetIdentity(SourceIdentity identity) override { source_.SetIdentity(identity); }
   [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {
     return source_.GetLastResponseTime(blob);
   }

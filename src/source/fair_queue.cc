@@ -85,7 +85,7 @@ void FairQueue::Releaser::operator()(FairQueue* queue) const {
 }
 
 Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Event* demanded) {
-  if (waiting_count_ == 0 && CanGrant(cost, urgency.batch_id)) {
+  if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id)) {
     co_return Grant(urgency.job_id, cost, urgency.batch_id);
   }
   const TimePoint now = clock_.Now();
@@ -108,9 +108,14 @@ void FairQueue::SetCapacity(size_t capacity) {
   GrantRequests();
 }
 
-bool FairQueue::CanGrant(size_t cost, uint64_t batch_id) const {
-  const bool continues_batch = batch_id != 0 && batch_id == latest_batch_id_;
-  return used_cost_ == 0 || used_cost_ + cost <= (continues_batch ? 2 : 1) * capacity_;
+bool FairQueue::CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id) const {
+  if (used_cost_ == 0 || used_cost_ + cost <= capacity_) return true;
+  if (used_cost_ + cost > 2 * capacity_) return false;
+  if (batch_id != 0 && batch_id == latest_batch_id_) return true;
+  if (sharing_ == Sharing::kStrict) return false;
+  const auto job = jobs_.find(job_id);
+  return job == jobs_.end() || job->second.held_cost == 0 ||
+         job->second.held_cost + cost <= capacity_ / jobs_.size();
 }
 
 FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_id) {
@@ -123,13 +128,14 @@ FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_
 }
 
 void FairQueue::GrantRequests() {
-  const auto get_rank = [](const Job& job) {
+  const auto get_rank = [](const auto& entry) {
+    const Job& job = entry.second;
     return std::tuple(job.requests.empty(), job.held_cost, job.finish_tag);
   };
   while (waiting_count_ > 0) {
-    Job& job = *std::ranges::min_element(jobs_ | std::views::values, {}, get_rank);
+    auto& [job_id, job] = *std::ranges::min_element(jobs_, {}, get_rank);
     Request& request = *job.requests.begin()->second;
-    if (!CanGrant(request.cost(), request.batch_id())) return;
+    if (!CanGrant(job_id, request.cost(), request.batch_id())) return;
     virtual_time_ = std::max(virtual_time_, job.finish_tag);
     request.Grant();
     if (!job.requests.empty())

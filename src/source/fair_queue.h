@@ -31,7 +31,13 @@ class FairQueue {
   // Returns its cost to the queue on destruction.
   using Permit = std::unique_ptr<FairQueue, Releaser>;
 
-  FairQueue(Clock& clock, size_t capacity) : clock_(clock), capacity_(capacity) {}
+  // With kReserveShares, a job that holds nothing, or less than an equal share, does not wait for
+  // the permits of other jobs, which may be held for long. The total stays below twice the
+  // capacity.
+  enum class Sharing : uint8_t { kStrict, kReserveShares };
+
+  FairQueue(Clock& clock, size_t capacity, Sharing sharing = Sharing::kStrict)
+      : clock_(clock), capacity_(capacity), sharing_(sharing) {}
   FairQueue(FairQueue&&) = delete;
 
   // A `cost` above the capacity is granted when no permit exists, and the rest of a batch up to
@@ -55,13 +61,14 @@ class FairQueue {
     size_t held_cost = 0;
   };
 
-  [[nodiscard]] bool CanGrant(size_t cost, uint64_t batch_id) const;
+  [[nodiscard]] bool CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id) const;
   Permit Grant(uint64_t job_id, size_t cost, uint64_t batch_id);
   void GrantRequests();
   void EraseIfIdle(std::map<uint64_t, Job>::iterator job);
 
   Clock& clock_;
   size_t capacity_;
+  Sharing sharing_;
   size_t used_cost_ = 0;
   size_t waiting_count_ = 0;
   uint64_t latest_batch_id_ = 0;  // Of the latest grant.

@@ -96,5 +96,25 @@ TEST_F(FairQueueTest, CancellationReturnsAGrantThatWasNotYetDelivered) {
   EXPECT_EQ(DrainQueue(), "a");
 }
 
+TEST_F(FairQueueTest, ReservedSharesDoNotWaitForAJobThatHoldsTheCapacity) {
+  FairQueue queue(simulator_.clock(), 8, FairQueue::Sharing::kReserveShares);
+  std::vector<FairQueue::Permit> permits;
+  const auto request_permits = [&](uint64_t job_id, size_t count) {
+    while (count-- > 0) {
+      tasks_.Spawn([&, job_id]() -> Task<> {
+        auto permit = co_await queue.Acquire({.job_id = job_id});
+        permits.push_back(std::move(permit));
+      });
+    }
+    simulator_.RunFor(1ms);
+    return queue.used_cost();
+  };
+  EXPECT_EQ(request_permits(1, 20), 8);
+  EXPECT_EQ(request_permits(2, 20), 12);
+  for (uint64_t job_id = 3; job_id < 20; ++job_id) request_permits(job_id, 1);
+  EXPECT_EQ(queue.used_cost(), 16);
+  tasks_.CancelAll();
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -1,6 +1,7 @@
 #include "source/s3_backend.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/scope/defer.hpp>
 #include <format>
 #include <optional>
@@ -11,6 +12,7 @@
 #include "http/syntax.h"
 #include "s3/checksum_header.h"
 #include "s3/listing.h"
+#include "source/congestion_window.h"
 #include "source/s3_client.h"
 #include "source/s3_endpoint.h"
 #include "source/source_protocol.h"
@@ -20,6 +22,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kStallCheckInterval = 50ms;
+constexpr size_t kMinSplitSize = 384 << 10;
 constexpr size_t kVersionPageSize = 16;
 
 // The state of one read, shared by its original request and a reissued one.
@@ -33,6 +36,8 @@ struct RangeTransfer {
 
   BackendRead read;
   size_t filled_size = 0;
+  bool has_response = false;
+  bool has_stalled = false;
   TimePoint activity_time;  // When the read started or last received anything.
   Status status;
   Signal finished;
@@ -41,6 +46,19 @@ struct RangeTransfer {
   TaskGroup reissued_request;
   TaskGroup stall_monitor;
 };
+
+// Returns the first `size` bytes of `destinations`.
+std::vector<ReadDestination> TakePrefix(std::span<const ReadDestination> destinations,
+                                        size_t size) {
+  std::vector<ReadDestination> prefix;
+  for (const ReadDestination& part : destinations) {
+    if (size == 0) break;
+    prefix.push_back(part.size <= size ? part
+                                       : ReadDestination::Wrap(part.get_buffer().Slice(0, size)));
+    size -= prefix.back().size;
+  }
+  return prefix;
+}
 
 class S3Backend final : public SourceBackend {
  public:
@@ -52,17 +70,10 @@ class S3Backend final : public SourceBackend {
         client_(runtime, std::move(options), endpoint.region, std::move(credentials)) {}
 
   Task<Status> Read(BackendRead read) override {
-    RangeTransfer transfer{.read = std::move(read)};
-    const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
-    RecordActivity(transfer);
-    transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
-    if (client_.IsSourceServer()) {
-      transfer.ReportSilence(TimePoint());  // Sending the request is no evidence that it arrives.
-    } else {
-      transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
-    }
-    co_await transfer.finished.Wait();
-    co_return std::move(transfer.status);
+    // `tidepool source` has a fair queue of its own.
+    if (client_.IsSourceServer()) return RunTransfer(std::move(read));
+    return window_.RunRead(read.urgency, GetTotalSize(read.destinations), read.demanded,
+                           ReadFromBucket(read));
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
@@ -151,7 +162,8 @@ class S3Backend final : public SourceBackend {
   }
 
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
-    return client_.last_receive_time();
+    return std::min(runtime_.clock().Now(),
+                    window_.ExtendActivityTime(client_.last_receive_time()));
   }
 
  private:
@@ -218,6 +230,46 @@ class S3Backend final : public SourceBackend {
     co_return headers;
   }
 
+  // A congested link serves connections equally, so a large read gets two of them. Otherwise it
+  // would take as many times longer than the small reads of other processes as it is larger.
+  Task<Status> ReadFromBucket(BackendRead read) {
+    const size_t size = GetTotalSize(read.destinations);
+    if (size < kMinSplitSize || !window_.IsCongested())
+      co_return co_await RunTransfer(std::move(read));
+    const size_t first_size = size / 2;
+    std::array<BackendRead, 2> halves = {read, read};
+    halves[0].destinations = TakePrefix(read.destinations, first_size);
+    halves[1].destinations = DropPrefix(read.destinations, first_size);
+    halves[1].offset += first_size;
+    // Progress is a prefix, so the second half counts once the first is complete.
+    std::array<size_t, 2> filled_sizes{};
+    halves[1].silence_start = nullptr;
+    for (const size_t index : {0, 1}) {
+      halves[index].on_progress = [&, index](size_t filled_size) {
+        filled_sizes[index] = filled_size;
+        read.on_progress(filled_sizes[0] + (filled_sizes[0] == first_size ? filled_sizes[1] : 0));
+      };
+    }
+    co_return co_await ForEachConcurrently(halves.size(), halves.size(), [&](size_t index) {
+      return RunTransfer(std::move(halves[index]));
+    });
+  }
+
+  Task<Status> RunTransfer(BackendRead read) {
+    RangeTransfer transfer{.read = std::move(read)};
+    const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
+    RecordActivity(transfer);
+    transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
+    if (client_.IsSourceServer()) {
+      transfer.ReportSilence(TimePoint());  // Sending the request is no evidence that it arrives.
+    } else {
+      transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
+    }
+    co_await transfer.finished.Wait();
+    if (transfer.status && !transfer.has_stalled) window_.RecordCompletion(transfer.filled_size);
+    co_return std::move(transfer.status);
+  }
+
   void RecordActivity(RangeTransfer& transfer) {
     transfer.activity_time = runtime_.clock().Now();
     transfer.ReportSilence(client_.IsSourceServer()
@@ -228,14 +280,24 @@ class S3Backend final : public SourceBackend {
   // Requests the missing bytes on a new connection if `transfer` stalls while the store responds
   // to other requests.
   Task<> ReissueAfterStall(RangeTransfer& transfer) {
+    const TimePoint start_time = transfer.activity_time;
     for (bool is_reissued = false;;) {
       co_await runtime_.clock().Sleep(kStallCheckInterval);
+      // Silence before the response head may be the store's latency. If no connection receives
+      // anything, the store or this process is paused.
+      if (transfer.has_response && !transfer.has_stalled &&
+          client_.last_receive_time() >
+              transfer.activity_time + CongestionWindow::kMinStallDuration) {
+        transfer.has_stalled = true;
+        window_.RecordStall(start_time);
+      }
       const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
-      transfer.ReportSilence(stall_time);
+      transfer.ReportSilence(
+          std::max(stall_time, window_.ExtendActivityTime(transfer.activity_time)));
       const TimePoint reissue_time =
           std::max(stall_time, transfer.activity_time + StallPolicy::kMinReissueDelay);
       if (!is_reissued && runtime_.clock().Now() >= reissue_time &&
-          GetLastResponseTime() > stall_time && stall_policy_.TrySpendBudget()) {
+          client_.last_receive_time() > stall_time && stall_policy_.TrySpendBudget()) {
         is_reissued = true;
         transfer.read.on_reissue();
         transfer.reissued_request.Spawn(RunRequest(transfer, /*is_reissue=*/true));
@@ -271,6 +333,7 @@ class S3Backend final : public SourceBackend {
     const uint64_t end = read.offset + GetTotalSize(read.destinations);
     const auto record_activity = [&] {
       transfer.CancelOtherRequest(is_reissue);
+      transfer.has_response = true;
       RecordActivity(transfer);
     };
     S3Operation operation = MakeRangeOperation(read, begin, end);
@@ -307,6 +370,7 @@ class S3Backend final : public SourceBackend {
   std::optional<bool> is_versioned_;  // Of the bucket. Deletions find it out.
   S3Client client_;
   StallPolicy stall_policy_;
+  CongestionWindow window_{runtime_.clock()};
 };
 
 CredentialsCache::Loader SelectCredentialsLoader(const S3Config& config) {

@@ -40,6 +40,7 @@ struct BackendRead {
   Urgency urgency;
   std::function<void(size_t)> on_progress;
   std::function<void()> on_reissue;    // Called if the attempt sends a second request.
+  Event* demanded = nullptr;           // See SourceReadOptions.
   TimePoint* silence_start = nullptr;  // See SourceReadOptions.
 };
 

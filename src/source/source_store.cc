@@ -6,12 +6,14 @@
 #include <utility>
 
 #include "base/units.h"
+#include "source/source_identity.h"
 #include "source/source_router.h"
 
 namespace tidepool {
 namespace {
 
 constexpr uint64_t kMaxGetSize = 64 * kMiB;
+constexpr Duration kIdentityRetryDelay = 1s;
 constexpr int kMaxGetAttemptCount = 64;
 
 // A key in the backend that holds it.
@@ -31,15 +33,41 @@ struct Target {
 
 class RetryingSourceStore final : public SourceStore {
  public:
-  explicit RetryingSourceStore(std::unique_ptr<SourceRouter> router) : router_(std::move(router)) {}
+  RetryingSourceStore(Clock& clock, std::unique_ptr<SourceRouter> router)
+      : clock_(clock), router_(std::move(router)) {}
 
   Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
                              std::vector<ReadDestination> destinations,
                              SourceReadOptions options) override {
-    return ReadRange(std::move(blob), offset, std::move(destinations),
-                     {options.urgency, options.demanded}, std::move(options.on_progress),
-                     options.silence_start);
+    // A repeated read starts at `offset` again, and progress must not decrease.
+    size_t reported_size = 0;
+    const auto report_progress = [&](size_t size) {
+      if (size > reported_size && options.on_progress) options.on_progress(size);
+      reported_size = std::max(reported_size, size);
+    };
+    // Attempts are counted instead of time, so that a pause of this process does not end them.
+    int64_t remaining_count = router_->config().retry_timeout / kIdentityRetryDelay;
+    for (bool is_source_confirmed = false;;) {
+      const Status status =
+          co_await ReadRange(blob, offset, destinations, {options.urgency, options.demanded},
+                             report_progress, options.silence_start);
+      if (GetErrorCode(status) != ErrorCode::kNotFound || !blob.store.empty() ||
+          identity_.cluster_id.empty() || is_source_confirmed) {
+        co_return status;
+      }
+      // The right disk may have returned since the read, so that is repeated in either case.
+      const Status check = co_await CheckSourceIdentity(*this, router_->config(), identity_);
+      is_source_confirmed = check.has_value();
+      if (check) continue;
+      if (remaining_count-- <= 0) {
+        co_return MakeError(ErrorCode::kUnavailable, "blob {:?} is missing, and {}", blob.key,
+                            check.error().message);
+      }
+      co_await clock_.Sleep(kIdentityRetryDelay);
+    }
   }
+
+  void SetIdentity(SourceIdentity identity) override { identity_ = std::move(identity); }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     const auto target = FindTarget({.key = key});
@@ -174,6 +202,7 @@ class RetryingSourceStore final : public SourceStore {
       if (policy.demanded != nullptr && policy.demanded->is_set()) {
         read.urgency = {.job_id = policy.urgency.job_id};
       }
+      read.demanded = policy.demanded;
       read.silence_start = silence_start;
       read.on_reissue = [this] {
         router_->statistics().request_count.Add();
@@ -222,7 +251,9 @@ class RetryingSourceStore final : public SourceStore {
     co_return true;
   }
 
+  Clock& clock_;
   std::unique_ptr<SourceRouter> router_;
+  SourceIdentity identity_;
 };
 
 }  // namespace
@@ -231,7 +262,7 @@ Result<std::unique_ptr<SourceStore>> OpenSourceStore(Runtime& runtime, SourceCon
                                                      Security security) {
   auto router = std::make_unique<SourceRouter>(runtime, std::move(config), std::move(security));
   if (const auto route = router->FindRoute("", ""); !route) return std::unexpected(route.error());
-  return std::make_unique<RetryingSourceStore>(std::move(router));
+  return std::make_unique<RetryingSourceStore>(runtime.clock(), std::move(router));
 }
 
 }  // namespace tidepool

@@ -132,6 +132,10 @@ class SourceStore {
   // Succeeds if `key` does not exist.
   virtual Task<Status> Delete(std::string key) = 0;
 
+  // From now on, a read of a missing blob checks whether the source has `identity`. If not, it is
+  // retried for SourceConfig::retry_timeout, and then fails with kUnavailable and the cause.
+  virtual void SetIdentity(SourceIdentity identity) = 0;
+
   // Returns when the endpoint that holds `blob` last sent anything, refusals included. While it
   // queues a request, `tidepool source` sends a heartbeat every 100 ms.
   [[nodiscard]] virtual TimePoint GetLastResponseTime(const BlobLocation& blob) const = 0;

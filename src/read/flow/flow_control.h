@@ -23,8 +23,9 @@ class FlowControl {
         max_job_bytes_(std::min(buffer_limit_ / 2, config.max_inflight_bytes)),
         read_window_(clock, config.max_inflight_bytes, buffer_limit_),
         queues_{FairQueue(clock, cache_buffer_limit > 0 ? buffer_limit_ : max_job_bytes_),
-                FairQueue(clock, buffer_limit_ / 2), FairQueue(clock, buffer_limit_),
-                FairQueue(clock, 2 * max_job_bytes_)} {}
+                FairQueue(clock, buffer_limit_ / 2),
+                FairQueue(clock, buffer_limit_, FairQueue::Sharing::kReserveShares),
+                FairQueue(clock, 2 * max_job_bytes_, FairQueue::Sharing::kReserveShares)} {}
 
   // Setting the optional `demanded` raises a waiting request to Priority::kDemand.
   Task<FairQueue::Permit> AcquirePermit(FlowQueue queue, Urgency urgency, uint64_t byte_count,
