@@ -24,6 +24,11 @@ struct HostAgentOptions {
   const ProcessTable* processes = &GetSystemProcessTable();
   // Returns at most 4 KiB, which each heartbeat carries to NodeInfo::activity. Optional.
   std::function<std::string()> get_activity;
+  // Returns the node's part of NodeInfo::problem. Optional.
+  std::function<std::string()> get_source_error;
+  // While the first returns true, the second receives the serialized SourceIdentity. Optional.
+  std::function<bool()> needs_source_identity;
+  std::function<void(const std::string&)> on_source_identity;
   // Called on the agent's thread with each new member list. Optional.
   std::function<void(MemberListPtr)> on_members_changed;
 };

@@ -116,6 +116,9 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
                              .member_list_number = list_number,
                              .session_id = session_id_,
                              .start_time_ms = start_time_ms_};
+  if (options_.get_source_error) heartbeat.source_error = options_.get_source_error();
+  heartbeat.needs_source_identity =
+      options_.needs_source_identity && options_.needs_source_identity();
   if (options_.get_activity) heartbeat.activity = options_.get_activity();
   const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
       address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
@@ -126,6 +129,8 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
     heartbeat_errors_[address] = {ErrorCode::kAlreadyExists, reply->name_conflict};
   }
   on_reply_(reply->round_id);
+  if (heartbeat.needs_source_identity && !reply->source_identity.empty())
+    options_.on_source_identity(reply->source_identity);
   if (reply->member_list_number >= members_.list()->number) list_confirmation_time_ = clock_.Now();
   if (clock_.Now() - list_confirmation_time_ > kListRollbackTimeout) {
     members_.Invalidate();

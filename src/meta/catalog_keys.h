@@ -10,6 +10,7 @@ namespace tidepool {
 inline constexpr const char* kClusterKey = "tidepool/cluster";
 inline constexpr const char* kFenceKey = "tidepool/roster-fence";
 inline constexpr const char* kAbsentKey = "tidepool/absent";  // Never written.
+inline constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
 
 // Each function returns the prefix of its keys if the last argument is omitted.

@@ -15,7 +15,7 @@
 namespace tidepool {
 namespace {
 
-constexpr size_t kFragmentAuditConcurrency = 64;
+constexpr size_t kFragmentAuditConcurrency = 128;
 
 Result<const DraftRecord*> FindOpenDraft(const DatasetState& state, const std::string& attempt) {
   const auto* draft = state.FindRecord<DraftRecord>(attempt);
@@ -287,8 +287,7 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const wire::CommitReque
   // fails every later check. It also names an empty or old disk as the cause of a missing blob.
   if (status || status.error().code == ErrorCode::kNotFound) {
     const Status stamped = co_await context_.stamps.AdvanceStamp();
-    // Retryable, because another metadata node may reach the current source.
-    if (!stamped) co_return MakeError(ErrorCode::kUnavailable, "{}", stamped.error().message);
+    if (!stamped) co_return std::unexpected(stamped.error());
   }
   if (status) status = co_await audit.CheckBlobsExist(context_.source);
   if (status) co_return manifest;

@@ -82,6 +82,7 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   if (!member) co_return std::unexpected(member.error());
   wire::SessionT session{
       .id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};
+  const bool sends_identity = heartbeat.needs_source_identity && context.stamps.last_check();
   const uint64_t known_number = heartbeat.member_list_number;
   const Result<bool> has_name = membership.RecordHeartbeat(*member, std::move(heartbeat));
   if (!has_name) co_return std::unexpected(has_name.error());
@@ -89,9 +90,11 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   if (*has_name && member->role == NodeRole::kHost && ValidateLabel("session id", session.id))
     sessions.ActivateInBackground(std::move(session));
   const uint64_t list_number = co_await membership.WaitForChange(known_number);
-  co_return wire::HeartbeatReplyT{.round_id = context.round_id(),
-                                  .member_list_number = list_number,
-                                  .name_conflict = std::move(name_conflict)};
+  co_return wire::HeartbeatReplyT{
+      .round_id = context.round_id(),
+      .member_list_number = list_number,
+      .name_conflict = std::move(name_conflict),
+      .source_identity = sends_identity ? SerializeSourceIdentity(context.stamps.identity()) : ""};
 }
 
 Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(

@@ -12,6 +12,7 @@
 namespace tidepool {
 namespace {
 
+constexpr size_t kMaxSourceErrorSize = 512;
 // Every member fetches every new list, so larger clusters batch their changes for longer.
 constexpr Duration kMinUpdateInterval = 200ms;
 constexpr Duration kMaxUpdateInterval = 1s;
@@ -252,12 +253,16 @@ std::vector<wire::NodeStatusT> Membership::GetNodeStatuses() const {
 wire::NodeStatusT Membership::GetNodeStatus(const Node& node) const {
   wire::MemberT member = EncodeMember(node.listed.member);
   member.is_available = member.is_available && IsRecent(node.evidence_time);
+  std::string problem = node.claims.DescribeConflict();
+  if (problem.empty() && member.is_available && !node.heartbeat.source_error.empty())
+    problem =
+        "cannot use the source: " + node.heartbeat.source_error.substr(0, kMaxSourceErrorSize);
   return {.member = SerializeToString(member),
           .heartbeat_age_ms = node.heartbeat_time.transform(
               [&](Duration time) { return (observed_time_ - time) / 1ms; }),
           .metrics_address = node.heartbeat.metrics_address,
           .activity = node.heartbeat.activity,
-          .problem = node.claims.DescribeConflict()};
+          .problem = std::move(problem)};
 }
 
 wire::ClusterDescriptionT Membership::DescribeNode(const std::string& name) const {

@@ -175,6 +175,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   steps.push_back(services->rounds.CheckNewGeneration());
   steps.push_back(services->context.roster.Refresh());
   steps.push_back(services->context.space.MeasureUsage());
+  steps.push_back(services->context.stamps.CheckSource());
   for (Task<Status>& step : steps)
     step = WithTimeout(runtime_.clock(), kOptionalStepTimeout, std::move(step));
   std::ignore = co_await WhenAll(std::move(steps));
@@ -185,6 +186,10 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   status.awaited_hosts = services->context.roster.current().ListAwaitedHosts();
   if (const Status space = services->context.space.CheckSpaceForDraft(); !space)
     status.problems.push_back(space.error().message);
+  if (const Status& source = services->context.stamps.last_check(); !source) {
+    status.problems.push_back(source.error().message +
+                              ". Publishes are refused until that is corrected");
+  }
   status.nodes = services->membership.GetNodeStatuses();
   status.clients = client_activity_.GetReports();
   co_return status;
@@ -284,6 +289,8 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                     services_->membership.CountMembers(is_available),
                     {{"state", is_available ? "available" : "unavailable"}});
   }
+  writer.AddGauge("tidepool_meta_source_mismatch", "1 if a source disk is empty, old or foreign.",
+                  !services_->context.stamps.last_check());
   writer.AddGauge("tidepool_meta_awaited_hosts", "Hosts whose pins collection waits for.",
                   services_->context.roster.current().ListAwaitedHosts().size());
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",

@@ -1,5 +1,6 @@
 #include "meta/record_writer.h"
 
+#include <algorithm>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -122,17 +123,29 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
 Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Changes& changes) {
   std::vector<Task<Status>> writes;
   writes.reserve(changes.versions.size() + changes.pins.size() + 1);
-  for (const VersionRecord& version : changes.versions)
+  std::vector<RecordPath> paths;
+  for (const VersionRecord& version : changes.versions) {
     writes.push_back(WriteVersion(dataset, version));
-  for (const NamedPinRecord& pin : changes.pins)
-    writes.push_back(CreateDatasetRecord(source_, catalog_.epoch(), dataset, pin));
-  if (changes.retention)
-    writes.push_back(CreateDatasetRecord(source_, catalog_.epoch(), dataset, *changes.retention));
+    paths.push_back(GetRecordPath(dataset, version));
+  }
+  const auto add_record = [&](const auto& record) {
+    writes.push_back(CreateDatasetRecord(source_, catalog_.epoch(), dataset, record));
+    paths.push_back(GetRecordPath(dataset, record));
+  };
+  std::ranges::for_each(changes.pins, add_record);
+  if (changes.retention) add_record(*changes.retention);
   const Status status =
       co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                    [&](size_t index) { return std::move(writes[index]); });
   if (!status) co_return status;
   if (Status stamped = co_await stamps_.AdvanceStamp(); !stamped) co_return stamped;
+  // The records may have been written to another disk than the stamp.
+  const Status found = co_await ForEachConcurrently(
+      paths.size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {
+        co_return DiscardValue(
+            co_await source_.Stat({.key = paths[index].Format(catalog_.epoch())}));
+      });
+  if (!found) co_return found;
   // The catalog cannot show this, because it may have been rolled back to before a recovery.
   co_return co_await catalog_.VerifyEpochIsCurrent();
 }

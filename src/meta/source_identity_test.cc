@@ -2,6 +2,7 @@
 
 #include "source/source_identity.h"
 
+#include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -39,7 +40,7 @@ class SourceIdentityTest : public ClusterTest {
   void RemoveIdentity() {
     for (MetaNode& node : metas) node.service.reset();
     ASSERT_EQ(GetDisk().at("control")->entries.erase("endpoints"), 1);
-    ASSERT_EQ(etcd.data.entries.erase("tidepool/source-identity"), 1);
+    ASSERT_EQ(etcd.data.entries.erase(kSourceIdentityKey), 1);
   }
 
   void DeleteDataBlob(const DraftInfo& draft) {

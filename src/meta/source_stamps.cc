@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "http/syntax.h"
+#include "meta/catalog_keys.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 
 namespace tidepool {
 namespace {
 
-constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
 // Clients and nodes check a stamp that may be a few seconds old.
 constexpr uint64_t kRetainedStampCount = 1024;
 constexpr uint64_t kCleanupInterval = 256;  // In stamps.
@@ -28,8 +28,11 @@ SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCa
 
 Task<Status> SourceStamps::Start() {
   const Result<State> state = co_await ReadState();
-  if (!state || state->sequence != 0) co_return DiscardValue(state);
-  co_return co_await AdvanceStamp();
+  if (!state) co_return std::unexpected(state.error());
+  if (state->sequence == 0) co_return co_await AdvanceStamp();
+  // Opens need no current source, so a failure only sets `last_check_`.
+  std::ignore = co_await CheckState(*state);
+  co_return {};
 }
 
 Task<Status> SourceStamps::CheckSource() {
@@ -56,8 +59,10 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
 }
 
 Task<Status> SourceStamps::CheckState(const State& state) {
-  const Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
+  Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
   if (status || !status.error().IsRetryable()) last_check_ = status;
+  // The right disk may return, or another metadata node may reach it.
+  if (GetErrorCode(status) == ErrorCode::kConflict) status.error().code = ErrorCode::kUnavailable;
   co_return status;
 }
 
@@ -90,8 +95,9 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
     return source_.Put(GetEndpointKey(index, next.stamp), {},
                        {.urgency = {.priority = Priority::kDemand}});
   });
-  // Checked after the write, so that a disk that was replaced before the write is detected.
+  // In this order, the checks fail if another disk was attached at any one time since the write.
   if (status) status = co_await CheckState(state);
+  if (status) status = co_await CheckState({.identity = next});
   if (!status) co_return status;
   const Result<CatalogReply> reply =
       co_await catalog_.Execute({.conditions = {{kSourceIdentityKey, state.revision}},

@@ -11,7 +11,7 @@ namespace tidepool {
 
 // Proves that the source is this cluster's, and has every acknowledged change. A stamp is written
 // to every endpoint (see source_identity.h) and then named in the catalog, so a disk that lacks the
-// catalog's stamp is empty, old or foreign. Such a mismatch is kConflict. Not thread-safe.
+// catalog's stamp is empty, old or foreign. A mismatch is kUnavailable. Not thread-safe.
 class SourceStamps {
  public:
   SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,

@@ -10,6 +10,7 @@
 #include "io/local_address.h"
 #include "node/node_address.h"
 #include "node/shard_runner.h"
+#include "node/source_monitor.h"
 
 namespace tidepool {
 namespace {
@@ -109,6 +110,9 @@ Task<Status> Node::StartShards(EventLoop* event_loop) {
 
 Task<Status> Node::StartAgent(const ProcessTable* processes) {
   const NodeConfig& config = context_->config;
+  auto source = OpenSourceStore(runtime_, config.source, context_->security);
+  if (!source) co_return std::unexpected(source.error());
+  source_monitor_ = std::make_unique<SourceMonitor>(runtime_, config.source, std::move(*source));
   HostAgentOptions options = {
       .metadata = config.metadata,
       .member = member_,
@@ -116,6 +120,13 @@ Task<Status> Node::StartAgent(const ProcessTable* processes) {
       .state_directory = config.state_directory,
       .processes = processes,
       .get_activity = [this] { return context_->activity.Serialize(runtime_.clock().Now()); },
+      .get_source_error =
+          [this] { return source_monitor_->last_check().error_or(Error()).message; },
+      .needs_source_identity = [this] { return source_monitor_->needs_identity(); },
+      .on_source_identity =
+          [this](const std::string& identity) {
+            source_monitor_->SetIdentity(ParseSourceIdentity(identity).value_or(SourceIdentity()));
+          },
       .on_members_changed = [this](const MemberListPtr& members) { ApplyMembers(members); }};
   control_rpc_ = std::make_unique<RpcClient>(runtime_, context_->security);
   auto agent = co_await HostAgent::Start(runtime_, *control_rpc_, std::move(options));
@@ -147,10 +158,16 @@ Status Node::ServeMetrics() {
 
 Status Node::CheckReadiness() const {
   if (is_draining_) return MakeError(ErrorCode::kUnavailable, "the node is draining");
+  // An outage of the source affects every node, and must not take their caches out of service.
+  if (const Status& source = source_monitor_->last_check();
+      !source && !source.error().IsRetryable()) {
+    return AddContext(source.error(), "the node cannot use the source");
+  }
   return agent_->CheckJoined();
 }
 
 void Node::ApplyMembers(const MemberListPtr& members) {
+  source_monitor_->SetNodeCount(members->members.size());
   placement_ = std::make_shared<const Placement>(members);
   const TierShare share = ComputeTierShare(member_, *members);
   for (const auto& runner : shards_) {

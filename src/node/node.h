@@ -17,6 +17,7 @@ class EventLoop;
 class HostAgent;
 class RpcClient;
 class ShardRunner;
+class SourceMonitor;
 struct NodeContext;
 
 struct NodeEnvironment {
@@ -61,6 +62,7 @@ class Node {
   Member member_;
   PlacementPtr placement_ = std::make_shared<const Placement>();
   std::unique_ptr<RpcClient> control_rpc_;
+  std::unique_ptr<SourceMonitor> source_monitor_;
   std::unique_ptr<HostAgent> agent_;
   std::vector<std::unique_ptr<ShardRunner>> shards_;
   bool is_draining_ = false;

@@ -1,10 +1,13 @@
 """A process uses the wrong source, or the source lacks a guarantee."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
-from tests.support.cluster import wait_until
+import tidepool
+from tests.support.cluster import send_http_request, wait_until
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import MIB, make_bytes, write_tree
 
@@ -13,12 +16,12 @@ CRC_HEADER = "x-amz-checksum-crc64nvme"
 
 
 @pytest.mark.parametrize(
-    ("is_copy", "expected_message"),
-    [(False, "empty or not mounted"), (True, "source lacks data")],
+    ("is_copy", "exit_code", "expected_message"),
+    [(False, 75, "empty or not mounted"), (True, 5, "source lacks data")],
     ids=["unmounted", "current copy"],
 )
 def test_publish_to_another_directory_is_refused(
-    start_cluster, tmp_path, is_copy, expected_message
+    start_cluster, tmp_path, is_copy, exit_code, expected_message
 ):
     cluster = start_cluster("--source", tmp_path / "source", host_count=0)
     cluster.publish("model", {"weights": CONTENT})
@@ -31,7 +34,9 @@ def test_publish_to_another_directory_is_refused(
     )
     write_tree(tmp_path / "input", {"weights": b"new"})
 
-    result = cluster.run("publish", "model", tmp_path / "input", "--config", config, exit_code=5)
+    result = cluster.run(
+        "publish", "model", tmp_path / "input", "--config", config, exit_code=exit_code
+    )
 
     assert expected_message in result.stderr
     cluster.run("gc")
@@ -77,3 +82,50 @@ def test_corrupted_upload_is_repeated(start_cluster, minio, ignores_crc):
         cluster.publish("model", {"weights": CONTENT})
         assert corrupted_paths
         assert cluster.run("cat", "model/weights").stdout == CONTENT
+
+
+@pytest.mark.parametrize("mistake", ["secret", "prefix"])
+def test_node_names_its_wrong_source(start_cluster, minio, mistake):
+    source = f"s3://{minio.create_bucket()}/pool"
+    cluster = start_cluster("--source", source, host_count=1, environment=minio.environment)
+    cluster.publish("model", {"weights": CONTENT})
+    node = cluster.processes["host-0"]
+    node.stop()
+    environment = os.environ | minio.environment
+    if mistake == "secret":
+        environment["AWS_SECRET_ACCESS_KEY"] = "wrong"
+    else:
+        node.config_file.write_text(node.config_file.read_text().replace(source, f"{source}-2"))
+    expected_message = "SignatureDoesNotMatch" if mistake == "secret" else "lacks the identity"
+
+    with subprocess.Popen(node.command, env=environment, stderr=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: expected_message in cluster.run("status").stdout.decode())
+            status, body = send_http_request(node.metrics_address, "/readyz")
+            assert status == 503
+            assert expected_message in body.decode()
+            assert cluster.run("cat", "model/weights").stdout == CONTENT
+        finally:
+            process.kill()
+
+
+def test_status_and_reads_name_an_old_disk_until_the_current_one_returns(start_cluster, tmp_path):
+    source = tmp_path / "source"
+    cluster = start_cluster(
+        "--source", source, '--set=client.source.retry_timeout="1s"', host_count=0
+    )
+    cluster.publish("model", {"weights": b"1"})
+    shutil.copytree(source, tmp_path / "old")
+    cluster.publish("model", {"weights": CONTENT})
+    with tidepool.Client(cluster.directory).open("model") as version:
+        source.rename(tmp_path / "current")
+        (tmp_path / "old").rename(source)
+
+        assert "old disk" in cluster.run("status", exit_code=75).stderr
+        with pytest.raises(tidepool.RetryableError, match="old disk"):
+            version.read("weights")
+
+        source.rename(tmp_path / "old")
+        (tmp_path / "current").rename(source)
+        cluster.run("status")
+        assert version.read("weights") == CONTENT

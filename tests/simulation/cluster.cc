@@ -116,7 +116,7 @@ void Cluster::StartPrograms(const Host& host) {
 }
 
 std::set<std::string> Cluster::ListBlobs() const {
-  std::set<std::string> blobs;
+  std::set<std::string> blobs = detached_blobs;
   for (const Program* source : sources) {
     for (const auto& [path, inode] : source->host().machine().file_system().ListFiles()) {
       if (const size_t start = path.find(kDatasetsPrefix);

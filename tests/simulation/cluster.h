@@ -36,6 +36,8 @@ struct Cluster {
   std::vector<Program*> metadata_nodes;
   std::vector<Program*> cache_nodes;  // Host nodes, then the regional node.
   std::vector<Program*> clients;
+  Semaphore disk_replacement_mutex{1};
+  std::set<std::string> detached_blobs;  // Of the source, while one of its disks is replaced.
 };
 
 // Returns a client that runs in `program` and uses its host's node, if there is one.

@@ -4,10 +4,19 @@
 
 #include "control/meta_client.h"
 #include "draw.h"
+#include "meta/catalog_keys.h"
 #include "meta/meta_service.h"
 
 namespace tidepool::simulation {
 namespace {
+
+// Returns a synced deep copy.
+SimInode CopyInode(const SimInode& inode) {
+  SimInode copy = inode;
+  for (auto& [name, child] : copy.entries) child = std::make_shared<SimInode>(CopyInode(*child));
+  copy.Sync();
+  return copy;
+}
 
 // One occurrence of a fault. Each method injects it, waits for `duration` and repairs it.
 struct Fault {
@@ -98,6 +107,41 @@ struct Fault {
     files.conditions().is_full = true;
     co_await WaitForDuration();
     files.conditions() = {};
+  }
+
+  // Restarts the source server on an empty disk, or on a copy that lacks a later change. Readers
+  // wait for less than their retry_timeout until the original disk returns.
+  Task<> ReplaceSourceDisk() {
+    const Permit permit = co_await cluster.disk_replacement_mutex.Acquire();
+    Clock& clock = cluster.simulator.clock();
+    const auto disk = files.Find("/source");
+    if (!disk) co_return;
+    SimInode replacement = DrawBoolean(random) ? CopyInode(**disk) : SimInode{(*disk)->info};
+    const auto get_stamp = [&] {
+      const auto entry = cluster.catalog.data.entries.find(kSourceIdentityKey);
+      return entry == cluster.catalog.data.entries.end() ? "" : entry->second.value;
+    };
+    // The second new stamp was written after the copy.
+    for (int change_count = 0; change_count < 2; ++change_count) {
+      const TimePoint deadline = clock.Now() + 20s;
+      for (const std::string stamp = get_stamp(); stamp == get_stamp(); co_await clock.Sleep(5ms)) {
+        if (clock.Now() > deadline) co_return;
+      }
+    }
+    const auto swap_disks = [&] {
+      target.Kill();
+      std::swap(**disk, replacement);
+      target.Start();
+    };
+    duration = std::min<Duration>(duration, 10s);
+    oracle.AllowDelaysUntil(clock.Now() + duration);
+    oracle.RecordEvent("source_disk_replaced");
+    cluster.detached_blobs = cluster.ListBlobs();
+    swap_disks();
+    co_await WaitForDuration();
+    swap_disks();
+    cluster.detached_blobs.clear();
+    co_await clock.Sleep(5s);
   }
 
   Task<> DegradeCatalog() {
@@ -216,6 +260,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"limit_source_uplink", Scope::kSource, &Fault::LimitUplink},
     {"fill_source_disk", Scope::kSource, &Fault::FillDisk},
     {"shift_source_clock", Scope::kSource, &Fault::ShiftClock},
+    {"replace_source_disk", Scope::kSource, &Fault::ReplaceSourceDisk},
     {"kill_client", Scope::kClient, &Fault::KillProcess},
     {"pause_client", Scope::kClient, &Fault::PauseProcess},
     {"isolate_client", Scope::kClient, &Fault::IsolateMachine},
@@ -266,6 +311,19 @@ Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration) {
       return (may_delay_reads || !CanDelayReads(kind.scope)) &&
              DrawBoolean(random, kind_probability);
     });
+  }
+
+  // An old source under an equally old catalog, or under a recovery, is a restored backup.
+  const auto replaces_catalog = [](const FaultKind& kind) {
+    return kind.inject == &Fault::LoseCatalog || kind.inject == &Fault::LoseUnobservedWrites ||
+           kind.inject == &Fault::StartSecondCluster;
+  };
+  const auto replaces_disk = [](const FaultKind& kind) {
+    return kind.inject == &Fault::ReplaceSourceDisk;
+  };
+  if (std::ranges::any_of(kinds, replaces_disk) && std::ranges::any_of(kinds, replaces_catalog)) {
+    DrawBoolean(random, 0.3) ? std::erase_if(kinds, replaces_catalog)
+                             : std::erase_if(kinds, replaces_disk);
   }
 
   const Duration max_interval = DrawDuration(random, 4s, 20s);

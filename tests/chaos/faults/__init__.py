@@ -11,6 +11,7 @@ from tests.chaos.faults import (
     publish_scenarios,
     read_scenarios,
     service_faults,
+    source_scenarios,
     violations,
 )
 
@@ -27,6 +28,7 @@ DEFAULT_GROUPS = OVERLAPPING_GROUPS | {
     "publishes": publish_scenarios.SCENARIOS,
     "pins": pin_scenarios.SCENARIOS,
     "catalog": catalog_scenarios.SCENARIOS,
+    "sources": source_scenarios.SCENARIOS,
 }
 # An overload takes two minutes, so it runs only on request.
 GROUPS = DEFAULT_GROUPS | {
