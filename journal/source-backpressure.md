@@ -101,3 +101,46 @@ all got the right bytes, the last at 80 s, which is the floor. The source refuse
   Blobs now leave 16 MiB free. On a 100 MiB tmpfs, a publish failed with 507, and `delete`, `gc` and
   the same publish then succeeded.
 - ThreadSanitizer reported that the AWS provider chain left a finished thread unjoined.
+
+## A congested link to an S3 store
+
+`./dev chaos --source minio --fault overload_refusing_source` limits MinIO's link to 1 MiB/s with a buffer of
+18 packets. No request is refused, and no queue knows the jobs. Each row is one run unless it lists more, on a
+busy machine. The limits are 30 s and 15 s.
+
+| Code | Background client without a completed read | Latency of the low-rate job |
+|---|---|---|
+| Before | 49.8 s | 8.9 s |
+| Stalls halve each job's request count (not kept) | 32.1 s | 18.3 s |
+| Stalls halve one window in bytes for all jobs (not kept) | 59.9 s | 41.2 s |
+| A window in bytes for each job, and the engine's queues reserve shares | 47.8, 27.6 s | 6.0, 7.1 s |
+| That, and no failover during congestion | 24.9, 32.7, 26.6 s | 4.6, 5.4, 3.9 s |
+| That, and two connections for a read of 384 KiB or more, on a later read engine (not kept) | 32.8, 38.4 s | 5.7, 4.4 s |
+
+- A request count is the wrong unit. One slot at 0.6 s a request is less than the low-rate job's 2 a second.
+- I expected one shared window to act like the source server's queue. But five nodes and many clients share
+  the link, so a 1 MiB read took 10 s, and blocked its node's other jobs. The waiting flood also kept the
+  engine's permits. A job below its share now passes those queues.
+- A trace of every read showed that 30 to 40% were cancelled. A retransmission timeout looked like a node
+  that had lost the source, and each failover added a connection. Once congestion explained 5 s of silence,
+  under 5% were cancelled.
+- TCP then gave each of about 26 connections 40 KB/s, so a 1 MiB read still took 25 s. The scenario
+  therefore passes only in some runs. Processes that share the link have no common queue.
+
+The window reacts only when 15% of recent bodies stall. By calculation, a decrease for each stall would
+hold a node at a few MiB on a healthy store where one response in 1,000 stalls.
+
+## Memory of the source server
+
+Under retention it grew by 60 KB for each publish, but nothing leaked. Records are permanent, each collection
+lists their directory, and each of 200 disk threads kept that allocation in its own heap. Abandoned cursors
+kept up to 64 more copies.
+
+| Resident size in MB after this many publishes | 200 | 1,200 | 3,000 |
+|---|--:|--:|--:|
+| Before | 14 | 72 | |
+| Only two heaps | 8 | 23 | |
+| Only a fixed mmap threshold of 64 KiB | 11 | 32 | |
+| Eight heaps, a threshold above the transfer buffers, and cursors bounded by size | 10 | 32 | 43 |
+
+The last 1,000 publishes added 5 KB each. The two newest cursors of a thread still grow with the records.

@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: >-
             etcd uses {{ $value | humanizePercentage }} of its quota. New drafts are refused at 75%.
+      - alert: TidepoolSourceMismatch
+        expr: max(tidepool_meta_source_mismatch) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A source disk is empty, old or foreign. tidepool status names it.
       - alert: TidepoolCollectionAwaitsHosts
         expr: max(tidepool_meta_awaited_hosts) > 0
         for: 30m

@@ -54,10 +54,6 @@ void CongestionWindow::RecordCompletion(size_t byte_count) {
   if (stall_fraction_ < kCongestedStallFraction) SetSize(size_ + (byte_count / 4));
 }
 
-bool CongestionWindow::IsCongested() const {
-  return clock_.Now() < congestion_time_ + kCongestionMemory;
-}
-
 TimePoint CongestionWindow::ExtendActivityTime(TimePoint activity_time) const {
   return std::max(activity_time, std::min(activity_time + kMaxCongestedSilence,
                                           congestion_time_ + kCongestionMemory));

@@ -30,8 +30,6 @@ class CongestionWindow {
   void RecordStall(TimePoint read_start_time);
   void RecordCompletion(size_t byte_count);
 
-  [[nodiscard]] bool IsCongested() const;
-
   // Returns the time until which congestion explains a silence since `activity_time`. A reader that
   // failed over meanwhile would only add a connection to the same link.
   [[nodiscard]] TimePoint ExtendActivityTime(TimePoint activity_time) const;

@@ -32,6 +32,10 @@ class CongestionWindowTest : public ::testing::Test {
     co_return {};
   }
 
+  bool IsCongested() {
+    return window_.ExtendActivityTime(simulator_.clock().Now()) > simulator_.clock().Now();
+  }
+
   Simulator simulator_;
   CongestionWindow window_{simulator_.clock()};
   std::map<uint64_t, size_t> active_counts_;
@@ -41,7 +45,7 @@ class CongestionWindowTest : public ::testing::Test {
 TEST_F(CongestionWindowTest, IsolatedStallsLimitNothing) {
   StartReads(1, 1000, 20);
   simulator_.RunFor(2s);
-  EXPECT_FALSE(window_.IsCongested());
+  EXPECT_FALSE(IsCongested());
   StartReads(1, 1000, 20);
   EXPECT_EQ(active_counts_[1], 1000);
 }
@@ -53,7 +57,7 @@ TEST_F(CongestionWindowTest, CongestionLimitsOnlyABacklogAndOnlyWhileItLasts) {
   simulator_.RunFor(200ms);
   StartReads(2, 60, 1);
   simulator_.RunFor(10s);
-  EXPECT_TRUE(window_.IsCongested());
+  EXPECT_TRUE(IsCongested());
   EXPECT_EQ(active_counts_[2], 1);
   StartReads(3, 4, 1);
   EXPECT_EQ(active_counts_[3], 4);
@@ -62,7 +66,7 @@ TEST_F(CongestionWindowTest, CongestionLimitsOnlyABacklogAndOnlyWhileItLasts) {
 
   StartReads(2, 1000, SIZE_MAX);
   simulator_.Run(tasks_.Join());
-  EXPECT_FALSE(window_.IsCongested());
+  EXPECT_FALSE(IsCongested());
   StartReads(2, 200, SIZE_MAX);
   EXPECT_EQ(active_counts_[2], 200);
 }

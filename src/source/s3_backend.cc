@@ -1,7 +1,6 @@
 #include "source/s3_backend.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/scope/defer.hpp>
 #include <format>
 #include <optional>
@@ -22,7 +21,6 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kStallCheckInterval = 50ms;
-constexpr size_t kMinSplitSize = 384 << 10;
 constexpr size_t kVersionPageSize = 16;
 
 // The state of one read, shared by its original request and a reissued one.
@@ -47,19 +45,6 @@ struct RangeTransfer {
   TaskGroup stall_monitor;
 };
 
-// Returns the first `size` bytes of `destinations`.
-std::vector<ReadDestination> TakePrefix(std::span<const ReadDestination> destinations,
-                                        size_t size) {
-  std::vector<ReadDestination> prefix;
-  for (const ReadDestination& part : destinations) {
-    if (size == 0) break;
-    prefix.push_back(part.size <= size ? part
-                                       : ReadDestination::Wrap(part.get_buffer().Slice(0, size)));
-    size -= prefix.back().size;
-  }
-  return prefix;
-}
-
 class S3Backend final : public SourceBackend {
  public:
   S3Backend(Runtime& runtime, const S3Endpoint& endpoint, HttpClientOptions options,
@@ -73,7 +58,7 @@ class S3Backend final : public SourceBackend {
     // `tidepool source` has a fair queue of its own.
     if (client_.IsSourceServer()) return RunTransfer(std::move(read));
     return window_.RunRead(read.urgency, GetTotalSize(read.destinations), read.demanded,
-                           ReadFromBucket(read));
+                           RunTransfer(read));
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
@@ -228,31 +213,6 @@ class S3Backend final : public SourceBackend {
     for (const Buffer& part : parts) checksum = ComputeChecksum(part.span(), checksum);
     headers.Add(kChecksumHeader, FormatChecksumHeader(checksum));
     co_return headers;
-  }
-
-  // A congested link serves connections equally, so a large read gets two of them. Otherwise it
-  // would take as many times longer than the small reads of other processes as it is larger.
-  Task<Status> ReadFromBucket(BackendRead read) {
-    const size_t size = GetTotalSize(read.destinations);
-    if (size < kMinSplitSize || !window_.IsCongested())
-      co_return co_await RunTransfer(std::move(read));
-    const size_t first_size = size / 2;
-    std::array<BackendRead, 2> halves = {read, read};
-    halves[0].destinations = TakePrefix(read.destinations, first_size);
-    halves[1].destinations = DropPrefix(read.destinations, first_size);
-    halves[1].offset += first_size;
-    // Progress is a prefix, so the second half counts once the first is complete.
-    std::array<size_t, 2> filled_sizes{};
-    halves[1].silence_start = nullptr;
-    for (const size_t index : {0, 1}) {
-      halves[index].on_progress = [&, index](size_t filled_size) {
-        filled_sizes[index] = filled_size;
-        read.on_progress(filled_sizes[0] + (filled_sizes[0] == first_size ? filled_sizes[1] : 0));
-      };
-    }
-    co_return co_await ForEachConcurrently(halves.size(), halves.size(), [&](size_t index) {
-      return RunTransfer(std::move(halves[index]));
-    });
   }
 
   Task<Status> RunTransfer(BackendRead read) {
