@@ -7,7 +7,6 @@ import re
 import select
 import socket
 import socketserver
-import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
