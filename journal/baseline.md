@@ -7,7 +7,7 @@ checkpoint read from the source in `restart_herd`.
 
 These are single runs of `./dev bench bench/scenarios/NAME.toml` on an otherwise idle 32-core AMD
 EPYC virtual machine, with up to three scenarios at a time. Repeated runs of this commit are in
-[docs/performance.md](../docs/performance.md).
+[earlier-measurements.md](earlier-measurements.md).
 
 | Scenario | Stall | First step | Read p99.9 | Source MiB | Hedged MiB |
 |---|---|---|---|---|---|

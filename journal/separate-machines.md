@@ -1,7 +1,7 @@
 # Scaling out on separate machines
 
 The machines have one core, and their network is a mesh of user-space tunnels that uses that core.
-All figures are for the 256 MiB herd unless stated. The final ones are in docs/performance.md.
+All figures are for the 256 MiB herd unless stated. Later ones are in [earlier-measurements.md](earlier-measurements.md#separate-machines).
 
 ## 40 machines
 
