@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import run_tidepool, wait_until
+from tests.support.cluster import run_tidepool, send_http_request, wait_until
 from tests.support.trees import MIB, make_bytes
 
 FAILED = 5
@@ -176,6 +176,22 @@ def test_s3_credentials_are_checked(start_cluster, minio, tmp_path):
     profile.append(f"AWS_SHARED_CREDENTIALS_FILE={tmp_path / 'absent'}")
     findings = run_doctor(cluster, command_prefix=profile)
     assert re.match("ok.*valid until 2099-01-01", findings["s3_credentials"])
+
+
+def test_node_with_a_wrong_s3_secret_fails(start_cluster, minio):
+    source = f"s3://{minio.create_bucket()}/pool"
+    cluster = start_cluster("--source", source, host_count=1, environment=minio.environment)
+    node = cluster.processes["host-0"]
+    node.stop()
+    cluster.environment["AWS_SECRET_ACCESS_KEY"] = "wrong"
+    node.start(wait=False)
+    cluster.environment |= minio.environment
+
+    wait_until(lambda: "SignatureDoesNotMatch" in run_doctor(cluster, exit_code=None)["node"])
+
+    assert run_doctor(cluster, exit_code=FAILED)["source"].startswith("ok")
+    assert b"SignatureDoesNotMatch" in cluster.run("status", exit_code=None).stdout
+    assert b"SignatureDoesNotMatch" in send_http_request(node.metrics_address, "/readyz")[1]
 
 
 def test_stopped_node_and_metadata_nodes_are_reported(start_cluster):
