@@ -36,6 +36,9 @@ reader's own earlier reads like skew, so it behaved like LRU. Such reads are now
 follow each other with small reads get no reuse window in a shard above 512 MiB, and skewed small reads take up to 32
 times their size from other datasets. Zipf reads gain almost nothing, and a blob below the alignment is still one extent.
 
+A real node with 500 GiB of flash read two random halves of 64 MiB in 16 KiB reads, with a restart after each. A third pass
+came wholly from flash in five runs, and 99% in a sixth, for an unknown reason.
+
 ## Expiring a checkpoint
 
 One call moved every extent of an expired publish into the policy: 241 ms of CPU time for 256 GiB. It now moves 32, and
@@ -64,8 +67,9 @@ These are single runs. The remaining 14 to 17 MiB are probably the buffers of th
 
 A node populated its arena before it listened. It now does so on a background thread, with `MADV_POPULATE_WRITE`, which
 changes no byte. With 6 GiB it served after 0.1 to 0.3 s instead of 6.6 to 16.2, in three alternating runs. With 64 GiB
-it served after 0.4 s, and had its memory after 26 s. Allocating beside a restore slows a host with one core, so the node
-now waits for its memory for at most 5 s.
+it served after 0.4 s, and had its memory after 26 s. Serving at once lost on one-core machines: allocating beside a
+restore slowed the herd from 7.2 to 9.3 s, and raised its CPU time from 3.9 to 16.9 s/GiB. The node therefore waits for its
+memory for at most 5 s, which made the same start 5.3 to 5.5 s.
 
 A host's default memory is a quarter of what it may use. Three quarters of a cgroup's limit would suit a pod of its own,
 and kill a trainer that shares the cgroup. Threads are limited by the quota and by a quarter of the machine's cores: a
