@@ -61,6 +61,10 @@ The first three rows ran at twice the load of the others. The reader's 0.26 s, f
 bounds the rate at 3.8 GiB/s. At normal priority and a load average of 100, the third row gave only 0.74 against 0.57,
 because the gain comes from other cores.
 
+`bench.interfaces.mount_reads` also times the unmapping. At a raised priority, the final code's medians there were 1.31 and
+1.80 GiB/s, at load averages of about 85 and 70 on 32 cores. So 2 GiB/s needs idle cores, and is unmeasured on a quiet
+machine. Random 16 KiB windows gave 59 to 71 MiB/s against 92 in one alternating run, with ranges that overlap.
+
 `FUSE_NOTIFY_STORE` was not built. It waits uninterruptibly for a page that an unanswered request has locked, while it
 holds `/dev/fuse` open, so a killed mount could hang for ever. The loader's threads have their own descriptor table for
 the same reason. Passthrough needs `CAP_SYS_ADMIN` and a complete local file. The remaining cost is that the mountpoint
