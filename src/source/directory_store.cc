@@ -173,8 +173,8 @@ Task<Result<SourceObject>> DirectoryStore::Stat(std::string key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
   auto info = co_await runtime_.disk().GetInfo(*path);
-  if (GetErrorCode(info) == ErrorCode::kNotFound && co_await RevalidateAncestors(key)) {
-    info = co_await runtime_.disk().GetInfo(*path);
+  if (GetErrorCode(info) == ErrorCode::kNotFound) {
+    if (co_await RevalidateAncestors(key)) info = co_await runtime_.disk().GetInfo(*path);
   }
   co_return DescribeObject(std::move(key), info);
 }
@@ -206,8 +206,9 @@ Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_v
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
   auto file = co_await runtime_.disk().Open(*path, read_options_);
-  if (GetErrorCode(file) == ErrorCode::kNotFound && co_await RevalidateAncestors(key)) {
-    file = co_await runtime_.disk().Open(*path, read_options_);
+  if (GetErrorCode(file) == ErrorCode::kNotFound) {
+    if (co_await RevalidateAncestors(key))
+      file = co_await runtime_.disk().Open(*path, read_options_);
   }
   co_return file;
 }
