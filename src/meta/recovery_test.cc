@@ -212,6 +212,30 @@ TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
   EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
 }
 
+TEST_F(TwoClusterTest, CopyOfTheCatalogFreesNoVersionThatTheOriginalPins) {
+  Host& host = AddHost("host");
+  simulator.RunFor(2s);
+  const CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(AddReader(host, 100).Open({kDataset}));
+  other_etcd.Restart(snapshot);
+  simulator.RunFor(5s);
+  Require(other_client.DeleteVersion(kDataset, 1));
+  simulator.RunFor(3s);
+  EXPECT_THAT(Require(other_client.CollectGarbage(false)).awaited_hosts, ElementsAre("host"));
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
+TEST_F(TwoClusterTest, CopyOfTheCatalogAwaitsASessionThatStartedInItsRound) {
+  other_etcd.Restart(etcd.data);
+  simulator.RunFor(5s);
+  Require(other_client.CollectGarbage(false));
+  simulator.RunFor(2s);
+  const ReadPlan plan = Require(client.Open({kDataset}));
+  Require(other_client.DeleteVersion(kDataset, 1));
+  EXPECT_EQ(Require(other_client.CollectGarbage(false)).version_count, 0);
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
 TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {
   Publish("a");
   simulator.RunFor(3s);
