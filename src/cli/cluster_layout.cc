@@ -82,7 +82,15 @@ Result<ClusterSettings> ClusterLayout::LoadSettings(const fs::path& directory) {
   std::ifstream stream(path);
   if (!stream) return MakeSystemError(errno, "no cluster was created at " + path.string());
   try {
-    return OutputJson::parse(stream).at("settings").get<ClusterSettings>();
+    const OutputJson description = OutputJson::parse(stream);
+    const fs::path original = description.at("client_config").get<fs::path>().parent_path();
+    if (std::error_code error_code; !fs::equivalent(original, directory, error_code)) {
+      return MakeError(ErrorCode::kConflict,
+                       "{} is a copy of the cluster in {}, or was moved from there; a cluster runs "
+                       "only in the directory in which it was created",
+                       directory.string(), original.string());
+    }
+    return description.at("settings").get<ClusterSettings>();
   } catch (const OutputJson::exception& error) {
     return MakeError(ErrorCode::kMalformedData, "{}: {}", path.string(), error.what());
   }

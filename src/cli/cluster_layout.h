@@ -51,7 +51,8 @@ class ClusterLayout {
   // `directory` is absolute.
   ClusterLayout(std::filesystem::path directory, ClusterSettings settings);
 
-  // Reads the cluster.json of `directory`, or fails with kNotFound.
+  // Reads the cluster.json of `directory`, or fails with kNotFound. It fails with kConflict for a
+  // copied or moved directory, whose configuration files name the original's disks and addresses.
   static Result<ClusterSettings> LoadSettings(const std::filesystem::path& directory);
 
   // Writes cluster.json: the settings, and a description of each process for other tools.

@@ -1,6 +1,7 @@
 """`tidepool up`, `down` and `status`."""
 
 import json
+import shutil
 import socket
 import subprocess
 
@@ -28,6 +29,13 @@ def test_up_starts_every_role_and_data_survives_down(start_cluster):
 
     cluster.start()
     assert cluster.run("cat", "tokens/key", host=1).stdout == b"value"
+
+
+def test_up_refuses_a_copy_that_would_use_the_disks_of_the_original(cluster, tmp_path):
+    shutil.copy(cluster.directory / "cluster.json", tmp_path)
+    result = run_tidepool("up", "--data-dir", tmp_path, exit_code=5)
+    assert f"copy of the cluster in {cluster.directory}" in result.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["cluster.json"]
 
 
 def test_up_returns_once_every_member_list_is_complete(start_cluster):
