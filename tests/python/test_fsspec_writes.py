@@ -207,6 +207,13 @@ def test_move_onto_itself_keeps_the_file(file_system, dataset, read_objects):
     assert read_objects() == {"directory/a": b"1"}
 
 
+def test_move_of_two_files_to_one_key_is_refused(file_system, dataset, read_objects):
+    file_system.pipe({f"{dataset}/a/file": b"1", f"{dataset}/b/file": b"2"})
+    with pytest.raises(FileExistsError, match="a/file"):
+        file_system.mv([f"{dataset}/a/file", f"{dataset}/b/file"], f"{dataset}/target/")
+    assert read_objects() == {"a/file": b"1", "b/file": b"2"}
+
+
 def test_remove(file_system, dataset, publish_objects, read_objects):
     assert not file_system.exists(dataset)
     publish_objects(dict.fromkeys(["a.tmp", "b/", "b//c", "b/d", "b2"], b""))

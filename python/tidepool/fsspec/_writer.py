@@ -216,6 +216,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             draft = scope._get_draft(root, pending)
             recursive = recursive or (isinstance(path1, str) and scope.isdir(path1))
             plan = scope._plan_copies(path1, path2, recursive, maxdepth, on_error="raise")
+            scope._check_targets_differ(plan)
             scope._copy_objects(plan, pending, root)
             source_keys = {self._parse_path(source).key for source, _ in plan}
             for key in source_keys - {self._parse_path(target).key for _, target in plan}:
@@ -225,6 +226,17 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         plan: list[tuple[str, str]] = []
         AbstractFileSystem.copy(self, *arguments, plan=plan, **options)
         return plan
+
+    def _check_targets_differ(self, plan: list[tuple[str, str]]) -> None:
+        """Refuse a move of two files to one key, which would lose the first."""
+        sources: dict[Location, Location] = {}
+        for source, target in plan:
+            location = self._parse_path(source)
+            first = sources.setdefault(self._parse_path(target), location)
+            if first != location:
+                raise AlreadyExistsError(
+                    f"cannot move both {first.key!r} and {location.key!r} to {target!r}"
+                )
 
     def _copy_objects(
         self, plan: list[tuple[str, str]], pending: PendingCommit, base_root: str
