@@ -93,7 +93,8 @@ Task<> Prefetcher::DispatchRanges() {
         queue_.contains(rank) && (slice.chunk->offset + slice.end()) % kMaxStripeSize != 0;
     if (context_.host_cache.Contains(slice)) continue;
     TaskGroup& prefetch = active_prefetches_[{slice.chunk->key, slice.end()}];
-    if (prefetch.empty()) prefetch.Spawn(PrefetchSlice(std::move(slice), rank.first));
+    if (prefetch.empty())
+      prefetch.Spawn(PrefetchSlice(std::move(slice), rank.first, next.extent.has_value()));
   }
 }
 
@@ -126,13 +127,15 @@ void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {
   }
 }
 
-Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint position) {
+Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint position, bool is_in_pack) {
   Clock& clock = context_.runtime.clock();
+  // Reads of objects often overtake the read-ahead in their pack, which then stays pinned unread.
   Task<Result<Tier>> prefetch =
       position == kReadAheadPosition
           ? context_.engine.Prefetch(
                 slice.chunk, slice.blocks(),
-                {.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = clock.Now()})
+                {.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = clock.Now()},
+                /*is_early=*/is_in_pack)
           : PrefetchOnSchedule(context_.engine, clock, schedule_, position, slice.chunk,
                                slice.blocks(), job_id_);
   context_.host_cache.RecordPrefetchStart(slice);

@@ -57,7 +57,7 @@ class Prefetcher {
   Task<> LoadMetadata(Rank rank);
   // Moves the start of a queued range to `begin`, and removes the range if it becomes empty.
   void AdvanceRange(Rank rank, uint64_t begin);
-  Task<> PrefetchSlice(ChunkSlice slice, TimePoint position);
+  Task<> PrefetchSlice(ChunkSlice slice, TimePoint position, bool is_in_pack);
 
   ClientContext context_;
   ManifestReader& manifest_;
