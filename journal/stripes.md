@@ -48,6 +48,11 @@ owners instead: each has to download and upload its stripes beside a full duty i
 Two source reads of one chunk appeared at first, both with a slow relay above the owner. The owner had forgotten the root
 after 2 s, and its own hedge went to the regional node. It now remembers the root for 30 s and asks it first.
 
+With single chunks alternating, a root's source requests are 1 MiB again. Whole stripes therefore alternate where stripes have
+their largest size and the blob has two of them. That costs 5% on 25 MiB/s links (22.6 against 21.6 s for 512 MiB on 32
+simulated hosts), and nothing at 2,000 MiB/s (0.63 s both). A parity from the blob's hash would not need to know its size,
+but would leave one tree idle for several stripes at a time.
+
 A sliced restore still passes through the owners, and is 5% slower in the simulator with stripes (4.08 against 3.87 s).
 
 ## Skipping an owner that would not retain

@@ -65,6 +65,9 @@ struct Chunk {
   uint64_t version = 0;       // The version being read; 0 while it is being published.
   uint64_t dataset_size = 0;  // The bytes in that version.
 
+  // The blob has at least two stripes of the largest size. The key does not cover this either.
+  bool is_in_large_blob = false;
+
   // Set by MakeChunk.
   ChunkKey key;
   uint64_t blob_hash = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "format/stripe.h"
+
 namespace tidepool {
 
 static_assert(std::endian::native == std::endian::little, "checksum tables are little-endian");
@@ -32,6 +34,8 @@ ChunkPtr Segment::MakeChunkAt(uint32_t position, ByteView table_block,
       .store = blob.store, .key = GetPartName(position / blob_size), .version = blob.version};
   chunk.offset = offset + (position % blob_size);
   chunk.length = std::min(kChunkSize, length - position);
+  chunk.is_in_large_blob =
+      std::min(blob_size, length - (position / blob_size * blob_size)) >= 2 * kMaxStripeSize;
   chunk.checksums.resize(CountBlocks(chunk.length));
   const MutableByteView output = std::as_writable_bytes(std::span(chunk.checksums));
   const size_t table_offset = position % kBytesPerTableBlock / kBlockSize * sizeof(uint64_t);

@@ -44,6 +44,25 @@ TEST_P(HerdTest, OwnerOfAHotChunkServesFewHosts) {
   EXPECT_EQ(cluster_->GetSourceBytes(), kMiB);
 }
 
+TEST_P(HerdTest, RootsReadWholeStripesFromTheSource) {
+  StartCluster(192 * kMiB, {.memory_size = 128 * kMiB,
+                            .reported_capacity = kGiB,
+                            .regional_count = 0,
+                            .shares_host_memory = true});
+  constexpr size_t kRunLength = kMaxStripeSize / kChunkSize;
+  const size_t stripe_count = chunks_.size() / kRunLength;
+  ExpectSuccess(ForEachConcurrently(8, 8, [&](size_t host_index) {
+    return ForEachConcurrently(stripe_count, 4, [this, host_index](size_t stripe) {
+      return ForEachConcurrently(kRunLength, kRunLength, [this, host_index, stripe](size_t index) {
+        return cluster_->Read(cluster_->hosts()[host_index],
+                              chunks_[(stripe * kRunLength) + index]);
+      });
+    });
+  }));
+  EXPECT_EQ(cluster_->GetSourceBytes(), 192 * kMiB);
+  EXPECT_LE(cluster_->source_limiter().counters().read_request_count.value(), 2 * stripe_count);
+}
+
 TEST_P(HerdTest, HostsDoNotRelayOtherSlices) {
   StartHerd(RelayMode::kTree);
   EXPECT_LT(RestoreCheckpoint(3), 1.25);  // The owners' copies add up to 3 / 13.

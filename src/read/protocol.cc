@@ -34,7 +34,8 @@ wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk) {
           .is_metadata = chunk.kind == ChunkKind::kMetadata,
           .dataset_id = chunk.dataset_id,
           .version = chunk.version,
-          .dataset_size = chunk.dataset_size};
+          .dataset_size = chunk.dataset_size,
+          .is_in_large_blob = chunk.is_in_large_blob};
 }
 
 Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor) {
@@ -46,7 +47,8 @@ Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor) {
                     .kind = descriptor.is_metadata ? ChunkKind::kMetadata : ChunkKind::kData,
                     .dataset_id = descriptor.dataset_id,
                     .version = descriptor.version,
-                    .dataset_size = descriptor.dataset_size});
+                    .dataset_size = descriptor.dataset_size,
+                    .is_in_large_blob = descriptor.is_in_large_blob});
 }
 
 Result<ChunkPtr> ParseChunk(ByteView header) {

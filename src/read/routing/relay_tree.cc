@@ -15,8 +15,8 @@ constexpr size_t kMinHigherHostCount = 16;
 // Positions 1 to host_count are numbered in order: the height of a position is its count of
 // trailing zeros. The second tree shifts hosts by one position, which swaps leaves and interiors.
 std::vector<TreeParent> GetBinaryTreeParents(const Chunk& chunk, size_t host_index,
-                                             size_t host_count) {
-  const size_t shift = chunk.offset / kChunkSize % 2;
+                                             size_t host_count, uint32_t run_size) {
+  const size_t shift = chunk.offset / run_size % 2;
   const size_t position = ((host_index + shift) % host_count) + 1;
   if (position == std::bit_floor(host_count)) return {};
   const int root_height = std::countr_zero(std::bit_floor(host_count));

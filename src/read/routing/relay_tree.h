@@ -21,10 +21,10 @@ struct TreeParent {
 // Returns the parent of the host at `host_index`, followed by a backup if there is one. The root
 // has no parent and fetches from the chunk's owner.
 //
-// Even and odd chunks of a blob use two binary trees in which no host is interior twice, so each
-// host uploads at most as much as it downloads. Subtrees are ranges of consecutive hosts, which
-// keeps most edges inside a rack.
+// Even and odd runs of `run_size` bytes of a blob use two binary trees in which no host is interior
+// twice, so each host uploads at most as much as it downloads. Subtrees are ranges of consecutive
+// hosts, which keeps most edges inside a rack.
 std::vector<TreeParent> GetBinaryTreeParents(const Chunk& chunk, size_t host_index,
-                                             size_t host_count);
+                                             size_t host_count, uint32_t run_size = kChunkSize);
 
 }  // namespace tidepool

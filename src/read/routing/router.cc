@@ -122,7 +122,12 @@ std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chun
   if (!host_index_) return std::nullopt;
   const auto hosts = cohort != nullptr ? std::span(cohort->hosts) : placement_->hosts();
   const size_t own_index = cohort != nullptr ? cohort->own_index : *host_index_;
-  const std::vector<TreeParent> parents = GetBinaryTreeParents(chunk, own_index, hosts.size());
+  // A root that reads whole stripes makes large source requests. Hosts with small caches, and blobs
+  // with one stripe, need shorter runs to keep both trees busy.
+  const bool alternates_stripes =
+      chunk.is_in_large_blob && placement_->GetStripeSize(NodeRole::kHost) == kMaxStripeSize;
+  const std::vector<TreeParent> parents = GetBinaryTreeParents(
+      chunk, own_index, hosts.size(), alternates_stripes ? kMaxStripeSize : kChunkSize);
   for (const TreeParent& parent : parents) {
     AppendHop(route, hosts[parent.host_index], chunk,
               {.kind = HopKind::kTreeParent, .level = kFirstTreeLevel + parent.depth});

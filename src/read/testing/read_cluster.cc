@@ -172,7 +172,8 @@ std::vector<ChunkPtr> ReadCluster::AddDataset(uint64_t size) {
                 .length = static_cast<uint32_t>(std::min<uint64_t>(kChunkSize, size - position)),
                 .dataset_id = dataset_id,
                 .version = 1,
-                .dataset_size = size};
+                .dataset_size = size,
+                .is_in_large_blob = size >= kBlobSize};
     Buffer& blob = blobs_[chunk.blob.key];
     if (blob.empty()) {
       blob = GenerateContent(std::min(kBlobSize, size - position));
