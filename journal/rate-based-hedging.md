@@ -23,6 +23,9 @@ batch must take under 500 ms. The rule for silence already covers the first two 
 
 The first rule multiplied the time that the healthy peers had used. Only the idle time says anything about the slow one.
 
+On 2,000 MiB/s links the same test then took up to 803 ms. A whole step was shorter than one sample, so the estimate
+stayed near its initial value. A sample now also ends at 8 MiB.
+
 A hedge that overtakes a late request costs no budget, and the node is suspected. A fetch that finds no budget now looks
 again every 20 ms, where it used to sleep until its failover: with stripes, a paused peer holds 8 fetches at once, and
 the first hedge that wins releases the others.

@@ -204,9 +204,12 @@ TEST_P(FailoverTest, AbandonsASlowRegionalNodeWithManyQueuedRequests) {
 
 // Each step of a job with 500 ms of prefetch reads 16 MiB, and one owner in 8 is slow.
 TEST_P(FailoverTest, SlowPeerDelaysNoBatchBeyondThePrefetch) {
-  for (const double rate : {0.2 * kMiB, 1.0 * kMiB, 4.0 * kMiB}) {
-    SCOPED_TRACE(rate);
-    StartCluster(256 * kMiB, {.link_rates = {200 * kMiB},
+  for (const auto& [rate, link_rate] : {std::pair(0.2 * kMiB, 200.0 * kMiB),
+                                        {1.0 * kMiB, 200.0 * kMiB},
+                                        {4.0 * kMiB, 200.0 * kMiB},
+                                        {4.0 * kMiB, 2000.0 * kMiB}}) {
+    SCOPED_TRACE(std::format("{} of {} bytes/s", rate, link_rate));
+    StartCluster(256 * kMiB, {.link_rates = {link_rate},
                               .memory_size = 96 * kMiB,
                               .reported_capacity = 256 * kMiB,
                               .regional_count = 0,

@@ -26,7 +26,9 @@ class RateEstimator {
     total_bytes_ += byte_count;
     sample_bytes_ += byte_count;
     sample_time_ += now - std::exchange(update_time_, now);
-    if (sample_time_ < kMinSampleTime || sample_bytes_ < kMinSampleBytes) return;
+    // On a fast link, a whole step can be shorter than kMinSampleTime.
+    const Duration min_time = sample_bytes_ < kMaxSampleBytes ? kMinSampleTime : 1ns;
+    if (sample_time_ < min_time || sample_bytes_ < kMinSampleBytes) return;
 
     samples_[sample_count_++ % samples_.size()] =
         static_cast<double>(std::exchange(sample_bytes_, 0)) /
@@ -44,6 +46,7 @@ class RateEstimator {
  private:
   static constexpr Duration kMinSampleTime = 20ms;
   static constexpr uint64_t kMinSampleBytes = 2 << 20;
+  static constexpr uint64_t kMaxSampleBytes = 8 << 20;
 
   std::array<double, 16> samples_{};
   size_t sample_count_ = 0;
