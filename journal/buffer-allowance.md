@@ -70,16 +70,34 @@ Ranking by stripe changed no trace of `eviction_traces` by more than 0.1 point. 
 passes first cost three staggered jobs 0.7 points, because their reads come in groups three passes apart. An extent
 must now also be older than any reuse that its dataset has shown.
 
+## Read-ahead in a pack
+
+Seed 5017 has no announcement and no fault, and read 0.95 where whole blocks explain 0.80. I guessed that neighbors'
+reads of shared blocks had opened a reuse window. A replay showed such a window, but excluding those reads gave 0.94.
+Logging the residents showed the cause: the warm-up retained 83 of 143 MiB, so buffers held half of the memory. It reads
+packed objects in order, eight at a time, which can overtake their read-ahead and leave it pinned unread. Read-ahead in
+a pack now stays within the allowance. Single real runs:
+
+| Seed | Before | After | Perfect cache of whole blocks |
+|---|--:|--:|--:|
+| 5017, 6 hosts | 0.95 | 0.81 | 0.80 |
+| 5013, 8 hosts, with a pause | 0.51 | 0.33 | 0.23 |
+
+Its effect on the speed of such reads from a full cache was not measured. The same log showed a scan's skew just above
+its threshold of 0.005. A threshold of 0.03 gave 0.82, so it was not kept.
+
 ## The target is missed
 
-Of 20 new seeds that finished (5000 to 5022, full size, TLS, two at once on a quiet 32-core machine), **5 met both
+These runs preceded the change to packs. Of 20 new seeds that finished (5000 to 5022, full size, TLS, two at once on a quiet 32-core machine), **5 met both
 targets**. 15 stalled at most 1%, and two over 3% (7.1% and 10.8%).
 
 - **Whole blocks.** A read of *s* bytes fetches *s* + 16 KiB on average. That alone makes a perfect cache miss the target on
   5000, 5004, 5005, 5011, 5017 and 5022, within rounding. I expected shared blocks to look like skew too, but a replay of packed objects
   and unaligned ranges missed 56 to 63% of its blocks where 60% is the optimum. Retaining shared blocks first would save
   bytes and add source requests, and was not built. The fix is a smaller unit of verification.
-- **Not isolated:** 5001, 5002, 5009, 5012, 5013, 5014 and 5019 all announce reads and have faults, and exceed the bound by
-  13 to 31 points. Several have little memory in front of their flash, which a warm-up can outrun.
+- **Read-ahead in packs** probably explains part of every `files` seed: 5001, 5002, 5004, 5009, 5013 and 5017.
+- **Not isolated:** 5012 and 5019 read 0.30 and 0.25 at full size, but 0.12 and 0.09 on a quarter of the hosts. They have
+  little memory in front of their flash, so a warm-up may outrun the disk that all hosts share. The five stalls
+  over 1% were not diagnosed; each of those jobs has a killed or paused cache.
 - **Owners still relay most misses** of small ranges: hosts received 1.6 times what they read on seeds 4 and 12. A chance redirect
   marks a version as hot for 2 s, which disables the bypass. That is the likely cause, and is untested.
