@@ -331,6 +331,13 @@ Task<Result<bool>> DraftService::CreateVersion(const DatasetState& state,
         GetAttempt(FindNewestVersion(transaction.state())) != GetAttempt(base))
       return false;
     if (!manifest) return std::unexpected(manifest.error());
+    // Retention would delete a real version in favor of an empty one.
+    if (base == nullptr && !request.should_rebase && manifest->totals.object_count == 0) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "cannot commit draft {:?}: no writer has objects, and it has no base version",
+          (*draft)->name);
+    }
     transaction.SetRecordState(**open_draft, DraftState::kCommitted);
     if (transaction.state().head.last_version == 0)
       transaction.MutateHead().creator = (*draft)->owner;

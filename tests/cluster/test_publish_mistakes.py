@@ -40,6 +40,16 @@ def test_draft_without_objects_is_refused(cluster, client, retained_dataset):
     assert cluster.list_versions(retained_dataset) == [1]
 
 
+def test_commit_of_only_empty_writers_is_refused(cluster, client, retained_dataset):
+    writers = ["0", "1"]
+    for writer in writers:
+        draft = client.publish(retained_dataset, draft="a", attempt_token="a", writer=writer)
+        draft.finish()
+    with pytest.raises(tidepool.InvalidArgumentError, match="no writer has objects"):
+        draft.commit(writers)
+    assert cluster.list_versions(retained_dataset) == [1]
+
+
 def test_writer_with_an_empty_directory_does_not_finish(cluster, dataset, tmp_path):
     shared = ["--draft=step", "--attempt=first"]
     cluster.run("publish", dataset, tmp_path, *shared, "--writer=1", "--no-commit", exit_code=3)
