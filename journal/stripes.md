@@ -61,3 +61,7 @@ An owner sends the first reader of such a range to the regional node or the sour
 first. Publishing each owner's admission threshold would save that round trip too, but would lose the coalescing, and
 was not built. Letting the second-ranked host do the same was tried and removed: when an owner died in mid-stream, its four
 waiters read the chunk twice.
+
+The bypass is off while a version is hot, and at first a single redirect made it so. Shuffled ranges meet by chance, so it was
+mostly off. A quarter of the recent fetches must now be redirected. On sweep seed 4 with 12 hosts, that took the bytes that
+hosts receive from 1.68 to 1.51 times what they read. The target of 1.3 is still missed there, and the rest is not isolated.

@@ -19,11 +19,19 @@ constexpr size_t kInitialFetchCount = 32;
 // Hosts that meet only at a hot object form a useless cohort. This bounds how often they do.
 constexpr size_t kMaxCensusCount = 3;
 constexpr size_t kMaxExcessDeclineCount = 32;
+// Shuffled reads meet by chance. A version is hot only if one in so many of about the last
+// kRecentFetchCount fetches was redirected.
+constexpr size_t kMaxFetchesPerRedirect = 4;
+constexpr size_t kRecentFetchCount = 64;
 
 }  // namespace
 
 RelayPlan ReaderGroupTracker::PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePoint now) {
   VersionState& version = UseVersion(chunk, now);
+  if (++version.recent_fetch_count > kRecentFetchCount) {
+    version.recent_fetch_count /= 2;
+    version.recent_redirect_count /= 2;
+  }
   if (now < version.herd_expiry) return {.uses_tree = true, .cohort = version.cohort};
   const bool is_metadata = chunk.kind == ChunkKind::kMetadata;
   if (!is_metadata && byte_count < kMinBulkBytes) return {};
@@ -69,7 +77,11 @@ bool ReaderGroupTracker::IsClusterHerd(const Chunk& chunk, TimePoint now) const 
 void ReaderGroupTracker::RecordRedirect(const Chunk& chunk, const std::string& relay,
                                         TimePoint now) {
   latest_relay_ = relay;
-  if (chunk.kind == ChunkKind::kData) UseVersion(chunk, now).redirect_expiry = now + kHerdLifetime;
+  if (chunk.kind != ChunkKind::kData) return;
+  VersionState& version = UseVersion(chunk, now);
+  if (++version.recent_redirect_count * kMaxFetchesPerRedirect >= version.recent_fetch_count) {
+    version.redirect_expiry = now + kHerdLifetime;
+  }
 }
 
 bool ReaderGroupTracker::IsHot(const Chunk& chunk, TimePoint now) const {

@@ -49,7 +49,7 @@ class ReaderGroupTracker {
   // Records that a request for `chunk` was redirected to the host named `relay`.
   void RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now);
   [[nodiscard]] const std::string& latest_relay() const { return latest_relay_; }
-  // Returns whether the version of `chunk` has a herd or had a redirect recently.
+  // Returns whether the version of `chunk` has a herd or had many of its recent fetches redirected.
   [[nodiscard]] bool IsHot(const Chunk& chunk, TimePoint now) const;
   // A node counts as serving a restore for some time after each request with `is_hot`.
   void RecordHotRequest(const Chunk& chunk, TimePoint now);
@@ -76,6 +76,8 @@ class ReaderGroupTracker {
     TimePoint last_use_time;
     size_t metadata_fetch_count = 0;
     size_t bulk_fetch_count = 0;
+    size_t recent_fetch_count = 0;
+    size_t recent_redirect_count = 0;
     TimePoint redirect_expiry;
     TimePoint hot_request_expiry;
     std::vector<uint32_t> sample;
