@@ -55,6 +55,25 @@ new shards and old metadata.
 It is a convention, not a proof. `save_to_disk` and zarr mark no end, and another writer's transaction or
 rename in the middle of an overwrite counts as complete. A named draft is exact.
 
+## A killed overwrite of a distributed checkpoint
+
+An independent check broke that convention with `--keep 1`. It killed a `dcp.save` after the first of two
+shards. `latest` loaded tensors of both saves without an error, and one unrelated transaction then counted
+as complete and expired the last whole checkpoint. Documenting a rollback had been no fix.
+
+| Option | Result |
+|---|---|
+| Remove `.metadata` with the first shard, and track unfinished overwrites in retention | Needs new state in version records and recovery. A client cannot set it, since its commit is rebased over versions that it has not seen. Not built |
+| A named pin on the version before the overwrite | Leaks when the directory is removed, and the version is still deleted. Not built |
+| Write shards under temporary keys, and rename them with the metadata | A writer mistaken for a save would have its closed files silently ignored. Not built |
+| **Move the old checkpoint to a subdirectory, by reference, in the commit of the first shard** | Chosen. Every version holds a whole checkpoint, so retention needs no rule. Ranks that race write identical backups |
+
+It covers one library, which the table above rejected, but only that library's file names say which
+files belong together. The names alone are not enough: a file-by-file copy writes `.metadata` first, and
+its shards would move it away. A save is recognized by its `exists` check of the metadata, which every rank
+makes first. PyTorch also removes a shard whose write raised, so that removal creates the backup too.
+With `use_collectives=False` nothing marks the end of all ranks, so the guarantee holds for each rank.
+
 ## Surprises
 
 - Lightning's `_atomic_save` swallows every `PermissionError`. A refused checkpoint would have been

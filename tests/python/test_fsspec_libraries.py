@@ -66,7 +66,7 @@ def test_zarr(url):
 
 
 def test_retention_keeps_a_complete_distributed_checkpoint(
-    client, dataset, publish_objects, start_ranks
+    file_system, client, dataset, publish_objects, start_ranks
 ):
     def run_job(url, *commands):
         ranks = start_ranks(2, CHECKPOINT_JOB, url, *commands)
@@ -78,8 +78,11 @@ def test_retention_keeps_a_complete_distributed_checkpoint(
     client.collect_garbage()
     complete, partial = client.list_versions(dataset)
     assert (complete.is_partial, partial.is_partial) == (False, True)
-    client.roll_back(complete.path)
-    run_job(f"tidepool://{dataset}/model", "load:2")
+    with file_system.transaction:
+        file_system.pipe(f"{dataset}/README", b"restarted")
+    client.collect_garbage()
+    assert len(client.list_versions(dataset)) == 1
+    run_job(f"tidepool://{dataset}/model", "load:2", "interrupt:4", "load:2", "save:5", "load:5")
 
 
 def test_lightning_resumes_after_a_kill(file_system, client, dataset, start_process):

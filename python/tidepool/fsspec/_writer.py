@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import posixpath
 import shutil
 from collections.abc import Iterator
 from typing import Any, Self
@@ -15,6 +16,13 @@ from tidepool.errors import (
     InvalidArgumentError,
     NotFoundError,
     PermissionDeniedError,
+)
+from tidepool.fsspec._checkpoint_backup import (
+    create_backup,
+    get_backup_key,
+    is_metadata_key,
+    is_shard_key,
+    remove_backup,
 )
 from tidepool.fsspec._commit import (
     PendingCommit,
@@ -43,6 +51,10 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     transaction_type = VersionTransaction
     # Set in the copy of an instance that runs one operation.
     _operation: PendingCommit | None = None
+    # The directory in which this instance is saving a distributed checkpoint.
+    _save_directory: Location | None = None
+    # The directories whose metadata this instance has last read from the backup.
+    _redirected_directories: frozenset[Location] = frozenset()
 
     def _get_pending_commit(self) -> PendingCommit | None:
         return self.transaction.pending if self._intrans else self._operation
@@ -97,9 +109,45 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         with PendingCommit(self.client, name, is_partial=is_partial) as scope._operation:
             yield scope, scope._operation
 
+    def _parse_parent(self, path: str) -> Location:
+        location = self._parse_path(path)
+        return location._replace(key=posixpath.dirname(location.key))
+
+    def exists(self, path: str, **options: Any) -> bool:
+        # Each rank of a save begins with this check. A file-by-file copy must not start a backup,
+        # because it may write the metadata before the shards.
+        if is_metadata_key(self._strip_protocol(path).partition("/")[2]):
+            with contextlib.suppress(InvalidArgumentError):
+                self._save_directory = self._parse_parent(path)
+        return bool(super().exists(path, **options))
+
+    def _requires_backup(self, path: str) -> bool:
+        """Return whether a change of `path` is a separate commit within a checkpoint's save."""
+        return (
+            self._save_directory is not None
+            and self._save_directory.version == "latest"
+            and self._save_directory == self._parse_parent(path)
+            and is_shard_key(self._parse_path(path).key)
+            and not self._get_pending_commit()
+        )
+
+    def _resolve_read_path(self, path: str) -> str:
+        """Redirect the load of a checkpoint to its backup while an overwrite is unfinished."""
+        location = self._parse_path(path)
+        backup_path = f"{location.root}/{get_backup_key(location.key)}"
+        if is_metadata_key(location.key):
+            version = self._get_version(location)
+            if location.key not in version and get_backup_key(location.key) in version:
+                self._redirected_directories |= {self._parse_parent(path)}
+            else:
+                self._redirected_directories -= {self._parse_parent(path)}
+        elif not is_shard_key(location.key):
+            return path
+        return backup_path if self._parse_parent(path) in self._redirected_directories else path
+
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
-            return super()._open(path, mode, **options)
+            return super()._open(self._resolve_read_path(path), mode, **options)
         if mode not in ("wb", "xb", "ab"):
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
         if not autocommit and not self._intrans:
@@ -112,6 +160,12 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             if not shared:
                 cleanup.callback(pending.abort)
             key, draft = self._parse_target_key(path), self._get_draft(path, pending)
+            if is_shard_key(key):
+                self._redirected_directories -= {self._parse_parent(path)}
+            if is_metadata_key(key):
+                self._save_directory = None
+            elif self._requires_backup(path):
+                create_backup(draft, key)
             exists = mode != "wb" and key in (preview := draft.preview())
             if exists and mode == "xb":
                 raise AlreadyExistsError(f"{path!r} already exists")
@@ -146,6 +200,9 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             # With their drafts open, the paths expand in the versions that the drafts change.
             for pattern in _list_paths(path):
                 scope._get_draft(pattern, pending)
+            # A save removes the shard whose write has raised.
+            if isinstance(path, str) and self._requires_backup(path):
+                create_backup(scope._get_draft(path, pending), self._parse_path(path).key)
             removes_subtrees = recursive and maxdepth is None
             removals: dict[tuple[Draft, str], None] = {}
             for name in scope.expand_path(path, recursive and not removes_subtrees, maxdepth):
@@ -219,8 +276,12 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             scope._check_targets_differ(plan)
             scope._copy_objects(plan, pending, root)
             source_keys = {self._parse_path(source).key for source, _ in plan}
-            for key in source_keys - {self._parse_path(target).key for _, target in plan}:
+            target_keys = {self._parse_path(target).key for _, target in plan}
+            for key in source_keys - target_keys:
                 draft.remove(key)
+            for key in filter(is_metadata_key, target_keys):
+                if f"{key}.tmp" in source_keys:
+                    remove_backup(draft, key)
 
     def _plan_copies(self, *arguments: Any, **options: Any) -> list[tuple[str, str]]:
         plan: list[tuple[str, str]] = []
