@@ -75,6 +75,9 @@ class CheckedVersion {
     CheckedVersion copy(oracle_, program_);
     const Status status = co_await copy.Open(
         client, {.dataset = attempt_->dataset, .version = number(), .parent_pin = reader_->pin()});
+    if (status && copy.number() != number()) {
+      oracle_.ReportViolation(label_ + " has another number when it is opened through its pin");
+    }
     if (status) std::ignore = co_await copy.Close();
     if (!status && !status.error().IsRetryable())
       oracle_.ReportViolation(label_ +
