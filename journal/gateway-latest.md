@@ -95,6 +95,39 @@ The same assumption was in `If-Modified-Since`: after the deletion the date of `
 poller got 304 and kept the deleted content. Two versions in one second had the same effect. Through
 `latest`, a date now matches only if no other version can have had it.
 
-Not solved: `rclone copy` of `latest/` can take different objects from different versions. A GET after a
-listing is the same request from a copy, which needs the listed version, and from a poller, which is
-promised the newest.
+## A copy of a directory mixed versions
+
+`aws s3 sync` and `rclone copy` of `latest/` took different objects from different versions and
+exited 0. A GET after a listing is the same request from a copy, which needs the listed version, and
+from a poller, which is promised the newest.
+
+| Option | Drawback |
+|---|---|
+| Serve the listed version | A poller silently gets stale data |
+| Refuse each changed key once | A client that retries the GET mixes versions |
+| Refuse while any recent listing disagrees | Listing again would not help for `--pin-timeout` |
+| Refuse until the client lists the key again (chosen) | A poller that has listed gets 412 for up to `--pin-timeout` |
+
+`ListingHistory` is separate from `LatestHistory` because a listing replaces earlier records, and a
+HEAD must not: rclone and boto3 send HEAD between the listing and the GET. It stores one key interval
+per run of objects and each subdirectory that the client has yet to list. After its first refused GET,
+reads no longer renew a pass, so a poller recovers even if it also reads unchanged keys. A client is
+still a host and a product name: a gateway has one access key, which would distinguish nothing.
+
+Copies of 400 objects in 20 directories, with one publish that changes all of them during each copy:
+
+| | Exit 0, mixed | Exit 0, one version | Failure |
+|---|--:|--:|--:|
+| Before, AWS CLI 2.36 | 6 | 0 | 0 |
+| Before, rclone 1.73 | 6 | 0 | 0 |
+| With the 412, AWS CLI | 0 | 0 | 6 |
+| With the 412, rclone | 1 | 5 | 0 |
+| With the 412 and `x-amz-meta-mtime`, rclone | 0 | 20 | 0 |
+
+The 412 alone was expected to suffice. rclone lists again after it and skips files of equal size and
+time, and two versions can share the second of their `Last-Modified`. rclone prefers
+`x-amz-meta-mtime`, which now has milliseconds. Under continuous publishes, both tools failed 6 of 6.
+
+Not solved: two simultaneous copies by one tool on one host are one client, so the later listing
+replaces the earlier one's record. Their requests are those of one program that lists again. A
+gateway restart also loses the record.

@@ -94,13 +94,14 @@ class PageBuilder {
     const auto remove_directory = [&](const std::string& key) {
       return key.starts_with(directory) ? key.substr(directory.size()) : "";
     };
-    auto listed =
-        version->List({remove_directory(query_.prefix), remove_directory(query_.start_after),
-                       query_.delimiter, GetFreeCount()});
+    const ListOptions options{remove_directory(query_.prefix), remove_directory(query_.start_after),
+                              query_.delimiter, GetFreeCount()};
+    auto listed = version->List(options);
     if (!listed) return std::unexpected(listed.error());
 
-    if (is_latest && !listed->objects.empty()) {
-      bucket_.RecordLatestUse(*version, listed->objects.front().key, listed->objects.back().key);
+    if (is_latest) {
+      if (S3Status status = bucket_.RecordLatestPage(*version, options, *listed); !status)
+        return status;
     }
     const std::string position_prefix =
         is_latest ? std::format("{}{}/", kBoundLatestPrefix, version->GetInfo().number) : directory;

@@ -42,6 +42,19 @@ std::pair<std::string_view, std::string> SplitVersionedKey(std::string_view text
   return {text.substr(0, slash_index), std::string(text.substr(slash_index + 1))};
 }
 
+VersionIdentity GetIdentity(const Version& version) {
+  return {version.GetInfo().number, version.GetInfo().content_id};
+}
+
+S3Status MakeChangedSinceListingError(std::string_view path, uint64_t listed_number,
+                                      uint64_t number) {
+  return MakeS3Error(
+      412, "PreconditionFailed",
+      "\"latest/{}\" was listed in version {} and may differ in version {}, so a copy "
+      "would mix versions: copy \"{}/\" into an empty directory, or list again",
+      path, listed_number, number, number);
+}
+
 }  // namespace
 
 S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
@@ -88,7 +101,7 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
 }
 
 S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_key,
-                                                   const HttpHeaders& headers) const {
+                                                   const HttpHeaders& headers, bool is_head) const {
   const auto [segment, key] = SplitVersionedKey(versioned_key);
   if (!ValidateKey(key)) {
     return MakeS3Error(404, "NoSuchKey", "key {:?} does not have the form VERSION/KEY",
@@ -109,7 +122,14 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
     return is_unconditional_range ? ResolveUnconditionalRange(key)
                                   : ResolveConditionalRange(key, etag_condition);
   }();
-  if (object) RecordLatestUse(object->version, key, key);
+  const auto listed_version =
+      state_.listing_history.FindKeyVersion({client_id_, dataset_}, key, *leases_);
+  if (!object) return object;
+  if (listed_version && !is_head) {
+    const S3Status status = CheckUnchangedSinceListing(*object, *listed_version, has_range);
+    if (!status) return std::unexpected(status.error());
+  }
+  RecordLatestUse(object->version, key, key);
   return object;
 }
 
@@ -121,6 +141,68 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
   auto object = version ? version->TryStat(key) : std::nullopt;
   if (!object || !CheckNotReplaced(segment)) return std::nullopt;
   return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
+}
+
+S3Status BucketView::RecordLatestPage(const Version& version, const ListOptions& options,
+                                      const ListPage& page) const {
+  VersionIdentity pass_version = GetIdentity(version);
+  const auto parent_version =
+      options.start_after.empty()
+          ? state_.listing_history.TakePrefixVersion({client_id_, dataset_}, options.prefix)
+          : std::nullopt;
+  if (parent_version && parent_version->content_id != pass_version.content_id) {
+    const auto parent = OpenListedVersion(*parent_version);
+    if (!parent) return std::unexpected(parent.error());
+    bool is_unchanged = false;
+    // Equal first pages prove nothing about later pages.
+    if (parent->has_value() && !page.next_start_after) {
+      const auto expected = (*parent)->List(options);
+      if (!expected) return std::unexpected(expected.error());
+      is_unchanged = !expected->next_start_after && expected->objects == page.objects &&
+                     expected->common_prefixes == page.common_prefixes;
+    }
+    if (!is_unchanged) {
+      return MakeChangedSinceListingError(options.prefix, parent_version->number,
+                                          pass_version.number);
+    }
+    pass_version = *parent_version;
+  }
+  state_.listing_history.RecordPage({client_id_, dataset_}, pass_version, page, *leases_);
+  if (!page.objects.empty()) {
+    RecordLatestUse(version, page.objects.front().key, page.objects.back().key);
+  }
+  return {};
+}
+
+Result<std::optional<Version>> BucketView::OpenListedVersion(
+    const VersionIdentity& identity) const {
+  const auto version = state_.versions.OpenVersion(dataset_, identity.number, *leases_);
+  if (!version && version.error().code != ErrorCode::kNotFound)
+    return std::unexpected(version.error());
+  if (!version || GetIdentity(*version) != identity) return std::nullopt;
+  return *version;
+}
+
+S3Status BucketView::CheckUnchangedSinceListing(const ResolvedObject& object,
+                                                const VersionIdentity& listed_version,
+                                                bool has_range) const {
+  if (object.version.GetInfo().content_id == listed_version.content_id) return {};
+  const auto version = OpenListedVersion(listed_version);
+  if (!version) return std::unexpected(version.error());
+  if (version->has_value()) {
+    const auto listed = StatObject(**version, object.info.key);
+    if (listed ? listed->info.etag == object.info.etag : listed.error().status == 404) return {};
+    if (!listed) return std::unexpected(listed.error());
+  }
+  // A download that started before the listing keeps its version, unless "latest" has moved back.
+  if (const uint64_t number = object.version.GetInfo().number; number < listed_version.number) {
+    const auto history = FetchHistory();
+    if (!history) return std::unexpected(history.error());
+    if (has_range && number != history->visible_versions.back().number) return {};
+  }
+  state_.listing_history.MarkFailed({client_id_, dataset_}, listed_version);
+  return MakeChangedSinceListingError(object.info.key, listed_version.number,
+                                      object.version.GetInfo().number);
 }
 
 void BucketView::RecordLatestUse(const Version& version, const std::string& first_key,

@@ -40,19 +40,21 @@ class BucketView {
   [[nodiscard]] S3Status CheckNotReplaced(std::string_view segment) const;
 
   // A request with a Range header may continue a download. Through "latest", it is therefore served
-  // from the version that the client saw before, and refused if that version is ambiguous.
+  // from the version that the client saw before, and refused if that version is ambiguous. A GET
+  // may continue the copy of a directory, so it is refused if the client has listed other content.
   [[nodiscard]] S3Result<ResolvedObject> ResolveObject(std::string_view versioned_key,
-                                                       const HttpHeaders& headers) const;
+                                                       const HttpHeaders& headers,
+                                                       bool is_head) const;
 
   // Like ResolveObject, but never blocks. It succeeds for a version number whose manifest is
   // cached.
   [[nodiscard]] std::optional<ResolvedObject> TryResolveObject(
       std::string_view versioned_key) const;
 
-  // Records that the client has learned the sizes of these keys through "latest", and so may start
-  // to download them.
-  void RecordLatestUse(const Version& version, const std::string& first_key,
-                       const std::string& last_key) const;
+  // Records that the client receives `page` of `version` through "latest". Fails instead if the
+  // page starts a subdirectory that has changed since the client listed its parent.
+  [[nodiscard]] S3Status RecordLatestPage(const Version& version, const ListOptions& options,
+                                          const ListPage& page) const;
 
  private:
   struct NewestVersion {
@@ -60,6 +62,17 @@ class BucketView {
     VersionHistory history;  // `version` is its last visible one.
   };
 
+  // Records that the client has learned the sizes of these keys through "latest", and so may start
+  // to download them.
+  void RecordLatestUse(const Version& version, const std::string& first_key,
+                       const std::string& last_key) const;
+  // Returns nullopt if the version has been deleted or replaced.
+  [[nodiscard]] Result<std::optional<Version>> OpenListedVersion(
+      const VersionIdentity& identity) const;
+  // Fails with PreconditionFailed unless `object` is equal or absent in `listed_version`.
+  [[nodiscard]] S3Status CheckUnchangedSinceListing(const ResolvedObject& object,
+                                                    const VersionIdentity& listed_version,
+                                                    bool has_range) const;
   [[nodiscard]] S3Result<NewestVersion> OpenNewestVersion() const;
   [[nodiscard]] S3Result<ResolvedObject> StatNewestObject(const std::string& key) const;
   // Resolves a range of "latest" that names its content. The caller still checks the condition.

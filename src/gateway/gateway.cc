@@ -16,6 +16,7 @@ Task<> ExpireIdleVersions(Runtime& runtime, GatewayState& state, Duration pin_ti
   while (true) {
     co_await runtime.clock().Sleep(std::max<Duration>(pin_timeout / 10, 10ms));
     state.latest_history.RemoveIdleVersions(runtime.clock(), pin_timeout);
+    state.listing_history.RemoveIdlePasses(runtime.clock(), pin_timeout);
     const auto removed = std::make_shared<std::vector<Version>>(
         state.versions.RemoveIdleVersions(runtime.clock(), pin_timeout));
     if (!removed->empty()) co_await runtime.RunOnWorker([removed] { removed->clear(); });

@@ -1,5 +1,7 @@
 #include "gateway/gateway_handler.h"
 
+#include <chrono>
+#include <format>
 #include <utility>
 
 #include "base/log.h"
@@ -31,6 +33,13 @@ HttpResponse MakeLocationResponse() {
   pugi::xml_document document;
   AppendRootElement(document, "LocationConstraint");
   return MakeXmlResponse(document);
+}
+
+// rclone skips a file of equal size and time. It prefers `x-amz-meta-mtime`, in this format, to
+// Last-Modified, whose whole seconds two versions can share.
+std::string FormatUnixTime(Timestamp time) {
+  const auto count = std::chrono::floor<std::chrono::milliseconds>(time).time_since_epoch().count();
+  return std::format("{}.{:03}", count / 1000, count % 1000);
 }
 
 // Blocking calls of the client library run on the loop's worker threads.
@@ -87,19 +96,23 @@ class GatewayHandler {
   }
 
   Task<S3Result<ResolvedObject>> ResolveObject(const BucketView& bucket, const std::string& key,
-                                               const HttpHeaders& headers) {
+                                               const HttpRequest& request) {
     if (auto object = bucket.TryResolveObject(key)) co_return *std::move(object);
     co_return co_await loop_.RunBlocking(
-        [bucket, key, headers] { return bucket.ResolveObject(key, headers); });
+        [bucket, key, headers = request.headers, is_head = request.method == "HEAD"] {
+          return bucket.ResolveObject(key, headers, is_head);
+        });
   }
 
   Task<S3Status> GetObject(HttpExchange& exchange, const BucketView& bucket,
                            const S3Request& request) {
-    const auto object = co_await ResolveObject(bucket, request.key, exchange.request().headers);
+    const auto object = co_await ResolveObject(bucket, request.key, exchange.request());
     if (!object) co_return std::unexpected(object.error());
-    const auto range = StartObjectResponse(
-        exchange, request.target, object->info,
-        {{"x-amz-meta-tidepool-version", std::to_string(object->version.GetInfo().number)}});
+    const VersionInfo& version = object->version.GetInfo();
+    const auto range =
+        StartObjectResponse(exchange, request.target, object->info,
+                            {{"x-amz-meta-tidepool-version", std::to_string(version.number)},
+                             {"x-amz-meta-mtime", FormatUnixTime(version.published_at)}});
     if (!range) co_return std::unexpected(range.error());
     const Status status =
         co_await SendObjectRange(loop_, read_ahead_budget_, exchange, *object, *range);

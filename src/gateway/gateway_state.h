@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "gateway/access_policy.h"
 #include "gateway/latest_history.h"
+#include "gateway/listing_history.h"
 #include "gateway/version_cache.h"
 
 namespace tidepool {
@@ -13,6 +14,7 @@ struct GatewayState {
   const bool allow_ambiguous_latest = false;  // See GatewayConfig.
   VersionCache versions;
   LatestHistory latest_history;
+  ListingHistory listing_history;
   Counter request_count;
   Counter failure_count;
   Counter sent_bytes;

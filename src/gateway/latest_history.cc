@@ -34,13 +34,7 @@ std::vector<uint64_t> LatestHistory::FindVersions(const ClientDataset& scope,
 
 void LatestHistory::RemoveIdleVersions(const Clock& clock, Duration timeout) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [scope, versions] : uses_) {
-    for (auto use = versions.begin(); use != versions.end();) {
-      use =
-          use->second.idle_timer.CheckExpiry(clock, timeout) ? versions.erase(use) : std::next(use);
-    }
-  }
-  std::erase_if(uses_, [](const auto& entry) { return entry.second.empty(); });
+  RemoveIdleEntries(uses_, clock, timeout);
 }
 
 }  // namespace tidepool

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 import s3fs
 
+from tests.gateway.commands import make_rclone_command
 from tests.support.documentation import extract_example
 from tests.support.trees import MIB, make_bytes, read_tree
 
@@ -53,11 +54,6 @@ def test_aws_cli(signed_gateway, bucket, tmp_path_factory, tmp_path, monkeypatch
     )
     assert upload.returncode != 0
     assert b"read-only" in upload.stderr
-
-
-def make_rclone_command(gateway):
-    options = ["--s3-provider=Other", "--s3-env-auth", f"--s3-endpoint={gateway.endpoint}"]
-    return ["rclone", "--config", os.devnull, *options]
 
 
 @pytest.mark.parametrize("list_version", [1, 2])
