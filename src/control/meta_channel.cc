@@ -1,7 +1,11 @@
 #include "control/meta_channel.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <utility>
+
+#include "control/cluster_identity.h"
 
 namespace tidepool {
 namespace {
@@ -19,11 +23,12 @@ constexpr Duration kUnboundedCallTimeout = 24h * 30;
 }  // namespace
 
 MetaChannel::MetaChannel(Runtime& runtime, RpcClient& rpc, std::vector<Address> addresses,
-                         Duration retry_timeout)
+                         Duration retry_timeout, bool resolves_cluster_id)
     : runtime_(runtime),
       rpc_(rpc),
       addresses_(std::move(addresses)),
-      retry_timeout_(retry_timeout) {
+      retry_timeout_(retry_timeout),
+      resolves_cluster_id_(resolves_cluster_id) {
   if (!addresses_.empty()) server_index_ = runtime_.random()() % addresses_.size();
 }
 
@@ -39,13 +44,22 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   Backoff backoff(10ms, 250ms);
   for (Duration ping_timeout = kInitialPingTimeout;;
        ping_timeout = std::min(ping_timeout * 2, kMaxPingTimeout)) {
+    const auto get_timeout = [&] {
+      return is_bounded ? std::max(deadline - clock.Now(), kInitialPingTimeout)
+                        : kUnboundedCallTimeout;
+    };
+    Status resolved;
+    if (cluster_id_.empty() && resolves_cluster_id_)
+      resolved = co_await ResolveClusterId(get_timeout(), ping_timeout);
     const size_t index = server_index_;
     const Address& address = addresses_[index];
-    const Duration timeout =
-        is_bounded ? std::max(deadline - clock.Now(), kInitialPingTimeout) : kUnboundedCallTimeout;
-    Result<Message> reply =
-        co_await WhenAny(rpc_.CallUnary(address, method, {.header = request}, timeout),
-                         MonitorServer(address, ping_timeout));
+    Result<Message> reply = resolved.transform([] { return Message{}; });
+    if (resolved) {
+      const std::string_view cluster_id =
+          cluster_id_.empty() ? kUnknownClusterId : std::string_view(cluster_id_);
+      const Message message{request, Buffer::Copy(AsBytes(cluster_id))};
+      reply = co_await CallServer(address, method, message, get_timeout(), ping_timeout);
+    }
     if (reply || !reply.error().IsRetryable()) co_return reply;
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
     // The first attempt of an unbounded call may have worked for any time before its server failed.
@@ -59,6 +73,45 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     }
     co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));
   }
+}
+
+Task<Result<Message>> MetaChannel::CallServer(Address address, Method method, Message request,
+                                              Duration timeout, Duration ping_timeout) {
+  return WhenAny(rpc_.CallUnary(address, method, std::move(request), timeout),
+                 MonitorServer(address, ping_timeout));
+}
+
+Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeout) {
+  std::vector<Task<Result<Message>>> calls;
+  calls.reserve(addresses_.size());
+  const Message request{.header = Serialize(wire::EmptyT{})};
+  for (const Address& address : addresses_)
+    calls.push_back(CallServer(address, kIdentifyCluster.GetId(), request, timeout, ping_timeout));
+  const std::vector<Result<Message>> messages = co_await WhenAll(std::move(calls));
+  const std::vector replies(std::from_range,
+                            messages | std::views::transform(DecodeReply<wire::ClusterIdentityT>));
+  if (!cluster_id_.empty()) co_return {};  // A concurrent call has resolved it.
+
+  std::optional<size_t> answering_index;
+  std::optional<size_t> serving_index;
+  for (size_t offset = 0; offset < replies.size(); ++offset) {
+    const size_t index = (server_index_ + offset) % replies.size();
+    if (!replies[index]) continue;
+    answering_index = answering_index.value_or(index);
+    if (replies[index]->cluster_id.empty()) continue;
+    const size_t first = serving_index.value_or(index);
+    serving_index = first;
+    if (replies[index]->cluster_id != replies[first]->cluster_id) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "'metadata' names two clusters: {} serves cluster {}, and {} cluster {}",
+                          addresses_[first], replies[first]->cluster_id, addresses_[index],
+                          replies[index]->cluster_id);
+    }
+  }
+  if (!answering_index) co_return std::unexpected(replies[server_index_].error());
+  server_index_ = *answering_index;
+  if (serving_index) cluster_id_ = replies[*serving_index]->cluster_id;
+  co_return {};
 }
 
 Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_timeout) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <string>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "control/protocol.h"
@@ -9,12 +11,14 @@ namespace tidepool {
 
 // Calls one of several equivalent servers. A slow call continues while its server answers pings,
 // so a paused server is detected without a limit on the time that real work may take. Retryable
-// errors move the channel to the next server. Not thread-safe.
+// errors move the channel to the next server. The first call resolves the servers' cluster id, and
+// every request names it: see cluster_identity.h. Not thread-safe.
 class MetaChannel {
  public:
-  // With a zero `retry_timeout`, each call makes one attempt.
+  // With a zero `retry_timeout`, each call makes one attempt. Unless `resolves_cluster_id`, only
+  // set_cluster_id sets the id.
   MetaChannel(Runtime& runtime, RpcClient& rpc, std::vector<Address> addresses,
-              Duration retry_timeout);
+              Duration retry_timeout, bool resolves_cluster_id = true);
 
   template <typename Request, typename Reply>
   Task<Result<Reply>> Call(ControlMethod<Request, Reply> method,
@@ -23,8 +27,17 @@ class MetaChannel {
         co_await CallWithRetries(method.GetId(), Serialize(request), method.duration));
   }
 
+  // Empty until a server has named its cluster.
+  [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
+  // An empty `cluster_id` makes the next call resolve it again.
+  void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
+
  private:
   Task<Result<Message>> CallWithRetries(Method method, Buffer request, CallDuration duration);
+  Task<Result<Message>> CallServer(Address address, Method method, Message request,
+                                   Duration timeout, Duration ping_timeout);
+  // Asks every server for its cluster id. Fails if two differ, or if no server answers.
+  Task<Status> ResolveClusterId(Duration timeout, Duration ping_timeout);
   // Ends, with an error, only if the server sends nothing for `ping_timeout` after a ping.
   Task<Result<Message>> MonitorServer(Address address, Duration ping_timeout);
 
@@ -32,7 +45,9 @@ class MetaChannel {
   RpcClient& rpc_;
   std::vector<Address> addresses_;
   Duration retry_timeout_;
+  bool resolves_cluster_id_;
   size_t server_index_ = 0;
+  std::string cluster_id_;
 };
 
 }  // namespace tidepool

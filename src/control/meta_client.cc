@@ -93,7 +93,8 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
           PinSession::Options{
               .host = options_.host, .boot_ids = {options_.process.boot_id}, .is_direct = true})) {
   if (!options_.node.empty()) {
-    node_ = std::make_unique<MetaChannel>(runtime, rpc, std::vector{options_.node}, 0s);
+    node_ = std::make_unique<MetaChannel>(runtime, rpc, std::vector{options_.node}, 0s,
+                                          /*resolves_cluster_id=*/false);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -88,13 +89,20 @@ inline constexpr ControlMethod<wire::EmptyT, wire::RecoverReplyT> kRecoverCatalo
     21, kAdminRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::HostRequestT, wire::EmptyT> kReleaseHost{22, kAdminRoles};
 
+using RequestCheck = std::function<Task<Status>(const Message& request)>;
+
 // `handler(Request, const PeerIdentity&)` returns a Task<Result<Reply>>, or a Task<Result<Buffer>>
-// with a serialized Reply.
+// with a serialized Reply. An error of the optional `check` refuses the request.
 template <typename Request, typename Reply, typename Handler>
-void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> method,
-                           Handler handler) {
+void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> method, Handler handler,
+                           RequestCheck check = {}) {
   server.RegisterUnary(method.GetId(), method.allowed_roles,
-                       [handler = std::move(handler)](ServerCall& call) -> Task<Result<Message>> {
+                       [handler = std::move(handler),
+                        check = std::move(check)](ServerCall& call) -> Task<Result<Message>> {
+                         if (check) {
+                           if (const Status status = co_await check(call.request()); !status)
+                             co_return std::unexpected(status.error());
+                         }
                          Result<Request> request =
                              Deserialize<Request>(call.request().header.span());
                          if (!request) co_return std::unexpected(request.error());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "control/cluster_identity.h"
 #include "http/monitoring.h"
 #include "io/event_loop.h"
 #include "meta/epoch_services.h"
@@ -71,6 +72,15 @@ Status MetaService::OpenAndListen() {
                           .check_readiness = std::bind_front(&MetaService::CheckReadiness, this)});
 }
 
+template <typename Request, typename Reply, typename Handler>
+void MetaService::RegisterClusterMethod(ControlMethod<Request, Reply> method, Handler handler) {
+  RegisterControlMethod(
+      server_, method, std::move(handler), [this](const Message& request) -> Task<Status> {
+        co_return services_ ? CheckRequestCluster(request, services_->context.epoch().cluster_id)
+                            : Status();
+      });
+}
+
 template <typename Request, typename Reply, typename Component, typename Function>
 void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
                                       Function function) {
@@ -82,8 +92,8 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
       return std::invoke(function, target, std::move(request), peer);
     }
   };
-  RegisterControlMethod(
-      server_, method,
+  RegisterClusterMethod(
+      method,
       [this, method, invoke](Request request, const PeerIdentity& peer) -> Task<Result<Reply>> {
         request_count_.Add();
         Result<Reply> reply;
@@ -106,9 +116,15 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
 void MetaService::RegisterMethods() {
   using Services = EpochServices;
   RegisterControlPing(server_);
-  client_activity_.RegisterMethods(server_);
   RegisterControlMethod(
-      server_, kGetMembers,
+      server_, kIdentifyCluster,
+      [this](wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::ClusterIdentityT>> {
+        co_return wire::ClusterIdentityT{
+            .cluster_id = services_ ? services_->context.epoch().cluster_id : ""};
+      });
+  client_activity_.RegisterMethods(server_);
+  RegisterClusterMethod(
+      kGetMembers,
       [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
         if (!services_) co_return MakeStartupError();
         co_return services_->membership.GetSerializedUpdate(request);
@@ -136,11 +152,11 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kDeleteVersion, &Services::versions, &VersionService::DeleteVersion);
   RegisterEpochMethod(kSetRetention, &Services::versions, &VersionService::SetRetention);
   RegisterEpochMethod(kCollectGarbage, &Services::collector, &CollectGarbage);
-  RegisterControlMethod(
-      server_, kGetClusterStatus,
-      [this](const wire::EmptyT&, const PeerIdentity&) { return GetClusterStatus(); });
-  RegisterControlMethod(
-      server_, kRecoverCatalog,
+  RegisterClusterMethod(kGetClusterStatus, [this](const wire::EmptyT&, const PeerIdentity&) {
+    return GetClusterStatus();
+  });
+  RegisterClusterMethod(
+      kRecoverCatalog,
       [this](wire::EmptyT, const PeerIdentity& peer) -> Task<Result<wire::RecoverReplyT>> {
         const AuditEvent event = MakeAuditEvent(kRecoverCatalog.GetId(), peer);
         LogAuditStart(event);

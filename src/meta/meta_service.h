@@ -42,6 +42,9 @@ class MetaService {
  private:
   Status OpenAndListen();
   void RegisterMethods();
+  // Like RegisterControlMethod, but refuses the callers that use another cluster.
+  template <typename Request, typename Reply, typename Handler>
+  void RegisterClusterMethod(ControlMethod<Request, Reply> method, Handler handler);
   // Serves `method` with `(services.*component).*function`, which may omit the peer parameter.
   template <typename Request, typename Reply, typename Component, typename Function>
   void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
