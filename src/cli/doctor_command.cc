@@ -13,6 +13,8 @@
 #include "cli/host_checks.h"
 #include "cli/json.h"
 #include "cli/output.h"
+#include "control/cluster_identity.h"
+#include "control/meta_channel.h"
 #include "io/event_loop.h"
 #include "node/node_config.h"
 
@@ -86,6 +88,17 @@ class Examination {
     co_return finding.severity == Severity::kOk;
   }
 
+  // CheckNode reports a node that has not joined, so a retryable error is ignored.
+  Task<Status> CompareNodeCluster(std::string cluster_id) {
+    MetaChannel channel(runtime_, rpc_, {config_.GetNodeAddress()}, 0s,
+                        /*resolves_cluster_id=*/false);
+    const Result<wire::ClusterIdentityT> identity = co_await WithTimeout(
+        runtime_.clock(), kNodeConnectTimeout, channel.Call(kIdentifyCluster, {}));
+    if (!identity && identity.error().IsRetryable()) co_return {};
+    if (!identity) co_return std::unexpected(identity.error());
+    co_return CheckNodeCluster(config_.GetNodeAddress(), identity->cluster_id, cluster_id);
+  }
+
   Task<> ExamineNode(const wire::ClusterDescriptionT& cluster, uint64_t address_count) {
     if (config_.node_socket.empty()) {
       findings_.emplace_back("node", Finding{Severity::kSkipped, "node_socket is not set"});
@@ -93,6 +106,12 @@ class Examination {
     }
     const Result<PeerIdentity> node = co_await WithTimeout(runtime_.clock(), kNodeConnectTimeout,
                                                            rpc_.Connect(config_.GetNodeAddress()));
+    Status comparison;
+    if (node) comparison = co_await CompareNodeCluster(cluster.cluster_id);
+    if (!comparison) {
+      findings_.emplace_back("node", Finding{Severity::kFailure, comparison.error().message});
+      co_return;
+    }
     const Status connection =
         node ? Status() : AddContext(node.error(), "reads would bypass the host's node");
     findings_.emplace_back("node", CheckNode(cluster, node_name_, connection));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/activity_reports.h"
+#include "control/cluster_identity.h"
 #include "control/member_session.h"
 #include "control/pin_session.h"
 #include "control/state_file.h"
@@ -38,6 +39,10 @@ class HostAgentImpl final : public HostAgent {
                   [this] { return Serialize(pins_.ExportState()); }),
         membership_(runtime, rpc, options_, [this](uint64_t round_id) {
           if (round_id != pins_.round_id()) round_changed_.NotifyAll();
+          // The node follows its member list to a cluster that has replaced the earlier one.
+          const std::string cluster_id = membership_.cache().MakeRequest().cluster_id;
+          if (!cluster_id.empty() && cluster_id != service_.cluster_id())
+            service_.set_cluster_id({});
         }) {}
 
   Task<> LoadAndStart() {
@@ -55,9 +60,17 @@ class HostAgentImpl final : public HostAgent {
     activity_sender_.RegisterMethods(server);
     RegisterControlMethod(server, kAbandonOpens,
                           std::bind_front(&HostAgentImpl::HandleAbandon, this));
+    RegisterControlMethod(server, kIdentifyCluster,
+                          [this](wire::EmptyT, const PeerIdentity&) { return IdentifyCluster(); });
+    const RequestCheck check_cluster = [this](const Message& request) -> Task<Status> {
+      const Result<wire::ClusterIdentityT> identity = co_await IdentifyCluster();
+      if (!identity) co_return std::unexpected(identity.error());
+      co_return CheckRequestCluster(request, identity->cluster_id);
+    };
     RegisterControlMethod(server, kCreateNamedPin,
-                          std::bind_front(&HostAgentImpl::HandleCreatePin, this));
-    RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this));
+                          std::bind_front(&HostAgentImpl::HandleCreatePin, this), check_cluster);
+    RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this),
+                          check_cluster);
     RegisterControlMethod(server, kReleaseProcessPins,
                           std::bind_front(&HostAgentImpl::HandleRelease, this));
     RegisterControlMethod(
@@ -74,6 +87,16 @@ class HostAgentImpl final : public HostAgent {
 
  private:
   using CreationBatcher = Batcher<wire::NamedPinRequestT, wire::PinListT>;
+
+  Task<Result<wire::ClusterIdentityT>> IdentifyCluster() {
+    while (service_.cluster_id().empty()) {
+      // The call succeeds only at a metadata node that serves, and so resolves the id.
+      const auto reply = co_await service_.Call(kGetMembers, membership_.cache().MakeRequest());
+      if (!reply) co_return AddContext(reply.error(), std::format("node {}", options_.member.name));
+    }
+    co_return wire::ClusterIdentityT{.cluster_id = service_.cluster_id(),
+                                     .metadata = options_.metadata};
+  }
 
   Task<Status> SavePins() {
     if (Status saved = co_await boot_file_.Save(); !saved) co_return saved;
@@ -99,8 +122,13 @@ class HostAgentImpl final : public HostAgent {
     holder.open_id = open_id;
     request.is_owner_admin = peer.roles.Contains(Role::kAdmin);
 
+    const std::string cluster_id = service_.cluster_id();
     Result<PinnedVersion> opened = co_await pins_.Open(request);
     if (!opened) co_return std::unexpected(opened.error());
+    if (service_.cluster_id() != cluster_id) {
+      std::ignore = co_await pins_.Release(request.dataset, opened->pin);
+      co_return MakeError(ErrorCode::kUnavailable, "the node left cluster {}", cluster_id);
+    }
     // After a restart, the node could not report an unsaved pin in a pin round. The client then
     // opens without the node.
     if (const Status saved = co_await WithTimeout(clock_, kSaveTimeout, SavePins()); !saved) {

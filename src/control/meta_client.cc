@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "control/cluster_identity.h"
 #include "control/member_cache.h"
 #include "control/pin_session.h"
 
@@ -78,6 +79,30 @@ ReadPlan MakePlan(const wire::VersionT& version, std::string pin, MemberListPtr 
 template <typename T>
 bool IsFinal(const Result<T>& result) {
   return result || !result.error().IsRetryable();
+}
+
+// Fails unless `node` is in the cluster of `service`, which the requests to `node` then name. If
+// the node's metadata addresses include the client's, the client needs no connection to them.
+Task<Status> VerifyNodeCluster(MetaChannel& node, MetaChannel& service,
+                               const MetaClientOptions& options) {
+  if (!node.cluster_id().empty() && node.cluster_id() == service.cluster_id()) co_return {};
+  const Result<wire::ClusterIdentityT> identity = co_await node.Call(kIdentifyCluster, {});
+  // A node that cannot name its cluster is bypassed.
+  if (!identity && identity.error().code == ErrorCode::kInvalidArgument)
+    co_return MakeError(ErrorCode::kUnavailable, "{}", identity.error().message);
+  if (!identity) co_return std::unexpected(identity.error());
+  if (service.cluster_id().empty() &&
+      std::ranges::all_of(options.metadata, [&](const Address& address) {
+        return std::ranges::contains(identity->metadata, address);
+      })) {
+    service.set_cluster_id(identity->cluster_id);
+  }
+  if (service.cluster_id().empty()) {
+    const Result<wire::MemberUpdateT> reply = co_await service.Call(kGetMembers, {});
+    if (!reply) co_return std::unexpected(reply.error());
+  }
+  node.set_cluster_id(identity->cluster_id);
+  co_return CheckNodeCluster(options.node, identity->cluster_id, service.cluster_id());
 }
 
 }  // namespace
@@ -155,11 +180,14 @@ Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, 
 }
 
 Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
+  if (const Status status = co_await VerifyNodeCluster(*node_, *service_, options_); !status)
+    co_return std::unexpected(status.error());
   const uint64_t open_id = runtime_.random()();
   request.holders.front().open_id = open_id;
   boost::scope::scope_exit abandon_open([&] { AbandonOpen(open_id); });
   Result<wire::LocalOpenReplyT> reply = co_await node_->Call(kOpenLocally, request);
   if (!reply && IsFinal(reply)) abandon_open.set_active(false);
+  if (!IsFinal(reply)) node_->set_cluster_id({});  // The node may restart in another cluster.
   if (!reply) co_return std::unexpected(reply.error());
   const auto version = Deserialize<wire::VersionT>(AsBytes(reply->version));
   if (!version) co_return std::unexpected(version.error());
@@ -222,6 +250,9 @@ Task<Status> MetaClient::Close(std::string dataset, std::string pin) {
 Task<Status> MetaClient::RefreshMembers(MetaChannel& channel) {
   Result<wire::MemberUpdateT> update = co_await channel.Call(kGetMembers, members_->MakeRequest());
   if (!update) co_return std::unexpected(update.error());
+  const std::string& cluster_id = service_->cluster_id();
+  if (&channel == node_.get() && !cluster_id.empty() && update->cluster_id != cluster_id)
+    co_return CheckNodeCluster(options_.node, update->cluster_id, cluster_id);
   members_->ApplyUpdate(std::move(*update));
   co_return {};
 }

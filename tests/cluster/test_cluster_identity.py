@@ -49,3 +49,36 @@ def test_client_never_fails_over_to_another_cluster(start_cluster, dataset, tmp_
         client.delete_version(f"{dataset}@1")
 
     assert clusters[1].list_versions(dataset) == [1]
+
+
+def test_node_of_another_cluster_is_refused(cluster, other_cluster, dataset, tmp_path):
+    node_socket = other_cluster.processes["host-0"].directory / "node.sock"
+    config = write_client_config(
+        tmp_path, cluster.get_processes("meta"), f"node_socket = '{node_socket}'"
+    )
+    expected = f"is in cluster {other_cluster.run_json('status')['cluster_id']}"
+
+    result = cluster.run(
+        "cat", f"{dataset}@1/shard", "--config", config, exit_code=INVALID_ARGUMENT
+    )
+    assert expected in result.stderr
+    with pytest.raises(tidepool.InvalidArgumentError, match=expected):
+        tidepool.Client(config).open(f"{dataset}@1", pin="run")
+    assert other_cluster.run_json("pin", "list") == []
+    assert expected in cluster.run("doctor", "--config", config, exit_code=5).stdout.decode()
+
+
+def test_node_of_the_same_cluster_may_list_other_metadata_nodes(cluster, dataset, tmp_path):
+    cluster.publish(dataset, {"shard": b"content"})
+    config = tmp_path / "client.toml"
+    extra_address = cluster.processes["meta-0"].address.replace(":", ":0")  # The same port.
+    config.write_text(
+        cluster.client_config.read_text().replace(
+            "metadata = [", f'metadata = ["{extra_address}", '
+        )
+    )
+    assert extra_address in config.read_text()
+
+    with tidepool.Client(config).open(f"{dataset}@1") as version:
+        assert version.read("shard") == b"content"
+        assert "host-0" in cluster.wait_for_pin_count(dataset, 1)[0]["holder"]
