@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint64_t kMaxGetSize = 64 * kMiB;
 constexpr Duration kIdentityRetryDelay = 1s;
+// How long a read waits for the right disk. SourceConfig::retry_timeout does not apply to reads.
+constexpr Duration kWrongSourceTimeout = 30s;
 constexpr int kMaxGetAttemptCount = 64;
 
 // A key in the backend that holds it.
@@ -46,7 +48,7 @@ class RetryingSourceStore final : public SourceStore {
       reported_size = std::max(reported_size, size);
     };
     // Attempts are counted instead of time, so that a pause of this process does not end them.
-    int64_t remaining_count = router_->config().retry_timeout / kIdentityRetryDelay;
+    int64_t remaining_count = kWrongSourceTimeout / kIdentityRetryDelay;
     for (bool is_source_confirmed = false;;) {
       const Status status =
           co_await ReadRange(blob, offset, destinations, {options.urgency, options.demanded},
