@@ -5,7 +5,7 @@ An independent check copied parts of a local cluster, as an operator does for st
 | Copy | Result before | Now |
 |---|---|---|
 | The data directory of `tidepool up` | Its configuration files name absolute paths, so `delete` and `gc` in the copy erased the original | `up` refuses it |
-| One etcd disk, with a new metadata node on the same source | The copy freed a version that a reader of the original had pinned | The copy awaits the original's hosts |
+| One etcd disk, with a new metadata node on the same source | The copy freed a version that a reader of the original had pinned | The original refuses the copy |
 
 ## The data directory
 
@@ -23,5 +23,16 @@ A metadata node now records a report only in a round that lists one of its own e
 of one etcd always intersect, so this needs no request in a single cluster. Starting a new round instead was
 rejected: the two catalogs would restart each other's rounds with every report.
 
-The copy is still not refused. Its commits and deletions reach the source, and the original then needs
-`recover`. In the run that published through both, no number was acknowledged twice.
+That kept the pins, but the copy's deletions still reached the source and stopped the original until
+`recover`. A starting metadata node whose etcd has other endpoints and processes than the round now posts the takeover
+request of `recover`. Process ids cannot decide whether the refusal is from its own cluster, because
+`process_start_time_seconds` moves with a step of the clock. The refusing node therefore first writes a key to
+its catalog, and a requester that lacks that key marks its catalog as outdated. Merely retrying would let a
+forgotten copy take over during the original's next restart.
+
+The first version ignored the endpoints, because copies of a deployment can have equal names. Every restart of a
+whole cluster then took 4 s longer, which three rollback tests rejected. Now only a move of etcd waits.
+
+A copy is still accepted if it has equal endpoints, if the original is stopped or paused, or if the source refuses
+the request. Both may then serve, and only the rule for reports applies. In the run that published through
+both, no number was acknowledged twice.

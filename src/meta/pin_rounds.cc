@@ -86,6 +86,7 @@ Task<Status> PinRounds::UpdateRound() {
       header.round_epoch_id = epoch.id;
       header.etcd_term = processes.term;
       header.etcd_processes = processes.ids;
+      header.round_endpoints = context_.config.etcd.endpoints;
       return true;
     });
     if (!status) co_return status;
