@@ -6,6 +6,18 @@ An independent check copied parts of a local cluster, as an operator does for st
 |---|---|---|
 | The data directory of `tidepool up` | Its configuration files name absolute paths, so `delete` and `gc` in the copy erased the original | `up` refuses it |
 | One etcd disk, with a new metadata node on the same source | The copy freed a version that a reader of the original had pinned | The original refuses the copy |
+| A node's `state_directory`, on a second machine | The copy took its new boot id as proof of a reboot, and released the original's pins | It forgets the original's boot |
+
+## The state directory
+
+A different boot id shows only that the files were written elsewhere or earlier. The node now imports no pin
+of another boot, and a metadata node returns such pins and sessions only after `absence_timeout` without a
+heartbeat of that boot. If both boots send heartbeats, the copy erases the other from its history, so a later
+outage of the original is harmless. A real reboot releases its pins up to `absence_timeout` later.
+
+A copy that first starts while the original's node is stopped or partitioned still looks like a reboot.
+`/etc/machine-id` is copied with an image, the DMI UUID is readable only by root, and addresses change in real
+reboots, so none of them closes that gap.
 
 ## The data directory
 

@@ -206,9 +206,11 @@ class HostAgentImpl final : public HostAgent {
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
         for (const wire::PinGroupT& group : *direct_groups) ReleaseUnheldPins(group);
+        boot_file_.StartSave();
         pin_file_.StartSave();
       }
-      const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
+      const bool is_settled = direct_groups && !pins_.has_undecided_boots();
+      const Duration delay = is_settled ? kPinSynchronizationInterval : kHeartbeatInterval;
       co_await WaitUntil(clock_, clock_.Now() + delay, round_changed_);
     }
   }

@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "base/log.h"
+
 namespace tidepool {
 
 wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner) {
@@ -145,6 +147,11 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
   Result<wire::HostPinsT> catalog = co_await ExchangePins();
   if (!catalog) co_return std::unexpected(catalog.error());
 
+  has_undecided_boots_ = options_.boot_ids.size() > 1 && !catalog->is_complete;
+  for (const std::string& boot_id : catalog->boot_ids) {
+    if (boot_id != options_.boot_ids.back() && std::erase(options_.boot_ids, boot_id) != 0)
+      LogWarning("state_directory was copied from a running machine", {{"boot_id", boot_id}});
+  }
   std::vector<wire::PinGroupT> direct_groups;
   std::vector<std::string> adopted_ids;
   for (wire::PinGroupT& group : catalog->groups) {
@@ -195,7 +202,12 @@ void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_
     }
     adopted_session_ids_ = std::move(state.adopted_session_ids);
     settled_groups_ = SettledGroups(std::move(state.settled_groups));
-    for (wire::PinGroupT& group : state.groups) std::swap(groups_[group.id], group);
+    // The state may be a copy from a running machine, so only Synchronize() yields the pins of
+    // another boot.
+    for (wire::PinGroupT& group : state.groups) {
+      if (std::ranges::contains(group.holders, options_.boot_ids.back(), &wire::HolderT::boot_id))
+        std::swap(groups_[group.id], group);
+    }
   }
   if (boot_history.host != options_.host || boot_history.boot_ids.empty()) return;
   const std::string boot_id = std::exchange(options_.boot_ids, boot_history.boot_ids).back();

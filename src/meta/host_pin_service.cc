@@ -40,18 +40,33 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
   if (!reply.adopted_session_ids.empty()) {
     if (co_await rounds_.CheckRound() != reply.round_id) reply.adopted_session_ids.clear();
   }
+  const std::set<std::string> boot_ids = SelectOwnBoots(request, reply);
   const Roster& roster = context_.roster.current();
   for (const wire::SessionT& session : roster.sessions | std::views::values) {
-    if (roster.IsAwaited(session) && std::ranges::contains(request.boot_ids, session.boot_id))
+    if (roster.IsAwaited(session) && boot_ids.contains(session.boot_id))
       reply.awaited_sessions.push_back(session);
   }
-  for (const std::string& boot_id : std::set(std::from_range, request.boot_ids)) {
+  for (const std::string& boot_id : boot_ids) {
     for (const std::string& host : {request.host, std::string()}) {
       const auto groups = index_.groups.find({boot_id, host});
       if (groups != index_.groups.end()) reply.groups.append_range(groups->second);
     }
   }
   co_return reply;
+}
+
+std::set<std::string> HostPinService::SelectOwnBoots(const wire::HostPinsT& request,
+                                                     wire::HostPinsT& reply) const {
+  std::set<std::string> boot_ids = {request.boot_ids.back()};
+  reply.is_complete = true;
+  for (const std::string& boot_id : request.boot_ids) {
+    if (boot_ids.contains(boot_id)) continue;
+    const BootStatus status = membership_.GetBootStatus(boot_id, request.boot_ids.back());
+    if (status == BootStatus::kEnded) boot_ids.insert(boot_id);
+    if (status == BootStatus::kConcurrent) reply.boot_ids.push_back(boot_id);
+    if (status == BootStatus::kUnknown) reply.is_complete = false;
+  }
+  return boot_ids;
 }
 
 std::vector<std::string> HostPinService::FindSessionsToAdopt(const wire::HostPinsT& request) const {
