@@ -130,6 +130,57 @@ busy machine. The limits are 30 s and 15 s.
 The window reacts only when 15% of recent bodies stall. By calculation, a decrease for each stall would
 hold a node at a few MiB on a healthy store where one response in 1,000 stalls.
 
+## Where a read starves on that link
+
+A trace of every source transfer and every wait in a `FairQueue`, and `ss -ti` at MinIO, showed four causes.
+**No combination of the changes below made the scenario pass reliably, and none was kept.**
+
+1. **No read counted as a success.** The engine cancels a request once it has every byte, which preceded
+   the request's own end: 246 of the flood's 247 transfers ended that way. The congestion window and the
+   scheduler's concurrency limit could therefore shrink, but not grow. Reporting the last bytes after
+   the success corrects that. This fault also affects `tidepool source`, and may explain a latency of
+   1,377 ms after one recovery.
+2. **The window ran a job's reads one at a time.** Eight clients of one job met at the regional node, where
+   a read of 57 bytes waited 24 s behind their larger reads. Seen from one node, that job resembles the flood:
+   both have about 2 MiB pending. Only the flood's own host sees its backlog, so I limited it there, in
+   `ReadWindow`, and applied the congestion window only above 16 pending reads.
+3. **A connection gets about 50 KB/s, and 12 KB/s in the first 15 s,** in which the flood's 64 initial reads
+   drain. A read of 1 MiB then needs over 30 s in any order. I halved a slow read, up to three times.
+4. **BBR at the sender can settle far below that.** One of 95 connections had an estimate of 3 KB/s. I moved a
+   slow part that could not be halved again to a new connection.
+
+Refusals, deadline offsets and merged requests were not the cause: MinIO refuses nothing, the starved reads were
+demand reads, and no request of the first run exceeded 1 MiB. All runs were on a busy machine, up to seven at once.
+Both limits are 30 s.
+
+| Code | Background client without a completed read (s) | High-rate reader (s) |
+|---|---|---|
+| Before | 29.9 | 9.5 |
+| Cause 1 fixed | 42.9 | 9.7 |
+| That, and a read leaves the window after 1.5 s | 44.1, 38.2 | 6.9, 8.0 |
+| Instead, four more slots for reads above 256 KiB | 35.8, 28.8 | 7.5, 8.3 |
+| Instead, the limit at the host, and 8 exempt slots | 41.4, 21.9 | 17.4, 13.0 |
+| The same with 4 slots | 29.7, 43.6 | 30.8, 13.4 |
+| The same with 16 slots, and a later limit | 52.3, 37.1 | 11.5, 15.9 |
+| 16 slots, and a new connection below 32 KiB/s, checked every 2, 2 and 1 s | 59.7, 25.4, 34.7 | 16.8, 15.9, 20.0 |
+| The same below 16 KiB/s, every 6 s | 31.8, 29.6 | 17.7, 16.9 |
+| The limit at the host, 8 slots, and halving | 24.4, 36.6, 24.6, 23.3 | 24.3, 12.6, 36.2, 14.2 |
+| That, with the threshold of 16 pending reads in place of slots | 25.7, 46.1 | 16.1, 18.4 |
+| That, and a new connection after three halvings | 33.4, 36.3, 19.3, 25.6 | 10.2, 15.3, 14.8, 13.7 |
+
+- Exempt slots let new reads pass queued ones, one of which waited 56 s while it held its host's whole window.
+  The threshold keeps the order.
+- Every rule that gave the flood more connections made the tail worse.
+- A backlog measured as 16 waiting reads also matched the background job, and ran it one read at a time. Later
+  rows measure it in bytes.
+- The limit at the host at first broke stripes into several requests at a saturated source, so the last row
+  ignores whole chunks.
+- The last two rows had no trace, so cause 4 is only my inference for the 46.1 s. The 33.4 s run also broke the
+  low-rate job's limit, with 19.4 s.
+- In each failure of those two rows, the read began in the first 10 s. The flood opens about 60 connections
+  within a second, before any stall is seen, and nothing closes them. Preempting running reads, or a slow
+  start of `ReadWindow`, is untried.
+
 ## Memory of the source server
 
 Under retention it grew by 60 KB for each publish, but nothing leaked. Records are permanent, each collection
