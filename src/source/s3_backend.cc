@@ -227,6 +227,9 @@ class S3Backend final : public SourceBackend {
     }
     co_await transfer.finished.Wait();
     if (transfer.status && !transfer.has_stalled) window_.RecordCompletion(transfer.filled_size);
+    // A caller that has every byte cancels the read. The last bytes are therefore reported only
+    // here, from where the success reaches the RequestScheduler without a suspension.
+    if (transfer.status) transfer.read.on_progress(transfer.filled_size);
     co_return std::move(transfer.status);
   }
 
@@ -313,7 +316,7 @@ class S3Backend final : public SourceBackend {
       const auto record_progress = [&, start = transfer.filled_size](size_t size) {
         record_activity();
         transfer.filled_size = start + size;
-        read.on_progress(transfer.filled_size);
+        if (read.offset + transfer.filled_size < end) read.on_progress(transfer.filled_size);
       };
       const auto count = co_await response->ReadBody(destination.span(), record_progress);
       if (!count) co_return std::unexpected(count.error());
