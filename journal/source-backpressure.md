@@ -133,7 +133,8 @@ hold a node at a few MiB on a healthy store where one response in 1,000 stalls.
 ## Where a read starves on that link
 
 A trace of every source transfer and every wait in a `FairQueue`, and `ss -ti` at MinIO, showed four causes.
-**No combination of the changes below made the scenario pass reliably, and none was kept.**
+**No combination of the changes below made the scenario pass reliably.** Only the first is kept, because a
+concurrency limit that never recovers harms every job after one refusal.
 
 1. **No read counted as a success.** The engine cancels a request once it has every byte, which preceded
    the request's own end: 246 of the flood's 247 transfers ended that way. The congestion window and the
