@@ -71,3 +71,57 @@ TCP, and one host was the slowest in two different scenarios. In that herd, at m
 over 2.3 s. The guess is that such a machine cannot open new tunnels for a while, so that every
 fallback, the source included, is unreachable. No logs were collected from it. If the guess is right, a
 fetch whose hops are all first contacts could ask a neighbor that is already connected.
+
+## 64 and 300 machines with TLS
+
+From here on, figures are single runs unless several are given. Tidepool uses TLS, and raw TCP does not.
+
+| | 54 hosts, commit 60103df | 269 hosts, with the [neighbor grid](neighbor-grid.md) |
+|---|---|---|
+| `herd`: Tidepool; raw TCP | 8.3 to 9.3 s; 4.6 to 5.3 s | 8.3, 7.8 s; 5.5, 5.1 s |
+| `slow_peer` stall: Tidepool; raw TCP | 7.2%; 4.1% | 10.5%; 4.85% |
+| `training_job` stall | 0.06% | 0.11% |
+| `shards` stall: warm; cold | 0.05%; 2.6% | Not run |
+| `paused_shards` stall: Tidepool; raw TCP | 41%; 57% | Not run |
+
+On the 54 hosts, 059ee5d took 7.2 s for the herd. The newer nodes populated their arena beside the job, which
+cost 16 CPU s/GiB and also caused the cold stall. Commit a274713 fixed that.
+
+## 1,000 machines with TLS, commit 0a75897
+
+903 hosts, 62 source servers, 31 regional nodes and 3 metadata machines. Rows with an asterisk had 899 hosts,
+after the failed set-ups below. No read failed or returned a wrong byte. Bold figures miss their target.
+The herds and `training_job` started about 1 s after the last node, where earlier campaigns waited 4 s more.
+
+| Scenario | Result | Reference | 059ee5d, on other machines |
+|---|---|---|---|
+| `herd` | **11.8, 11.8 s; source bytes 1.41, 1.08 times**; median host 10.3, 10.7 s | Raw TCP 5.8, 5.8 s | 9.8, 10.8 s; 1.02, 1.00 times |
+| `herd` without TLS * | **12.9 s; 1.03 times**; median host 7.1 s | | |
+| `herd` on `nginx`; `direct` * | | 79% and 39% delivered at the timeout of 60 s | |
+| `herd_sliced` | **12.3 s**; 1.01 times | | 11.0 s |
+| `slow_peer` | **13.3% stall; 8.2% hedged** | Raw TCP 4.96% | 17.1%; 9.4% |
+| `training_job`, with its partition | 0.17% stall; worst step 7 ms; first step 11.2 s | Not run | One step stalled 6.6 s |
+| `shards`, cold, half the dataset * | **11.2% stall; first step 16.3 s** (median host 7.5 s) | | |
+| `shards`, warm | Not measured | | 0.18% |
+| `paused_shards` * | 58.9% stall. Steps with a paused peer took 3.1 and 3.3 s, the others 2.9 to 4.2 s | Not run | |
+
+- **Opening a version is slow at this size.** It took 0.9 to 1.4 s on the median host of a herd and up to 3.2 s,
+  against 0.12 s with 269 hosts. In `slow_peer` the median was 5.8 s, and in `shards` the worst was 9.2 s.
+  Each metadata machine has one core for its node, etcd and 900 tunnels. Heartbeats and etcd requests timed
+  out there. TLS is not the only cause: without it, the slowest open took 4.1 s.
+- **TLS costs the herd's median host about 3.4 s,** with 5.4 against 3.0 CPU s/GiB. The slowest hosts logged
+  no failed fetch. The extra source bytes are not isolated; 394 and 193 MiB had failed over.
+- **The cold `shards` stalled only in steps 2 and 3,** for 3.1 and 0.9 s. The source sent two steps' bytes in
+  two seconds then. That is each host's fourth sequential read, so read-ahead starting on every host at once is
+  the likely cause. No run without read-ahead confirmed it. With half the dataset, only 8 of the 16 steps are cold.
+
+### Two set-ups failed
+
+1. The first `training_job` did not finish its warm-up. One source machine, with three times its neighbor's
+   steal time, timed out its clients for the last minute of the set-up. It had accepted 29,449 connections and overflowed
+   its listen queue 13,827 times; its neighbor had 6,015 and none. The clients logged timeouts of 3 s, which is the limit
+   for a connection with its TLS handshake. Probably the abandoned handshakes kept the core saturated, so that the
+   server could not recover. That is not proven, and not fixed. The run in the table used that machine as a regional node.
+2. Publishing the 113 GiB of `shards` was stopped after three minutes. Two source machines and a host had lost their
+   tunnels. The source that was inspected had no idle CPU and 2,209 connections, because every publisher uploads to every
+   source server. These three machines and the slow one were left out afterwards.

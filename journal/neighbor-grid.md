@@ -1,0 +1,48 @@
+# A grid of connected neighbors
+
+**Problem.** Among 1,000 hosts, nearly every small read is a host's first contact with the chunk's owner. It
+pays for a TCP and a TLS handshake, and on the [test network](separate-machines.md) for a new tunnel, which
+delays some first packets by 250 ms. At 059ee5d, `cluster/slow_peer` on 903 hosts had a median read of 91 ms
+and stalled 17.1%. Raw TCP had 7 ms and 5.1%.
+
+## Design
+
+A connection to every host would cost each node 1,000 handshakes. Instead, the hosts form a grid whose rows
+are the router's groups. A host connects to its row and its column, about 2 * sqrt(N) hosts, one of which
+is a neighbor of any other host.
+
+- A node opens these connections 25 ms apart, and only after 300 ms without a fetch, so that the handshakes
+  run in the pauses of a job. TCP keepalives then keep the paths open.
+- A fetch of up to 256 KiB whose owner is not connected goes through a connected neighbor first. A larger
+  one tries the owner first, because forwarding it costs more than a first contact.
+- A node that starts more small fetches in 10 s than there are hosts asks the owners first. Those
+  connections will be reused.
+- Up to 256 hosts form one row, and nothing is forwarded.
+
+## Results
+
+These are single runs of `cluster/slow_peer` on one-core machines, with TLS for the grid. It has no prefetch,
+so each step waits for the slowest of all its reads. The rows ran on different machines.
+
+| Hosts | Code | Stall | Raw TCP | Median read | Hedged bytes | Received / read |
+|--:|---|--:|--:|--:|--:|--:|
+| 257 | No grid (87b9178) | 12.5% | 5.1% | | | |
+| 269 | The grid | 10.5% | 4.85% | 29 ms | 5.0% | 1.95 |
+| 903 | No grid (059ee5d) | 17.1% | 5.1% | 91 ms | 9.4% | |
+| 903 | The grid and the two changes below (0a75897) | 13.3% | 4.96% | 32 ms | 8.2% | 2.15 |
+
+On 269 hosts, 2% of the reads took over 180 ms, which was about the share that regional nodes and the source
+served, on first contacts. Regional nodes therefore became neighbors too, and a node now tells an owner about
+a read that ended before their connection opened, so that a warm-up leaves no chunk uncached.
+
+**That did not remove the tail.** On 903 hosts, 3% of the reads took over 176 ms, and 2.8% of the bytes came from
+regional nodes or the source. 95% of the reads took under 90 ms, but a step has 3,612 reads, and the steps stalled
+for 259 to 495 ms. Raw TCP stalled for about 290 ms in three steps, and for at most 38 ms in the other six.
+The slowest host was a different one in each step. The two hosts whose logs were read had each
+skipped three or five nodes for lack of progress, none of them the paused one. Why is not isolated, and the gain of
+the two changes was not measured apart.
+
+The targets, raw TCP's stall plus 2 points and 5% of hedged bytes, are missed. The grid cut the median read to
+a third, and it doubles the bytes that small reads move.
+
+The other scenarios of these two campaigns are in [separate-machines.md](separate-machines.md#64-and-300-machines-with-tls).
