@@ -22,7 +22,7 @@ endpoint, and then names it in the catalog. One HEAD request then proves the clu
 endpoint's index and that the disk is current, and it needs no permission to list. Metadata nodes that race
 need at most two attempts, because the successor of another node's stamp was written after their own call.
 
-A reader checks only when a blob is missing. It waits for `retry_timeout`, since a wrong disk is an outage
+A reader checks only when a blob is missing. It waits for 30 s, since a wrong disk is an outage
 that an operator ends. Nodes check at a random time in an interval of 50 ms for each member: of 4,096 that
 start together, about 200 check in the first 10 s.
 
@@ -36,6 +36,16 @@ start together, about 200 check in the first 10 s.
 - The identity first travelled in every heartbeat reply, which broke the bound on a mass restart's traffic. A
   node now asks for it when a check is due.
 - Seed 132 showed that a mismatch reached an open as `conflict`. It is now retryable.
+
+- The reader's wait was first `retry_timeout`, which is documented not to apply to reads. A chaos client that sets it to
+  1 s failed a read while the disk was swapped.
+
+## Still failing
+
+Simulation seeds 1026, 1108, 4903 and 7739 replace the disk within 20 ms of a commit's acknowledgement. Reads of that version
+then fail as if its blobs were gone, where they should wait. No byte is wrong, and the version is whole once the disk returns.
+From the code, an open carries the stamp that its metadata node last saw, which can precede another node's commit. Storing
+the stamp in the version's record would close that without another catalog read for each open. It is not built.
 
 ## The audit of a commit
 
