@@ -40,9 +40,10 @@ void CheckPage(const ManifestPage& page) {
   }
   for (const Segment& segment : page.segments()) {
     const std::string table_block(kBlockSize, 'x');
-    for (const uint32_t position : {uint32_t{0}, segment.length - 1}) {
+    for (uint32_t position = 0; position < segment.length; position += kChunkSize) {
       std::ignore = segment.MakeChunkAt(position, AsBytes(table_block), {});
     }
+    std::ignore = segment.MakeChunkAt(segment.length - 1, AsBytes(table_block), {});
   }
 }
 
