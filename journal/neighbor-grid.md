@@ -38,9 +38,8 @@ a read that ended before their connection opened, so that a warm-up leaves no ch
 **That did not remove the tail.** On 903 hosts, 3% of the reads took over 176 ms, and 2.8% of the bytes came from
 regional nodes or the source. 95% of the reads took under 90 ms, but a step has 3,612 reads, and the steps stalled
 for 259 to 495 ms. Raw TCP stalled for about 290 ms in three steps, and for at most 38 ms in the other six.
-The slowest host was a different one in each step. The two hosts whose logs were read had each
-skipped three or five nodes for lack of progress, none of them the paused one. Why is not isolated, and the gain of
-the two changes was not measured apart.
+The slowest host was a different one in each step. That of the worst step had skipped three hosts for lack of
+progress, none of them the paused one. Why is not isolated, and the gain of the two changes was not measured apart.
 
 The targets, raw TCP's stall plus 2 points and 5% of hedged bytes, are missed. The grid cut the median read to
 a third, and it doubles the bytes that small reads move.

@@ -125,3 +125,42 @@ The herds and `training_job` started about 1 s after the last node, where earlie
 2. Publishing the 113 GiB of `shards` was stopped after three minutes. Two source machines and a host had lost their
    tunnels. The source that was inspected had no idle CPU and 2,209 connections, because every publisher uploads to every
    source server. These three machines and the slow one were left out afterwards.
+
+## 50 machines with up to 8 cores, commit cd552a7
+
+**Power loss.** Ten machines ran the chaos load without TLS. The source lost power 3 times, all three metadata
+machines with their etcd members twice, one of them once, and all four machines together twice. Each loss came within
+0.9 s of an acknowledged commit. The checker found no violation in 36,020 reads. Of 1,243 acknowledged versions,
+1,232 were verified in the source without damage. The other 11 belonged to the dataset with retention.
+
+**Simulation.** Of seeds 0 to 9,999, four fail: 1026, 1108, 4903 and 7739, also at 3da6469. In each, a commit is
+acknowledged 2 to 20 ms after a source restarts on a wrong disk. Reads of that version then fail with status 404 where they
+should wait for the original disk. No version is lost.
+
+**`simulate_reads`,** single runs. Herds use `--tables 1`, and pauses `--memory-mib 12 --steps 8 --reads-per-step 2`.
+Fast herds use `--link-mib-s 25000 --source-mib-s 25000 --capacity 1GiB --segment-size 1MiB`, the others `--segment-size 128KiB`.
+
+| Run | 4,096 hosts | 16,384 hosts |
+|---|---|---|
+| Herd, 25 MiB/s | 32 MiB: 2.16 s for a floor of 1.28 s; source bytes 1.000 times | 4 MiB: 1.14 s; **source bytes 2.25 times, 10% failed over**. 8 MiB: not finished in 720 s |
+| Fast herd, starting within 0.3 s | 32 MiB: 0.31 s; 1.000 times | 16 MiB: 0.30 s; 1.000 times |
+| Fast herd, starting at once | 32 MiB: 0.08 s; 1.000 times | 8 MiB: 0.31 s; 1.000 times |
+| Pause, 100 MiB/s | p99.9 22 ms, worst read 46 ms; 0.03% hedged | Exceeded 32 GiB of memory |
+| Pause, 25,000 MiB/s | p99.9 0.8 ms, worst read 41 ms; 0.04% hedged | Out of memory beside another run |
+
+`pause` ignores `--link-mib-s`, so the last row used a temporary change that applies it. Its 4,096-host run left out
+`--capacity 1GiB`, with which the workload's overlapping chunks share few stripes and owners; with it, the median read took 2.7 s
+and the worst 33 s. That concentration is the likely cause, and was not confirmed.
+
+**Sweep.** Seeds 7000 to 7039 ran with TLS, each on its own machine. 8 cores for up to 48 hosts may inflate the stalls.
+
+| Commit | Met both targets (36 required) | Stalled over 3% | Did not finish |
+|---|--:|--:|--:|
+| cd552a7 | 23 | 5, up to 72% | 3 |
+| 3da6469 | 24; eight more missed only the source bytes | 4, up to 62% | 2 |
+
+- Seeds 7034 and 7038 fail because the source server stops answering handshakes, as they did in 24 of 26 reruns and on 059ee5d.
+  Each concurrent source request has its own connection. When the announced small objects start, the server goes from 540 to
+  between 13,000 and 25,000 connections, and clients give up their TLS handshakes after 3 s. Without TLS, the runs finish with 5 to 15% stall.
+- Seed 7018 stalled 63% and 55% at cd552a7, against 9% and 12% on 059ee5d. At 3da6469, four runs stalled 0.1 to 7.5%.
+- At 3da6469, seed 7034 finished with 15% stall, 7038 failed again, and 7035 was stopped after 150 s. The excess source bytes are not isolated.
