@@ -2,6 +2,7 @@
 
 import subprocess
 
+from bench.harness.credentials import Credentials
 from tests.support.cluster import make_tls_context
 
 
@@ -27,32 +28,19 @@ class TlsCredentials:
     scheme = "https"
 
     def __init__(self, directory, endpoints):
-        self._directory = directory
+        self._credentials = Credentials(directory)
         hosts = ",".join(endpoint.ip for endpoint in endpoints)
         command = ["tidepool", "init", directory, "--host", hosts]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def get_settings(self, identity):
-        return self._get_files("security", "ca", identity)
+        return self._credentials.get_settings(identity)
 
     def get_etcd_client_settings(self):
-        return self._get_files("etcd", "etcd-ca", "etcd-client")
+        return self._credentials.get_settings("etcd-client", table="etcd")
 
     def list_etcd_options(self):
-        options = [
-            "client-cert-auth",
-            f"trusted-ca-file={self._directory}/etcd-ca.crt",
-            f"cert-file={self._directory}/etcd.crt",
-            f"key-file={self._directory}/etcd.key",
-        ]
-        return [prefix + option for prefix in ("--", "--peer-") for option in options]
+        return self._credentials.list_etcd_options()
 
     def create_tls_context(self):
-        return make_tls_context(self._directory, "admin")
-
-    def _get_files(self, table, authority, identity):
-        return {
-            f"{table}.ca_file": self._directory / f"{authority}.crt",
-            f"{table}.certificate_file": self._directory / f"{identity}.crt",
-            f"{table}.key_file": self._directory / f"{identity}.key",
-        }
+        return make_tls_context(self._credentials.directory, "admin")
