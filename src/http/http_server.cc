@@ -32,22 +32,6 @@ Task<> RefuseRequest(Clock& clock, HttpConnection& connection, const Error& erro
   }
 }
 
-Task<> ServeRequests(Clock& clock, Stream& stream, const HttpHandler& handler, Duration timeout) {
-  HttpConnection connection(clock, stream, timeout);
-  while (true) {
-    const Status status =
-        co_await WithTimeout(clock, timeout, connection.ReadHead(HttpMessageKind::kRequest));
-    if (!status) {
-      if (status.error().code == ErrorCode::kMalformedData) {
-        co_await RefuseRequest(clock, connection, status.error());
-      }
-      co_return;
-    }
-    HttpExchange exchange(clock, connection);
-    if (!co_await exchange.RunHandler(handler)) co_return;
-  }
-}
-
 }  // namespace
 
 HttpExchange::HttpExchange(Clock& clock, HttpConnection& connection)
@@ -135,11 +119,29 @@ Task<Status> HttpExchange::SendHeartbeats() {
   co_return status;
 }
 
+Task<> ServeHttpRequests(Clock& clock, Stream& stream, const HttpHandler& handler,
+                         Duration timeout) {
+  HttpConnection connection(clock, stream, timeout);
+  while (true) {
+    const Status status =
+        co_await WithTimeout(clock, timeout, connection.ReadHead(HttpMessageKind::kRequest));
+    if (!status) {
+      if (status.error().code == ErrorCode::kMalformedData) {
+        co_await RefuseRequest(clock, connection, status.error());
+      }
+      co_return;
+    }
+    HttpExchange exchange(clock, connection);
+    if (!co_await exchange.RunHandler(handler)) co_return;
+  }
+}
+
 Task<> ServeHttp(Clock& clock, std::unique_ptr<Listener> listener, HttpHandler handler,
                  HttpServerOptions options) {
   co_await ServeConnections(
-      clock, std::move(listener), options.max_connection_count,
-      [&](Stream& stream) { return ServeRequests(clock, stream, handler, options.idle_timeout); });
+      clock, std::move(listener), options.max_connection_count, [&](Stream& stream) {
+        return ServeHttpRequests(clock, stream, handler, options.idle_timeout);
+      });
 }
 
 }  // namespace tidepool

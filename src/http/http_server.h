@@ -76,6 +76,10 @@ struct HttpServerOptions {
   Duration idle_timeout = 60s;
 };
 
+// Serves the requests of one accepted `stream` until it ends. `timeout` is the idle timeout.
+Task<> ServeHttpRequests(Clock& clock, Stream& stream, const HttpHandler& handler,
+                         Duration timeout);
+
 // Serves HTTP/1.1 on `listener` until it is cancelled. A malformed or oversized request is refused
 // before `handler` sees it.
 Task<> ServeHttp(Clock& clock, std::unique_ptr<Listener> listener, HttpHandler handler,
