@@ -91,7 +91,7 @@ void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
 }
 
 Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group,
-                                  bool has_lost_parent) {
+                                  bool has_lost_parent, const ServiceContext& context) {
   // A retry gets the version of the first attempt, even if `latest` has moved.
   const Result<wire::PinGroupT> existing =
       DecodeGroup(transaction.GetValue(GetPinGroupKey(group.dataset, group.id)));
@@ -101,6 +101,7 @@ Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::P
   if (!version) return std::unexpected(version.error());
   wire::VersionT plan = EncodeVersion(group.dataset, **version);
   plan.manifest_root = DecodeBase64((*version)->manifest_root_base64);
+  plan.source = context.SerializeLocation((*version)->stamp);
   if (!existing) PutGroup(transaction, group, **version);
   return plan;
 }
@@ -195,13 +196,12 @@ Task<Result<wire::VersionT>> ProcessPinService::PinVersion(const wire::PinGroupT
   if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
     keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
   }
-  const auto create_pins = std::bind_back(CreatePins, std::cref(group), has_lost_parent);
+  const auto create_pins =
+      std::bind_back(CreatePins, std::cref(group), has_lost_parent, std::cref(context_));
   Task<Result<wire::VersionT>> update =
       keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
                        : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
-  Result<wire::VersionT> plan = co_await update;
-  if (plan) plan->source = context_.SerializeLocation();
-  co_return plan;
+  co_return co_await update;
 }
 
 Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,

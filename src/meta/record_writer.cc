@@ -36,10 +36,13 @@ std::vector<Record> GetFinalRecords(const DatasetState& state) {
 }
 
 template <typename Record>
-bool FinalizeRecord(DatasetTransaction& transaction, const Record& record) {
+bool FinalizeRecord(DatasetTransaction& transaction, const Record& record,
+                    const std::string& stamp = {}) {
   const auto* current = transaction.state().FindRecord<Record>(record.GetId());
   if (current == nullptr || current->state >= record.state) return false;
-  transaction.SetRecordState(*current, record.state);
+  Record finalized = *current;
+  if constexpr (requires { finalized.stamp; }) finalized.stamp = stamp;
+  transaction.SetRecordState(std::move(finalized), record.state);
   return true;
 }
 
@@ -98,7 +101,8 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
     if (Status status = co_await WriteChanges(dataset, changes); !status) co_return status;
 
     const auto finalize_changes = [&](DatasetTransaction& transaction) -> Result<bool> {
-      for (const VersionRecord& version : changes.versions) FinalizeRecord(transaction, version);
+      for (const VersionRecord& version : changes.versions)
+        FinalizeRecord(transaction, version, stamps_.identity().stamp);
       for (const NamedPinRecord& pin : changes.pins) {
         if (FinalizeRecord(transaction, pin) && pin.IsTombstone())
           ++transaction.MutateHead().release_count;

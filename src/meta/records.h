@@ -52,6 +52,9 @@ struct VersionRecord {
   uint64_t round_id = 0;
   bool is_partial = false;  // See CommitOptions.
   std::string creator;      // DatasetHead::creator, for a recovery.
+  // A source stamp that was written after the version's blobs. It is set when the version becomes
+  // visible, and is empty or of an earlier epoch after a recovery.
+  std::string stamp;
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {

@@ -30,8 +30,9 @@ struct ServiceContext {
 
   [[nodiscard]] const EpochRecord& epoch() const { return catalog.epoch(); }
   [[nodiscard]] uint64_t round_id() const { return roster.current().header.round_id; }
-  [[nodiscard]] std::string SerializeLocation() const {
-    return SerializeSourceLocation(config.source, stamps.identity());
+  // `version_stamp` is VersionRecord::stamp, which another metadata node may have written.
+  [[nodiscard]] std::string SerializeLocation(const std::string& version_stamp = {}) const {
+    return SerializeSourceLocation(config.source, stamps.GetIdentityCovering(version_stamp));
   }
 
   // Source reads retry until they are cancelled. These fail instead, so that a commit or a

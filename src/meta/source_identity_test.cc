@@ -30,6 +30,10 @@ class SourceIdentityTest : public ClusterTest {
     return Run(second.Commit(kDataset, draft.attempt, {"main"}));
   }
 
+  SourceIdentity OpenIdentity(MetaClient& reader, uint64_t version) {
+    return ApplySourceLocation({}, Require(reader.Open({kDataset, version})).source)->identity;
+  }
+
   void RestartMetas() {
     StartMeta(0);
     StartMeta(1);
@@ -82,8 +86,7 @@ TEST_F(SourceIdentityTest, RecoveryAcceptsAnOldDisk) {
 
 TEST_F(SourceIdentityTest, NamesAnEmptyOrForeignDisk) {
   Publish("a");
-  const SourceIdentity identity =
-      ApplySourceLocation({}, Require(second.Open({kDataset, 1})).source).value().identity;
+  const SourceIdentity identity = OpenIdentity(second, 1);
   const auto check = [&] { return Run(CheckSourceIdentity(*source, config.source, identity)); };
   EXPECT_THAT(check(), IsOk());
   GetDisk().erase("control");
@@ -183,8 +186,48 @@ TEST_F(SourceIdentityTest, StampCountIsBounded) {
   Publish("a");
   for (uint64_t count = 1; count <= 1600; ++count) Require(second.SetRetention(kDataset, count));
   simulator.RunFor(10s);
-  EXPECT_LE(Require(ListSourceKeys(*source, std::string(kEndpointsPrefix))).size(), 1300);
+  EXPECT_LE(Require(ListSourceKeys(*source, std::string(kEndpointsPrefix))).size(), 600);
   EXPECT_EQ(Publish("b"), 2);
+}
+
+TEST_F(SourceIdentityTest, DeletedStampStillDistinguishesTheCurrentDiskFromAnOldOne) {
+  Publish("a");
+  const SimInode::Entries old_disk = CopyEntries(GetDisk());
+  Publish("b");
+  const SourceIdentity identity = OpenIdentity(second, 2);
+  for (uint64_t count = 2; count <= 1600; ++count) Require(second.SetRetention(kDataset, count));
+  simulator.RunFor(10s);
+  ASSERT_THAT(Run(source->Stat({.key = GetEndpointKey(0, identity.stamp)})),
+              FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(Run(CheckSourceIdentity(*source, config.source, identity)), IsOk());
+
+  // A cleanup can write its successor record to the old disk.
+  const std::string key = GetEndpointKey(0, GetSuccessorName(ParseStamp(identity.stamp)));
+  const Buffer successor = Require(source->Get(key));
+  GetDisk() = old_disk;
+  Require(source->Put(key, {successor}, {}));
+  EXPECT_THAT(Run(CheckSourceIdentity(*source, config.source, identity)),
+              FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(SourceIdentityTest, ReadPlanCoversACommitOfAnotherMetadataNode) {
+  Publish("a");
+  const SourceIdentity earlier_identity = OpenIdentity(first, 1);
+  const SimInode::Entries old_disk = CopyEntries(GetDisk());
+  Publish("b");
+  const std::vector<std::string> blobs = ListBlobs();
+  const auto reader = OpenSourceStore(source_machine.AddProcess(), config.source).value();
+  reader->SetIdentity(OpenIdentity(first, 2));
+  reader->SetIdentity(earlier_identity);
+
+  SimInode::Entries disk = std::exchange(GetDisk(), old_disk);
+  const std::vector<std::string> old_blobs = ListBlobs();
+  const auto missing_blob = std::ranges::mismatch(blobs, old_blobs).in1;
+  const auto read = Start(reader->Read({.key = *missing_blob}, 0, Buffer::Allocate(1), {}));
+  simulator.RunFor(3s);
+  EXPECT_FALSE(read->has_value());
+  GetDisk() = disk;
+  EXPECT_THAT(Await(read), IsOk());
 }
 
 }  // namespace

@@ -1,21 +1,15 @@
 #include "meta/source_stamps.h"
 
 #include <format>
+#include <map>
 #include <utility>
+#include <vector>
 
-#include "http/syntax.h"
 #include "meta/catalog_keys.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 
 namespace tidepool {
-namespace {
-
-// Clients and nodes check a stamp that may be a few seconds old.
-constexpr uint64_t kRetainedStampCount = 1024;
-constexpr uint64_t kCleanupInterval = 256;  // In stamps.
-
-}  // namespace
 
 SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
                            DatasetCache& cache, SourceStore& source)
@@ -24,6 +18,7 @@ SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCa
       catalog_(catalog),
       cache_(cache),
       source_(source),
+      identity_{catalog.epoch().cluster_id, config.CountEndpoints()},
       batcher_({}, [this](const auto&, const auto&) { return AdvanceUntilConfirmed(); }) {}
 
 Task<Status> SourceStamps::Start() {
@@ -41,6 +36,13 @@ Task<Status> SourceStamps::CheckSource() {
   co_return co_await CheckState(*state);
 }
 
+SourceIdentity SourceStamps::GetIdentityCovering(const std::string& stamp) const {
+  SourceIdentity identity = identity_;
+  if (ParseStamp(stamp).epoch_id == catalog_.epoch().id && !IsEarlierStamp(stamp, identity.stamp))
+    identity.stamp = stamp;
+  return identity;
+}
+
 Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
   const Result<CatalogEntry> entry = co_await catalog_.ReadEntry(kSourceIdentityKey);
   if (!entry) co_return std::unexpected(entry.error());
@@ -49,12 +51,12 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
   if (entry->value.empty()) co_return state;
   const Result<SourceIdentity> stored = ParseSourceIdentity(entry->value);
   if (!stored) co_return std::unexpected(stored.error());
-  // A stamp is "EPOCH_ID/SEQUENCE-RANDOM". A recovery has accepted the source of an earlier epoch.
-  const std::string epoch_prefix = catalog_.epoch().id + "/";
-  if (!stored->stamp.starts_with(epoch_prefix)) co_return state;
-  const std::string_view name = std::string_view(stored->stamp).substr(epoch_prefix.size());
-  state.sequence = ParseDecimal(name.substr(0, name.find('-'))).value_or(0);
-  state.identity = identity_ = *stored;
+  const StampPosition position = ParseStamp(stored->stamp);
+  // A recovery has accepted the source of an earlier epoch.
+  if (position.epoch_id != catalog_.epoch().id) co_return state;
+  state.sequence = position.sequence;
+  state.identity = *stored;
+  identity_ = GetIdentityCovering(stored->stamp);
   co_return state;
 }
 
@@ -89,7 +91,8 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
   const uint64_t sequence = state.sequence + 1;
   SourceIdentity next = state.identity;
   // The random part keeps a stamp that was written to an old disk from ever being named.
-  next.stamp = std::format("{}-{:016x}", FormatStampPrefix(sequence), runtime_.random()());
+  next.stamp = std::format("{}/{}-{:016x}", catalog_.epoch().id, FormatSequenceNumber(sequence),
+                           runtime_.random()());
   const size_t endpoint_count = config_.CountEndpoints();
   Status status = co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
     return source_.Put(GetEndpointKey(index, next.stamp), {},
@@ -104,9 +107,13 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
                                  .puts = {{kSourceIdentityKey, SerializeSourceIdentity(next)}}});
   if (!reply) co_return std::unexpected(reply.error());
   if (!reply->succeeded) co_return MakeError(ErrorCode::kAlreadyExists, "the stamp has advanced");
-  identity_ = std::move(next);
-  if (sequence > kRetainedStampCount && sequence % kCleanupInterval == 0 && cleanup_task_.empty()) {
-    cleanup_task_.Spawn(DeleteStampsBefore(sequence - kRetainedStampCount));
+  identity_ = GetIdentityCovering(next.stamp);
+  if (sequence % kStampsPerInterval == 0 && cleanup_task_.empty()) {
+    cleanup_task_.Spawn([this, next]() -> Task<> {
+      // The next cleanup deletes what a failed one leaves.
+      for (size_t index = 0; index < next.endpoint_count; ++index)
+        std::ignore = co_await ReplaceOldStamps(index, next);
+    });
   }
   co_return {};
 }
@@ -141,22 +148,31 @@ Task<Status> SourceStamps::CheckLatestVersions() {
   co_return co_await ForEachConcurrently(states->size(), kSourceRecordConcurrency, check_dataset);
 }
 
-// The next cleanup deletes what a failed one leaves.
-Task<> SourceStamps::DeleteStampsBefore(uint64_t sequence) {
-  for (size_t index = 0; index < config_.CountEndpoints(); ++index) {
-    const std::string end_key = GetEndpointKey(index, FormatStampPrefix(sequence));
-    const auto keys =
-        co_await ListSourceKeys(source_, GetEndpointKey(index, catalog_.epoch().id + "/"));
-    if (!keys) co_return;
-    for (const std::string& key : *keys) {
-      if (key >= end_key) break;
-      if (!co_await source_.Delete(key)) break;
-    }
+// The stamps that start an interval are permanent, and `successor` has one of them. Those of the
+// last interval stay, so that the usual check is one request.
+Task<Status> SourceStamps::ReplaceOldStamps(size_t endpoint_index, SourceIdentity successor) {
+  const std::string prefix = GetEndpointKey(endpoint_index, "");
+  const auto keys = co_await ListSourceKeys(source_, prefix + catalog_.epoch().id + "/");
+  if (!keys) co_return std::unexpected(keys.error());
+  const uint64_t end_sequence = ParseStamp(successor.stamp).sequence - kStampsPerInterval;
+  std::map<std::string, std::vector<std::string>> keys_by_successor_key;
+  for (const std::string& key : *keys) {
+    const StampPosition position = ParseStamp(std::string_view(key).substr(prefix.size()));
+    if (position.sequence < end_sequence && position.sequence % kStampsPerInterval != 0)
+      keys_by_successor_key[prefix + GetSuccessorName(position)].push_back(key);
   }
-}
-
-std::string SourceStamps::FormatStampPrefix(uint64_t sequence) const {
-  return std::format("{}/{}", catalog_.epoch().id, FormatSequenceNumber(sequence));
+  for (const auto& [successor_key, stamp_keys] : keys_by_successor_key) {
+    Status status = co_await source_.Put(successor_key,
+                                         std::vector(1, Buffer::FromString(successor.stamp)), {});
+    // As in WriteNextStamp, the order shows that the record is on the current disk.
+    if (status) status = DiscardValue(co_await source_.Stat({.key = prefix + successor.stamp}));
+    if (status) status = DiscardValue(co_await source_.Stat({.key = successor_key}));
+    for (const std::string& key : stamp_keys) {
+      if (status) status = co_await source_.Delete(key);
+    }
+    if (!status) co_return status;
+  }
+  co_return {};
 }
 
 Task<Status> CheckSourceIsComplete(SourceStore& source, const SourceConfig& config) {

@@ -29,6 +29,8 @@ class SourceStamps {
 
   // The identity with the newest stamp that this node has read or written.
   [[nodiscard]] const SourceIdentity& identity() const { return identity_; }
+  // Like identity(), but with `stamp` if that is a later one of this epoch.
+  [[nodiscard]] SourceIdentity GetIdentityCovering(const std::string& stamp) const;
   // The last check that the source answered.
   [[nodiscard]] const Status& last_check() const { return last_check_; }
 
@@ -45,8 +47,7 @@ class SourceStamps {
   Task<Status> WriteNextStamp(const State& state);
   Task<Status> AdoptSource(const SourceIdentity& identity);
   Task<Status> CheckLatestVersions();
-  Task<> DeleteStampsBefore(uint64_t sequence);
-  [[nodiscard]] std::string FormatStampPrefix(uint64_t sequence) const;
+  Task<Status> ReplaceOldStamps(size_t endpoint_index, SourceIdentity successor);
 
   Runtime& runtime_;
   const SourceConfig& config_;

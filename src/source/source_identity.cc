@@ -3,6 +3,7 @@
 #include <format>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/task_group.h"
 #include "http/syntax.h"
 
@@ -22,13 +23,49 @@ std::unexpected<Error> MakeCountError(const SourceConfig& config, size_t expecte
                    config.CountEndpoints(), expected_count);
 }
 
-Task<Status> CheckEndpoint(SourceStore& source, const SourceConfig& config,
-                           const SourceIdentity& expected, size_t endpoint_index) {
+// An error that is not retryable means that the stamp is absent: a reader that may not list the
+// bucket gets kPermissionDenied for a missing key.
+Task<Status> FindStampOrSuccessor(SourceStore& source, size_t endpoint_index,
+                                  const std::string& stamp) {
+  const auto found = co_await source.Stat({.key = GetEndpointKey(endpoint_index, stamp)});
+  if (found || found.error().IsRetryable()) co_return DiscardValue(found);
+  const Result<Buffer> successor =
+      co_await source.Get(GetEndpointKey(endpoint_index, GetSuccessorName(ParseStamp(stamp))));
+  if (!successor) co_return std::unexpected(successor.error());
+  co_return DiscardValue(
+      co_await source.Stat({.key = GetEndpointKey(endpoint_index, AsString(successor->span()))}));
+}
+
+}  // namespace
+
+StampPosition ParseStamp(std::string_view stamp) {
+  const size_t separator = stamp.find('/');
+  if (separator == std::string_view::npos) return {};
+  const std::string_view name = stamp.substr(separator + 1);
+  return {std::string(stamp.substr(0, separator)),
+          ParseDecimal(name.substr(0, name.find('-'))).value_or(0)};
+}
+
+bool IsEarlierStamp(std::string_view stamp, std::string_view other) {
+  const StampPosition position = ParseStamp(stamp);
+  const StampPosition other_position = ParseStamp(other);
+  return position.epoch_id == other_position.epoch_id &&
+         position.sequence < other_position.sequence;
+}
+
+std::string GetSuccessorName(const StampPosition& position) {
+  return std::format("successors/{}/{}", position.epoch_id, position.sequence / kStampsPerInterval);
+}
+
+Task<Status> CheckEndpointIdentity(SourceStore& source, const SourceConfig& config,
+                                   SourceIdentity expected, size_t endpoint_index) {
+  if (config.CountEndpoints() != expected.endpoint_count) {
+    co_return MakeCountError(config, expected.endpoint_count);
+  }
   if (!expected.stamp.empty()) {
-    const auto stamp =
-        co_await source.Stat({.key = GetEndpointKey(endpoint_index, expected.stamp)});
+    const Status found = co_await FindStampOrSuccessor(source, endpoint_index, expected.stamp);
     // A refused HEAD request has no body, so the GET request below obtains the store's reason.
-    if (stamp || stamp.error().IsRetryable()) co_return DiscardValue(stamp);
+    if (found || found.error().IsRetryable()) co_return found;
   }
   const auto identity = co_await ReadEndpointIdentity(source, endpoint_index);
   if (!identity) co_return std::unexpected(identity.error());
@@ -53,16 +90,14 @@ Task<Status> CheckEndpoint(SourceStore& source, const SourceConfig& config,
                       endpoint);
 }
 
-}  // namespace
-
 std::string GetEndpointKey(size_t endpoint_index, std::string_view name) {
   return std::format("{}{}/{}", kEndpointsPrefix, endpoint_index, name);
 }
 
-std::optional<size_t> ParseEndpointIndex(std::string_view key) {
-  if (!key.starts_with(kEndpointsPrefix)) return std::nullopt;
+size_t GetEndpointIndex(std::string_view key, size_t endpoint_count) {
+  if (!key.starts_with(kEndpointsPrefix)) return ComputeHash64(AsBytes(key)) % endpoint_count;
   key.remove_prefix(kEndpointsPrefix.size());
-  return ParseDecimal(key.substr(0, key.find('/')));
+  return ParseDecimal(key.substr(0, key.find('/'))).value_or(0) % endpoint_count;
 }
 
 Task<Result<std::optional<SourceIdentity>>> ReadEndpointIdentity(SourceStore& source,
@@ -85,14 +120,9 @@ Task<Status> CreateEndpointIdentity(SourceStore& source, size_t endpoint_index,
 
 Task<Status> CheckSourceIdentity(SourceStore& source, const SourceConfig& config,
                                  SourceIdentity expected) {
-  // A metadata node of a release without identities sends none.
-  if (expected.cluster_id.empty()) co_return {};
   const size_t endpoint_count = config.CountEndpoints();
-  if (endpoint_count != expected.endpoint_count) {
-    co_return MakeCountError(config, expected.endpoint_count);
-  }
   co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
-    return CheckEndpoint(source, config, expected, index);
+    return CheckEndpointIdentity(source, config, expected, index);
   });
 }
 

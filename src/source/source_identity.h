@@ -1,13 +1,17 @@
 // Each endpoint of a source holds the objects that prove whose source it is, and how current:
 //
-//   control/endpoints/INDEX/identity           the cluster id and the endpoint count
-//   control/endpoints/INDEX/EPOCH_ID/STAMP     empty; one is added for each acknowledged change
+//   control/endpoints/INDEX/identity                     the cluster id and the endpoint count
+//   control/endpoints/INDEX/EPOCH_ID/SEQUENCE-RANDOM     an empty stamp for each acknowledged
+//   change control/endpoints/INDEX/successors/EPOCH_ID/INTERVAL the name of a later, permanent
+//   stamp
 //
 // These keys are routed by INDEX instead of by hash. An empty, foreign or reordered disk lacks the
-// identity, and an old disk lacks the newest stamp.
+// identity, and an old disk lacks the newest stamp. A stamp never expires: it is deleted only after
+// the successor record of its interval names a later stamp, which proves at least as much.
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,11 +21,24 @@
 namespace tidepool {
 
 inline constexpr std::string_view kEndpointsPrefix = "control/endpoints/";
+inline constexpr uint64_t kStampsPerInterval = 256;
+
+// The parts of SourceIdentity::stamp that order it. The sequence of an empty stamp is 0.
+struct StampPosition {
+  std::string epoch_id;
+  uint64_t sequence = 0;
+};
+
+StampPosition ParseStamp(std::string_view stamp);
+// Returns whether both stamps are of one epoch, and `stamp` has the lower sequence.
+bool IsEarlierStamp(std::string_view stamp, std::string_view other);
+// Returns the name of the successor record for the interval that contains `position`.
+std::string GetSuccessorName(const StampPosition& position);
 
 // Returns the key of `name` on the endpoint with `endpoint_index`.
 std::string GetEndpointKey(size_t endpoint_index, std::string_view name);
-// Returns the endpoint index of a result of GetEndpointKey, and nothing for other keys.
-std::optional<size_t> ParseEndpointIndex(std::string_view key);
+// Returns the index of the endpoint that holds `key`.
+size_t GetEndpointIndex(std::string_view key, size_t endpoint_count);
 
 // Returns the identity record of an endpoint, which has no stamp, or nothing if it is absent.
 Task<Result<std::optional<SourceIdentity>>> ReadEndpointIdentity(SourceStore& source,
@@ -30,9 +47,12 @@ Task<Result<std::optional<SourceIdentity>>> ReadEndpointIdentity(SourceStore& so
 Task<Status> CreateEndpointIdentity(SourceStore& source, size_t endpoint_index,
                                     SourceIdentity identity);
 
-// Fails with kConflict, naming the endpoint and the cause, unless every endpoint of `source` has
-// `expected.stamp`, or the identity record if that is empty. `config` is the one that opened
-// `source`. A successful check with a stamp costs one concurrent HEAD request per endpoint.
+// Fails with kConflict, naming the endpoint and the cause, unless the endpoint has `expected.stamp`
+// or its successor, or the identity record if that is empty. `config` is the one that opened
+// `source`. A successful check with a recent stamp costs one HEAD request.
+Task<Status> CheckEndpointIdentity(SourceStore& source, const SourceConfig& config,
+                                   SourceIdentity expected, size_t endpoint_index);
+// Checks all endpoints concurrently. It is not for work that every host repeats.
 Task<Status> CheckSourceIdentity(SourceStore& source, const SourceConfig& config,
                                  SourceIdentity expected);
 

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/checksum.h"
 #include "source/directory_store.h"
 #include "source/probing_backend.h"
 #include "source/s3_backend.h"
@@ -19,8 +18,7 @@ SourceEndpoint::SourceEndpoint(Runtime& runtime, std::unique_ptr<SourceBackend> 
       writes(runtime, name, max_concurrency, statistics) {}
 
 SourceEndpoint& StoreRoute::SelectEndpoint(const std::string& key) const {
-  return *endpoints[ParseEndpointIndex(key).value_or(ComputeHash64(AsBytes(key))) %
-                    endpoints.size()];
+  return *endpoints[GetEndpointIndex(key, endpoints.size())];
 }
 
 SourceRouter::SourceRouter(Runtime& runtime, SourceConfig config, Security security)

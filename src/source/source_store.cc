@@ -58,7 +58,9 @@ class RetryingSourceStore final : public SourceStore {
         co_return status;
       }
       // The right disk may have returned since the read, so that is repeated in either case.
-      const Status check = co_await CheckSourceIdentity(*this, router_->config(), identity_);
+      const SourceConfig& config = router_->config();
+      const Status check = co_await CheckEndpointIdentity(
+          *this, config, identity_, GetEndpointIndex(blob.key, config.CountEndpoints()));
       is_source_confirmed = check.has_value();
       if (check) continue;
       if (remaining_count-- <= 0) {
@@ -69,7 +71,9 @@ class RetryingSourceStore final : public SourceStore {
     }
   }
 
-  void SetIdentity(SourceIdentity identity) override { identity_ = std::move(identity); }
+  void SetIdentity(SourceIdentity identity) override {
+    if (!IsEarlierStamp(identity.stamp, identity_.stamp)) identity_ = std::move(identity);
+  }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     const auto target = FindTarget({.key = key});

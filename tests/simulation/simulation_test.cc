@@ -15,6 +15,9 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulationTest, ::testing::Range(0, 48));
+// These replace the source's disk within 20 ms of a commit's acknowledgement.
+INSTANTIATE_TEST_SUITE_P(DiskReplacements, SimulationTest,
+                         ::testing::Values(1026, 1108, 4903, 7739));
 
 TEST(SimulationReplayTest, EqualSeedsGiveEqualRuns) {
   const SimulationReport first = RunSimulation(100);
