@@ -131,3 +131,27 @@ time, and two versions can share the second of their `Last-Modified`. rclone pre
 Not solved: two simultaneous copies by one tool on one host are one client, so the later listing
 replaces the earlier one's record. Their requests are those of one program that lists again. A
 gateway restart also loses the record.
+
+## Exact by rule, without histories
+
+Both histories guessed which requests belong together, from a host and a product name. The last section
+lists what still mixed, and no record can close that gap: a GET after a listing is the same request from
+a copy and from a poller.
+
+| Option | Drawback |
+|---|---|
+| List `latest/` and return the keys as `7/KEY` | Keys outside the requested prefix, which S3 never returns. Not built |
+| Redirect the listing to the numbered prefix | The same keys, and SDKs follow only a region's redirect. Not built |
+| List only if the dataset has one version | The second can be published during the copy |
+| Refuse every listing of `latest`, and name the numbered prefix (chosen) | `aws s3 sync` and `rclone copy` need a number |
+
+The refusal is 400, because a synchronizing client can take "not found" or an empty page as a reason to delete
+its local copy. For the same reason the prefix `latest`, without a slash, is refused too. The top level omits
+`latest/`, so a recursive copy of the whole bucket still works.
+
+`ListingHistory`, `LatestHistory`, the client id and `--allow-ambiguous-latest`, which could mix versions by
+design, are deleted. A download with `If-Match` still survives a publish without them: an entity tag identifies
+the content, so any pinned version that has it serves the range, whichever client opened it.
+
+I considered refusing every `Range` without `If-Match` too. The comparison of all versions stays, because it is
+exact and stateless, and the CRT cannot download anything through `latest` without it.

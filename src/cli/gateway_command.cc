@@ -49,13 +49,11 @@ void AddGatewayCommand(CLI::App& app) {
       ->check(MakeValidator(ParseDuration))
       ->type_name("DURATION")
       ->default_str(FormatDuration(config->pin_timeout));
-  command.add_flag("--allow-ambiguous-latest", config->allow_ambiguous_latest,
-                   "Serve ranges of a changed latest/KEY without If-Match; can mix versions");
   AddAccessOptions(command, *config);
   command.group(kServerGroup)
       ->footer(
           "The bucket is the dataset, and a key starts with the version. Example:\n"
-          "  aws --endpoint-url http://127.0.0.1:7480 --no-sign-request s3 ls s3://tokens/latest/");
+          "  aws --endpoint-url http://127.0.0.1:7480 --no-sign-request s3 ls s3://tokens/1/");
   SetAction(command, [config] {
     PrepareServerProcess();
     return RunGateway(*config);

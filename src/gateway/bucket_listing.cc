@@ -9,20 +9,11 @@
 namespace tidepool {
 namespace {
 
-// A continuation inside "latest" has the form "latest@NUMBER/KEY".
-constexpr std::string_view kBoundLatestPrefix = "latest@";
-
 // Builds one page from the top-level directories, such as "7/", in ascending order.
 class PageBuilder {
  public:
   PageBuilder(const BucketView& bucket, S3ListQuery query)
-      : bucket_(bucket), query_(std::move(query)), last_position_(query_.start_after) {
-    const size_t slash_index = query_.start_after.find('/');
-    if (query_.start_after.starts_with(kBoundLatestPrefix) && slash_index != std::string::npos) {
-      latest_segment_ = query_.start_after.substr(0, slash_index).substr(kBoundLatestPrefix.size());
-      query_.start_after.replace(0, slash_index, kLatestSegment);
-    }
-  }
+      : bucket_(bucket), query_(std::move(query)), last_position_(query_.start_after) {}
 
   S3Result<S3ListPage> BuildPage() && {
     const auto directories = FindDirectories();
@@ -59,7 +50,7 @@ class PageBuilder {
                          query_.delimiter);
     }
     return bucket_.FetchHistory().transform([&](const VersionHistory& history) {
-      std::vector<std::string> directories = {std::format("{}/", kLatestSegment)};
+      std::vector<std::string> directories;
       for (const VersionInfo& info : history.visible_versions)
         directories.push_back(std::format("{}/", info.number));
       std::erase_if(directories,
@@ -84,12 +75,10 @@ class PageBuilder {
 
   S3Status AddVersion(const std::string& directory) {
     const std::string segment = directory.substr(0, directory.size() - 1);
-    const bool is_latest = segment == kLatestSegment;
-    const std::string& version_segment = is_latest ? latest_segment_ : segment;
-    const auto version = bucket_.OpenVersion(version_segment);
+    const auto version = bucket_.OpenVersion(segment);
     if (!version) return HandleOpenError(directory, version.error());
     if (query_.start_after.starts_with(directory)) {
-      if (S3Status status = bucket_.CheckNotReplaced(version_segment); !status) return status;
+      if (S3Status status = bucket_.CheckNotReplaced(segment); !status) return status;
     }
     const auto remove_directory = [&](const std::string& key) {
       return key.starts_with(directory) ? key.substr(directory.size()) : "";
@@ -99,14 +88,8 @@ class PageBuilder {
     auto listed = version->List(options);
     if (!listed) return std::unexpected(listed.error());
 
-    if (is_latest) {
-      if (S3Status status = bucket_.RecordLatestPage(*version, options, *listed); !status)
-        return status;
-    }
-    const std::string position_prefix =
-        is_latest ? std::format("{}{}/", kBoundLatestPrefix, version->GetInfo().number) : directory;
-    if (!listed->objects.empty()) last_position_ = position_prefix + listed->objects.back().key;
-    if (listed->next_start_after) page_.continuation = position_prefix + *listed->next_start_after;
+    if (!listed->objects.empty()) last_position_ = directory + listed->objects.back().key;
+    if (listed->next_start_after) page_.continuation = directory + *listed->next_start_after;
     for (ObjectInfo& object : listed->objects) {
       object.key.insert(0, directory);
       page_.objects.push_back(DescribeObject(*version, std::move(object)));
@@ -120,14 +103,28 @@ class PageBuilder {
   const BucketView& bucket_;
   S3ListQuery query_;
   std::string last_position_;  // The continuation that follows the last entry of the page.
-  std::string latest_segment_{kLatestSegment};
   S3ListPage page_;
 };
+
+// The pages of a listing and the reads that follow it are unrelated requests, between which the
+// newest version can change.
+S3Status RejectListingOfLatest(const BucketView& bucket, std::string_view prefix) {
+  const std::string_view segment = prefix.substr(0, prefix.find('/'));
+  if (ParseVersionNumber(segment) != kLatestVersion) return {};
+  const auto history = bucket.FetchHistory();
+  if (!history) return std::unexpected(history.error());
+  const std::string_view suffix = prefix.contains('/') ? prefix.substr(segment.size()) : "/";
+  return MakeS3Error(400, "InvalidRequest",
+                     "prefix {:?} cannot be listed, because a copy could mix versions: list {:?}",
+                     prefix, std::format("{}{}", history->visible_versions.back().number, suffix));
+}
 
 }  // namespace
 
 S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query) {
-  return PageBuilder(bucket, std::move(query)).BuildPage();
+  return RejectListingOfLatest(bucket, query.prefix).and_then([&] {
+    return PageBuilder(bucket, std::move(query)).BuildPage();
+  });
 }
 
 }  // namespace tidepool

@@ -4,8 +4,8 @@
 
 namespace tidepool {
 
-// Returns one page of the keys "VERSION/KEY" of every visible version and of "latest". All pages of
-// a listing of "latest" come from one version. It blocks.
+// Returns one page of the keys "VERSION/KEY" of every visible version. A prefix in "latest" is
+// refused. It blocks.
 S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query);
 
 }  // namespace tidepool

@@ -11,7 +11,7 @@
 namespace tidepool {
 namespace {
 
-// Bounds the versions that one request opens to prove that an object has never changed.
+// Bounds the versions that one request compares.
 constexpr uint64_t kMaxComparedVersionCount = 256;
 
 S3Result<ResolvedObject> StatObject(const S3Result<Version>& version, std::string_view key) {
@@ -42,19 +42,6 @@ std::pair<std::string_view, std::string> SplitVersionedKey(std::string_view text
   return {text.substr(0, slash_index), std::string(text.substr(slash_index + 1))};
 }
 
-VersionIdentity GetIdentity(const Version& version) {
-  return {version.GetInfo().number, version.GetInfo().content_id};
-}
-
-S3Status MakeChangedSinceListingError(std::string_view path, uint64_t listed_number,
-                                      uint64_t number) {
-  return MakeS3Error(
-      412, "PreconditionFailed",
-      "\"latest/{}\" was listed in version {} and may differ in version {}, so a copy "
-      "would mix versions: copy \"{}/\" into an empty directory, or list again",
-      path, listed_number, number, number);
-}
-
 }  // namespace
 
 S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
@@ -64,8 +51,8 @@ S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
           version.GetInfo().published_at};
 }
 
-BucketView::BucketView(GatewayState& state, std::string dataset, S3ClientId client_id)
-    : state_(state), dataset_(std::move(dataset)), client_id_(client_id) {}
+BucketView::BucketView(GatewayState& state, std::string dataset)
+    : state_(state), dataset_(std::move(dataset)) {}
 
 S3Result<VersionHistory> BucketView::FetchHistory() const {
   auto history = state_.versions.FetchHistory(dataset_);
@@ -101,7 +88,7 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
 }
 
 S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_key,
-                                                   const HttpHeaders& headers, bool is_head) const {
+                                                   const HttpHeaders& headers) const {
   const auto [segment, key] = SplitVersionedKey(versioned_key);
   if (!ValidateKey(key)) {
     return MakeS3Error(404, "NoSuchKey", "key {:?} does not have the form VERSION/KEY",
@@ -116,21 +103,9 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
     if (!is_unconditional_range) return object;
     return CheckNotReplaced(segment).and_then([&] { return std::move(object); });
   }
-
-  auto object = [&] {
-    if (!has_range) return StatNewestObject(key);
-    return is_unconditional_range ? ResolveUnconditionalRange(key)
-                                  : ResolveConditionalRange(key, etag_condition);
-  }();
-  const auto listed_version =
-      state_.listing_history.FindKeyVersion({client_id_, dataset_}, key, *leases_);
-  if (!object) return object;
-  if (listed_version && !is_head) {
-    const S3Status status = CheckUnchangedSinceListing(*object, *listed_version, has_range);
-    if (!status) return std::unexpected(status.error());
-  }
-  RecordLatestUse(object->version, key, key);
-  return object;
+  if (!has_range) return StatNewestObject(key);
+  return is_unconditional_range ? ResolveUnconditionalRange(key)
+                                : ResolveConditionalRange(key, etag_condition);
 }
 
 std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view versioned_key) const {
@@ -141,74 +116,6 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
   auto object = version ? version->TryStat(key) : std::nullopt;
   if (!object || !CheckNotReplaced(segment)) return std::nullopt;
   return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
-}
-
-S3Status BucketView::RecordLatestPage(const Version& version, const ListOptions& options,
-                                      const ListPage& page) const {
-  VersionIdentity pass_version = GetIdentity(version);
-  const auto parent_version =
-      options.start_after.empty()
-          ? state_.listing_history.TakePrefixVersion({client_id_, dataset_}, options.prefix)
-          : std::nullopt;
-  if (parent_version && parent_version->content_id != pass_version.content_id) {
-    const auto parent = OpenListedVersion(*parent_version);
-    if (!parent) return std::unexpected(parent.error());
-    bool is_unchanged = false;
-    // Equal first pages prove nothing about later pages.
-    if (parent->has_value() && !page.next_start_after) {
-      const auto expected = (*parent)->List(options);
-      if (!expected) return std::unexpected(expected.error());
-      is_unchanged = !expected->next_start_after && expected->objects == page.objects &&
-                     expected->common_prefixes == page.common_prefixes;
-    }
-    if (!is_unchanged) {
-      return MakeChangedSinceListingError(options.prefix, parent_version->number,
-                                          pass_version.number);
-    }
-    pass_version = *parent_version;
-  }
-  state_.listing_history.RecordPage({client_id_, dataset_}, pass_version, page, *leases_);
-  if (!page.objects.empty()) {
-    RecordLatestUse(version, page.objects.front().key, page.objects.back().key);
-  }
-  return {};
-}
-
-Result<std::optional<Version>> BucketView::OpenListedVersion(
-    const VersionIdentity& identity) const {
-  const auto version = state_.versions.OpenVersion(dataset_, identity.number, *leases_);
-  if (!version && version.error().code != ErrorCode::kNotFound)
-    return std::unexpected(version.error());
-  if (!version || GetIdentity(*version) != identity) return std::nullopt;
-  return *version;
-}
-
-S3Status BucketView::CheckUnchangedSinceListing(const ResolvedObject& object,
-                                                const VersionIdentity& listed_version,
-                                                bool has_range) const {
-  if (object.version.GetInfo().content_id == listed_version.content_id) return {};
-  const auto version = OpenListedVersion(listed_version);
-  if (!version) return std::unexpected(version.error());
-  if (version->has_value()) {
-    const auto listed = StatObject(**version, object.info.key);
-    if (listed ? listed->info.etag == object.info.etag : listed.error().status == 404) return {};
-    if (!listed) return std::unexpected(listed.error());
-  }
-  // A download that started before the listing keeps its version, unless "latest" has moved back.
-  if (const uint64_t number = object.version.GetInfo().number; number < listed_version.number) {
-    const auto history = FetchHistory();
-    if (!history) return std::unexpected(history.error());
-    if (has_range && number != history->visible_versions.back().number) return {};
-  }
-  state_.listing_history.MarkFailed({client_id_, dataset_}, listed_version);
-  return MakeChangedSinceListingError(object.info.key, listed_version.number,
-                                      object.version.GetInfo().number);
-}
-
-void BucketView::RecordLatestUse(const Version& version, const std::string& first_key,
-                                 const std::string& last_key) const {
-  state_.latest_history.RecordUse({client_id_, dataset_}, version.GetInfo().number, first_key,
-                                  last_key, *leases_);
 }
 
 S3Result<BucketView::NewestVersion> BucketView::OpenNewestVersion() const {
@@ -236,60 +143,52 @@ S3Result<ResolvedObject> BucketView::StatNewestObject(const std::string& key) co
 
 S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
     const std::string& key, std::string_view etag_condition) const {
-  const auto numbers = state_.latest_history.FindVersions({client_id_, dataset_}, key);
-  for (const uint64_t number : numbers | std::views::reverse) {
-    auto object = StatObject(state_.versions.OpenVersion(dataset_, number, *leases_), key);
-    if (object ? MatchesEtag(etag_condition, object->info.etag) : object.error().status != 404) {
-      return object;
-    }
+  const auto is_match = [&](const S3Result<ResolvedObject>& object) {
+    return object && MatchesEtag(etag_condition, object->info.etag);
+  };
+  auto newest_object = StatNewestObject(key);
+  if (is_match(newest_object)) return newest_object;
+  // An entity tag identifies the content, so any version that has it can continue the download.
+  for (const Version& version : state_.versions.ListOpenVersions(dataset_) | std::views::reverse |
+                                    std::views::take(kMaxComparedVersionCount)) {
+    auto object = StatObject(version, key);
+    if (!is_match(object)) continue;
+    // Only the matching version gets a lease, so that the others can become idle.
+    state_.versions.FindVersion(dataset_, version.GetInfo().number, *leases_);
+    return object;
   }
-  return StatNewestObject(key);
+  return newest_object;
 }
 
 S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string& key) const {
-  const auto opened_numbers = state_.latest_history.FindVersions({client_id_, dataset_}, key);
-  if (state_.allow_ambiguous_latest) {
-    auto object = FindCommonObject(opened_numbers, key);
-    if (!object) return std::unexpected(object.error());
-    if (object->has_value()) return std::move(**object);
-  }
-
-  // The download may have started at any time, also at another gateway or before a restart.
   const auto newest = OpenNewestVersion();
   if (!newest) return std::unexpected(newest.error());
-  auto newest_object = StatObject(newest->version, key);
-  if (!newest_object) return newest_object;
-  // A deleted version can have a higher number than the newest visible one.
-  if (const uint64_t count = newest->history.highest_number; count <= kMaxComparedVersionCount) {
-    const auto object = FindCommonObject(
-        std::views::iota(uint64_t{1}, count + 1) | std::ranges::to<std::vector>(), key);
-    if (!object) return std::unexpected(object.error());
-    if (object->has_value()) return newest_object;
-  }
-  const bool is_head_sufficient = state_.allow_ambiguous_latest && opened_numbers.empty();
+  auto object = StatObject(newest->version, key);
+  if (!object) return object;
+  // The download may have started at any time, also in a deleted version with a higher number.
+  const auto is_equal = IsEqualInAllVersions(object->info, newest->history.highest_number);
+  if (!is_equal) return std::unexpected(is_equal.error());
+  if (*is_equal) return object;
   return MakeS3Error(412, "PreconditionFailed",
                      "this range of \"latest/{1}\" may continue a download of another version: "
-                     "read \"{0}/{1}\" or send If-Match{2}",
-                     newest->version.GetInfo().number, key,
-                     is_head_sufficient ? ", or start with HEAD" : "");
+                     "read \"{0}/{1}\" or send If-Match",
+                     newest->version.GetInfo().number, key);
 }
 
-Result<std::optional<ResolvedObject>> BucketView::FindCommonObject(
-    const std::vector<uint64_t>& numbers, const std::string& key) const {
-  std::optional<ResolvedObject> common;
-  for (const uint64_t number : numbers) {
-    if (state_.versions.IsReplaced(dataset_, number)) return std::nullopt;
+Result<bool> BucketView::IsEqualInAllVersions(const S3ObjectInfo& object,
+                                              uint64_t highest_number) const {
+  if (highest_number > kMaxComparedVersionCount) return false;
+  for (uint64_t number = 1; number <= highest_number; ++number) {
+    if (state_.versions.IsReplaced(dataset_, number)) return false;
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
-    if (!version && version.error().code == ErrorCode::kNotFound) return std::nullopt;
+    if (GetErrorCode(version) == ErrorCode::kNotFound) return false;
     if (!version) return std::unexpected(version.error());
-    const auto object = version->Stat(key);
-    if (!object && object.error().code == ErrorCode::kNotFound) continue;
-    if (!object) return std::unexpected(object.error());
-    S3ObjectInfo info = DescribeObject(*version, *object);
-    if (common && common->info.etag != info.etag) return std::nullopt;
-    common = ResolvedObject{*version, std::move(info)};
+    const auto other = version->Stat(object.key);
+    if (GetErrorCode(other) == ErrorCode::kNotFound) continue;
+    if (!other) return std::unexpected(other.error());
+    if (DescribeObject(*version, *other).etag != object.etag) return false;
   }
-  return common;
+  return true;
 }
 
 }  // namespace tidepool

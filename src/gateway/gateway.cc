@@ -15,8 +15,6 @@ namespace {
 Task<> ExpireIdleVersions(Runtime& runtime, GatewayState& state, Duration pin_timeout) {
   while (true) {
     co_await runtime.clock().Sleep(std::max<Duration>(pin_timeout / 10, 10ms));
-    state.latest_history.RemoveIdleVersions(runtime.clock(), pin_timeout);
-    state.listing_history.RemoveIdlePasses(runtime.clock(), pin_timeout);
     const auto removed = std::make_shared<std::vector<Version>>(
         state.versions.RemoveIdleVersions(runtime.clock(), pin_timeout));
     if (!removed->empty()) co_await runtime.RunOnWorker([removed] { removed->clear(); });
@@ -45,9 +43,7 @@ Status RunGateway(const GatewayConfig& config) {
   const auto client = Client::Connect({.config_path = config.client_config_path,
                                        .is_interrupted = [&] { return is_stopping.load(); }});
   if (!client) return std::unexpected(client.error());
-  GatewayState state{.access_policy = *access_policy,
-                     .allow_ambiguous_latest = config.allow_ambiguous_latest,
-                     .versions = VersionCache(*client)};
+  GatewayState state{.access_policy = *access_policy, .versions = VersionCache(*client)};
 
   const auto loop = EventLoop::Create();
   Task<> shutdown = loop->WaitForShutdownSignal();

@@ -23,14 +23,8 @@ struct GatewayConfig {
   // If set, the gateway serves HTTPS.
   std::string certificate_file;
   std::string key_file;
-  // How long a version stays pinned, and a download through "latest" stays bound to it, when idle.
+  // How long a version stays pinned when idle.
   Duration pin_timeout = 10min;
-  // Serves a range of "latest" without If-Match from the version that the client opened or listed,
-  // so that pyarrow and rclone can read changed objects through "latest". Off because a download
-  // can mix versions if the client opens the object again at a gateway with no record of the first
-  // open. Turn it on if such clients cannot use version numbers and never open or list an object
-  // while they still read it. See journal/gateway-latest.md.
-  bool allow_ambiguous_latest = false;
 };
 
 // Serves datasets as read-only S3 buckets until SIGINT or SIGTERM.

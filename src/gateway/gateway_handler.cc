@@ -85,9 +85,7 @@ class GatewayHandler {
     }
     if (state_.versions.IsValidationDue(request.bucket))
       co_await ValidateOpenVersions(request.bucket);
-    const BucketView bucket(
-        state_, request.bucket,
-        ComputeS3ClientId(exchange.peer().address, exchange.request().headers.Get("user-agent")));
+    const BucketView bucket(state_, request.bucket);
     if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request);
     if (is_location) co_return co_await RespondIfExists(exchange, bucket, MakeLocationResponse());
     if (exchange.request().method == "HEAD")
@@ -99,9 +97,7 @@ class GatewayHandler {
                                                const HttpRequest& request) {
     if (auto object = bucket.TryResolveObject(key)) co_return *std::move(object);
     co_return co_await loop_.RunBlocking(
-        [bucket, key, headers = request.headers, is_head = request.method == "HEAD"] {
-          return bucket.ResolveObject(key, headers, is_head);
-        });
+        [bucket, key, headers = request.headers] { return bucket.ResolveObject(key, headers); });
   }
 
   Task<S3Status> GetObject(HttpExchange& exchange, const BucketView& bucket,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -33,16 +32,5 @@ class IdleTimer {
   std::shared_ptr<void> lease_ = std::make_shared<bool>();
   std::optional<TimePoint> idle_start_time_;
 };
-
-// Removes the entries whose `idle_timer` has expired from a map of maps, and then the empty maps.
-void RemoveIdleEntries(auto& maps, const Clock& clock, Duration timeout) {
-  for (auto& [scope, entries] : maps) {
-    for (auto entry = entries.begin(); entry != entries.end();) {
-      const bool is_expired = entry->second.idle_timer.CheckExpiry(clock, timeout);
-      entry = is_expired ? entries.erase(entry) : std::next(entry);
-    }
-  }
-  std::erase_if(maps, [](const auto& element) { return element.second.empty(); });
-}
 
 }  // namespace tidepool

@@ -1,6 +1,7 @@
 #include "gateway/version_cache.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidepool {
 
@@ -13,6 +14,14 @@ std::optional<Version> VersionCache::FindVersion(const std::string& dataset, uin
   if (entry == entries->second.current.end()) return std::nullopt;
   entry->second.idle_timer.AddLease(leases);
   return entry->second.version;
+}
+
+std::vector<Version> VersionCache::ListOpenVersions(const std::string& dataset) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entries = datasets_.find(dataset);
+  if (entries == datasets_.end()) return {};
+  return entries->second.current | std::views::values | std::views::transform(&Entry::version) |
+         std::ranges::to<std::vector>();
 }
 
 Result<Version> VersionCache::OpenVersion(const std::string& dataset, uint64_t number,

@@ -30,6 +30,8 @@ class VersionCache {
   // Returns the version if it is open.
   std::optional<Version> FindVersion(const std::string& dataset, uint64_t number,
                                      IdleTimer::Leases& leases);
+  // Returns the open versions by ascending number, without resetting their idle timers.
+  [[nodiscard]] std::vector<Version> ListOpenVersions(const std::string& dataset) const;
   // Blocks. `number` must not be kLatestVersion.
   Result<Version> OpenVersion(const std::string& dataset, uint64_t number,
                               IdleTimer::Leases& leases);

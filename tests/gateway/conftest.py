@@ -32,24 +32,9 @@ def gateway(cluster):
 
 
 @pytest.fixture(scope="module")
-def ambiguous_gateway(cluster):
-    options = ["--threads", 2, "--allow-ambiguous-latest"]
-    with run_server("gateway", *options, environment=cluster.environment) as server:
-        yield server
-
-
-@pytest.fixture(scope="module")
 def signed_gateway(cluster):
     environment = cluster.environment | GATEWAY_CREDENTIALS
     with run_server("gateway", "--threads", 2, environment=environment) as server:
-        yield server
-
-
-@pytest.fixture(scope="module")
-def signed_ambiguous_gateway(cluster):
-    environment = cluster.environment | GATEWAY_CREDENTIALS
-    options = ["--threads", 2, "--allow-ambiguous-latest"]
-    with run_server("gateway", *options, environment=environment) as server:
         yield server
 
 

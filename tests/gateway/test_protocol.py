@@ -3,12 +3,10 @@
 import contextlib
 import http.client
 import itertools
-import time
 
 import pytest
 from botocore.exceptions import ClientError
 
-from tests.support.cluster import wait_until
 from tests.support.servers import run_server
 from tests.support.trees import MIB, make_bytes
 
@@ -55,8 +53,8 @@ def test_listings_match_a_model(s3, cluster, dataset, operation):
     names = ["a-1", "a/b +%", "a/c/d", "z\x01ü"]
     for _ in range(2):
         cluster.publish(dataset, dict.fromkeys(names, b""))
-    keys = [f"{version}/{name}" for version in (1, 2, "latest") for name in names]
-    prefixes = ["", "2", "la", "1/", "latest/a", "2/a/", "1/missing", "other/"]
+    keys = [f"{version}/{name}" for version in (1, 2) for name in names]
+    prefixes = ["", "2", "la", "1/", "2/a", "2/a/", "1/missing", "other/"]
     for prefix, delimiter, page_size in itertools.product(prefixes, ["", "/"], [1, 3, 4, 1000]):
         pages = s3.get_paginator(operation).paginate(
             Bucket=dataset, Prefix=prefix, Delimiter=delimiter, MaxKeys=page_size
@@ -75,35 +73,6 @@ def test_listing_a_deleted_or_unpublished_version_fails(s3, cluster, dataset, op
     cluster.run("delete", f"{dataset}@1")
     with pytest.raises(ClientError, match=f'NoSuchBucket.*no version "{prefix[0]}"'):
         getattr(s3, operation)(Bucket=dataset, Prefix=prefix)
-
-
-def test_a_listing_of_latest_keeps_its_version(s3, cluster, dataset):
-    cluster.publish(dataset, {"a": b"", "old": b""})
-    paginator = s3.get_paginator("list_objects_v2")
-    pages = iter(paginator.paginate(Bucket=dataset, Prefix="latest/", MaxKeys=1))
-    assert get_entries(next(pages)) == ["latest/a"]
-    cluster.publish(dataset, {"a": b"", "new": b""})
-    assert [get_entries(page) for page in pages] == [["latest/old"]]
-
-
-def test_ambiguous_latest_serves_the_opened_version(ambiguous_gateway, cluster, dataset):
-    def get_object(key, headers=None):
-        return ambiguous_gateway.send_request("GET", f"/{dataset}/latest/{key}", headers)
-
-    cluster.publish(dataset, {"changed": b"old-old", "unchanged": b"same"})
-    old_etag = get_object("changed", {"Range": "bytes=0-2"}).headers["ETag"]
-    cluster.publish(dataset, {"changed": b"new-new", "unchanged": b"same"})
-    rest = {"Range": "bytes=3-"}
-    assert get_object("changed", rest).body == b"-old"
-    assert get_object("changed", rest | {"User-Agent": "other-client"}).status == 412
-
-    # A request without a range starts a new download, after which a bare range is ambiguous.
-    restarted = get_object("changed")
-    assert restarted.body == b"new-new"
-    assert get_object("changed", rest).status == 412
-    assert get_object("changed", rest | {"If-Match": old_etag}).body == b"-old"
-    assert get_object("changed", rest | {"If-Match": restarted.headers["ETag"]}).body == b"-new"
-    assert get_object("unchanged", rest).body == b"e"
 
 
 def test_errors_name_their_cause(s3, cluster, dataset):
@@ -126,16 +95,7 @@ def test_errors_name_their_cause(s3, cluster, dataset):
 def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset):
     cluster.publish(dataset, {"key": b"old-old"})
     path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
-
-    def reopen_within_timeout(server):
-        """Returns None if this process was so slow that the timeout may have expired again."""
-        start_time = time.monotonic()
-        assert server.send_request("HEAD", path).status == 200
-        response = server.send_request("GET", path, rest)
-        return None if response.status == 412 and time.monotonic() - start_time >= 0.1 else response
-
-    options = ["--pin-timeout", "100ms", "--allow-ambiguous-latest"]
-    with run_server("gateway", *options, environment=cluster.environment) as server:
+    with run_server("gateway", "--pin-timeout", "100ms", environment=cluster.environment) as server:
         assert server.send_request("HEAD", path).status == 200
         cluster.wait_for_pin_count(dataset, 0)
         assert server.send_request("GET", path, rest).body == b"-old"
@@ -145,7 +105,6 @@ def test_an_idle_download_loses_its_pin_but_cannot_mix_versions(cluster, dataset
         cluster.wait_for_pin_count(dataset, 0)
         cluster.run("delete", f"{dataset}@1")
         assert server.send_request("GET", path, rest).status == 412
-        assert wait_until(lambda: reopen_within_timeout(server)).body == b"-new"
 
 
 def test_a_slow_part_keeps_its_download_bound_to_its_version(cluster, dataset):
@@ -169,12 +128,10 @@ def test_a_slow_part_keeps_its_download_bound_to_its_version(cluster, dataset):
 
 
 @pytest.mark.parametrize("is_old_version_deleted", [False, True])
-@pytest.mark.parametrize("gateway_fixture", ["gateway", "ambiguous_gateway"])
 def test_a_download_cannot_mix_versions_across_gateways(
-    request, gateway_fixture, cluster, dataset, is_old_version_deleted
+    gateway, cluster, dataset, is_old_version_deleted
 ):
     """The second gateway is in the state of a restarted one, or of one behind a load balancer."""
-    gateway = request.getfixturevalue(gateway_fixture)
     cluster.publish(dataset, {"key": b"old-old"})
     path, rest = f"/{dataset}/latest/key", {"Range": "bytes=3-"}
     with run_server("gateway", environment=cluster.environment) as first_gateway:

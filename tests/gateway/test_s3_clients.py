@@ -57,23 +57,18 @@ def test_aws_cli(signed_gateway, bucket, tmp_path_factory, tmp_path, monkeypatch
 
 
 @pytest.mark.parametrize("list_version", [1, 2])
-@pytest.mark.parametrize(
-    ("gateway_fixture", "version"),
-    [("signed_gateway", "3"), ("signed_ambiguous_gateway", "latest")],
-)
-def test_rclone(request, gateway_fixture, version, cluster, bucket, tmp_path, list_version):
-    gateway = request.getfixturevalue(gateway_fixture)
+def test_rclone(signed_gateway, cluster, bucket, tmp_path, list_version):
     command = [
-        *make_rclone_command(gateway),
+        *make_rclone_command(signed_gateway),
         f"--s3-list-version={list_version}",
         *("--s3-list-chunk=1", "--multi-thread-cutoff=1M", "--multi-thread-chunk-size=4M"),
     ]
     cluster.publish(bucket, {"large": b"other content"})
     cluster.publish(bucket, OBJECTS)
-    subprocess.check_call([*command, "copy", f":s3:{bucket}/{version}", tmp_path])
+    subprocess.check_call([*command, "copy", f":s3:{bucket}/3", tmp_path])
     assert read_tree(tmp_path) == OBJECTS
     entries = json.loads(subprocess.check_output([*command, "lsjson", f":s3:{bucket}"]))
-    assert [entry["Name"] for entry in entries] == ["1", "2", "3", "latest"]
+    assert [entry["Name"] for entry in entries] == ["1", "2", "3"]
 
 
 def test_rclone_lists_a_control_character_with_url_encoding(signed_gateway, cluster, dataset):
@@ -111,34 +106,15 @@ def test_s3fs(signed_gateway, bucket):
         assert file.read(MIB) == OBJECTS["large"][MIB - 1 : 2 * MIB - 1]
 
 
-@pytest.mark.parametrize(
-    ("gateway_fixture", "version"),
-    [("signed_gateway", "2"), ("signed_ambiguous_gateway", "latest")],
-)
-def test_pyarrow_reads_a_parquet_dataset(
-    request, gateway_fixture, version, cluster, dataset, tmp_path
-):
-    gateway = request.getfixturevalue(gateway_fixture)
+def test_pyarrow_reads_a_parquet_dataset(signed_gateway, cluster, dataset, tmp_path):
     cluster.publish(dataset, {"0.parquet": b"older content"})
     table = pa.table({"token": range(200_000)})
     pq.write_table(table[:100_000], tmp_path / "0.parquet", row_group_size=10_000)
     pq.write_table(table[100_000:], tmp_path / "1.parquet", row_group_size=10_000)
     cluster.run("publish", dataset, tmp_path)
-    file_system = pyarrow.fs.S3FileSystem(endpoint_override=gateway.endpoint)
-    assert pq.read_table(f"{dataset}/{version}", filesystem=file_system) == table
+    file_system = pyarrow.fs.S3FileSystem(endpoint_override=signed_gateway.endpoint)
+    assert pq.read_table(f"{dataset}/2", filesystem=file_system) == table
     assert file_system.get_file_info(f"{dataset}/3").type == pyarrow.fs.FileType.NotFound
-
-
-def test_an_open_pyarrow_file_keeps_its_version(signed_ambiguous_gateway, cluster, dataset):
-    """pyarrow sends no If-Match, so only the gateway can keep its ranges in one version."""
-    cluster.publish(dataset, {"key": b"old-old"})
-    file_system = pyarrow.fs.S3FileSystem(endpoint_override=signed_ambiguous_gateway.endpoint)
-    with file_system.open_input_file(f"{dataset}/latest/key") as file:
-        assert file.read(3) == b"old"
-        cluster.publish(dataset, {"key": b"new-new-new"})
-        cluster.run("delete", f"{dataset}@1")
-        cluster.run("gc")
-        assert file.read() == b"-old"
 
 
 def test_an_open_pyarrow_file_fails_once_its_object_changes(signed_gateway, cluster, dataset):
