@@ -57,6 +57,11 @@ std::string DescribeHeldVersions(const CollectionReport& report) {
       count, report.awaited_hosts);
 }
 
+std::string_view DescribeKeptBlobs(const CollectionReport& report) {
+  if (report.blob_count == 0 || report.freed_bytes > 0) return "";
+  return " (the bucket keeps deleted blobs as noncurrent versions)";
+}
+
 Status RunCollection(const CommandContext& context, bool is_dry_run) {
   return context.client.CollectGarbage(is_dry_run).transform([&](const CollectionReport& report) {
     PrintResult(context.is_json,
@@ -67,11 +72,11 @@ Status RunCollection(const CommandContext& context, bool is_dry_run) {
                  {"freed_bytes", report.freed_bytes},
                  {"held_version_count", report.held_version_count},
                  {"awaited_hosts", report.awaited_hosts}},
-                std::format("{} {} in {}, from {} and {}{}", is_dry_run ? "Would free" : "Freed",
+                std::format("{} {} in {}, from {} and {}{}{}", is_dry_run ? "Would free" : "Freed",
                             FormatSize(report.freed_bytes), FormatCount(report.blob_count, "blob"),
                             FormatCount(report.version_count, "deleted version"),
                             FormatCount(report.draft_count, "abandoned draft"),
-                            DescribeHeldVersions(report)));
+                            DescribeKeptBlobs(report), DescribeHeldVersions(report)));
   });
 }
 

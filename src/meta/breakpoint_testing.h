@@ -89,7 +89,7 @@ class InterceptedSource final : public SourceStore {
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override {
     return breakpoint_.Intercept(source_.List(listing));
   }
-  Task<Status> Delete(std::string key) override {
+  Task<Result<DeleteOutcome>> Delete(std::string key) override {
     return breakpoint_.Intercept(source_.Delete(key));
   }
   void SetIdentity(SourceIdentity identity) override { source_.SetIdentity(identity); }

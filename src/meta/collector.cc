@@ -309,16 +309,32 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
       co_return MakeError(ErrorCode::kUnavailable, "etcd restarted or failed during the sweep");
     std::erase_if(page, std::bind_front(is_retained, std::cref(**current)));
     report.blob_count += page.size();
-    for (const SourceObject& blob : page) report.freed_bytes += blob.size;
-    if (mode == CollectionMode::kDryRun) co_return {};
-    co_return co_await ForEachConcurrently(page.size(), kDeleteConcurrency, [&](size_t index) {
-      return context_.source.Delete(page[index].key);
-    });
+    if (mode == CollectionMode::kDryRun) co_return co_await PredictFreedBytes(page, report);
+    co_return co_await ForEachConcurrently(
+        page.size(), kDeleteConcurrency, [&](size_t index) -> Task<Status> {
+          const auto outcome = co_await context_.source.Delete(page[index].key);
+          if (outcome == DeleteOutcome::kFreed) report.freed_bytes += page[index].size;
+          co_return DiscardValue(outcome);
+        });
   };
   const std::string& dataset = plan.state->name;
   if (only_attempt.empty())
     co_return co_await ForEachSourcePage(context_.source, GetDatasetPrefix(dataset), sweep_page);
   co_return co_await ForEachAttemptPage(context_.source, dataset, only_attempt, sweep_page);
+}
+
+// The first blob stands for its page. Only a deletion shows that the bucket also keeps a blob that
+// predates its versioning.
+Task<Status> Collector::PredictFreedBytes(const std::vector<SourceObject>& blobs,
+                                          wire::CollectReplyT& report) {
+  const SourceConfig& source = context_.config.source;
+  if (!blobs.empty() && !source.url.empty() && source.s3.keep_deleted_versions) {
+    const auto first = co_await context_.source.Stat({.key = blobs.front().key});
+    if (!first && first.error().code != ErrorCode::kNotFound) co_return DiscardValue(first);
+    if (first && first->is_versioned) co_return {};
+  }
+  for (const SourceObject& blob : blobs) report.freed_bytes += blob.size;
+  co_return {};
 }
 
 Task<Status> Collector::FinishPlan(const Plan& plan) {

@@ -67,6 +67,8 @@ class Collector {
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
   Task<Status> SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,
                           CollectionMode mode, wire::CollectReplyT& report);
+  Task<Status> PredictFreedBytes(const std::vector<SourceObject>& blobs,
+                                 wire::CollectReplyT& report);
   Task<Status> FinishPlan(const Plan& plan);
 
   ServiceContext& context_;

@@ -49,8 +49,10 @@ class SourceIdentityTest : public ClusterTest {
 
   void DeleteDataBlob(const DraftInfo& draft) {
     for (const std::string& blob : ListBlobs()) {
-      if (blob.contains(draft.attempt) && blob.ends_with(".0"))
-        return Require(source->Delete(blob));
+      if (blob.contains(draft.attempt) && blob.ends_with(".0")) {
+        Require(source->Delete(blob));
+        return;
+      }
     }
     FAIL() << "the draft has no data blob";
   }

@@ -188,18 +188,19 @@ Task<Result<std::vector<SourceObject>>> DirectoryStore::List(SourceListing& list
   co_return co_await ListFiles(runtime_.disk(), root_, listing);
 }
 
-Task<Status> DirectoryStore::Delete(std::string key) {
+Task<Result<DeleteOutcome>> DirectoryStore::Delete(std::string key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
   const Status removed = co_await runtime_.disk().Remove(*path);
-  if (!removed && !HasErrorCode(removed, ErrorCode::kNotFound)) co_return removed;
+  if (!removed && !HasErrorCode(removed, ErrorCode::kNotFound))
+    co_return std::unexpected(removed.error());
   const Status synced = co_await SyncAncestors(key);
   for (const std::string& directory : GetAncestors(key)) {
     if (!removed || directory == root_) break;
     // Prunes empty directories. The trailing slash keeps the call from removing a file.
     if (!co_await runtime_.disk().Remove(directory + "/")) break;
   }
-  co_return synced;
+  co_return synced.transform([] { return DeleteOutcome::kFreed; });
 }
 
 Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_view key) {

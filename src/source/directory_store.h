@@ -47,7 +47,7 @@ class DirectoryStore final : public SourceBackend {
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override;
   Task<Result<SourceObject>> Stat(std::string key) override;
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override;
-  Task<Status> Delete(std::string key) override;
+  Task<Result<DeleteOutcome>> Delete(std::string key) override;
   [[nodiscard]] TimePoint GetLastResponseTime() const override { return last_response_time_; }
 
   struct OpenedObject {

@@ -30,7 +30,9 @@ class ProbingBackend final : public SourceBackend {
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override {
     return backend_->List(listing);
   }
-  Task<Status> Delete(std::string key) override { return backend_->Delete(std::move(key)); }
+  Task<Result<DeleteOutcome>> Delete(std::string key) override {
+    return backend_->Delete(std::move(key));
+  }
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return backend_->GetLastResponseTime();
   }

@@ -126,24 +126,27 @@ class S3Backend final : public SourceBackend {
   }
 
   // In a versioned bucket a plain DELETE frees nothing, and hides the object from later listings.
-  Task<Status> Delete(std::string key) override {
+  Task<Result<DeleteOutcome>> Delete(std::string key) override {
     if (removes_versions_ && !is_versioned_) {
       const Result<SourceObject> object = co_await Stat(key);
       if (object) is_versioned_ = object->is_versioned;
-      if (!object && object.error().code != ErrorCode::kNotFound) co_return DiscardValue(object);
+      if (!object && object.error().code != ErrorCode::kNotFound)
+        co_return std::unexpected(object.error());
     }
     if (!is_versioned_.value_or(false)) {
       const Result<HttpResponse> response = co_await SendDelete(GetObjectTarget(key));
-      if (!response) co_return DiscardValue(response);
-      if (!removes_versions_ || response->headers.Get("x-amz-delete-marker") != "true")
-        co_return {};
+      if (!response) co_return std::unexpected(response.error());
+      if (response->headers.Get("x-amz-delete-marker") != "true") co_return DeleteOutcome::kFreed;
+      if (!removes_versions_) co_return DeleteOutcome::kKeptAsVersion;
       is_versioned_ = true;
     }
     const Status status = co_await DeleteVersions(std::move(key));
-    if (GetErrorCode(status) != ErrorCode::kPermissionDenied) co_return status;
+    if (status) co_return DeleteOutcome::kFreed;
+    if (status.error().code != ErrorCode::kPermissionDenied)
+      co_return std::unexpected(status.error());
     co_return AddContext(status.error(),
-                         "a versioned bucket needs s3:ListBucketVersions and "
-                         "s3:DeleteObjectVersion, or source.s3.keep_deleted_versions");
+                         "source.s3.keep_deleted_versions = false needs s3:ListBucketVersions and "
+                         "s3:DeleteObjectVersion");
   }
 
   [[nodiscard]] TimePoint GetLastResponseTime() const override {

@@ -55,7 +55,7 @@ class SourceBackend {
   virtual Task<Result<SourceObject>> Stat(std::string key) = 0;
   // Returns a full page unless the listing ends. Changes only `listing.cursor`.
   virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
-  virtual Task<Status> Delete(std::string key) = 0;
+  virtual Task<Result<DeleteOutcome>> Delete(std::string key) = 0;
   [[nodiscard]] virtual TimePoint GetLastResponseTime() const = 0;
 };
 

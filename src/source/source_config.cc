@@ -60,7 +60,7 @@ S3Config ParseS3Config(ConfigTable& table) {
       .ca_file = table.GetPath("ca_file", GetEnvironmentVariable({"AWS_CA_BUNDLE"})),
       .access_key_id = table.GetString("access_key_id"),
       .secret_access_key = table.GetString("secret_access_key"),
-      .keep_deleted_versions = table.GetBool("keep_deleted_versions"),
+      .keep_deleted_versions = table.GetBool("keep_deleted_versions", true),
       .proxy_url = GetEnvironmentVariable({"https_proxy", "HTTPS_PROXY"}),
       .proxy_excluded_hosts = GetEnvironmentVariable({"no_proxy", "NO_PROXY"})};
   RejectOnError(table, "endpoint", ResolveS3Endpoint(config, "bucket"));

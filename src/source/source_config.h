@@ -23,8 +23,9 @@ struct S3Config {
   // If these are empty, credentials come from the default AWS provider chain and are refreshed.
   std::string access_key_id;
   std::string secret_access_key;
-  // In a versioned bucket, a deletion only adds a delete marker, and frees nothing.
-  bool keep_deleted_versions = false;
+  // In a versioned bucket, a deletion only adds a delete marker, and frees nothing. Otherwise it
+  // erases every version, including those that the bucket's owner keeps as a backup.
+  bool keep_deleted_versions = true;
   // The values of HTTPS_PROXY and NO_PROXY.
   std::string proxy_url;
   std::string proxy_excluded_hosts;

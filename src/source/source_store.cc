@@ -132,13 +132,16 @@ class RetryingSourceStore final : public SourceStore {
     co_return objects;
   }
 
-  Task<Status> Delete(std::string key) override {
+  Task<Result<DeleteOutcome>> Delete(std::string key) override {
     const auto target = FindTarget({.key = std::move(key)});
     if (!target) co_return std::unexpected(target.error());
+    DeleteOutcome outcome{};
     const Status status = co_await target->endpoint->writes.RunWithRetries(
-        MakeBoundedPolicy({Priority::kPublish}),
-        [&] { return target->backend().Delete(target->key); });
-    co_return target->Annotate(status, "delete");
+        MakeBoundedPolicy({Priority::kPublish}), [&]() -> Task<Status> {
+          co_return (co_await target->backend().Delete(target->key))
+              .transform([&](DeleteOutcome result) { outcome = result; });
+        });
+    co_return target->Annotate(status, "delete").transform([&] { return outcome; });
   }
 
   [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {

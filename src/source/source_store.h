@@ -67,6 +67,9 @@ struct SourcePutOptions {
   bool declares_wrong_checksum = false;
 };
 
+// A versioned bucket can keep a deleted object as a noncurrent version, which frees nothing.
+enum class DeleteOutcome : uint8_t { kFreed, kKeptAsVersion };
+
 // What a backend keeps between the pages of a listing, so that it reads each directory only once.
 struct ListingCursor {
   uint64_t id = 0;  // Random. It names the cursor that `tidepool source` keeps for the listing.
@@ -130,7 +133,7 @@ class SourceStore {
   virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
 
   // Succeeds if `key` does not exist.
-  virtual Task<Status> Delete(std::string key) = 0;
+  virtual Task<Result<DeleteOutcome>> Delete(std::string key) = 0;
 
   // From now on, a read of a missing blob checks whether the source has `identity`. If not, it is
   // retried for SourceConfig::retry_timeout, and then fails with kUnavailable and the cause.

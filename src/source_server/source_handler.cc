@@ -102,7 +102,7 @@ Task<S3Status> SourceHandler::RunOperation(HttpExchange& exchange, const S3Reque
     co_return co_await GetObject(exchange, request.target, key, urgency);
   if (is_object && method == "PUT") co_return co_await PutObject(exchange, key, urgency);
   if (is_object && method == "DELETE") {
-    if (Status status = co_await store_.Delete(key); !status) co_return status;
+    if (Status status = DiscardValue(co_await store_.Delete(key)); !status) co_return status;
     co_return co_await exchange.Respond({.status = 204});
   }
   if (method == "GET") co_return co_await ListObjects(exchange, request);

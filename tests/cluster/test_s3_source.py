@@ -88,11 +88,11 @@ def test_commit_succeeds_where_a_missing_key_is_denied(start_cluster, minio):
 
 
 @pytest.mark.parametrize("keeps_versions", [False, True])
-def test_collection_frees_the_bytes_of_a_versioned_bucket(start_cluster, minio, keeps_versions):
+def test_collection_reports_what_a_versioned_bucket_frees(start_cluster, minio, keeps_versions):
     bucket, client = minio.create_bucket(), minio.make_client()
     cluster = start_cluster(
         *("--source", f"s3://{bucket}", WITHOUT_BACKGROUND_COLLECTION),
-        f"--set=meta.source.s3.keep_deleted_versions={str(keeps_versions).lower()}",
+        *([] if keeps_versions else ["--set=meta.source.s3.keep_deleted_versions=false"]),
         host_count=0,
         environment=minio.environment,
     )
@@ -102,12 +102,20 @@ def test_collection_frees_the_bytes_of_a_versioned_bucket(start_cluster, minio, 
     cluster.run("delete", "model@1")
     cluster.run("delete", "model@2")
 
-    assert cluster.run_json("gc")["freed_bytes"] == 2 * len(CONTENT)
+    report = cluster.run_json("gc")
+    assert report["blob_count"] == 2
+    assert report["freed_bytes"] == (0 if keeps_versions else 2 * len(CONTENT))
 
     listing = client.list_object_versions(Bucket=bucket, Prefix="datasets/model/")
     expected_count = 2 if keeps_versions else 0
     assert len(listing.get("Versions", [])) == expected_count
     assert len(listing.get("DeleteMarkers", [])) == expected_count
+
+    cluster.publish("model", {"weights": CONTENT})
+    cluster.run("delete", "model@3")
+    predicted = cluster.run_json("gc", "--dry-run")["freed_bytes"]
+    assert predicted == (0 if keeps_versions else len(CONTENT))
+    assert (b"noncurrent versions" in cluster.run("gc").stdout) == keeps_versions
 
 
 def assume_documented_roles(minio, bucket):
@@ -135,6 +143,7 @@ def test_documented_policies_suffice(start_cluster, minio, is_versioned):
     reader, publisher, metadata_node = assume_documented_roles(minio, bucket)
     cluster = start_cluster(
         *("--source", f"s3://{bucket}/pool", WITHOUT_BACKGROUND_COLLECTION),
+        "--set=meta.source.s3.keep_deleted_versions=false",
         host_count=0,
         environment=metadata_node,
     )
