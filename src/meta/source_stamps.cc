@@ -168,7 +168,7 @@ Task<Status> SourceStamps::ReplaceOldStamps(size_t endpoint_index, SourceIdentit
     if (status) status = DiscardValue(co_await source_.Stat({.key = prefix + successor.stamp}));
     if (status) status = DiscardValue(co_await source_.Stat({.key = successor_key}));
     for (const std::string& key : stamp_keys) {
-      if (status) status = co_await source_.Delete(key);
+      if (status) status = DiscardValue(co_await source_.Delete(key));
     }
     if (!status) co_return status;
   }
