@@ -1,7 +1,7 @@
-"""Runs randomly generated training jobs, and compares each with a perfect cache.
+"""Runs randomly generated training jobs, and compares each with its bounds and a perfect cache.
 
-Further arguments, such as --tls, go to the harness. Exits with 1 if over a tenth of the jobs miss
-a target.
+Further arguments, such as --tls or --other-build, go to the harness. Exits with 1 if over a tenth
+of the jobs miss a limit.
 """
 
 import argparse
@@ -18,12 +18,24 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.harness.random_scenarios import Table, format_scenario, generate_scenario
+from bench.harness.errors import ScenarioError
+from bench.harness.random_features import (
+    FEATURES,
+    estimate_disk_mib,
+    generate_scenario,
+    select_features,
+)
+from bench.harness.random_scenarios import Table, format_scenario
 from bench.harness.result import Result
-from bench.harness.scenario import MIB
+from bench.harness.scaling import scale_scenario
+from bench.harness.scenario import MIB, Scenario
+from bench.harness.scenario_file import load_scenario
+from bench.harness.settings import parse_assignments
+from bench.harness.verdict import compute_targets, judge_result
+from bench.output.sweep_table import format_sweep_line, format_sweep_summary
 
-MAX_STALL_FRACTION = 0.01
-MAX_EXCESS_SOURCE_FRACTION = 0.10
+MIN_PASSED_FRACTION = 0.9
+RECORD_SUFFIX = ".sweep.json"
 
 
 class CapacityBudget:
@@ -39,10 +51,8 @@ class CapacityBudget:
     @contextlib.contextmanager
     def reserve_capacity(self, scenario: Table) -> Iterator[None]:
         """A scenario that exceeds the capacity runs alone."""
-        hosts = scenario["hosts"][0]
-        size_mib = hosts["count"] * (hosts["memory_mib"] + hosts["flash_mib"])
-        size_mib += sum(part["total_mib"] for part in scenario["datasets"][0]["parts"])
-        size_mib = min(size_mib, self._capacity_mib)
+        memory_mib = sum(group["count"] * group["memory_mib"] for group in scenario["hosts"])
+        size_mib = min(memory_mib + round(estimate_disk_mib(scenario)), self._capacity_mib)
         with self._released:
             self._released.wait_for(lambda: self._reserved_mib + size_mib <= self._capacity_mib)
             self._reserved_mib += size_mib
@@ -54,64 +64,61 @@ class CapacityBudget:
                 self._released.notify_all()
 
 
-def run_scenario(scenario: Table, directory: Path, harness_arguments: list[str]) -> list[Result]:
-    """Returns the result of each of the harness's runs, or none after printing why one failed."""
-    scenario_path = directory / f"{scenario['name']}.toml"
-    result_path = scenario_path.with_suffix(".json")
-    scenario_path.write_text(format_scenario(scenario))
-    command = [sys.executable, "-m", "bench", str(scenario_path), f"--json={result_path}"]
+def load_modified_scenario(path: Path, harness_arguments: list[str]) -> Scenario:
+    """Applies the harness's options that change a scenario, and therefore its bounds."""
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    parser.add_argument("--hosts", type=int)
+    parser.add_argument("--seed", type=int)
+    parser.add_argument("--override", action="append", default=[])
+    options, _ = parser.parse_known_args(harness_arguments)
+    overrides = parse_assignments(options.override)
+    if options.seed is not None:
+        overrides["seed"] = options.seed
+    scenario = load_scenario(path, overrides)
+    if options.hosts:
+        scale_scenario(scenario, options.hosts)
+    return scenario
+
+
+def run_scenario(path: Path, harness_arguments: list[str]) -> tuple[list[Result], str]:
+    """Returns the result of each run that ended, and the end of the output after a failure."""
+    result_path = path.with_suffix(".json")
+    result_path.unlink(missing_ok=True)
+    command = [sys.executable, "-m", "bench", str(path), f"--json={result_path}"]
     process = subprocess.run(
         [*command, *harness_arguments], capture_output=True, text=True, check=False
     )
-    if process.returncode:
-        print(f"{scenario['name']} failed: {(process.stderr + process.stdout)[-400:]}", flush=True)
-        return []
-    document = json.loads(result_path.read_text())
-    return document if isinstance(document, list) else [document]
+    document = json.loads(result_path.read_text()) if result_path.exists() else []
+    error = (process.stderr + process.stdout)[-400:] if process.returncode else ""
+    return document if isinstance(document, list) else [document], error
 
 
-def report_result(result: Result, miss_fraction: float) -> bool:
-    """Prints one line, and returns whether `result` meets both targets."""
-    stall_fraction = result["jobs"]["train"]["stall_fraction"]
-    source_fraction = result["source_read_mib"] / result["delivered_mib"]
-    has_passed: bool = (
-        stall_fraction <= MAX_STALL_FRACTION
-        and source_fraction <= miss_fraction + MAX_EXCESS_SOURCE_FRACTION
-    )
-    print(
-        f"{result['scenario']:16} {result['label'] or result['system']:9} "
-        f"stall {stall_fraction:6.2%}  source {source_fraction:4.2f} "
-        f"(perfect cache {miss_fraction:4.2f})  "
-        f"network {result['network_to_delivered_ratio']:4.2f}  "
-        f"CPU {result['cpu_s_per_gib']:5.1f} s/GiB {result['cpu_ms_per_read']:7.2f} ms/read  "
-        f"{'ok' if has_passed else 'MISSED'}",
-        flush=True,
-    )
-    return has_passed
+def run_seed(
+    seed: int, options: argparse.Namespace, directory: Path, budget: CapacityBudget
+) -> Result:
+    """Returns the seed's record, which it also saves beside the scenario and the full result."""
+    features = select_features(seed, options.features)
+    table = generate_scenario(seed, features, options.max_disk_gib * 1024)
+    path = directory / f"{table['name']}.toml"
+    path.write_text(format_scenario(table))
+    scenario = load_modified_scenario(path, options.harness_arguments)
+    targets = compute_targets(scenario, features)
+    with budget.reserve_capacity(table):
+        results, error = run_scenario(path, options.harness_arguments)
+    copied_keys = ("network_to_delivered_ratio", "cpu_s_per_gib", "cpu_ms_per_read")
+    runs = [
+        {"label": result["label"] or result["system"]}
+        | {key: result[key] for key in copied_keys}
+        | judge_result(scenario, targets["limits"], result)
+        for result in results
+    ]
+    record = {"scenario": scenario.name, "seed": seed, **targets, "runs": runs, "error": error}
+    path.with_suffix(RECORD_SUFFIX).write_text(json.dumps(record, indent=1) + "\n")
+    print(format_sweep_line(record), file=sys.stderr, flush=True)
+    return record
 
 
-def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
-    parser = argparse.ArgumentParser(
-        prog="python -m bench.sweep", description=__doc__, allow_abbrev=False
-    )
-    add = parser.add_argument
-    add("--first-seed", type=int, default=random.randrange(10**6), help="default: random")
-    add("--count", type=int, default=10, help="default: %(default)s")
-    add("--parallel", type=int, default=1, metavar="N", help="run up to N seeds at once")
-    add("--output-directory", type=Path, metavar="DIR", help="keep each scenario and result")
-    add("--print", action="store_true", help="print the scenarios instead of running them")
-    options, harness_arguments = parser.parse_known_args()
-    if min(options.count, options.parallel) < 1:
-        parser.error("--count and --parallel must be at least 1")
-    return options, harness_arguments
-
-
-def main() -> int:
-    options, harness_arguments = parse_arguments()
-    seeds = range(options.first_seed, options.first_seed + options.count)
-    if options.print:
-        print("\n".join(format_scenario(generate_scenario(seed)[0]) for seed in seeds))
-        return 0
+def run_seeds(seeds: range, options: argparse.Namespace) -> list[Result]:
     budget = CapacityBudget()
     with (
         tempfile.TemporaryDirectory() as temporary_directory,
@@ -119,18 +126,84 @@ def main() -> int:
     ):
         directory = options.output_directory or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
+        return list(executor.map(lambda seed: run_seed(seed, options, directory, budget), seeds))
 
-        def run_seed(seed: int) -> bool:
-            """Only the first system counts; further systems and builds are references."""
-            scenario, miss_fraction = generate_scenario(seed)
-            with budget.reserve_capacity(scenario):
-                results = run_scenario(scenario, directory, harness_arguments)
-            outcomes = [report_result(result, miss_fraction) for result in results]
-            return bool(outcomes) and outcomes[0]
 
-        passed_count = sum(executor.map(run_seed, seeds))
-    print(f"{passed_count} of {options.count} jobs met both targets, from seed {seeds[0]}")
-    return int(passed_count < 0.9 * options.count)
+def load_records(directories: list[Path]) -> list[Result]:
+    paths = [path for directory in directories for path in directory.rglob(f"*{RECORD_SUFFIX}")]
+    if not paths:
+        raise ScenarioError(f"--summarize found no file named *{RECORD_SUFFIX}")
+    records = [json.loads(path.read_text()) for path in sorted(paths)]
+    return sorted(records, key=lambda record: record["seed"])
+
+
+def parse_features(text: str) -> list[str]:
+    names = [] if text == "none" else text.split(",")
+    if unknown := set(names) - FEATURES.keys():
+        raise argparse.ArgumentTypeError(f"{unknown.pop()!r} is not one of {', '.join(FEATURES)}")
+    return names
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python -m bench.sweep", description=__doc__, allow_abbrev=False
+    )
+    add = parser.add_argument
+    add("--first-seed", type=int, default=random.randrange(10**6), help="default: random")
+    add("--count", type=int, default=10, help="default: %(default)s")
+    add("--parallel", type=int, default=1, metavar="N", help="run up to N seeds at once")
+    add(
+        "--features",
+        type=parse_features,
+        metavar="NAME[,NAME]|none",
+        help=f"add these to every job, instead of a random subset of {', '.join(FEATURES)}",
+    )
+    add(
+        "--max-disk-gib",
+        type=float,
+        default=8,
+        metavar="N",
+        help="reduce a job's datasets and caches to fit (default: %(default)s)",
+    )
+    add("--output-directory", type=Path, metavar="DIR", help="keep each scenario and result")
+    add("--print", action="store_true", help="print the scenarios instead of running them")
+    add(
+        "--summarize",
+        type=Path,
+        nargs="+",
+        metavar="DIR",
+        help="print the table of the results below these output directories, and run nothing",
+    )
+    options, harness_arguments = parser.parse_known_args()
+    options.harness_arguments = harness_arguments
+    if min(options.count, options.parallel) < 1:
+        parser.error("--count and --parallel must be at least 1")
+    return options
+
+
+def main() -> int:
+    options = parse_arguments()
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    try:
+        if options.print:
+            for seed in seeds:
+                features = select_features(seed, options.features)
+                print(
+                    format_scenario(generate_scenario(seed, features, options.max_disk_gib * 1024))
+                )
+            return 0
+        records = (
+            load_records(options.summarize) if options.summarize else run_seeds(seeds, options)
+        )
+    except (ScenarioError, OSError, json.JSONDecodeError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+    print(format_sweep_summary(records))
+    # Only the first run of a seed counts; further systems and builds are references.
+    passed_count = sum(
+        bool(record["runs"]) and not record["runs"][0]["misses"] for record in records
+    )
+    return int(passed_count < MIN_PASSED_FRACTION * len(records))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ DURATION_S = 30
 MAX_TOTAL_MIB_S = 800
 MAX_TOTAL_READS_S = 4000
 MAX_OBJECT_COUNT = 150_000
+MAX_DATA_MIB = 12288
 
 Table = dict[str, Any]
 
@@ -17,10 +18,17 @@ def draw_log_uniform(generator: random.Random, low: float, high: float) -> float
     return math.exp(generator.uniform(math.log(low), math.log(high)))
 
 
-def generate_data(generator: random.Random) -> tuple[str, list[Table], Table, float]:
+def compute_source_share(miss_fraction: float) -> float:
+    """Returns the source's rate as a share of the job's, with room for bursts and for faults."""
+    return 1.6 * miss_fraction + 0.5
+
+
+def generate_data(
+    generator: random.Random, max_data_mib: int
+) -> tuple[str, list[Table], Table, float]:
     """Returns the kind of data, its parts, the stream and the mean read size in MiB."""
     kind = generator.choice(["shards", "ranges", "files", "mixed"])
-    total_mib = round(draw_log_uniform(generator, 3072, 12288))
+    total_mib = min(max_data_mib, round(draw_log_uniform(generator, 3072, MAX_DATA_MIB)))
     stream: Table = {"dataset": "data", "order": "shard_shuffle"}
     if kind == "ranges":
         range_kib = round(draw_log_uniform(generator, 4, 2048))
@@ -77,10 +85,10 @@ def generate_fault(generator: random.Random, host_count: int) -> Table:
     return {"at_s": round(generator.uniform(2, 20), 1), "duration_s": 8} | fault
 
 
-def generate_scenario(seed: int) -> tuple[Table, float]:
-    """Returns a scenario and the share of its reads that a perfect cache would miss."""
+def generate_base_scenario(seed: int, max_data_mib: int = MAX_DATA_MIB) -> Table:
+    """Returns a job on warm caches. `max_data_mib` limits its dataset, and changes no draw."""
     generator = random.Random(seed)
-    kind, parts, stream, read_mib = generate_data(generator)
+    kind, parts, stream, read_mib = generate_data(generator, max_data_mib)
     total_mib = sum(part["total_mib"] for part in parts)
     host_count = generator.choice([12, 16, 24, 32, 48])
     cache_ratio = draw_log_uniform(generator, 0.3, 2.5)
@@ -95,13 +103,13 @@ def generate_scenario(seed: int) -> tuple[Table, float]:
     capacity_mib = max(64, round(total_mib * cache_ratio / host_count))
     memory_mib = max(32, round(capacity_mib * generator.uniform(0.2, 1)))
     miss_fraction = max(0.0, 1 - capacity_mib * host_count / total_mib)
-    source_share = 1.6 * miss_fraction + 0.5
+    source_share = compute_source_share(miss_fraction)
     latency_ms = round(draw_log_uniform(generator, 5, 40))
     faults = {}  # At most one of each kind, so that two never undo each other.
     for _ in range(generator.randint(0, 3)):
         fault = generate_fault(generator, host_count)
         faults[fault["kind"]] = fault
-    scenario = {
+    return {
         "name": f"{kind}_{seed}",
         "seed": seed,
         "timeout_s": 4 * DURATION_S,
@@ -134,7 +142,6 @@ def generate_scenario(seed: int) -> tuple[Table, float]:
             }
         ],
     }
-    return scenario, miss_fraction
 
 
 def format_toml_value(value: Any) -> str:

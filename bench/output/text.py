@@ -73,8 +73,11 @@ def _describe_job(name: str, job: Result) -> list[tuple[str, str]]:
 
 
 def format_comparison(results: list[Result]) -> str:
-    """Returns a Markdown table."""
-    rows = build_comparison_rows(results)
+    return format_table(build_comparison_rows(results))
+
+
+def format_table(rows: list[list[str]]) -> str:
+    """Returns a Markdown table whose header is the first row."""
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    rows.insert(1, ["-" * width for width in widths])
+    rows = [rows[0], ["-" * width for width in widths], *rows[1:]]
     return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)

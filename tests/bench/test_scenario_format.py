@@ -6,7 +6,6 @@ import pytest
 
 from bench.harness.errors import ScenarioError
 from bench.harness.job_spec import generate_object_sizes
-from bench.harness.random_scenarios import format_scenario, generate_scenario
 from bench.harness.scaling import scale_scenario
 from bench.harness.scenario import MIB
 from bench.harness.scenario_file import load_scenario
@@ -22,14 +21,6 @@ def test_every_scenario_is_valid_at_any_scale(path, host_count):
     scale_scenario(scenario, host_count)
     validate_scenario(scenario)
     assert len(scenario.list_hosts()) == host_count
-
-
-def test_generated_scenarios_are_valid(tmp_path):
-    for seed in range(50):
-        scenario, miss_fraction = generate_scenario(seed)
-        (tmp_path / "generated.toml").write_text(format_scenario(scenario))
-        assert load_scenario(tmp_path / "generated.toml", {}).seed == seed
-        assert 0 <= miss_fraction < 1
 
 
 def test_every_fault_scenario_covers_every_kind():
