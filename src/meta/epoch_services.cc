@@ -43,7 +43,6 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   Status status = co_await context.catalog.VerifyEpochIsCurrent();
   if (status) status = co_await context.catalog.VerifyEpoch();
   if (status) status = co_await context.stamps.Start();
-  if (status) status = co_await ClaimSource(context);
   // Later rounds start in the background, so that a node can start while the source is full.
   if (status && context.roster.current().header.round_epoch_id != context.epoch().id)
     status = DiscardValue(co_await rounds.CheckRound());

@@ -60,8 +60,7 @@ Task<Result<uint64_t>> SessionRegistry::ActivateSession(const wire::SessionT& se
     const auto [entry, is_new] = roster.sessions.try_emplace(session.id, session);
     if (!is_new && entry->second.state == wire::SessionState::Active) return false;
     // A session that the roster does not list has no pin to report.
-    if (is_new && !rounds_.IsForeignRound(roster))
-      entry->second.reported_round_id = roster.header.round_id;
+    if (is_new) entry->second.reported_round_id = roster.header.round_id;
     roster.SetSessionState(entry->second, wire::SessionState::Active);
     return true;
   };
@@ -97,16 +96,10 @@ Task<Status> SessionRegistry::ReadRosterAfterFence() {
 }
 
 Task<Status> SessionRegistry::RecordReport(std::string id, uint64_t round_id) {
-  if (rounds_.IsForeignRound(context_.roster.current())) {
-    // Another metadata node may have seen a restart of this catalog's etcd first.
-    Status status = DiscardValue(co_await context_.catalog.Execute({}));
-    if (status) status = co_await rounds_.CheckNewGeneration();
-    if (!status) co_return status;
-  }
-  co_return co_await context_.roster.Update([this, id = std::move(id), round_id](Roster& roster) {
+  return context_.roster.Update([id = std::move(id), round_id](Roster& roster) {
     const auto entry = roster.sessions.find(id);
     if (entry == roster.sessions.end() || roster.header.round_id != round_id ||
-        !roster.IsAwaited(entry->second) || rounds_.IsForeignRound(roster)) {
+        !roster.IsAwaited(entry->second)) {
       return false;
     }
     entry->second.reported_round_id = round_id;

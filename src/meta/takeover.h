@@ -1,6 +1,5 @@
-// Keeps a recovery or a copy of the catalog from taking the source away from a running cluster. It
-// posts a request in the roster, and any metadata node that still serves the source's epoch refuses
-// it.
+// Keeps a recovery from taking the source away from a running cluster. The recovery posts a request
+// in the roster, and any metadata node that still serves the source's epoch refuses it.
 //
 // The timeout affects no stored data. A cluster that misses the request stops when it next reads
 // the roster, and the new cluster awaits its sessions.
@@ -9,7 +8,6 @@
 #include "io/clock.h"
 #include "meta/epoch_catalog.h"
 #include "meta/etcd_catalog.h"
-#include "meta/service_context.h"
 
 namespace tidepool {
 
@@ -18,11 +16,6 @@ inline constexpr Duration kTakeoverTimeout = 4 * kRosterPollInterval;
 
 // Fails with kConflict if a metadata node serves `epoch`.
 Task<Status> RequestTakeover(Clock& clock, RosterStore& roster, const EpochRecord& epoch);
-
-// Precedes serving. If etcd has other endpoints and processes than the roster's pin round, the
-// catalog was moved or copied, so this requests a takeover. A refusal from a node with another
-// catalog marks this one as outdated.
-Task<Status> ClaimSource(ServiceContext& context);
 
 // Refuses a request in the cached roster if `catalog`, which `etcd` stores, is still valid.
 Task<Status> RefuseTakeover(EpochCatalog& catalog, RosterStore& roster, const EtcdConfig& etcd);
