@@ -206,6 +206,8 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     status.problems.push_back(source.error().message +
                               ". Publishes are refused until that is corrected");
   }
+  if (const Status& source = services->context.stamps.availability(); !source)
+    status.problems.push_back("the source is unavailable: " + source.error().message);
   status.nodes = services->membership.GetNodeStatuses();
   status.clients = client_activity_.GetReports();
   co_return status;

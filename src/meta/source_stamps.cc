@@ -62,7 +62,9 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
 
 Task<Status> SourceStamps::CheckState(const State& state) {
   Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
-  if (status || !status.error().IsRetryable()) last_check_ = status;
+  const bool is_answered = status || !status.error().IsRetryable();
+  if (is_answered) last_check_ = status;
+  availability_ = is_answered ? Status() : status;
   // The right disk may return, or another metadata node may reach it.
   if (GetErrorCode(status) == ErrorCode::kConflict) status.error().code = ErrorCode::kUnavailable;
   co_return status;

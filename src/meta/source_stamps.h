@@ -33,6 +33,8 @@ class SourceStamps {
   [[nodiscard]] SourceIdentity GetIdentityCovering(const std::string& stamp) const;
   // The last check that the source answered.
   [[nodiscard]] const Status& last_check() const { return last_check_; }
+  // Fails if an endpoint did not answer the last check.
+  [[nodiscard]] const Status& availability() const { return availability_; }
 
  private:
   struct State {
@@ -56,6 +58,7 @@ class SourceStamps {
   SourceStore& source_;
   SourceIdentity identity_;
   Status last_check_;
+  Status availability_;
   TaskGroup cleanup_task_;
   Batcher<std::monostate, void> batcher_;
 };

@@ -24,6 +24,7 @@ SourceMonitor::SourceMonitor(Runtime& runtime, SourceConfig config,
 
 Task<> SourceMonitor::RunChecks() {
   Clock& clock = runtime_.clock();
+  const size_t endpoint_index = runtime_.random()() % config_.CountEndpoints();
   for (bool has_checked = false;;) {
     // Nodes that start together, or have all waited for the metadata service, draw a delay. The
     // interval grows while nodes join.
@@ -37,7 +38,8 @@ Task<> SourceMonitor::RunChecks() {
     has_checked = co_await WaitUntil(clock, clock.Now() + kIdentityTimeout, identity_received_);
     needs_identity_ = false;
     if (!has_checked) continue;
-    const Status status = co_await CheckSourceIdentity(*source_, config_, config_.identity);
+    const Status status =
+        co_await CheckEndpointIdentity(*source_, config_, config_.identity, endpoint_index);
     if (!status && last_check_) {
       LogError("cannot use the source", {{"error", status.error().message}});
     }

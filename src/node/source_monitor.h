@@ -9,9 +9,10 @@
 
 namespace tidepool {
 
-// Checks periodically that a node can read the cluster's current source. Its reads do not depend on
-// the result, because checksums prove their bytes and readers bypass a node that fails them.
-// Not thread-safe.
+// Checks periodically that a node can read the cluster's current source. One endpoint shows whether
+// the node's credentials and mount work, and the metadata nodes check all disks. Reads do not
+// depend on the result, because checksums prove their bytes and readers bypass a node that fails
+// them. Not thread-safe.
 class SourceMonitor {
  public:
   // `source` was opened with `config`.
