@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/task_group.h"
 #include "base/units.h"
 #include "source/source_identity.h"
 #include "source/source_router.h"
@@ -232,12 +233,16 @@ class RetryingSourceStore final : public SourceStore {
   Task<Result<std::vector<SourceObject>>> ListEndpoints(const StoreRoute& route,
                                                         SourceListing& listing) {
     std::vector<SourceObject> objects;
-    for (SourceEndpoint* endpoint : route.endpoints) {
-      auto page = co_await RunQuery<std::vector<SourceObject>>(
-          {endpoint, listing.prefix}, "list", [&] { return endpoint->backend->List(listing); });
-      if (!page) co_return page;
-      std::ranges::move(*page, std::back_inserter(objects));
-    }
+    const size_t count = route.endpoints.size();
+    const Status status =
+        co_await ForEachConcurrently(count, count, [&](size_t index) -> Task<Status> {
+          SourceEndpoint* endpoint = route.endpoints[index];
+          auto page = co_await RunQuery<std::vector<SourceObject>>(
+              {endpoint, listing.prefix}, "list", [&] { return endpoint->backend->List(listing); });
+          if (page) std::ranges::move(*page, std::back_inserter(objects));
+          co_return DiscardValue(page);
+        });
+    if (!status) co_return std::unexpected(status.error());
     std::ranges::sort(objects, {}, &SourceObject::key);
     objects.resize(std::min(objects.size(), listing.page_size));
     co_return objects;
