@@ -53,6 +53,7 @@ MetaService::~MetaService() = default;
 Status MetaService::OpenAndListen() {
   const Result<Security> security = LoadSecurity(config_.security);
   if (!security) return std::unexpected(security.error());
+  security_ = *security;
   auto catalog = catalog_ ? std::move(catalog_) : OpenEtcdCatalog(runtime_, config_.etcd);
   if (!catalog) return std::unexpected(catalog.error());
   catalog_ = std::move(*catalog);
@@ -178,8 +179,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     co_return status;
   }
   if (!services) {
-    const Result<EpochRecord> epoch =
-        co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
+    const Result<EpochRecord> epoch = co_await MigrateAndEstablishEpoch();
     if (epoch) co_return MakeStartupError();
     if (epoch.error().code != ErrorCode::kConflict) co_return std::unexpected(epoch.error());
     status.needs_recovery = true;
@@ -217,6 +217,8 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover() {
   Clock& clock = runtime_.clock();
   if (const Status status = co_await CheckSourceIsComplete(*source_, config_.source); !status)
     co_return std::unexpected(status.error());
+  if (const Status status = co_await MakeMigration().RunForRecovery(); !status)
+    co_return std::unexpected(status.error());
   const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(*source_);
   if (!previous) co_return std::unexpected(previous.error());
   const EpochRecord old_epoch = previous->value_or(EpochRecord{});
@@ -246,6 +248,16 @@ std::unexpected<Error> MetaService::MakeStartupError() const {
   return MakeError(ErrorCode::kUnavailable, "{}", startup_error_.message);
 }
 
+RecordMigration MetaService::MakeMigration() const {
+  return {runtime_, config_.source, security_, *catalog_, *source_};
+}
+
+Task<Result<EpochRecord>> MetaService::MigrateAndEstablishEpoch() {
+  if (const Status status = co_await MakeMigration().Run(); !status)
+    co_return std::unexpected(status.error());
+  co_return co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
+}
+
 Task<> MetaService::FollowEpochs() {
   CatalogSpace space(runtime_.clock(), *catalog_);
   while (true) {
@@ -263,13 +275,15 @@ Task<> MetaService::FollowEpochs() {
 }
 
 Task<std::unexpected<Error>> MetaService::RunEpoch() {
-  const Result<EpochRecord> epoch = co_await EstablishEpoch(*catalog_, *source_, runtime_.random());
+  const Result<EpochRecord> epoch = co_await MigrateAndEstablishEpoch();
   if (!epoch) co_return std::unexpected(epoch.error());
   const auto services =
       std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch);
   UsedNumbers& used_numbers = used_numbers_by_cluster_[epoch->cluster_id];
   if (const Status status = co_await services->Start(used_numbers); !status)
     co_return std::unexpected(status.error());
+  // The catalog has a stamp now, so this completes the migration. The next start repeats a failure.
+  std::ignore = co_await MakeMigration().Run();
   LogInfo("serving",
           {{"address", address_}, {"cluster", epoch->cluster_id}, {"epoch", epoch->number}});
   services_ = services;

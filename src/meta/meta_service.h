@@ -8,6 +8,7 @@
 #include "control/protocol.h"
 #include "meta/catalog.h"
 #include "meta/meta_config.h"
+#include "meta/record_migration.h"
 #include "meta/used_numbers.h"
 #include "rpc/rpc_server.h"
 #include "source/source_store.h"
@@ -53,6 +54,9 @@ class MetaService {
   // Returns once this node serves the new epoch, and the running hosts have reported.
   Task<Result<wire::RecoverReplyT>> Recover();
   [[nodiscard]] std::unexpected<Error> MakeStartupError() const;
+  [[nodiscard]] RecordMigration MakeMigration() const;
+  // Runs EstablishEpoch once the control records are where it looks for them.
+  Task<Result<EpochRecord>> MigrateAndEstablishEpoch();
   // Runs the services of each epoch until it ends.
   Task<> FollowEpochs();
   // Returns why the epoch could not start, or ended.
@@ -62,6 +66,7 @@ class MetaService {
 
   Runtime& runtime_;
   MetaConfig config_;
+  Security security_;
   std::unique_ptr<CatalogClient> catalog_;
   std::unique_ptr<SourceStore> source_;
   // Null between epochs. Running requests share ownership.

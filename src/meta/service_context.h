@@ -19,7 +19,7 @@ struct ServiceContext {
   SourceStore& source;
   CatalogClient& etcd;
   EpochRecord initial_epoch;
-  RosterStore roster{source, [this] { return stamps.CheckSource(); }};
+  RosterStore roster{source, [this] { return stamps.CheckControlEndpoint(); }};
   EpochCatalog catalog{etcd, source, roster, {ClusterState::kReady, initial_epoch}};
   CatalogSpace space{runtime.clock(), etcd};
   DatasetCache cache{catalog};

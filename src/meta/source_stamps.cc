@@ -36,6 +36,13 @@ Task<Status> SourceStamps::CheckSource() {
   co_return co_await CheckState(*state);
 }
 
+Task<Status> SourceStamps::CheckControlEndpoint() {
+  const Result<State> state = co_await ReadState();
+  if (!state) co_return std::unexpected(state.error());
+  co_return MakeMismatchRetryable(
+      co_await CheckEndpointIdentity(source_, config_, state->identity, kControlEndpointIndex));
+}
+
 SourceIdentity SourceStamps::GetIdentityCovering(const std::string& stamp) const {
   SourceIdentity identity = identity_;
   if (ParseStamp(stamp).epoch_id == catalog_.epoch().id && !IsEarlierStamp(stamp, identity.stamp))
@@ -61,13 +68,11 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
 }
 
 Task<Status> SourceStamps::CheckState(const State& state) {
-  Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
+  const Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
   const bool is_answered = status || !status.error().IsRetryable();
   if (is_answered) last_check_ = status;
   availability_ = is_answered ? Status() : status;
-  // The right disk may return, or another metadata node may reach it.
-  if (GetErrorCode(status) == ErrorCode::kConflict) status.error().code = ErrorCode::kUnavailable;
-  co_return status;
+  co_return MakeMismatchRetryable(status);
 }
 
 // The first stamp after the call may have been written earlier by another node. Its successor was

@@ -22,6 +22,8 @@ class SourceStamps {
 
   // Checks that every endpoint has the catalog's stamp. It does not write.
   Task<Status> CheckSource();
+  // The same for the endpoint that holds the control records.
+  Task<Status> CheckControlEndpoint();
 
   // Succeeds once the catalog names a stamp that was written after the call, to disks that had the
   // previous stamp. A disk that lacks an object written before the call then fails every check.

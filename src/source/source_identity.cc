@@ -94,10 +94,16 @@ std::string GetEndpointKey(size_t endpoint_index, std::string_view name) {
   return std::format("{}{}/{}", kEndpointsPrefix, endpoint_index, name);
 }
 
+std::optional<size_t> FindFixedEndpointIndex(std::string_view prefix) {
+  if (!prefix.starts_with(kControlPrefix) || kEndpointsPrefix.starts_with(prefix))
+    return std::nullopt;
+  if (!prefix.starts_with(kEndpointsPrefix)) return kControlEndpointIndex;
+  prefix.remove_prefix(kEndpointsPrefix.size());
+  return prefix.contains('/') ? ParseDecimal(prefix.substr(0, prefix.find('/'))) : std::nullopt;
+}
+
 size_t GetEndpointIndex(std::string_view key, size_t endpoint_count) {
-  if (!key.starts_with(kEndpointsPrefix)) return ComputeHash64(AsBytes(key)) % endpoint_count;
-  key.remove_prefix(kEndpointsPrefix.size());
-  return ParseDecimal(key.substr(0, key.find('/'))).value_or(0) % endpoint_count;
+  return FindFixedEndpointIndex(key).value_or(ComputeHash64(AsBytes(key))) % endpoint_count;
 }
 
 Task<Result<std::optional<SourceIdentity>>> ReadEndpointIdentity(SourceStore& source,
@@ -124,6 +130,11 @@ Task<Status> CheckSourceIdentity(SourceStore& source, const SourceConfig& config
   co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
     return CheckEndpointIdentity(source, config, expected, index);
   });
+}
+
+Status MakeMismatchRetryable(Status check) {
+  if (GetErrorCode(check) == ErrorCode::kConflict) check.error().code = ErrorCode::kUnavailable;
+  return check;
 }
 
 }  // namespace tidepool

@@ -20,6 +20,9 @@
 
 namespace tidepool {
 
+// The keys below kControlPrefix are on one endpoint, except for those below kEndpointsPrefix.
+inline constexpr std::string_view kControlPrefix = "control/";
+inline constexpr size_t kControlEndpointIndex = 0;
 inline constexpr std::string_view kEndpointsPrefix = "control/endpoints/";
 inline constexpr uint64_t kStampsPerInterval = 256;
 
@@ -37,6 +40,8 @@ std::string GetSuccessorName(const StampPosition& position);
 
 // Returns the key of `name` on the endpoint with `endpoint_index`.
 std::string GetEndpointKey(size_t endpoint_index, std::string_view name);
+// Returns the index of the endpoint that holds all keys with `prefix`, if their names fix it.
+std::optional<size_t> FindFixedEndpointIndex(std::string_view prefix);
 // Returns the index of the endpoint that holds `key`.
 size_t GetEndpointIndex(std::string_view key, size_t endpoint_count);
 
@@ -55,5 +60,7 @@ Task<Status> CheckEndpointIdentity(SourceStore& source, const SourceConfig& conf
 // Checks all endpoints concurrently. It is not for work that every host repeats.
 Task<Status> CheckSourceIdentity(SourceStore& source, const SourceConfig& config,
                                  SourceIdentity expected);
+// Turns the kConflict of a check into kUnavailable, for callers that outlast a wrong disk.
+Status MakeMismatchRetryable(Status check);
 
 }  // namespace tidepool

@@ -117,8 +117,10 @@ class RetryingSourceStore final : public SourceStore {
   }
 
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override {
-    const auto route = router_->FindRoute(listing.store, listing.prefix);
+    auto route = router_->FindRoute(listing.store, listing.prefix);
     if (!route) co_return std::unexpected(route.error());
+    if (FindFixedEndpointIndex(listing.prefix))
+      route->endpoints = {&route->SelectEndpoint(listing.prefix)};
     SourceListing backend_listing{
         .prefix = route->key_prefix + listing.prefix,
         .start_after = listing.start_after.empty() ? "" : route->key_prefix + listing.start_after,
