@@ -8,7 +8,9 @@
 namespace tidepool {
 
 inline constexpr const char* kClusterKey = "tidepool/cluster";
-inline constexpr const char* kFenceKey = "tidepool/roster-fence";
+inline constexpr const char* kFencesPrefix = "tidepool/fences/";
+inline constexpr const char* kNodeFenceKey = "tidepool/fences/node";
+inline constexpr const char* kDirectFenceKey = "tidepool/fences/direct";
 inline constexpr const char* kAbsentKey = "tidepool/absent";  // Never written.
 inline constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";

@@ -89,15 +89,17 @@ Task<Result<CatalogReply>> EpochCatalog::Execute(CatalogTransaction transaction)
   if (!outdated_evidence_.empty()) co_return co_await MarkOutdated(outdated_evidence_);
   const bool is_unconditional = transaction.conditions.empty();
   transaction.conditions.push_back(cluster_condition_);
-  transaction.reads.push_back({.begin = kFenceKey});
+  transaction.reads.push_back(MakePrefixRange(kFencesPrefix));
   Result<CatalogReply> reply = co_await ExecuteInOrder(std::move(transaction));
   if (!reply) co_return reply;
   if (!reply->succeeded && is_unconditional) co_return EndEpoch();
   latest_revision_ = std::max(latest_revision_, reply->revision);
   latest_generation_ = std::max(latest_generation_, reply->generation);
   if (reply->succeeded) {
-    const Revision fence_revision = reply->GetEntry(reply->reads.size() - 1).revision;
-    latest_fence_ = std::max(latest_fence_, FencePosition(reply->generation, fence_revision));
+    FencePositions fences{{reply->generation, 0}, {reply->generation, 0}};
+    for (const CatalogEntry& fence : reply->reads.back())
+      (fence.key == kDirectFenceKey ? fences.direct : fences.node).second = fence.revision;
+    latest_fences_.AdvanceTo(fences);
     reply->reads.pop_back();
   }
   co_return reply;
@@ -120,8 +122,9 @@ Task<Status> EpochCatalog::ExcludeStaleReads() {
   co_return DiscardValue(co_await Execute({.deletes = {{.begin = kAbsentKey}}}));
 }
 
-Task<Status> EpochCatalog::RaiseFence() {
-  const CatalogEntry fence{kFenceKey, "1"};  // Only its revision counts.
+Task<Status> EpochCatalog::RaiseFence(bool is_direct) {
+  // Only its revision counts.
+  const CatalogEntry fence{is_direct ? kDirectFenceKey : kNodeFenceKey, "1"};
   co_return DiscardValue(co_await Execute({.puts = {fence}}));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -21,7 +22,20 @@ Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& so
                                          Random& random);
 
 // The generation and the revision of the last EpochCatalog::RaiseFence() that a reply has shown.
-using FencePosition = std::pair<Generation, Revision>;
+// Clients without a node come and go all the time, so their fence is not that of the nodes.
+struct FencePositions {
+  using Position = std::pair<Generation, Revision>;
+
+  [[nodiscard]] Position Get(bool is_direct) const { return is_direct ? direct : node; }
+  void AdvanceTo(const FencePositions& other) {
+    node = std::max(node, other.node);
+    direct = std::max(direct, other.direct);
+  }
+  bool operator==(const FencePositions&) const = default;
+
+  Position node;
+  Position direct;
+};
 
 // The catalog during one epoch. Every transaction is conditional on the cluster record, so nothing
 // reads or writes a catalog that was emptied, replaced or found to be outdated.
@@ -43,15 +57,15 @@ class EpochCatalog final : public Catalog {
   Task<Status> CheckRosterEpoch();
   // Afterwards, no read is older than the call, even if etcd serves stale reads.
   Task<Status> ExcludeStaleReads();
-  // Tells every node whose transaction follows that the roster has fewer active sessions.
-  Task<Status> RaiseFence();
+  // Tells every node whose transaction follows that the roster has fewer active sessions of a kind.
+  Task<Status> RaiseFence(bool is_direct);
   // Stops every metadata node from using the catalog until a recovery. Returns the error to report.
   Task<std::unexpected<Error>> MarkOutdated(std::string evidence);
 
   [[nodiscard]] const EpochRecord& epoch() const { return cluster_.epoch; }
   [[nodiscard]] Revision latest_revision() const { return latest_revision_; }
   [[nodiscard]] Generation latest_generation() const { return latest_generation_; }
-  [[nodiscard]] FencePosition latest_fence() const { return latest_fence_; }
+  [[nodiscard]] FencePositions latest_fences() const { return latest_fences_; }
   // Set when the epoch has ended. All later transactions fail.
   Event& ended() { return ended_; }
 
@@ -66,7 +80,7 @@ class EpochCatalog final : public Catalog {
   CatalogCondition cluster_condition_;
   Revision latest_revision_ = 0;
   Generation latest_generation_ = 0;
-  FencePosition latest_fence_;
+  FencePositions latest_fences_;
   std::string outdated_evidence_;
   Event ended_;
 };

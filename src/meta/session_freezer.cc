@@ -129,8 +129,12 @@ Task<Result<std::vector<wire::SessionT>>> SessionFreezer::SelectSessionsToScan()
 
 Task<Status> SessionFreezer::FreezeSessions(std::vector<wire::SessionT> sessions,
                                             uint64_t round_id) {
-  if (std::ranges::contains(sessions, wire::SessionState::Suspended, &wire::SessionT::state)) {
-    if (Status status = co_await context_.catalog.RaiseFence(); !status) co_return status;
+  std::set<bool> suspended_kinds;
+  for (const wire::SessionT& session : sessions) {
+    if (session.state == wire::SessionState::Suspended) suspended_kinds.insert(session.is_direct);
+  }
+  for (const bool is_direct : suspended_kinds) {
+    if (Status status = co_await context_.catalog.RaiseFence(is_direct); !status) co_return status;
   }
   std::multimap<std::string, size_t> indexes_by_host;
   for (size_t index = 0; index < sessions.size(); ++index)

@@ -20,11 +20,14 @@ wire::SessionT DescribeSession(const wire::PinGroupT& group) {
 SessionRegistry::SessionRegistry(ServiceContext& context, PinRounds& rounds)
     : context_(context),
       rounds_(rounds),
-      fence_reads_({}, [this](const auto&, const auto&) { return ReadRosterAfterFence(); }),
+      fence_reads_({},
+                   [this](const auto&, const auto&) -> Task<Status> {
+                     if (followed_fences_ == context_.catalog.latest_fences()) co_return {};
+                     co_return co_await ReadRoster();
+                   }),
       polls_({}, [this](const auto&, const auto&) -> Task<Status> {
         const TimePoint start = clock_.Now();
-        const Status status = co_await WithTimeout(clock_, kRosterPollInterval,
-                                                   context_.catalog.VerifyEpochIsCurrent());
+        const Status status = co_await WithTimeout(clock_, kRosterPollInterval, ReadRoster());
         last_poll_time_ = start;
         co_return status;
       }) {}
@@ -65,7 +68,8 @@ Task<Result<uint64_t>> SessionRegistry::ActivateSession(const wire::SessionT& se
     return true;
   };
   while (true) {
-    if (Status status = co_await FollowFence(); !status) co_return std::unexpected(status.error());
+    if (Status status = co_await FollowFence(session.id); !status)
+      co_return std::unexpected(status.error());
     if (const wire::SessionT* active = FindActiveSession(session.id)) {
       last_use_times_[session.id] = clock_.Now();
       co_return active->change_number;
@@ -77,21 +81,23 @@ Task<Result<uint64_t>> SessionRegistry::ActivateSession(const wire::SessionT& se
   }
 }
 
-Task<Status> SessionRegistry::FollowFence() {
+Task<Status> SessionRegistry::FollowFence(const std::string& id) {
   // Another cluster may have taken the source over while this process was paused.
   if (clock_.Now() - last_poll_time_ > kTakeoverTimeout)
     std::ignore = co_await polls_.Submit({}, {});
-  if (followed_fence_ < context_.catalog.latest_fence()) {
+  const wire::SessionT* active = FindActiveSession(id);
+  // An activation reads the roster itself.
+  if (active != nullptr && followed_fences_.Get(active->is_direct) <
+                               context_.catalog.latest_fences().Get(active->is_direct)) {
     if (Status status = co_await fence_reads_.Submit({}, {}); !status) co_return status;
   }
   co_return co_await context_.catalog.CheckRosterEpoch();
 }
 
-Task<Status> SessionRegistry::ReadRosterAfterFence() {
-  const FencePosition fence = context_.catalog.latest_fence();
-  if (fence <= followed_fence_) co_return {};
-  const Status status = co_await context_.roster.Refresh();
-  if (status) followed_fence_ = fence;
+Task<Status> SessionRegistry::ReadRoster() {
+  const FencePositions fences = context_.catalog.latest_fences();
+  const Status status = co_await context_.catalog.VerifyEpochIsCurrent();
+  if (status) followed_fences_.AdvanceTo(fences);
   co_return status;
 }
 

@@ -43,14 +43,15 @@ class SessionRegistry {
   [[nodiscard]] const wire::SessionT* FindActiveSession(std::string_view id) const;
   // Returns the session's `change_number`.
   Task<Result<uint64_t>> ActivateSession(const wire::SessionT& session);
-  // Reads the roster if a catalog reply has shown that it may have fewer active sessions.
-  Task<Status> FollowFence();
-  Task<Status> ReadRosterAfterFence();
+  // Reads the roster if a catalog reply has shown that the session `id` may have been suspended.
+  Task<Status> FollowFence(const std::string& id);
+  // Reads the roster, which then has every suspension that the known fences announce.
+  Task<Status> ReadRoster();
 
   ServiceContext& context_;
   PinRounds& rounds_;
   Clock& clock_ = context_.runtime.clock();
-  FencePosition followed_fence_;
+  FencePositions followed_fences_;
   TimePoint last_poll_time_ = clock_.Now();
   std::map<std::string, TimePoint> last_use_times_;
   std::set<std::string> activating_ids_;
