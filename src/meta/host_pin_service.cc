@@ -41,12 +41,10 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
     if (co_await rounds_.CheckRound() != reply.round_id) reply.adopted_session_ids.clear();
   }
   const std::set<std::string> boot_ids = SelectOwnBoots(request, reply);
-  const Roster& roster = context_.roster.current();
-  for (const wire::SessionT& session : roster.sessions | std::views::values) {
-    if (roster.IsAwaited(session) && boot_ids.contains(session.boot_id))
-      reply.awaited_sessions.push_back(session);
-  }
   for (const std::string& boot_id : boot_ids) {
+    for (const wire::SessionT* session : context_.roster.FindSessionsOfBoot(boot_id)) {
+      if (context_.roster.current().IsAwaited(*session)) reply.awaited_sessions.push_back(*session);
+    }
     for (const std::string& host : {request.host, std::string()}) {
       const auto groups = index_.groups.find({boot_id, host});
       if (groups != index_.groups.end()) reply.groups.append_range(groups->second);
@@ -71,11 +69,11 @@ std::set<std::string> HostPinService::SelectOwnBoots(const wire::HostPinsT& requ
 
 std::vector<std::string> HostPinService::FindSessionsToAdopt(const wire::HostPinsT& request) const {
   std::vector<std::string> ids;
-  for (const auto& [id, session] : context_.roster.current().sessions) {
-    if (session.host == request.host && session.boot_id == request.boot_ids.back() &&
-        !session.is_direct && session.reported_round_id == request.round_id &&
-        id != request.session_id && !std::ranges::contains(request.adopted_session_ids, id)) {
-      ids.push_back(id);
+  for (const auto* session : context_.roster.FindSessionsOfBoot(request.boot_ids.back())) {
+    if (session->host == request.host && !session->is_direct &&
+        session->reported_round_id == request.round_id && session->id != request.session_id &&
+        !std::ranges::contains(request.adopted_session_ids, session->id)) {
+      ids.push_back(session->id);
     }
   }
   return ids;
@@ -105,9 +103,7 @@ Task<Status> HostPinService::AcceptReport(const wire::HostPinsT& request,
                                           const PeerIdentity& peer) {
   const bool is_node = peer.roles.Contains(Role::kNode);
   if (is_node && !request.ended_session_ids.empty()) {
-    const std::set ids(std::from_range, request.ended_session_ids);
-    const Status status = co_await sessions_.DismissSessions(
-        [&](const wire::SessionT& session) { return ids.contains(session.id); });
+    const Status status = co_await sessions_.DismissSessions(request.ended_session_ids);
     if (!status) co_return status;
   }
   const wire::SessionT* session = context_.roster.current().FindSession(request.session_id);
@@ -120,8 +116,12 @@ Task<Status> HostPinService::AcceptReport(const wire::HostPinsT& request,
 
 Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
   if (request.is_awaited) {
-    co_return co_await sessions_.DismissSessions(
-        [&](const wire::SessionT& session) { return GetHolderName(session) == request.host; });
+    if (Status status = co_await context_.roster.Refresh(); !status) co_return status;
+    std::vector<std::string> ids;
+    for (const auto& [id, session] : context_.roster.current().sessions) {
+      if (GetHolderName(session) == request.host) ids.push_back(id);
+    }
+    co_return co_await sessions_.DismissSessions(std::move(ids));
   }
   std::vector<KeyRange> keys;
   bool has_live_pins = false;

@@ -84,6 +84,17 @@ RosterStore::RosterStore(SourceStore& source, std::function<Task<Status>()> chec
       reads_({}, [this](const auto&, const auto&) { return ReadLatest(); }),
       updates_({}, [this](const auto&, const auto& batch) { return ApplyChanges(batch); }) {}
 
+std::span<const wire::SessionT* const> RosterStore::FindSessionsOfBoot(const std::string& boot_id) {
+  if (std::exchange(indexed_number_, roster_.number) != roster_.number) {
+    sessions_by_boot_id_.clear();
+    for (const wire::SessionT& session : roster_.sessions | std::views::values)
+      sessions_by_boot_id_[session.boot_id].push_back(&session);
+  }
+  const auto entry = sessions_by_boot_id_.find(boot_id);
+  if (entry == sessions_by_boot_id_.end()) return {};
+  return entry->second;
+}
+
 Task<Status> RosterStore::ReadLatest() {
   Result<std::vector<std::string>> paths =
       co_await ListSourceKeys(source_, std::string(kRosterPrefix));

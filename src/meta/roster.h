@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -56,6 +57,8 @@ class RosterStore {
 
   // The last roster that was read. A reference into it is invalid after a suspension.
   [[nodiscard]] const Roster& current() const { return roster_; }
+  // Returns the sessions of current() that have `boot_id`.
+  std::span<const wire::SessionT* const> FindSessionsOfBoot(const std::string& boot_id);
 
   // On success, current() includes every change that was written before the call.
   Task<Status> Refresh() { return reads_.Submit({}, {}); }
@@ -73,6 +76,8 @@ class RosterStore {
   std::function<Task<Status>()> check_source_;
   Roster roster_;
   Roster written_roster_;  // Saves reading it back.
+  std::map<std::string, std::vector<const wire::SessionT*>> sessions_by_boot_id_;
+  uint64_t indexed_number_ = 0;  // The roster to which `sessions_by_boot_id_` refers.
   std::vector<std::string> obsolete_paths_;
   Batcher<std::monostate, void> reads_;
   ChangeBatcher updates_;

@@ -1,6 +1,5 @@
 #include "meta/session_registry.h"
 
-#include <ranges>
 #include <utility>
 
 #include "control/protocol.h"
@@ -116,13 +115,14 @@ Task<Status> SessionRegistry::RecordReport(std::string id, uint64_t round_id) {
   });
 }
 
-Task<Status> SessionRegistry::DismissSessions(SessionFilter filter) {
-  return context_.roster.Update([filter = std::move(filter)](Roster& roster) {
+Task<Status> SessionRegistry::DismissSessions(std::vector<std::string> ids) {
+  return context_.roster.Update([ids = std::move(ids)](Roster& roster) {
     bool is_changed = false;
-    for (wire::SessionT& session : roster.sessions | std::views::values) {
-      if (!roster.IsAwaited(session) || !filter(session)) continue;
-      session.reported_round_id = roster.header.round_id;
-      roster.SetSessionState(session, wire::SessionState::Suspended);
+    for (const std::string& id : ids) {
+      const auto entry = roster.sessions.find(id);
+      if (entry == roster.sessions.end() || !roster.IsAwaited(entry->second)) continue;
+      entry->second.reported_round_id = roster.header.round_id;
+      roster.SetSessionState(entry->second, wire::SessionState::Suspended);
       is_changed = true;
     }
     return is_changed;

@@ -18,8 +18,6 @@ wire::SessionT DescribeSession(const wire::PinGroupT& group);
 // session needs no request to the source. Not thread-safe.
 class SessionRegistry {
  public:
-  using SessionFilter = std::function<bool(const wire::SessionT&)>;
-
   SessionRegistry(ServiceContext& context, PinRounds& rounds);
 
   // Runs `create_pins`, which is idempotent, until `session` was active before and after it.
@@ -29,9 +27,9 @@ class SessionRegistry {
 
   // Records that the catalog holds every pin of the session `id`, if `round_id` is still current.
   Task<Status> RecordReport(std::string id, uint64_t round_id);
-  // Stops awaiting the sessions that `filter` selects, on proof or on an operator's word that they
-  // hold no pin which the catalog lacks.
-  Task<Status> DismissSessions(SessionFilter filter);
+  // Stops awaiting the sessions `ids`, on proof or on an operator's word that they hold no pin
+  // which the catalog lacks.
+  Task<Status> DismissSessions(std::vector<std::string> ids);
 
   // Reads the roster, and answers a recovery that asks whether this cluster is running.
   Task<Status> PollRoster();
