@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <set>
 
 #include "sim/simulator.h"
 #include "source/source_identity.h"
@@ -45,6 +46,31 @@ TEST(SourceMonitorTest, NodesThatStartTogetherSpreadTheirChecks) {
   ASSERT_TRUE(simulator.Run(source->Put(GetEndpointKey(0, identity.stamp), {}, {})));
   simulator.RunFor(210s);
   EXPECT_EQ(count_failures(), 0);
+}
+
+TEST(SourceMonitorTest, NodeContactsOneEndpoint) {
+  Simulator simulator;
+  SourceConfig config;
+  TaskGroup tasks;
+  std::set<Address> contacted_addresses;
+  for (size_t index = 0; index < 8; ++index) {
+    const std::string name = std::format("source-{}", index);
+    config.endpoints.push_back(name + ":7400");
+    Network& network = simulator.AddMachine(name).AddProcess().network();
+    tasks.Spawn([&, address = config.endpoints.back(),
+                 listener = network.Listen(config.endpoints.back(), {}).value()]() -> Task<> {
+      std::ignore = co_await listener->Accept();
+      contacted_addresses.insert(address);
+    });
+  }
+  SimProcess& process = simulator.AddMachine("host").AddProcess();
+  SourceMonitor monitor(process, config, OpenSourceStore(process, config).value());
+  for (int count = 0; count < 300; ++count) {
+    simulator.RunFor(1s);
+    if (monitor.needs_identity()) monitor.SetIdentity({"cluster", 8, "stamp"});
+  }
+  EXPECT_FALSE(monitor.last_check());
+  EXPECT_EQ(contacted_addresses.size(), 1);
 }
 
 }  // namespace

@@ -1,0 +1,164 @@
+// A source with several endpoints, of which the first holds the control records.
+
+#include "base/checksum.h"
+#include "meta/catalog_keys.h"
+#include "meta/meta_testing.h"
+#include "source/source_identity.h"
+#include "source_server/source_server.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr size_t kEndpointCount = 4;
+
+class ControlEndpointTest : public ClusterTest {
+ protected:
+  struct Endpoint {
+    SimProcess& process;
+    std::unique_ptr<SourceServer> server;
+    std::unique_ptr<SourceStore> store;  // Of this endpoint alone.
+  };
+
+  ControlEndpointTest() {
+    StopMetas();
+    etcd.data = {};
+    config.source = {};
+    for (size_t index = 0; index < kEndpointCount; ++index) {
+      const std::string name = std::format("source-{}", index);
+      SimProcess& process = simulator.AddMachine(name).AddProcess();
+      const SourceServerConfig server_config{.listen = name + ":7400", .directory = "/source"};
+      endpoints.emplace_back(
+          process, Require(SourceServer::Start(process, server_config)),
+          OpenSourceStore(store_process, {.endpoints = {server_config.listen}}).value());
+      config.source.endpoints.push_back(server_config.listen);
+    }
+    source = OpenSourceStore(store_process, config.source).value();
+    StartMetas();
+    Publish("a");
+    Require(second.CreatePin(kDataset, 1, "job"));
+    for (const char* name : {"b", "c", "d"}) Publish(name);
+    Delete(2);
+  }
+
+  void StopMetas() {
+    for (MetaNode& node : metas) node.service.reset();
+  }
+
+  void StartMetas() {
+    StartMeta(0);
+    StartMeta(1);
+    simulator.RunFor(1s);
+  }
+
+  std::vector<std::string> ListRecordKeys(size_t endpoint_index) {
+    auto keys = Require(ListSourceKeys(*endpoints[endpoint_index].store, "control/"));
+    std::erase_if(keys, [](const std::string& key) { return key.starts_with(kEndpointsPrefix); });
+    return keys;
+  }
+
+  // Stops the metadata nodes, and stores the records as a source without "control/layout" has them.
+  void SpreadRecordsByHash() {
+    StopMetas();
+    SourceStore& control = *endpoints[0].store;
+    Require(control.Delete("control/layout"));
+    for (const std::string& key : ListRecordKeys(0)) {
+      const Buffer content = Require(control.Get(key));
+      Require(control.Delete(key));
+      const size_t index = ComputeHash64(AsBytes(key)) % kEndpointCount;
+      Require(endpoints[index].store->Put(key, {content}, {}));
+    }
+  }
+
+  void ExpectWholeCatalog() {
+    EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 3, 4));
+    EXPECT_EQ(Require(second.Open({.dataset = kDataset, .named_pin = "job"})).version.number, 1);
+    EXPECT_TRUE(IsReadable(4));
+  }
+
+  SimProcess& store_process = source_machine.AddProcess();
+  std::vector<Endpoint> endpoints;
+};
+
+TEST_F(ControlEndpointTest, OpensNeedNoOtherEndpoint) {
+  for (size_t index = 1; index < kEndpointCount; ++index) {
+    EXPECT_THAT(ListRecordKeys(index), testing::IsEmpty());
+    endpoints[index].process.SetPaused(true);
+  }
+  etcd.Restart(etcd.data);
+  Host& host = AddHost("host");
+  EXPECT_THAT(Run(AddReader(host, 100).Open({kDataset})), IsOk());
+  EXPECT_THAT(Run(client.Open({kDataset})), IsOk());
+
+  simulator.RunFor(2 * config.source.retry_timeout);
+  EXPECT_THAT(Require(client.GetClusterStatus()).problems,
+              ElementsAre(HasSubstr("the source is unavailable")));
+}
+
+TEST_F(ControlEndpointTest, OpenThroughANodeNeedsNoSourceAfterAnotherSessionIsFrozen) {
+  Host& host = AddHost("host");
+  MetaClient& reader = AddReader(host, 100);
+  simulator.RunFor(3s);
+  Require(client.Open({kDataset}));
+  while (!etcd.data.entries.contains(kDirectFenceKey)) simulator.RunFor(1ms);
+  for (Endpoint& endpoint : endpoints) endpoint.process.SetPaused(true);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(Run(WithTimeout(simulator.clock(), 100ms, reader.Open({kDataset}))), IsOk());
+    simulator.RunFor(10s);
+  }
+}
+
+TEST_F(ControlEndpointTest, MigratesSpreadRecordsBeforeServing) {
+  SpreadRecordsByHash();
+  StartMetas();
+  ExpectWholeCatalog();
+
+  for (size_t index = 1; index < kEndpointCount; ++index) {
+    for (const std::string& key : ListRecordKeys(index))
+      Require(endpoints[index].store->Delete(key));
+  }
+  etcd.Restart({});
+  Require(second.Recover());
+  ExpectWholeCatalog();
+  EXPECT_EQ(Publish("e"), 5);
+}
+
+TEST_F(ControlEndpointTest, RecoversFromSpreadRecords) {
+  SpreadRecordsByHash();
+  etcd.Restart({});
+  StartMetas();
+  EXPECT_TRUE(Require(second.GetClusterStatus()).needs_recovery);
+  Require(second.Recover());
+  ExpectWholeCatalog();
+}
+
+TEST_F(ControlEndpointTest, DoesNotMigrateWhileADiskIsMissing) {
+  for (size_t index = 0; index < 2 * kEndpointCount; ++index) {
+    SCOPED_TRACE(index);
+    SpreadRecordsByHash();
+    const CatalogData catalog = etcd.data;
+    if (index >= kEndpointCount) etcd.Restart({});
+    SimInode::Entries& disk = endpoints[index % kEndpointCount]
+                                  .process.machine()
+                                  .file_system()
+                                  .Find("/source")
+                                  .value()
+                                  ->entries.at("tidepool")
+                                  ->entries;
+    const SimInode::Entries content = std::exchange(disk, {});
+    StartMetas();
+    const auto versions = Run(second.ListVersions(kDataset));
+    ASSERT_THAT(versions, FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(versions.error().message, HasSubstr("empty or not mounted"));
+
+    disk = content;
+    etcd.Restart(catalog);
+    simulator.RunFor(1s);
+    ExpectWholeCatalog();
+  }
+}
+
+}  // namespace
+}  // namespace tidepool
