@@ -1,6 +1,7 @@
 #include "http/monitoring.h"
 
 #include "http/http_server.h"
+#include "io/serve.h"
 
 namespace tidepool {
 namespace {
@@ -13,11 +14,25 @@ HttpResponse MakeTextResponse(int status, std::string body) {
           .body = std::move(body)};
 }
 
+void WriteConnectionMetrics(MetricsWriter& writer) {
+  const ConnectionCounters& counters = GetConnectionCounters();
+  writer.AddCounter("tidepool_accepted_connections_total", "Connections accepted on any port.",
+                    counters.accepted_count.value());
+  writer.AddCounter("tidepool_handshakes_total", "Handshakes completed on accepted connections.",
+                    counters.handshake_count.value());
+  writer.AddCounter("tidepool_failed_handshakes_total",
+                    "Handshakes that failed, timed out or were abandoned by the client.",
+                    counters.failed_handshake_count.value());
+  writer.AddGauge("tidepool_open_connections", "Accepted connections that are open.",
+                  counters.open_count.value());
+}
+
 HttpResponse MakeResponse(const MonitoringOptions& options, std::string_view target) {
   const std::string_view path = target.substr(0, target.find('?'));
   if (path == "/metrics") {
     MetricsWriter writer;
     options.write_metrics(writer);
+    WriteConnectionMetrics(writer);
     return MakeTextResponse(200, writer.Serialize());
   }
   if (path == "/readyz" && options.check_readiness) {

@@ -342,15 +342,13 @@ TEST_P(FailoverTest, CorruptSourceBlockFailsOnlyItsReadsUntilRepaired) {
 TEST_P(FailoverTest, SourceReadReportsTheSilenceOfItsOwnConnection) {
   StartCluster(kMiB, {.source_limits = {.latency_median = 3s}});
   const TimePoint start_time = cluster_->clock().Now();
-  TimePoint silence_start = kNoDeadline;
+  SourceStore& source = *GetOwner().node->source;
   ScheduleFault(1s, [&] { network().Block("source", "*"); });
   ScheduleFault(2s, [&] {
-    EXPECT_NEAR(ToSeconds(silence_start - start_time), 0.9, 0.1);
+    EXPECT_NEAR(ToSeconds(source.GetLastResponseTime(chunks_[0]->blob) - start_time), 0.9, 0.1);
     network().Unblock("source", "*");
   });
-  ExpectSuccess(GetOwner().node->source->Read(chunks_[0]->blob, 0, Buffer::Allocate(1),
-                                              {.silence_start = &silence_start}));
-  EXPECT_EQ(silence_start, kNoDeadline);
+  ExpectSuccess(source.Read(chunks_[0]->blob, 0, Buffer::Allocate(1), {}));
 }
 
 TEST_P(FailoverTest, WaitsForAStoppedSource) {

@@ -3,6 +3,8 @@
 #include <boost/scope/defer.hpp>
 #include <utility>
 
+#include "io/serve.h"
+
 namespace tidepool {
 namespace {
 
@@ -43,6 +45,16 @@ void ClientConnection::SendUpdate(const ClientCallState& call, Buffer header) {
                   call.request_ticket.first);
 }
 
+void ClientConnection::SendPayload(ClientCallState& call, Buffer payload, TimePoint deadline) {
+  call.payload_tickets.push_back(writer_.Enqueue(
+      {{.type = FrameType::kUpdate, .call_id = call.id}, {.payload = std::move(payload)}},
+      deadline));
+}
+
+void ClientConnection::CancelCalls(const Error& reason) {
+  while (!calls_.empty()) CancelCall(*calls_.begin()->second, reason);
+}
+
 void ClientConnection::CancelCall(ClientCallState& call, Error reason) {
   if (!writer_.Remove(call.request_ticket)) {
     writer_.Enqueue({{.type = FrameType::kCancel, .call_id = call.id}}, FrameWriter::kUrgent);
@@ -60,6 +72,7 @@ void ClientConnection::SendAcknowledgement() {
 
 void ClientConnection::EndCall(ClientCallState& call, Status outcome) {
   if (payload_call_id_ == call.id) payload_task_.CancelAll();
+  for (const FrameWriter::Ticket& ticket : call.payload_tickets) writer_.Remove(ticket);
   calls_.erase(call.id);
   call.outcome = std::move(outcome);
   call.changed.NotifyAll();
@@ -94,14 +107,12 @@ ConnectionProgress ClientConnection::GetProgress() const {
 
 Task<> ClientConnection::RunConnection(Security security, Duration connect_timeout,
                                        bool is_optional) {
-  const auto connect = [&]() -> Task<Result<std::unique_ptr<Stream>>> {
-    if (is_optional && runtime_.network().GetConnectionLoad() >= kMaxOptionalConnectionLoad) {
-      co_return MakeError(ErrorCode::kOverloaded, "connection to {}: RLIMIT_NOFILE is too low",
-                          address_);
-    }
-    co_return co_await runtime_.network().Connect(address_, std::move(security));
-  };
-  auto stream = co_await WithTimeout(runtime_.clock(), connect_timeout, connect());
+  if (is_optional && runtime_.network().GetConnectionLoad() >= kMaxOptionalConnectionLoad) {
+    Close({ErrorCode::kOverloaded,
+           std::format("connection to {}: RLIMIT_NOFILE is too low", address_)});
+    co_return;
+  }
+  auto stream = co_await OpenStream(std::move(security), connect_timeout);
   if (!stream && stream.error().code == ErrorCode::kDeadlineExceeded) {
     stream = MakeError(ErrorCode::kUnavailable, "connection to {}: {}", address_,
                        stream.error().message);
@@ -121,6 +132,24 @@ Task<> ClientConnection::RunConnection(Security security, Duration connect_timeo
   // A damaged frame says nothing about the calls, which may succeed on a new connection.
   if (error.code != ErrorCode::kPermissionDenied) error.code = ErrorCode::kUnavailable;
   Close(std::move(error));
+}
+
+Task<Result<std::unique_ptr<Stream>>> ClientConnection::OpenStream(Security security,
+                                                                   Duration connect_timeout) {
+  Clock& clock = runtime_.clock();
+  Network& network = runtime_.network();
+  if (!security.tls || address_.starts_with(kUnixAddressPrefix)) {
+    co_return co_await WithTimeout(clock, connect_timeout,
+                                   network.Connect(address_, std::move(security)));
+  }
+  auto stream = co_await WithTimeout(clock, connect_timeout, network.Connect(address_, {}));
+  if (!stream) co_return stream;
+  is_in_handshake_ = true;
+  const boost::scope::defer_guard on_exit([this] { is_in_handshake_ = false; });
+  const Status status = co_await WithTimeout(clock, kHandshakeTimeout,
+                                             (*stream)->StartTls(std::move(security), address_));
+  if (!status) co_return std::unexpected(status.error());
+  co_return stream;
 }
 
 Task<Error> ClientConnection::ReceiveFrames() {

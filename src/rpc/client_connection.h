@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "rpc/frame_reader.h"
 #include "rpc/frame_writer.h"
@@ -19,6 +20,7 @@ struct ClientCallState {
   CallOptions options;
   uint64_t id = 0;
   FrameWriter::Ticket request_ticket;
+  std::vector<FrameWriter::Ticket> payload_tickets;
   std::list<Message> replies;
   size_t queued_bytes = 0;
   std::optional<Status> outcome;  // Set when the call has ended.
@@ -34,8 +36,10 @@ class ClientConnection {
 
   void StartCall(ClientCallState& call, Method method, Message request);
   void SendUpdate(const ClientCallState& call, Buffer header);
+  void SendPayload(ClientCallState& call, Buffer payload, TimePoint deadline);
   // Ends an unfinished `call` with `reason` and cancels its handler.
   void CancelCall(ClientCallState& call, Error reason);
+  void CancelCalls(const Error& reason);
   // Closes the stream and ends every call with `reason`.
   void Close(Error reason);
 
@@ -44,10 +48,12 @@ class ClientConnection {
 
   [[nodiscard]] ConnectionProgress GetProgress() const;
   [[nodiscard]] bool is_closed() const { return close_reason_.has_value(); }
+  [[nodiscard]] bool is_in_handshake() const { return is_in_handshake_; }
   [[nodiscard]] TimePoint last_call_time() const { return last_call_time_; }
 
  private:
   Task<> RunConnection(Security security, Duration connect_timeout, bool is_optional);
+  Task<Result<std::unique_ptr<Stream>>> OpenStream(Security security, Duration connect_timeout);
   Task<Error> ReceiveFrames();
   Task<Status> ReceivePayload(Frame& frame);
   void DeliverFrame(Frame frame);
@@ -60,6 +66,7 @@ class ClientConnection {
   // Both point into RunConnection's frame, and are null unless the connection is open.
   Stream* stream_ = nullptr;
   FrameReader* reader_ = nullptr;
+  bool is_in_handshake_ = false;
   std::optional<Error> close_reason_;
   Signal state_changed_;
   std::map<uint64_t, ClientCallState*> calls_;

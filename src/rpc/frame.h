@@ -11,10 +11,10 @@ namespace tidepool {
 enum class FrameType : uint8_t {
   // From the client.
   kRequest,
-  kUpdate,
+  kUpdate,  // With a payload, it is for ServerCall::ReceivePayload().
   kCancel,
   // From the server. The last three end the call.
-  kReply,
+  kReply,  // With a `call_id` of 0, it is a heartbeat.
   kLastReply,
   kEnd,
   kError,  // The header is the error message.

@@ -10,5 +10,6 @@ enum class Method : uint16_t {};
 
 inline constexpr uint16_t kReadMethodBase = 100;
 inline constexpr uint16_t kControlMethodBase = 200;
+inline constexpr uint16_t kSourceMethodBase = 300;
 
 }  // namespace tidepool

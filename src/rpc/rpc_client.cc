@@ -33,6 +33,10 @@ void ClientCall::SendUpdate(Buffer header) {
   if (!state_->outcome) state_->connection->SendUpdate(*state_, std::move(header));
 }
 
+void ClientCall::SendPayload(Buffer payload, TimePoint deadline) {
+  if (!state_->outcome) state_->connection->SendPayload(*state_, std::move(payload), deadline);
+}
+
 RpcClient::RpcClient(Runtime& runtime, Security security, RpcClientOptions options)
     : runtime_(runtime), security_(std::move(security)), options_(std::move(options)) {}
 
@@ -72,10 +76,14 @@ Task<> RpcClient::WaitForDisconnect(Address address) {
   co_await connection->WaitForClose();
 }
 
-void RpcClient::Disconnect(const Address& address) {
-  if (const auto node = connections_.extract(address)) {
-    node.mapped()->Close(
-        MakeError(ErrorCode::kUnavailable, "disconnected from {}", address).error());
+void RpcClient::Disconnect(const Address& address, std::optional<Error> reason) {
+  const auto position = connections_.find(address);
+  if (position == connections_.end()) return;
+  if (!reason) reason = Error{ErrorCode::kUnavailable, "disconnected from " + address};
+  if (position->second->is_in_handshake()) {
+    position->second->CancelCalls(*reason);
+  } else {
+    connections_.extract(position).mapped()->Close(*std::move(reason));
   }
 }
 

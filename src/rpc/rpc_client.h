@@ -43,6 +43,10 @@ class ClientCall {
 
   // Sends `header`, of at most 4 KiB, to the handler's ServerCall::SetUpdateHandler callback.
   void SendUpdate(Buffer header);
+  // Queues `payload` for ServerCall::ReceivePayload(), after a reply has asked for it. The request
+  // must have no payload. Among the calls of a connection, the earliest `deadline` goes first, so
+  // it must be equal for all payloads of one call.
+  void SendPayload(Buffer payload, TimePoint deadline);
 
  private:
   RpcClient* client_;
@@ -50,6 +54,8 @@ class ClientCall {
 };
 
 struct RpcClientOptions {
+  // For the TCP connection. A TLS handshake has kHandshakeTimeout, because repeating it would add
+  // to the load of a server that is short of CPU.
   Duration connect_timeout = 10s;
   // Above this count or kMaxIdleConnectionLoad, the least recently used connections without calls
   // are closed.
@@ -78,9 +84,10 @@ class RpcClient {
   Task<Result<PeerIdentity>> Connect(Address address);
   // Waits until the current connection to `address`, if any, is closed.
   Task<> WaitForDisconnect(Address address);
-  // Closes the connection to `address` and fails its calls with kUnavailable. After a partition, a
-  // new connection recovers sooner than one in TCP retransmission backoff.
-  void Disconnect(const Address& address);
+  // Fails the calls to `address` with `reason`, by default kUnavailable, and closes the connection
+  // unless it is in its TLS handshake. After a partition, a new connection recovers sooner than one
+  // in TCP retransmission backoff.
+  void Disconnect(const Address& address, std::optional<Error> reason = {});
 
   [[nodiscard]] ConnectionProgress GetProgress(const Address& address) const;
 

@@ -1,5 +1,6 @@
 #include "rpc/rpc_server.h"
 
+#include <algorithm>
 #include <boost/scope/defer.hpp>
 #include <utility>
 
@@ -7,6 +8,12 @@
 #include "rpc/server_connection.h"
 
 namespace tidepool {
+namespace {
+
+// Each heartbeat is a system call, so this bounds their share of the thread's CPU time.
+constexpr int64_t kMaxHeartbeatsPerInterval = 2000;
+
+}  // namespace
 
 RpcServer::RpcServer(Runtime& runtime, RpcServerOptions options)
     : runtime_(runtime), options_(std::move(options)) {}
@@ -36,10 +43,29 @@ Result<Address> RpcServer::Listen(const Address& address, ListenOptions options)
 }
 
 Task<> RpcServer::ServeStream(Stream& stream) {
-  ++connection_count_;
-  const boost::scope::defer_guard on_exit([this] { --connection_count_; });
   ServerConnection connection(*this, stream);
+  const auto entry = connections_.insert(connections_.end(), &connection);
+  const boost::scope::defer_guard on_exit([&] { connections_.erase(entry); });
   co_await connection.Serve();
+}
+
+void RpcServer::StartHeartbeats() {
+  if (options_.heartbeat_interval > 0s && heartbeat_task_.empty()) {
+    heartbeat_task_.Spawn(SendHeartbeats());
+  }
+}
+
+Task<> RpcServer::SendHeartbeats() {
+  Clock& clock = runtime_.clock();
+  for (int64_t sent_count = 0; call_count_ > 0;) {
+    const Duration interval = options_.heartbeat_interval;
+    co_await clock.Sleep(std::max(interval, interval * sent_count / kMaxHeartbeatsPerInterval));
+    const TimePoint silence_start = clock.Now() - (interval / 2);
+    sent_count = 0;
+    for (ServerConnection* connection : connections_) {
+      if (connection->SendHeartbeatIfSilent(silence_start)) ++sent_count;
+    }
+  }
 }
 
 Task<> RpcServer::Drain(TimePoint deadline) {

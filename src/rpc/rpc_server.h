@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 
 #include "io/runtime.h"
@@ -10,12 +11,15 @@
 
 namespace tidepool {
 
+class ServerConnection;
+
 // The server's side of one call, valid until its handler ends.
 class ServerCall {
  public:
   virtual ~ServerCall() = default;
 
   [[nodiscard]] virtual const Message& request() const = 0;
+  // The calls of one connection return the same object, which is its Stream::peer().
   [[nodiscard]] virtual const PeerIdentity& peer() const = 0;
 
   // Sends `reply` and waits until the socket has accepted it. Among the calls of a connection,
@@ -43,6 +47,11 @@ class ServerCall {
   // Calls `handler` for each ClientCall::SendUpdate until the call's handler ends. The latest
   // update that arrived earlier is delivered at once.
   virtual void SetUpdateHandler(std::function<void(ByteView header)> handler) = 0;
+
+  // Returns the next ClientCall::SendPayload. The first call must precede the reply that asks for
+  // payloads. The connection stops reading while a few of them wait here, so a handler asks only
+  // for those that it can process without delay.
+  virtual Task<Buffer> ReceivePayload() = 0;
 };
 
 // The returned status ends the call. A handler is cancelled, at any suspension point, when the
@@ -56,6 +65,9 @@ struct RpcServerOptions {
   size_t max_calls_per_connection = 16384;
   size_t max_request_bytes_per_connection = size_t{256} << 20;
   ZeroCopyMemory zero_copy_memory;
+  // If nonzero, a connection that has calls but no replies gets an empty frame at this interval,
+  // which ConnectionProgress shows. Above 2,000 such connections, the interval grows in proportion.
+  Duration heartbeat_interval{};
   // Called for each request whose peer lacks the method's roles. Optional.
   std::function<void(Method, const PeerIdentity&, const Status& refusal)> on_refusal;
 };
@@ -73,10 +85,13 @@ class RpcServer {
   // Starts serving on `address` and returns the bound address.
   Result<Address> Listen(const Address& address, ListenOptions options);
 
+  // Serves an accepted `stream` until it fails. The server must outlive the task.
+  Task<> ServeStream(Stream& stream);
+
   // Refuses new calls with kUnavailable and waits for the running ones, at most until `deadline`.
   Task<> Drain(TimePoint deadline);
 
-  [[nodiscard]] size_t connection_count() const { return connection_count_; }
+  [[nodiscard]] size_t connection_count() const { return connections_.size(); }
   [[nodiscard]] size_t call_count() const { return call_count_; }
 
  private:
@@ -86,16 +101,18 @@ class RpcServer {
     StreamHandler handler;
   };
 
-  Task<> ServeStream(Stream& stream);
+  void StartHeartbeats();
+  Task<> SendHeartbeats();
 
   Runtime& runtime_;
   RpcServerOptions options_;
   std::map<Method, Registration> methods_;
   bool is_draining_ = false;
-  size_t connection_count_ = 0;
+  std::list<ServerConnection*> connections_;
   size_t call_count_ = 0;
   uint64_t unacknowledged_bytes_ = 0;
   Signal call_ended_;
+  TaskGroup heartbeat_task_;
   TaskGroup listeners_;
 };
 

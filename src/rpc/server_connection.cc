@@ -1,10 +1,9 @@
 #include "rpc/server_connection.h"
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <utility>
-
-#include "rpc/frame_reader.h"
 
 namespace tidepool {
 namespace {
@@ -12,6 +11,7 @@ namespace {
 // Notifications are dropped while this many frames wait for a client that does not read.
 constexpr size_t kMaxQueuedFrameCount = 32768;
 constexpr size_t kMaxUpdateSize = 4096;
+constexpr size_t kMaxQueuedPayloadBytes = 512 << 10;
 
 Frame MakeErrorFrame(uint64_t call_id, const Error& error) {
   return {{.type = FrameType::kError, .code = std::to_underlying(error.code), .call_id = call_id},
@@ -27,9 +27,11 @@ class ServerConnection::Call final : public ServerCall {
     connection_.request_bytes_ += request_.size();
     ++connection_.server_.call_count_;
     task_.Spawn(RunHandler(handler));
+    connection_.server_.StartHeartbeats();
   }
 
   ~Call() override {
+    while (!payloads_.empty()) DequeuePayload();
     connection_.request_bytes_ -= request_.size();
     --connection_.server_.call_count_;
     connection_.server_.call_ended_.NotifyAll();
@@ -76,7 +78,28 @@ class ServerConnection::Call final : public ServerCall {
     }
   }
 
+  Task<Buffer> ReceivePayload() override {
+    accepts_payloads_ = true;
+    while (payloads_.empty()) co_await payload_queued_.Wait();
+    co_return DequeuePayload();
+  }
+
+  void DeliverPayload(Buffer payload) {
+    if (!accepts_payloads_) return;
+    connection_.queued_payload_bytes_ += sizeof(Buffer) + payload.size();
+    payloads_.push_back(std::move(payload));
+    payload_queued_.NotifyAll();
+  }
+
  private:
+  Buffer DequeuePayload() {
+    Buffer payload = std::move(payloads_.front());
+    payloads_.pop_front();
+    connection_.queued_payload_bytes_ -= sizeof(Buffer) + payload.size();
+    connection_.payload_dequeued_.NotifyAll();
+    return payload;
+  }
+
   Task<> RunHandler(const StreamHandler& handler) {
     Status status = co_await handler(*this);
     update_handler_ = nullptr;
@@ -117,6 +140,9 @@ class ServerConnection::Call final : public ServerCall {
   std::optional<FrameWriter::Ticket> status_ticket_;
   std::optional<Buffer> early_update_;
   std::function<void(ByteView)> update_handler_;
+  bool accepts_payloads_ = false;
+  std::list<Buffer> payloads_;
+  Signal payload_queued_;
   TaskGroup task_;
 };
 
@@ -129,8 +155,19 @@ ServerConnection::ServerConnection(RpcServer& server, Stream& stream)
 ServerConnection::~ServerConnection() = default;
 
 Task<Error> ServerConnection::Serve() {
-  return WhenAny(ReceiveFrames(),
-                 writer_.WriteFrames(std::bind_front(&ReplySender::WriteBatch, &sender_)));
+  const auto write_batch = [this](const FrameBatch& batch) {
+    last_write_time_ = server_.runtime_.clock().Now();
+    return sender_.WriteBatch(batch);
+  };
+  return WhenAny(ReceiveFrames(), writer_.WriteFrames(write_batch));
+}
+
+bool ServerConnection::SendHeartbeatIfSilent(TimePoint silence_start) {
+  if (calls_.empty() || writer_.queued_count() > 0 || last_write_time_ > silence_start) {
+    return false;
+  }
+  writer_.Enqueue({{.type = FrameType::kReply}}, FrameWriter::kUrgent);
+  return true;
 }
 
 Task<Error> ServerConnection::ReceiveFrames() {
@@ -147,6 +184,10 @@ Task<Error> ServerConnection::ReceiveFrames() {
       sender_.HandleAcknowledgement(prefix.call_id);
     } else if (prefix.type == FrameType::kCancel) {
       if (call != calls_.end()) calls_.erase(call);
+    } else if (prefix.type == FrameType::kUpdate && prefix.payload_size > 0) {
+      if (Status status = co_await ReceiveCallPayload(reader, prefix); !status) {
+        co_return status.error();
+      }
     } else if (prefix.type == FrameType::kUpdate && prefix.header_size <= kMaxUpdateSize) {
       if (call != calls_.end()) call->second->DeliverUpdate(std::move(frame->message.header));
     } else if (prefix.type == FrameType::kRequest && call == calls_.end()) {
@@ -162,6 +203,15 @@ Task<Error> ServerConnection::ReceiveFrames() {
       co_return Error{ErrorCode::kMalformedData, "unexpected frame from " + stream_.peer().address};
     }
   }
+}
+
+Task<Status> ServerConnection::ReceiveCallPayload(FrameReader& reader, FramePrefix prefix) {
+  while (queued_payload_bytes_ >= kMaxQueuedPayloadBytes) co_await payload_dequeued_.Wait();
+  Buffer payload = Buffer::Allocate(prefix.payload_size);
+  const Status status = co_await reader.ReadPayload(payload.span());
+  const auto call = calls_.find(prefix.call_id);
+  if (status && call != calls_.end()) call->second->DeliverPayload(std::move(payload));
+  co_return status;
 }
 
 Status ServerConnection::StartCall(Frame request) {

@@ -5,6 +5,7 @@
 #include "source/directory_store.h"
 #include "source/probing_backend.h"
 #include "source/s3_backend.h"
+#include "source/server_backend.h"
 #include "source/source_identity.h"
 #include "source/store_url.h"
 
@@ -51,7 +52,9 @@ Result<StoreRoute> SourceRouter::FindOwnRoute() {
   }
   StoreRoute route;
   for (const Address& address : config_.endpoints) {
-    const auto create_backend = [&] { return OpenServerBackend(runtime_, address, security_); };
+    const auto create_backend = [&] {
+      return OpenSourceServerBackend(runtime_, address, security_);
+    };
     route.endpoints.append_range(OpenRoute(address, create_backend)->endpoints);
   }
   return route;

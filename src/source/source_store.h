@@ -49,10 +49,9 @@ struct SourceReadOptions {
   Event* demanded = nullptr;
   // Optional. Receives the length of the destination's filled prefix each time that it grows.
   std::function<void(size_t)> on_progress;
-  // Optional. While an HTTP request is in flight, it holds the time since which the request's own
-  // connection has been silent (the clock's epoch before the first heartbeat), and otherwise
-  // kNoDeadline. For a store without heartbeats, the silence that the store's latency explains is
-  // excluded, so the time can lie in the future.
+  // Optional. While a request to an S3 store is in flight, it holds the time since which the
+  // request's own connection has been silent, and otherwise kNoDeadline. The silence that the
+  // store's latency explains is excluded, so the time can lie in the future.
   TimePoint* silence_start = nullptr;
 };
 

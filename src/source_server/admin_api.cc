@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/config.h"
+#include "io/serve.h"
 
 namespace tidepool {
 namespace {
@@ -10,12 +11,17 @@ namespace {
 constexpr size_t kMaxLimitsSize = 4096;
 
 HttpResponse MakeStatsResponse(const SourceServerCounters& counters) {
-  const nlohmann::json stats = {{"read_bytes", counters.read_bytes.value()},
-                                {"written_bytes", counters.written_bytes.value()},
-                                {"request_count", counters.request_count.value()},
-                                {"read_request_count", counters.read_request_count.value()},
-                                {"refused_count", counters.refused_count.value()},
-                                {"pending_count", counters.pending_count.value()}};
+  const ConnectionCounters& connections = GetConnectionCounters();
+  const nlohmann::json stats = {
+      {"read_bytes", counters.read_bytes.value()},
+      {"written_bytes", counters.written_bytes.value()},
+      {"request_count", counters.request_count.value()},
+      {"read_request_count", counters.read_request_count.value()},
+      {"refused_count", counters.refused_count.value()},
+      {"pending_count", counters.pending_count.value()},
+      {"connection_count", connections.accepted_count.value()},
+      {"handshake_count", connections.handshake_count.value()},
+      {"failed_handshake_count", connections.failed_handshake_count.value()}};
   return {200, {{"content-type", "application/json"}}, stats.dump() + "\n"};
 }
 

@@ -2,6 +2,7 @@
 #include <list>
 
 #include "base/units.h"
+#include "source/source_rpc.h"
 #include "source_server/source_testing.h"
 
 namespace tidepool {
@@ -170,7 +171,7 @@ TEST_F(BackpressureTest, HeartbeatsDistinguishAQueueFromAPartition) {
     return simulator_.clock().Now() - reader.store->GetLastResponseTime({.key = "blob"});
   };
   simulator_.RunFor(20s);
-  EXPECT_LT(get_silence(), 2 * kHttpHeartbeatInterval);
+  EXPECT_LT(get_silence(), 2 * kSourceHeartbeatInterval);
   simulator_.network().Block("storage", "*");
   simulator_.RunFor(2s);
   EXPECT_GT(get_silence(), 1900ms);

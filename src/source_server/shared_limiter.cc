@@ -76,10 +76,10 @@ void SharedLimiter::WriteMetrics(MetricsWriter& writer) const {
                     counters_.read_bytes.value());
   writer.AddCounter("tidepool_source_server_written_bytes_total", "Object bytes received.",
                     counters_.written_bytes.value());
-  writer.AddCounter("tidepool_source_server_requests_total", "S3 requests received.",
+  writer.AddCounter("tidepool_source_server_requests_total", "Requests received.",
                     counters_.request_count.value());
   writer.AddCounter("tidepool_source_server_refused_requests_total",
-                    "Requests refused with status 503.", counters_.refused_count.value());
+                    "Requests refused as overloaded.", counters_.refused_count.value());
   writer.AddGauge("tidepool_source_server_pending_requests", "Requests queued or in progress.",
                   counters_.pending_count.value());
 }

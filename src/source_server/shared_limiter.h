@@ -23,7 +23,7 @@ struct SourceServerCounters {
   Counter read_bytes;
   Counter written_bytes;
   Counter request_count;       // Includes refused requests, but not those below /_admin.
-  Counter read_request_count;  // Admitted GET requests for objects.
+  Counter read_request_count;  // Admitted reads of objects.
   Counter refused_count;
   Gauge pending_count;
 };
@@ -41,6 +41,9 @@ class SharedLimiter {
 
   Duration SampleLatency(Random& random) const;
   [[nodiscard]] bool IsLimited(RateKind kind) const;
+  [[nodiscard]] bool LimitsReadBytes() const {
+    return IsLimited(RateKind::kRead) || IsLimited(RateKind::kShared);
+  }
   // See TokenBucket::Reserve.
   TimePoint Reserve(RateKind kind, uint64_t amount, TimePoint now);
 

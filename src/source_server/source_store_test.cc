@@ -1,4 +1,5 @@
 // The SourceStore contract, on a directory and on one and three source servers.
+#include "http/http_server.h"
 #include "source_server/source_testing.h"
 
 namespace tidepool {
@@ -68,7 +69,9 @@ TEST_F(SourceFixture, GetFailsIfTheStoreNeverMatchesItsOwnEtag) {
   };
   tasks_.Spawn(
       ServeHttp(server.clock(), server.network().Listen("storage:80", {}).value(), respond));
-  store_ = OpenSourceStore(storage_.AddProcess(), {.endpoints = {"storage:80"}}).value();
+  const S3Config s3{
+      .endpoint = "http://storage", .access_key_id = "id", .secret_access_key = "secret"};
+  store_ = OpenSourceStore(storage_.AddProcess(), {.url = "s3://bucket", .s3 = s3}).value();
   EXPECT_EQ(GetOutcome(GetObject("a")), "unavailable");
 }
 

@@ -10,7 +10,9 @@ struct Throttle::RemoteCall {
   Urgency urgency;
   uint64_t amount;
   Event granted;  // Belongs to the caller's thread.
-  Event ended;    // Belongs to the throttle's thread.
+  // These belong to the throttle's thread.
+  Event demanded;
+  Event ended;
 };
 
 Throttle::Throttle(Clock& clock, SharedLimiter& limiter)
@@ -24,15 +26,16 @@ RateWaiter Throttle::MakeRemoteWaiter(EventLoop& own_loop, EventLoop& caller_loo
   return std::bind_front(&Throttle::WaitRemotely, this, std::ref(own_loop), std::ref(caller_loop));
 }
 
-Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount) {
-  const auto permit = co_await queues_.at(std::to_underlying(kind)).Acquire(urgency, amount);
+Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Event& demanded) {
+  const auto permit =
+      co_await queues_.at(std::to_underlying(kind)).Acquire(urgency, amount, &demanded);
   const TimePoint now = clock_.Now();
   const TimePoint available_time = limiter_.Reserve(kind, amount, now);
   if (available_time > now) co_await clock_.SleepUntil(available_time);
 }
 
 Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind,
-                              Urgency urgency, uint64_t amount) {
+                              Urgency urgency, uint64_t amount, Event& demanded) {
   if (!limiter_.IsLimited(kind)) co_return;
   const auto call = std::make_shared<RemoteCall>(kind, urgency, amount);
   own_loop.Post(
@@ -40,13 +43,18 @@ Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateK
   const boost::scope::defer_guard cancel([&] {
     if (!call->granted.is_set()) own_loop.Post([call] { call->ended.Set(); });
   });
+  TaskGroup promotion;
+  promotion.Spawn([&]() -> Task<> {
+    co_await demanded.Wait();
+    own_loop.Post([call] { call->demanded.Set(); });
+  });
   co_await call->granted.Wait();
 }
 
 Task<> Throttle::ServeRemoteCall(EventLoop& caller_loop, std::shared_ptr<RemoteCall> call) {
   TaskGroup wait;
   wait.Spawn([&]() -> Task<> {
-    co_await WaitForRate(call->kind, call->urgency, call->amount);
+    co_await WaitForRate(call->kind, call->urgency, call->amount, call->demanded);
     caller_loop.Post([call] { call->granted.Set(); });
     call->ended.Set();
   });

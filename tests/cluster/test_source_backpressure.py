@@ -15,7 +15,7 @@ def test_refusals_delay_reads_and_fail_publishes_retryably(start_cluster, tmp_pa
     cluster.set_source_limits("error_fraction = 1")
     reader = cluster.spawn("cat", "tokens/shard")
     tree = write_tree(tmp_path, {"weights": CONTENT})
-    assert "SlowDown" in cluster.run("publish", "model", tree, exit_code=75).stderr
+    assert "error_fraction" in cluster.run("publish", "model", tree, exit_code=75).stderr
     assert reader.poll() is None
 
     cluster.set_source_limits("error_fraction = 0.3")

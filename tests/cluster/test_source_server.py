@@ -101,7 +101,7 @@ def test_corrupt_and_interrupted_uploads_leave_no_file(source, tmp_path):
 def test_the_queue_is_bounded_and_drops_disconnected_clients(source):
     source.send_request("PUT", "/b/key", body=bytes(MIB))
     assert set_limits(source, "read_rate = 1\nmax_pending_requests = 8").status == 200
-    request = b"GET /b/key HTTP/1.1\r\nPrefer: processing\r\n\r\n"
+    request = b"GET /b/key HTTP/1.1\r\n\r\n"
     with contextlib.ExitStack() as connections:
         for _ in range(4):
             connections.enter_context(send_raw_request(source, request))

@@ -38,7 +38,7 @@ Task<Status> ReceiveResponses(Runtime& runtime, ByteView input) {
 std::vector<std::string> MakeSeedInputs() {
   const std::string put = "PUT /tidepool/a/b%20c HTTP/1.1\r\nContent-Length: 5\r\n\r\nhello";
   return {
-      put + "GET /tidepool/a/b%20c HTTP/1.1\r\nRange: bytes=1-3\r\nPrefer: processing\r\n\r\n",
+      put + "GET /tidepool/a/b%20c HTTP/1.1\r\nRange: bytes=1-3\r\n\r\n",
       put + "GET /tidepool?list-type=2&prefix=a/&max-keys=1&start-after=a HTTP/1.1\r\n\r\n",
       put + "HEAD /tidepool/a/b%20c HTTP/1.1\r\n\r\nDELETE /tidepool/a/../a HTTP/1.1\r\n\r\n",
       "PUT /tidepool/d HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",

@@ -1,0 +1,114 @@
+#include "source_server/object_service.h"
+
+#include <algorithm>
+#include <format>
+#include <list>
+#include <utility>
+
+#include "base/audit_log.h"
+#include "base/checksum.h"
+#include "format/blob_name.h"
+#include "format/stripe.h"
+#include "source/source_protocol.h"
+#include "source/source_rpc.h"
+
+namespace tidepool {
+namespace {
+
+// Twice the thread's disk workers. When the disk or the CPU is the limit, further reads wait in
+// order of job and deadline, and a cancelled one has cost nothing.
+constexpr size_t kMaxDiskReadCount = 64;
+
+}  // namespace
+
+Status CheckObjectAccess(const PeerIdentity& peer, ObjectAccess access, std::string_view key) {
+  RoleSet allowed = access == ObjectAccess::kRead ? kAllRoles : RoleSet{Role::kAdmin};
+  if (access == ObjectAccess::kWrite &&
+      key.starts_with(std::format("{}/{}", kSourceBucket, kDatasetsPrefix))) {
+    allowed.Add(Role::kPublisher);
+  }
+  if (peer.roles.Intersects(allowed)) return {};
+  const Status refusal =
+      MakeError(ErrorCode::kPermissionDenied, "{} {:?} needs one of the roles [{}], not [{}]",
+                access == ObjectAccess::kRead ? "reading" : "changing", key, allowed.ToString(),
+                peer.roles.ToString());
+  LogAuditOutcome({.action = "source_request", .identity = peer.name, .address = peer.address},
+                  refusal);
+  return refusal;
+}
+
+ObjectService::ObjectService(Runtime& runtime, std::string directory, SharedLimiter& limiter,
+                             RateWaiter wait_for_rate)
+    : runtime_(runtime),
+      limiter_(limiter),
+      wait_for_rate_(std::move(wait_for_rate)),
+      store_(runtime, std::move(directory)),
+      disk_reads_(runtime.clock(), kMaxDiskReadCount) {}
+
+Task<Status> ObjectService::SendObject(ThrottledRequest& request, ObjectRead read) {
+  const uint64_t end = read.offset + read.length;
+  // The grants of a stripe queue together, so that its job stays in the queue while it sends.
+  std::list<TaskGroup> queued_grants;
+  while (read.offset < end) {
+    if (queued_grants.empty() && limiter_.LimitsReadBytes()) {
+      const uint64_t stripe_end = std::min(end, read.offset + kMaxStripeSize);
+      for (uint64_t offset = read.offset; offset < stripe_end; offset += kGrantSize) {
+        queued_grants.emplace_back().Spawn(
+            request.WaitForBytes(RateKind::kRead, std::min(kGrantSize, stripe_end - offset)));
+      }
+    }
+    if (!queued_grants.empty()) {
+      read.file.reset();  // A request that waits for a rate holds neither a file nor a buffer.
+      co_await queued_grants.front().Join();
+      queued_grants.pop_front();
+    }
+    for (const uint64_t grant_end = std::min(end, read.offset + kGrantSize);
+         read.offset < grant_end;) {
+      const size_t size = std::min(kMaxSourcePayloadSize, grant_end - read.offset);
+      if (Status status = co_await SendPart(request, read, size); !status) co_return status;
+    }
+  }
+  co_return {};
+}
+
+Task<Status> ObjectService::SendPart(ThrottledRequest& request, ObjectRead& read, size_t size) {
+  FairQueue::Permit permit;
+  if (read.send_window != nullptr) permit = co_await request.AcquirePermit(*read.send_window, size);
+  const Result<Buffer> part = co_await ReadPart(request, read, size);
+  if (!part) co_return DiscardValue(part);
+  limiter_.counters().read_bytes.Add(part->size());
+  read.offset += part->size();
+  if (!part->empty()) {
+    if (Status status = co_await read.send_bytes(*part); !status) co_return status;
+  }
+  if (part->size() == size) co_return {};
+  co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", read.offset + 1);
+}
+
+Task<Result<Buffer>> ObjectService::ReadPart(ThrottledRequest& request, ObjectRead& read,
+                                             size_t size) {
+  const FairQueue::Permit permit = co_await request.AcquirePermit(disk_reads_, 1);
+  if (!read.file) {
+    auto opened = co_await store_.OpenObject(read.key);
+    if (!opened) co_return std::unexpected(opened.error());
+    if (!read.version.empty() && opened->object.version != read.version) {
+      co_return MakeError(ErrorCode::kConflict, "object {:?} has the version {}, not {}", read.key,
+                          opened->object.version, read.version);
+    }
+    read.file = std::move(opened->file);
+  }
+  const Buffer buffer = Buffer::Allocate(size);
+  co_return (co_await read.file->ReadAt(read.offset, buffer)).transform([&](size_t count) {
+    return buffer.Slice(0, count);
+  });
+}
+
+Task<Status> ObjectService::AppendBytes(DirectoryStore::Upload& upload, Buffer bytes,
+                                        uint64_t& checksum) {
+  if (Status status = co_await upload.Append(bytes); !status) co_return status;
+  checksum = ComputeChecksum(bytes.span(), checksum);
+  limiter_.counters().written_bytes.Add(bytes.size());
+  co_return {};
+}
+
+}  // namespace tidepool

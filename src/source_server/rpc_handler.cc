@@ -1,0 +1,203 @@
+#include "source_server/rpc_handler.h"
+
+#include <algorithm>
+#include <boost/scope/defer.hpp>
+#include <format>
+#include <functional>
+#include <utility>
+
+#include "base/serialization.h"
+#include "source/source_protocol.h"
+
+namespace tidepool {
+namespace {
+
+// The bytes that one connection may have read from disk and not yet passed to its socket.
+constexpr size_t kSendWindowSize = 4 * kMaxSourcePayloadSize;
+// How far the credit of an upload runs ahead of the bytes that are written.
+constexpr uint64_t kUploadWindowSize = 8 * kMiB;
+
+std::string AddBucket(std::string_view key) { return std::format("{}/{}", kSourceBucket, key); }
+
+// Splits the bytes of a read into replies at the boundaries of the client's destinations.
+class ReadReplier {
+ public:
+  ReadReplier(ServerCall& call, std::span<uint32_t> part_sizes)
+      : call_(call), part_sizes_(part_sizes) {}
+
+  // The replies are queued together, so that they share a system call.
+  Task<Status> SendBytes(Buffer bytes, TimePoint deadline) {
+    TaskGroup sends;
+    while (!bytes.empty()) {
+      const size_t size = std::min<size_t>(bytes.size(), part_sizes_.front());
+      if ((part_sizes_.front() -= size) == 0) part_sizes_ = part_sizes_.subspan(1);
+      sends.Spawn(SendReply({.payload = bytes.Slice(0, size)}, deadline, part_sizes_.empty()));
+      bytes = bytes.Slice(size);
+    }
+    co_await sends.Join();
+    co_return {};
+  }
+
+ private:
+  Task<> SendReply(Message reply, TimePoint deadline, bool is_last) {
+    return is_last ? call_.SendLast(std::move(reply), deadline)
+                   : call_.Send(std::move(reply), deadline);
+  }
+
+  ServerCall& call_;
+  std::span<uint32_t> part_sizes_;  // What remains to be sent.
+};
+
+}  // namespace
+
+RpcHandler::RpcHandler(ObjectService& service)
+    : service_(service),
+      clock_(service.runtime().clock()),
+      server_(service.runtime(), {.heartbeat_interval = kSourceHeartbeatInterval}) {
+  RegisterMethod(kSourceReadMethod, &RpcHandler::ReadObject);
+  RegisterMethod(kSourcePutMethod, &RpcHandler::PutObject);
+  RegisterMethod(kSourceStatMethod, &RpcHandler::StatObject);
+  RegisterMethod(kSourceListMethod, &RpcHandler::ListObjects);
+  RegisterMethod(kSourceDeleteMethod, &RpcHandler::DeleteObject);
+}
+
+template <typename Request>
+void RpcHandler::RegisterMethod(Method method,
+                                Task<Status> (RpcHandler::*handle)(ServerCall&, Request&)) {
+  server_.RegisterStream(method, kAllRoles, [this, handle](ServerCall& call) -> Task<Status> {
+    auto message = Deserialize<Request>(call.request().header.span());
+    if (!message) co_return DiscardValue(message);
+    Status status = co_await std::invoke(handle, this, call, *message);
+    // The disk may recover, so the client retries.
+    if (GetErrorCode(status) == ErrorCode::kIoError) status.error().code = ErrorCode::kUnavailable;
+    co_return status;
+  });
+}
+
+Task<> RpcHandler::ServeStream(Stream& stream) {
+  const auto window = send_windows_.try_emplace(&stream.peer(), clock_, kSendWindowSize).first;
+  const boost::scope::defer_guard on_exit([&] { send_windows_.erase(window); });
+  co_await server_.ServeStream(stream);
+}
+
+Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& message) {
+  const uint64_t length = std::ranges::fold_left(message.part_sizes, uint64_t{0}, std::plus());
+  if (message.offset > INT64_MAX - length || std::ranges::contains(message.part_sizes, 0)) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "offset {} is too large, or part_sizes contains 0", message.offset);
+  }
+  ThrottledRequest request = service_.MakeRequest(DecodeSchedule(*message.schedule, clock_.Now()));
+  call.SetUpdateHandler([&](ByteView) { request.RaiseToDemand(); });
+  if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
+  service_.limiter().counters().read_request_count.Add();
+  ReadReplier replier(call, message.part_sizes);
+  const auto send_bytes = [&](Buffer bytes) {
+    return replier.SendBytes(std::move(bytes), request.urgency().needed_at);
+  };
+  co_return co_await service_.SendObject(request, {.key = AddBucket(message.key),
+                                                   .version = std::move(message.version),
+                                                   .offset = message.offset,
+                                                   .length = length,
+                                                   .send_window = &send_windows_.at(&call.peer()),
+                                                   .send_bytes = send_bytes});
+}
+
+Task<Status> RpcHandler::PutObject(ServerCall& call, wire::SourcePutRequestT& message) {
+  std::string key = AddBucket(message.key);
+  ThrottledRequest request = service_.MakeRequest(DecodeSchedule(*message.schedule, clock_.Now()));
+  Status status = CheckObjectAccess(call.peer(), ObjectAccess::kWrite, key);
+  if (status) status = ValidateSourceKey(key);
+  if (status) status = co_await request.WaitForAdmission();
+  // Otherwise the retries of uploads that cannot succeed would use the rate that reads share.
+  if (status) status = co_await service_.store().CheckFreeSpace(key);
+  if (!status) co_return status;
+
+  DirectoryStore::Upload upload(service_.store());
+  uint64_t checksum = 0;
+  if (message.inline_content.size() == message.size) {
+    co_await request.WaitForBytes(RateKind::kWrite, message.size);
+    status = co_await service_.AppendBytes(
+        upload, Buffer::Copy(std::as_bytes(std::span(message.inline_content))), checksum);
+  } else {
+    status = co_await ReceiveContent(call, request, message.size, upload, checksum);
+  }
+  if (!status) co_return status;
+  if (checksum != message.checksum) {
+    co_return MakeError(ErrorCode::kUnavailable, "the content was corrupted in transit");
+  }
+  const bool may_overwrite = call.peer().roles.Contains(Role::kAdmin) && !message.if_absent;
+  co_return DiscardValue(co_await upload.Commit(std::move(key), !may_overwrite));
+}
+
+// The client sends only the bytes that the write rate has granted, so a throttled upload never
+// blocks the other calls of its connection.
+Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& request, uint64_t size,
+                                        DirectoryStore::Upload& upload, uint64_t& checksum) {
+  uint64_t granted_size = 0;
+  uint64_t written_size = 0;
+  Signal written;
+  TaskGroup grants;
+  grants.Spawn([&]() -> Task<> {
+    while (granted_size < size) {
+      while (granted_size - written_size >= kUploadWindowSize) co_await written.Wait();
+      const uint64_t grant_size = std::min(kGrantSize, size - granted_size);
+      co_await request.WaitForBytes(RateKind::kWrite, grant_size);
+      granted_size += grant_size;
+      call.NotifyStatus(Serialize(wire::SourcePutCreditT{.end_offset = granted_size}));
+    }
+  });
+  while (written_size < size) {
+    const Buffer part = co_await call.ReceivePayload();
+    if (part.size() > granted_size - written_size) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "the upload exceeds its credit of {} bytes",
+                          granted_size);
+    }
+    if (Status status = co_await service_.AppendBytes(upload, part, checksum); !status) {
+      co_return status;
+    }
+    written_size += part.size();
+    written.NotifyAll();
+  }
+  co_return {};
+}
+
+Task<Status> RpcHandler::StatObject(ServerCall& call, wire::SourceKeyRequestT& message) {
+  ThrottledRequest request = service_.MakeRequest({});
+  if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
+  co_return (co_await service_.store().Stat(AddBucket(message.key)))
+      .transform([&](SourceObject object) {
+        object.key = std::move(message.key);
+        call.SetLastReply({Serialize(EncodeObject(std::move(object)))}, kNoDeadline);
+      });
+}
+
+Task<Status> RpcHandler::ListObjects(ServerCall& call, wire::SourceListRequestT& message) {
+  ThrottledRequest request = service_.MakeRequest({});
+  if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
+  SourceListing listing{.prefix = AddBucket(message.prefix),
+                        .start_after = AddBucket(message.start_after),
+                        .page_size = std::clamp<size_t>(message.page_size, 1, kMaxSourcePageSize),
+                        .cursor = cursors_.TakeCursor(message.cursor_id)};
+  auto objects = co_await service_.store().List(listing);
+  if (!objects) co_return DiscardValue(objects);
+  if (objects->size() == listing.page_size) cursors_.SaveCursor(std::move(listing.cursor));
+  wire::SourceListReplyT reply;
+  for (SourceObject& object : *objects) {
+    object.key.erase(0, kSourceBucket.size() + 1);
+    reply.objects.push_back(
+        std::make_unique<wire::SourceObjectInfoT>(EncodeObject(std::move(object))));
+  }
+  call.SetLastReply({Serialize(reply)}, kNoDeadline);
+  co_return {};
+}
+
+Task<Status> RpcHandler::DeleteObject(ServerCall& call, wire::SourceKeyRequestT& message) {
+  std::string key = AddBucket(message.key);
+  ThrottledRequest request = service_.MakeRequest({.priority = Priority::kPublish});
+  Status status = CheckObjectAccess(call.peer(), ObjectAccess::kDelete, key);
+  if (status) status = co_await request.WaitForAdmission();
+  if (status) status = DiscardValue(co_await service_.store().Delete(std::move(key)));
+  co_return status;
+}
+
+}  // namespace tidepool

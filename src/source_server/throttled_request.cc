@@ -1,0 +1,31 @@
+#include "source_server/throttled_request.h"
+
+#include <algorithm>
+
+namespace tidepool {
+
+ThrottledRequest::~ThrottledRequest() {
+  if (is_admitted_) limiter_.FinishRequest(urgency_);
+}
+
+Task<Status> ThrottledRequest::WaitForAdmission() {
+  if (Status status = limiter_.AdmitRequest(urgency_, runtime_.random()); !status) co_return status;
+  is_admitted_ = true;
+  co_await wait_for_rate_(RateKind::kRequest, urgency_, 1, demanded_);
+  const Duration latency = limiter_.SampleLatency(runtime_.random());
+  if (latency > 0s) co_await runtime_.clock().Sleep(latency);
+  co_return {};
+}
+
+Task<> ThrottledRequest::WaitForBytes(RateKind direction, uint64_t byte_count) {
+  co_await wait_for_rate_(direction, urgency_, byte_count, demanded_);
+  co_await wait_for_rate_(RateKind::kShared, urgency_, byte_count, demanded_);
+}
+
+void ThrottledRequest::RaiseToDemand() {
+  urgency_.priority = Priority::kDemand;
+  urgency_.needed_at = std::min(urgency_.needed_at, runtime_.clock().Now());
+  demanded_.Set();
+}
+
+}  // namespace tidepool
