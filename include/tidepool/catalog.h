@@ -43,16 +43,14 @@ struct VersionUsage {
 };
 
 struct CommitOptions {
-  // Applies the changes to the version that is the latest when the commit takes effect, instead of
-  // to the draft's base. Concurrent commits therefore keep each other's objects.
+  // Applies the changes to the newest version instead of the draft's base, as a draft with the base
+  // kLatestVersion always does.
   bool should_rebase = false;
   // If false, the commit fails with kAlreadyExists if it would replace or remove an object.
   bool allows_overwrite = true;
   // The version may be an intermediate state of a longer write. Retention also keeps the newest
-  // versions that are not partial.
-  bool is_partial = false;
-
-  bool operator==(const CommitOptions&) const = default;
+  // versions that are not partial. By default it is partial if the version that it changes is.
+  std::optional<bool> is_partial;
 };
 
 struct VersionHistory {

@@ -25,7 +25,8 @@ struct PublishOptions {
   std::string attempt_token;
   // Unique among the writers of one attempt.
   std::string writer = "main";
-  // The new version starts with the objects of this one. kLatestVersion is accepted.
+  // The new version starts with the objects of this one. With kLatestVersion, it starts with those
+  // of the version that is the newest at the commit.
   std::optional<uint64_t> base_version;
   // Also fills the cluster's caches, so that a restart reads nothing from the source tier.
   bool is_checkpoint = false;
@@ -87,8 +88,7 @@ class Draft {
 
   // Writes every file below `directory`, following symbolic links, under `key_prefix` plus its
   // relative path. Files that equal the base version's objects are not uploaded again. Fails with
-  // kNotFound if there is no file, and with kConflict if a file has the name of a directory of the
-  // base, or the reverse. After an error the writer can no longer finish.
+  // kNotFound if there is no file. After an error the writer can no longer finish.
   [[nodiscard]] Status WriteDirectory(const std::filesystem::path& directory,
                                       std::string_view key_prefix = {},
                                       const ProgressCallback& on_progress = {});
@@ -109,6 +109,12 @@ class Draft {
   // Gives objects of Preview() further keys, without copying their bytes. It adds all or none.
   [[nodiscard]] Status Copy(std::vector<ObjectCopy> copies);
 
+  // Makes the commit fail with kConflict if an object at one of `keys` or below one of `prefixes`
+  // was added, changed or removed since the draft began. Beyond 4 KiB of them, a writer expects
+  // their common prefix instead.
+  [[nodiscard]] Status ExpectUnchanged(std::vector<std::string> keys,
+                                       std::vector<std::string> prefixes = {});
+
   // Returns the base version with this writer's changes so far, after uploading them. It has the
   // number 0 and no pin, so it is readable only in this process and while the draft is open.
   [[nodiscard]] Result<Version> Preview();
@@ -117,7 +123,8 @@ class Draft {
   [[nodiscard]] Status Finish();
 
   // Finishes this writer and publishes the objects of `writers` (by default only this one), which
-  // must all have finished. Returns once the version is durable and visible. Idempotent.
+  // must be the finished ones. Returns once the version is durable and visible. Idempotent. Fails
+  // with kConflict, and aborts the draft, if another commit has changed what this one expects.
   [[nodiscard]] Result<VersionInfo> Commit(std::vector<std::string> writers = {},
                                            const CommitOptions& options = {});
 

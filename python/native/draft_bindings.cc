@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "bindings.h"
 #include "blocking_call.h"
 #include "conversions.h"
@@ -47,12 +49,18 @@ void CopyObjects(Draft& draft, const std::vector<std::tuple<ByteString, ByteStri
   CallBlocking([&] { return draft.Copy(copies); });
 }
 
+void ExpectUnchanged(Draft& draft, const std::vector<ByteString>& keys,
+                     const std::vector<ByteString>& prefixes) {
+  const auto get_bytes = std::views::transform(&ByteString::bytes) | std::ranges::to<std::vector>();
+  CallBlocking([&] { return draft.ExpectUnchanged(keys | get_bytes, prefixes | get_bytes); });
+}
+
 OwnedVersion PreviewDraft(Draft& draft) {
   return OwnedVersion(CallBlocking([&] { return draft.Preview(); }));
 }
 
 nb::object CommitDraft(Draft& draft, const std::vector<std::string>& writers, bool should_rebase,
-                       bool allows_overwrite, bool is_partial) {
+                       bool allows_overwrite, std::optional<bool> is_partial) {
   const CommitOptions options{.should_rebase = should_rebase,
                               .allows_overwrite = allows_overwrite,
                               .is_partial = is_partial};
@@ -76,9 +84,10 @@ void BindDraft(nb::module_& module) {
       .def("remove", RemoveObject)
       .def("mirror_directory", MirrorDirectory)
       .def("copy", CopyObjects)
+      .def("expect_unchanged", ExpectUnchanged)
       .def("preview", PreviewDraft)
       .def("finish", [](Draft& draft) { CallBlocking([&] { return draft.Finish(); }); })
-      .def("commit", CommitDraft)
+      .def("commit", CommitDraft, nb::arg(), nb::arg(), nb::arg(), nb::arg().none())
       .def("abort", [](Draft& draft) { CallBlocking([&] { return draft.Abort(); }); });
 }
 

@@ -70,7 +70,8 @@ class Client:
         Args:
             draft: The draft's name, random by default. Reusing a name starts a new attempt and
                 fences the writers of the old one, unless `attempt_token` matches.
-            base: A version as in `open`, whose objects the new version starts with.
+            base: A version as in `open`, whose objects the new version starts with. With
+                "latest", the commit applies its changes to the version that is then the newest.
             writer: This writer's unique name, if the draft has several.
             attempt_token: Writers with the same `draft` and token join one attempt. The token
                 must differ between restarts of a job.

@@ -91,6 +91,15 @@ class Draft:
         """Give each key of `sources` the object of its value in `preview`. No bytes are copied."""
         self._native.copy([(source, target) for target, source in sources.items()])
 
+    def expect_unchanged(self, keys: Iterable[str] = (), prefixes: Iterable[str] = ()) -> None:
+        """Make the commit raise `ConflictError` if these objects changed since the draft began.
+
+        Name what this writer's objects derive from. An absent object must remain absent.
+        """
+        if isinstance(keys, str) or isinstance(prefixes, str):
+            raise TypeError("keys and prefixes must be collections of strings, not one string")
+        self._native.expect_unchanged(list(keys), list(prefixes))
+
     def preview(self) -> Version:
         """Return the base version with this writer's changes so far, after uploading them.
 
@@ -110,16 +119,18 @@ class Draft:
         *,
         rebase: bool = False,
         overwrite: bool = True,
-        is_partial: bool = False,
+        is_partial: bool | None = None,
     ) -> VersionInfo:
         """Publish the objects of the finished `writers`, by default only those of this writer.
 
-        Returns once the version is durable and visible. A retry returns the same version.
+        Returns once the version is durable and visible. A retry returns the same version. Raises
+        `ConflictError`, and aborts the draft, if another commit has changed what this one expects.
 
         Args:
-            rebase: Apply the changes to the version that is then the latest, instead of the base.
+            rebase: Apply the changes to the newest version, as `base="latest"` always does.
             overwrite: If false, replacing or removing an object raises `AlreadyExistsError`.
             is_partial: The version is an intermediate state. Retention also keeps complete ones.
+                By default it is partial if the version that it changes is.
         """
         self._require_files_closed()
         self._is_writable = False

@@ -169,6 +169,12 @@ Status Draft::Copy(std::vector<ObjectCopy> copies) {
   return impl_->writer.Run([&](DraftWriter& writer) { return writer.Copy(std::move(copies)); });
 }
 
+Status Draft::ExpectUnchanged(std::vector<std::string> keys, std::vector<std::string> prefixes) {
+  return impl_->writer.Run([&](DraftWriter& writer) {
+    return writer.ExpectUnchanged(std::move(keys), std::move(prefixes));
+  });
+}
+
 Result<Version> Draft::Preview() {
   return impl_->writer.Use([&](IoThread& thread, DraftWriter& writer) {
     return thread.Run([&] { return writer.Preview(); })

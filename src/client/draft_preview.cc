@@ -47,12 +47,15 @@ Task<Status> DraftWriter::Copy(std::vector<ObjectCopy> copies) {
   if (!root) co_return std::unexpected(root.error());
   ManifestReader manifest = context_.MakeManifestReader({.dataset = info_.dataset}, *root, job_id_);
   std::vector<StoredObject> objects;
+  std::vector<std::string> sources;
   for (ObjectCopy& copy : copies) {
     if (Status status = ValidateKey(copy.target_key); !status) co_return status;
-    Result<StoredObject> object = co_await FindStoredObject(manifest, std::move(copy.source_key));
+    Result<StoredObject> object = co_await FindStoredObject(manifest, copy.source_key);
     if (!object) co_return std::unexpected(object.error());
+    if (base_) sources.push_back(std::move(copy.source_key));
     objects.emplace_back(*std::move(object)).key = std::move(copy.target_key);
   }
+  if (Status status = co_await ExpectUnchanged(std::move(sources), {}); !status) co_return status;
   co_return (co_await WaitUntilWritable()).transform([&] {
     for (StoredObject& object : objects) fragment_.AddStoredObject(std::move(object));
   });
@@ -60,6 +63,7 @@ Task<Status> DraftWriter::Copy(std::vector<ObjectCopy> copies) {
 
 Task<Status> DraftWriter::RemoveBaseObjects(std::string prefix) {
   if (!base_) co_return {};
+  AddUnchangedPattern(prefix);
   const PageLoader loader = std::bind_front(&ManifestReader::LoadPage, &*base_);
   for (ListOptions options{.prefix = std::move(prefix)};;) {
     const Result<ListPage> page = co_await ListObjects(loader, base_->root(), options);

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "format/blob_name.h"
-#include "format/manifest_cursor.h"
+#include "format/commit_validation.h"
 #include "source/manifest_io.h"
 #include "source/source_identity.h"
 
@@ -47,7 +47,6 @@ Task<Status> DraftWriter::Remove(std::string key) {
   if (Status status = ValidateKey(key).and_then([&] { return CheckWritable(); }); !status)
     co_return status;
   Result<bool> exists = co_await HasBaseKey(key);
-  const bool is_in_base = exists.value_or(false);
   if (exists == false)
     exists = co_await fragment_.ContainsKey(MakePageLoader(context_.source), key);
   if (!exists) co_return std::unexpected(exists.error());
@@ -57,10 +56,7 @@ Task<Status> DraftWriter::Remove(std::string key) {
                         "object with exactly that key",
                         key, writer_);
   }
-  const StoredObject removal{.key = key, .is_removal = true};
-  co_return (co_await AddStoredObject(removal)).transform([&] {
-    if (is_in_base) removed_base_keys_.insert(key);
-  });
+  co_return co_await AddStoredObject({.key = key, .is_removal = true});
 }
 
 Task<Result<bool>> DraftWriter::HasBaseKey(std::string key) {
@@ -70,33 +66,26 @@ Task<Result<bool>> DraftWriter::HasBaseKey(std::string key) {
   co_return std::unexpected(extent.error());
 }
 
-Task<Result<std::string>> DraftWriter::FindRetainedBaseKey(std::string prefix) {
-  const PageLoader loader = std::bind_front(&ManifestReader::LoadPage, &*base_);
-  ManifestCursor cursor(loader, base_->root(), /*max_read_ahead=*/0);
-  for (std::string key = prefix;; key += '\0') {
-    if (const Status status = co_await cursor.Seek(key); !status)
-      co_return std::unexpected(status.error());
-    if (cursor.IsAtEnd() || !cursor.GetKey().starts_with(prefix)) co_return "";
-    key = cursor.GetKey();
-    if (!removed_base_keys_.contains(key)) co_return key;
+Task<Status> DraftWriter::ExpectUnchanged(std::vector<std::string> keys,
+                                          std::vector<std::string> prefixes) {
+  Status status = CheckWritable();
+  for (const std::string& key : keys) {
+    if (status) status = ValidateKey(key);
+    if (status) AddUnchangedPattern(key + kKeyTerminator);
   }
+  for (const std::string& prefix : prefixes) {
+    if (status && !prefix.empty()) status = ValidateKey(prefix);
+    if (status) AddUnchangedPattern(prefix);
+  }
+  co_return status;
 }
 
-Task<Status> DraftWriter::CheckPathIsFree(std::string key) {
-  if (!base_) co_return {};
-  Result<std::string> other_key = co_await FindRetainedBaseKey(key + '/');
-  for (size_t slash = key.find('/'); slash != std::string::npos && other_key == "";
-       slash = key.find('/', slash + 1)) {
-    std::string directory = key.substr(0, slash);
-    const Result<bool> exists = co_await HasBaseKey(directory);
-    if (!exists) co_return std::unexpected(exists.error());
-    if (*exists && !removed_base_keys_.contains(directory)) other_key = std::move(directory);
-  }
-  if (!other_key || other_key->empty()) co_return DiscardValue(other_key);
-  co_return MakeError(ErrorCode::kConflict,
-                      "{:?} and the base version's {:?} use one name as a file and as a directory; "
-                      "remove the base version's object first",
-                      key, *other_key);
+void DraftWriter::AddUnchangedPattern(std::string pattern) {
+  unchanged_patterns_.insert(std::move(pattern));
+  if (GetPatternsSize(unchanged_patterns_) <= kMaxPatternsSize) return;
+  const std::string& first = *unchanged_patterns_.begin();
+  unchanged_patterns_ = {
+      std::string(first.begin(), std::ranges::mismatch(first, *unchanged_patterns_.rbegin()).in1)};
 }
 
 Result<std::unique_ptr<ObjectBuilder>> DraftWriter::CreateObject(std::string key) {
@@ -165,18 +154,14 @@ Task<Status> DraftWriter::Finish() {
     finished_fragment_ = *std::move(fragment);
   }
   Status status = co_await context_.meta.FinishWriter(info_.dataset, info_.attempt, writer_,
-                                                      *finished_fragment_);
+                                                      *finished_fragment_,
+                                                      {std::from_range, unchanged_patterns_});
   is_finish_recorded_ = status.has_value();
   co_return status;
 }
 
 Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers,
                                               CommitOptions options) {
-  if (!writers.empty() && !std::ranges::contains(writers, writer_) && !fragment_.IsEmpty()) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "writers omits {:?}, the committing writer, whose objects would be lost",
-                        writer_);
-  }
   // Retention would delete a real version in favor of an empty one.
   const bool is_sole_writer = writers.empty() || writers == std::vector{writer_};
   if (is_sole_writer && !base_ && fragment_.IsEmpty() && incomplete_batch_count_ == 0) {

@@ -31,6 +31,7 @@ class DraftWriter {
   Task<Status> Remove(std::string key);
   Task<Status> RemoveBaseObjects(std::string prefix);
   Task<Status> Copy(std::vector<ObjectCopy> copies);
+  Task<Status> ExpectUnchanged(std::vector<std::string> keys, std::vector<std::string> prefixes);
   Task<Result<std::shared_ptr<VersionReader>>> Preview();
 
   // A streamed object must be discarded after Append fails or is cancelled.
@@ -44,9 +45,6 @@ class DraftWriter {
   SegmentPtr StoreImportedSegment(Segment segment);
   // Returns the base version's object with `key` if it has `size` bytes in the source tier.
   Task<Result<std::optional<StoredObject>>> FindBaseObject(std::string key, uint64_t size);
-  // Fails with kConflict if the base version has an object that one directory tree could not hold
-  // together with the file `key`: one below "KEY/", or one whose key is a directory of `key`.
-  Task<Status> CheckPathIsFree(std::string key);
 
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
@@ -62,8 +60,7 @@ class DraftWriter {
   static Task<Result<StoredObject>> FindStoredObject(ManifestReader& manifest, std::string key);
   Task<Result<ManifestPagePtr>> BuildPreviewRoot();
   Task<Result<bool>> HasBaseKey(std::string key);
-  // Returns the base version's first key that starts with `prefix` and was not removed, or "".
-  Task<Result<std::string>> FindRetainedBaseKey(std::string prefix);
+  void AddUnchangedPattern(std::string pattern);
   [[nodiscard]] Status CheckWritable() const;
   // Applies backpressure. On success the writer is writable until the caller next suspends.
   Task<Status> WaitUntilWritable();
@@ -77,7 +74,7 @@ class DraftWriter {
   std::string writer_;
   uint64_t job_id_;
   std::optional<ManifestReader> base_;
-  std::set<std::string> removed_base_keys_;
+  std::set<std::string> unchanged_patterns_;
   ManifestPagePtr preview_root_;  // The merge of `previewed_fragment_` over the base.
   ManifestRoot previewed_fragment_;
   bool is_writable_ = true;

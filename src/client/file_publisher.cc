@@ -76,10 +76,7 @@ class FilePublisher {
   Task<Status> PublishDirectory(std::string directory, std::string key_prefix) {
     const DirectoryVisitor visitor{
         .count_file = [this](const InputFile& file) { progress_.AddToTotals(file.info.size); },
-        .visit_file = [this](InputFile file) -> Task<Status> {
-          if (Status status = co_await draft_.CheckPathIsFree(file.key); !status) co_return status;
-          co_return co_await SubmitFile(std::move(file));
-        }};
+        .visit_file = std::bind_front(&FilePublisher::SubmitFile, this)};
     Status status = co_await ScanDirectory(runtime_, directory, key_prefix, visitor);
     if (status) status = co_await JoinWrites();
     co_return status;

@@ -67,10 +67,8 @@ class Importer {
   Task<Status> SubmitDirectory(TaskPool& pool, const SourceListing& listing) {
     const DirectoryVisitor visitor{
         .count_file = [this](const InputFile& file) { CountObject(file.key, file.info.size); },
-        .visit_file = [&](InputFile file) -> Task<Status> {
-          if (Status status = co_await draft_.CheckPathIsFree(file.key); !status) co_return status;
-          co_return co_await SubmitObject(pool, listing, std::move(file.key));
-        }};
+        .visit_file =
+            [&](InputFile file) { return SubmitObject(pool, listing, std::move(file.key)); }};
     co_return co_await ScanDirectory(draft_.context().runtime,
                                      listing.store.substr(kFileScheme.size()) + '/', {}, visitor);
   }

@@ -311,11 +311,14 @@ Task<Result<DraftInfo>> MetaClient::JoinDraft(std::string dataset, std::string a
 }
 
 Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, std::string writer,
-                                      std::string fragment) {
-  co_return DiscardValue(co_await service_->Call(kFinishWriter, {.dataset = std::move(dataset),
-                                                                 .attempt = std::move(attempt),
-                                                                 .writer = std::move(writer),
-                                                                 .fragment = std::move(fragment)}));
+                                      std::string fragment,
+                                      std::vector<std::string> unchanged_patterns) {
+  wire::WriterRequestT request{.dataset = std::move(dataset),
+                               .attempt = std::move(attempt),
+                               .writer = std::move(writer),
+                               .fragment = std::move(fragment),
+                               .unchanged_patterns = std::move(unchanged_patterns)};
+  co_return DiscardValue(co_await service_->Call(kFinishWriter, std::move(request)));
 }
 
 Task<Result<VersionInfo>> MetaClient::Commit(std::string dataset, std::string attempt,
@@ -327,8 +330,7 @@ Task<Result<VersionInfo>> MetaClient::Commit(std::string dataset, std::string at
                                .should_rebase = options.should_rebase,
                                .allows_overwrite = options.allows_overwrite,
                                .is_partial = options.is_partial};
-  const auto& method = options == CommitOptions() ? kCommitDraft : kCommitDraftWithOptions;
-  co_return (co_await service_->Call(method, std::move(request))).transform(DecodeVersion);
+  co_return (co_await service_->Call(kCommitDraft, std::move(request))).transform(DecodeVersion);
 }
 
 Task<Status> MetaClient::AbortDraft(std::string dataset, std::string attempt) {

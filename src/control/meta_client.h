@@ -87,9 +87,9 @@ class MetaClient {
   // Records a writer's serialized manifest fragment. Its blobs must be durable. Fails with
   // kConflict if the attempt was fenced or the writer finished with another fragment.
   Task<Status> FinishWriter(std::string dataset, std::string attempt, std::string writer,
-                            std::string fragment);
-  // Merges the fragments of `writers` over the base and returns once the version is durable and
-  // visible. If one of them has not finished, it fails with kConflict and the draft stays open.
+                            std::string fragment, std::vector<std::string> unchanged_patterns = {});
+  // See Draft::Commit. Unless `writers` are the finished writers, it fails with kConflict and the
+  // draft stays open.
   Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,
                                    std::vector<std::string> writers, CommitOptions options = {});
   Task<Status> AbortDraft(std::string dataset, std::string attempt);

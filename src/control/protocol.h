@@ -74,9 +74,6 @@ inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter
                                                                                  kPublisherRoles};
 inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraft{
     16, kPublisherRoles, CallDuration::kUnbounded};
-// A commit with CommitOptions. A node that would ignore them refuses this method.
-inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraftWithOptions{
-    31, kPublisherRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::AttemptRequestT, wire::EmptyT> kAbortDraft{17,
                                                                                 kPublisherRoles};
 inline constexpr ControlMethod<wire::DeleteRequestT, wire::EmptyT> kDeleteVersion{18,

@@ -41,4 +41,7 @@ inline std::string GetWriterKey(std::string_view attempt, std::string_view write
   return std::format("{}{}/{}", kAllWritersPrefix, attempt, writer);
 }
 
+// Holds the name of the writer that finished last, so that a commit can be conditional on it.
+inline std::string GetLastWriterKey(std::string_view attempt) { return GetWriterKey(attempt); }
+
 }  // namespace tidepool

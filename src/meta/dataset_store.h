@@ -38,11 +38,14 @@ class DatasetStore {
   DatasetStore(Clock& clock, Catalog& catalog, DatasetCache& cache,
                DatasetVerifier* verifier = nullptr);
 
-  // For operations that change up to `write_count` records. Their batches run one at a time.
+  // For operations that change up to `write_count` records, and read as many separate `keys`. Their
+  // batches run one at a time.
   template <typename Operation>
   Task<OperationResult<Operation>> UpdateRecords(std::string dataset, size_t write_count,
-                                                 Operation operation) {
-    return Submit(record_updates_, std::move(dataset), {}, write_count, std::move(operation));
+                                                 Operation operation,
+                                                 std::vector<std::string> keys = {}) {
+    return Submit(record_updates_, std::move(dataset), std::move(keys), write_count,
+                  std::move(operation));
   }
 
   // Calls `update(transaction, record)` for each of the records `ids` that still exists. A call

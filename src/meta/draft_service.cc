@@ -7,6 +7,7 @@
 
 #include "base/base64.h"
 #include "base/checksum.h"
+#include "base/serialization.h"
 #include "format/blob_name.h"
 #include "meta/blob_audit.h"
 #include "meta/version_service.h"
@@ -44,10 +45,14 @@ std::string_view GetAttempt(const VersionRecord* version) {
   return version == nullptr ? std::string_view() : version->attempt;
 }
 
-std::optional<ManifestRoot> GetBaseRoot(const DatasetState& state, const DraftRecord& draft) {
-  const VersionRecord* base = state.FindVersion(draft.base_version);
-  if (base == nullptr) return std::nullopt;
-  return DecodeBase64(base->manifest_root_base64);
+// Returns null if it is collected, which is possible unless it is also the draft's base.
+const VersionRecord* FindExpectedVersion(const DatasetState& state, const DraftRecord& draft) {
+  const VersionRecord* version = state.FindVersion(draft.expected_version);
+  return version != nullptr && version->state < VersionState::kCollecting ? version : nullptr;
+}
+
+ManifestRoot GetRoot(const VersionRecord* version) {
+  return version == nullptr ? ManifestRoot() : DecodeBase64(version->manifest_root_base64);
 }
 
 wire::DraftT EncodeDraft(const DatasetState& state, const DraftRecord& draft, std::string source) {
@@ -55,7 +60,7 @@ wire::DraftT EncodeDraft(const DatasetState& state, const DraftRecord& draft, st
           .name = draft.name,
           .attempt = draft.attempt,
           .base_version = draft.base_version,
-          .base_manifest_root = GetBaseRoot(state, draft).value_or(""),
+          .base_manifest_root = GetRoot(state.FindVersion(draft.base_version)),
           .is_checkpoint = draft.is_checkpoint,
           .source = std::move(source)};
 }
@@ -82,7 +87,10 @@ Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
                     .token = request.token,
                     .is_checkpoint = request.is_checkpoint,
                     .created_at_ms = transaction.now_ms(),
-                    .owner = permissions.name()};
+                    .owner = permissions.name(),
+                    .is_base_latest = request.base_version == kLatestVersion};
+  if (const auto latest = transaction.state().ResolveVersion(kLatestVersion))
+    draft.expected_version = (*latest)->number;
   if (request.base_version) {
     const auto base = transaction.state().ResolveVersion(*request.base_version);
     if (!base) return AddContext(base.error(), "base version");
@@ -105,6 +113,31 @@ Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
 Result<ManifestTotals> GetFragmentTotals(std::string_view fragment) {
   return ManifestPage::ParseRoot(fragment).transform(
       [](const ManifestPagePtr& page) { return page->summary().totals; });
+}
+
+Result<wire::WriterRequestT> DecodeWriter(std::string_view value) {
+  return Deserialize<wire::WriterRequestT>(AsBytes(value));
+}
+
+// Returns the fragments and expectations of `names`, which must be the `finished` writers.
+Result<CommitInputs> SelectWriters(const std::map<std::string, wire::WriterRequestT>& finished,
+                                   const std::vector<std::string>& names) {
+  CommitInputs inputs;
+  for (const std::string& name : names) {
+    if (!finished.contains(name))
+      return MakeError(ErrorCode::kConflict, "cannot commit: writer {:?} has not finished", name);
+  }
+  for (const auto& [name, writer] : finished) {
+    inputs.unchanged_patterns.append_range(writer.unchanged_patterns);
+    if (std::ranges::binary_search(names, name)) {
+      inputs.fragments.emplace_back(name, writer.fragment);
+    } else if (GetFragmentTotals(writer.fragment) != ManifestTotals()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "cannot commit: the list of writers omits {:?}, whose objects would be lost",
+                       name);
+    }
+  }
+  return inputs;
 }
 
 // A writer's content cannot change, so the sorted names identify the content of a commit.
@@ -169,6 +202,10 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
   if (Status valid = ValidateLabel("writer name", request.writer); !valid) co_return valid;
   const Result<ManifestTotals> totals = GetFragmentTotals(request.fragment);
   if (!totals) co_return AddContext(totals.error(), "manifest fragment");
+  if (GetPatternsSize(request.unchanged_patterns) > kMaxPatternsSize) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "unchanged_patterns exceeds {} bytes",
+                        kMaxPatternsSize);
+  }
 
   const std::string key = GetWriterKey(request.attempt, request.writer);
   const auto record_fragment = [&](DatasetTransaction& transaction) -> Status {
@@ -180,8 +217,9 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
       return std::unexpected(draft.error());
     }
     if (recorded.empty()) {
-      transaction.PutValue(key, request.fragment);
-    } else if (GetFragmentTotals(recorded) != *totals) {
+      transaction.PutValue(key, std::string(AsString(Serialize(request).span())));
+      transaction.PutValue(GetLastWriterKey(request.attempt), request.writer);
+    } else if (GetFragmentTotals(DecodeWriter(recorded).value_or({}).fragment) != *totals) {
       return MakeError(ErrorCode::kConflict, "writer '{}' already finished with different content",
                        request.writer);
     }
@@ -190,13 +228,16 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
   co_return co_await context_.datasets.UpdateKeys(request.dataset, {key}, record_fragment);
 }
 
-Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT request) {
+Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT request,
+                                                       const PeerIdentity& peer) {
   std::ranges::sort(request.writers);
   if (request.writers.empty() ||
       std::ranges::adjacent_find(request.writers) != request.writers.end()) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "a commit must name one or more writers, each once");
   }
+  const Permissions permissions(context_.config.grants, peer.name,
+                                peer.roles.Contains(Role::kAdmin));
   bool is_rolled_forward = false;
   // The state is read again after a failed creation, since a duplicate request may have succeeded.
   for (Status creation;;) {
@@ -205,11 +246,7 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
     const VersionRecord* version = FindVersionOfAttempt(**state, request.attempt);
     if (version == nullptr) {
       if (!creation) co_return std::unexpected(creation.error());
-      if (request.should_rebase) {
-        creation = co_await CreateRebasedVersion(request);
-      } else {
-        creation = DiscardValue(co_await CreateVersion(**state, request));
-      }
+      creation = co_await TryCreateVersion(request, permissions);
       continue;
     }
     if (version->writers_digest != ComputeWritersDigest(request.writers)) {
@@ -226,61 +263,45 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
   }
 }
 
-Task<Result<std::vector<WriterFragment>>> DraftService::ReadFragments(
-    const wire::CommitRequestT& request) {
-  const std::string prefix = GetWriterKey(request.attempt);
-  std::map<std::string, ManifestRoot> finished;
-  const Status status =
-      co_await context_.catalog.ScanPrefix(prefix, [&](CatalogEntry& entry) -> Status {
-        finished[entry.key.substr(prefix.size())] = std::move(entry.value);
-        return {};
-      });
-  if (!status) co_return std::unexpected(status.error());
-  std::vector<WriterFragment> fragments;
-  for (const std::string& writer : request.writers) {
-    if (!finished.contains(writer)) {
-      co_return MakeError(ErrorCode::kConflict, "cannot commit: writer {:?} has not finished",
-                          writer);
-    }
-    fragments.emplace_back(writer, std::move(finished[writer]));
-  }
-  co_return fragments;
+Task<Result<std::map<std::string, wire::WriterRequestT>>> DraftService::ReadWriters(
+    const std::string& attempt) {
+  std::map<std::string, wire::WriterRequestT> writers;
+  const auto add_writer = [&](CatalogEntry& entry) -> Status {
+    if (entry.key == GetLastWriterKey(attempt)) return {};
+    return DecodeWriter(entry.value).transform([&](const wire::WriterRequestT& writer) {
+      writers[writer.writer] = writer;
+    });
+  };
+  const Status status = co_await context_.catalog.ScanPrefix(GetWriterKey(attempt), add_writer);
+  co_return status.transform([&] { return std::move(writers); });
 }
 
-Task<Result<MergedManifest>> DraftService::BuildManifest(const wire::CommitRequestT& request,
+Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& dataset,
                                                          const DraftRecord& draft,
-                                                         const VersionRecord* base,
-                                                         std::vector<WriterFragment> fragments) {
-  std::vector<WriterFragment> inputs = fragments;
-  std::optional<ManifestRoot> base_root;
-  if (base != nullptr && request.allows_overwrite) {
-    base_root = DecodeBase64(base->manifest_root_base64);
-  } else if (base != nullptr) {
-    // As one more writer, the base may share no key with the others.
-    inputs.emplace_back(std::format("version {}", base->number),
-                        DecodeBase64(base->manifest_root_base64));
-  }
+                                                         const CommitInputs& inputs) {
+  const std::vector<WriterFragment>& fragments = inputs.fragments;
+  const std::optional<ManifestRoot> base_root = inputs.parent == "" ? std::nullopt : inputs.parent;
   BlobAudit audit;
   const auto store_blob = [&, sink = MakeBlobSink(context_.source)](std::string name, Buffer bytes,
                                                                     ChunkKind kind) {
     audit.AddBlob(name);
     return sink(std::move(name), std::move(bytes), kind);
   };
-  BlobUploader uploader(
-      store_blob, GenerateBlobPrefix(request.dataset, draft.attempt, context_.runtime.random()));
+  BlobUploader uploader(store_blob,
+                        GenerateBlobPrefix(dataset, draft.attempt, context_.runtime.random()));
   const PageLoader loader = context_.MakeBoundedPageLoader();
   Result<MergedManifest> manifest;
-  std::array tasks = {std::function([&]() -> Task<Status> {
-                        manifest = co_await MergeFragments(context_.runtime, loader, uploader,
-                                                           std::move(inputs), base_root);
-                        co_return DiscardValue(manifest);
-                      }),
-                      std::function([&] {
-                        return ForEachConcurrently(
-                            fragments.size(), kFragmentAuditConcurrency, [&](size_t index) {
-                              return audit.AddManifest(loader, fragments[index].root);
-                            });
-                      })};
+  std::array tasks = {
+      std::function([&]() -> Task<Status> {
+        manifest =
+            co_await MergeFragments(context_.runtime, loader, uploader, fragments, base_root);
+        co_return DiscardValue(manifest);
+      }),
+      std::function([&] {
+        return ForEachConcurrently(fragments.size(), kFragmentAuditConcurrency, [&](size_t index) {
+          return audit.AddManifest(loader, fragments[index].root);
+        });
+      })};
   Status status = co_await ForEachConcurrently(tasks.size(), tasks.size(),
                                                [&](size_t index) { return tasks[index](); });
   // The stamp precedes the audit, so a disk that passes the audit is replaced only by one that
@@ -298,41 +319,73 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const wire::CommitReque
                       draft.name, status.error().message);
 }
 
-Task<Status> DraftService::CreateRebasedVersion(const wire::CommitRequestT& request) {
-  std::erase_if(rebase_mutexes_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Semaphore> mutex = rebase_mutexes_[request.dataset].lock();
-  if (!mutex) rebase_mutexes_[request.dataset] = mutex = std::make_shared<Semaphore>(1);
+Task<Status> DraftService::TryCreateVersion(const wire::CommitRequestT& request,
+                                            const Permissions& permissions) {
+  std::erase_if(commit_mutexes_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> mutex = commit_mutexes_[request.dataset].lock();
+  if (!mutex) commit_mutexes_[request.dataset] = mutex = std::make_shared<Semaphore>(1);
   const Permit permit = co_await mutex->Acquire();
-  while (true) {
-    const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
-    if (!state) co_return std::unexpected(state.error());
-    const Result<bool> is_created = co_await CreateVersion(**state, request);
-    if (is_created.value_or(true)) co_return DiscardValue(is_created);
-  }
-}
 
-Task<Result<bool>> DraftService::CreateVersion(const DatasetState& state,
-                                               const wire::CommitRequestT& request) {
-  const Result<const DraftRecord*> draft = FindOpenDraft(state, request.attempt);
+  const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
+  if (!state) co_return std::unexpected(state.error());
+  const Result<const DraftRecord*> draft = FindOpenDraft(**state, request.attempt);
   if (!draft) co_return std::unexpected(draft.error());
-  Result<std::vector<WriterFragment>> fragments = co_await ReadFragments(request);
-  if (!fragments) co_return std::unexpected(fragments.error());
-  const VersionRecord* base =
-      request.should_rebase ? FindNewestVersion(state) : state.FindVersion((*draft)->base_version);
-  const Result<MergedManifest> manifest =
-      co_await BuildManifest(request, **draft, base, std::move(*fragments));
+  const auto writers = co_await ReadWriters(request.attempt);
+  if (!writers) co_return std::unexpected(writers.error());
+  Result<CommitInputs> inputs = SelectWriters(*writers, request.writers);
+  if (!inputs) co_return std::unexpected(inputs.error());
 
-  const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
+  inputs->is_rebased = request.should_rebase || (*draft)->is_base_latest;
+  inputs->allows_overwrite = request.allows_overwrite;
+  const VersionRecord* newest = FindNewestVersion(**state);
+  const VersionRecord* expected = FindExpectedVersion(**state, **draft);
+  const VersionRecord* parent =
+      inputs->is_rebased ? newest : (*state)->FindVersion((*draft)->base_version);
+  if (inputs->is_rebased || parent != nullptr) inputs->parent = GetRoot(parent);
+  inputs->newest = GetRoot(newest);
+  inputs->expected = GetRoot(expected);
+  // A commit on a numbered base would revert every version that the draft has not seen.
+  if (!inputs->is_rebased && parent != nullptr && newest != nullptr &&
+      newest->number > (*draft)->expected_version) {
+    inputs->unchanged_patterns = {""};
+  }
+  const bool depends_on_newest = inputs->parent || !inputs->unchanged_patterns.empty();
+
+  const Result<MergedManifest> manifest = co_await BuildManifest(request.dataset, **draft, *inputs);
+  Status valid = DiscardValue(manifest);
+  if (valid) {
+    inputs->merged = manifest->root;
+    valid = co_await ValidateCommit(context_.MakeBoundedPageLoader(), *inputs);
+  }
+  if (valid && expected == nullptr && (*draft)->expected_version != 0 &&
+      !inputs->unchanged_patterns.empty()) {
+    valid = MakeError(ErrorCode::kConflict, "version {}, which it expects, was collected",
+                      (*draft)->expected_version);
+  }
+
+  const auto assign_number = [&](DatasetTransaction& transaction) -> Status {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.
     const auto open_draft = FindOpenDraft(transaction.state(), request.attempt);
     if (!open_draft) return std::unexpected(open_draft.error());
-    // Nothing pins this base, but no collector removes a version that is still the newest.
-    if (request.should_rebase &&
-        GetAttempt(FindNewestVersion(transaction.state())) != GetAttempt(base))
-      return false;
-    if (!manifest) return std::unexpected(manifest.error());
+    // The dataset may have gained a creator since the request was authorized.
+    if (Status allowed = permissions.CheckPublish(transaction.state()); !allowed) return allowed;
+    // Nothing pins these versions, but no collector has touched one that is still found.
+    const DatasetState& current = transaction.state();
+    const bool is_stale = GetAttempt(FindNewestVersion(current)) != GetAttempt(newest) ||
+                          GetAttempt(FindExpectedVersion(current, **draft)) != GetAttempt(expected);
+    if ((depends_on_newest && is_stale) ||
+        !writers->contains(transaction.GetValue(GetLastWriterKey(request.attempt)))) {
+      return {};
+    }
+    if (!manifest) return valid;
+    if (!valid) {
+      // The refusal is final: a delayed duplicate of the request must not apply the draft later.
+      if (!valid.error().IsRetryable())
+        AbortAttempt(transaction, **open_draft, "refused: " + valid.error().message);
+      return AddContext(valid.error(), std::format("cannot commit draft {:?}", (*draft)->name));
+    }
     // Retention would delete a real version in favor of an empty one.
-    if (base == nullptr && !request.should_rebase && manifest->totals.object_count == 0) {
+    if (!inputs->parent && manifest->totals.object_count == 0) {
       return MakeError(
           ErrorCode::kInvalidArgument,
           "cannot commit draft {:?}: no writer has objects, and it has no base version",
@@ -341,21 +394,27 @@ Task<Result<bool>> DraftService::CreateVersion(const DatasetState& state,
     transaction.SetRecordState(**open_draft, DraftState::kCommitted);
     if (transaction.state().head.last_version == 0)
       transaction.MutateHead().creator = (*draft)->owner;
-    transaction.PutRecord(VersionRecord{.number = ++transaction.MutateHead().last_version,
-                                        .attempt = request.attempt,
-                                        .draft = (*draft)->name,
-                                        .writers_digest = ComputeWritersDigest(request.writers),
-                                        .manifest_root_base64 = EncodeBase64(manifest->root),
-                                        .object_count = manifest->totals.object_count,
-                                        .total_bytes = manifest->totals.byte_count,
-                                        .is_checkpoint = (*draft)->is_checkpoint,
-                                        .published_at_ms = transaction.now_ms(),
-                                        .round_id = context_.round_id(),
-                                        .is_partial = request.is_partial,
-                                        .creator = transaction.state().head.creator});
-    return true;
+    transaction.PutRecord(VersionRecord{
+        .number = ++transaction.MutateHead().last_version,
+        .attempt = request.attempt,
+        .draft = (*draft)->name,
+        .writers_digest = ComputeWritersDigest(request.writers),
+        .manifest_root_base64 = EncodeBase64(manifest->root),
+        .object_count = manifest->totals.object_count,
+        .total_bytes = manifest->totals.byte_count,
+        .is_checkpoint = (*draft)->is_checkpoint,
+        .published_at_ms = transaction.now_ms(),
+        .round_id = context_.round_id(),
+        .is_partial = request.is_partial.value_or(parent != nullptr && parent->is_partial),
+        .creator = transaction.state().head.creator});
+    return {};
   };
-  co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number);
+  const Status status = co_await context_.datasets.UpdateRecords(
+      request.dataset, 2, assign_number, {GetLastWriterKey(request.attempt)});
+  // The caller's next draft must begin with the version that this one conflicts with.
+  if (!status && newest != nullptr && !newest->IsVisible())
+    std::ignore = co_await context_.records.RollForward(request.dataset);
+  co_return status;
 }
 
 Task<Status> DraftService::AbortDraft(wire::AttemptRequestT request) {

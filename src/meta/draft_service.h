@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "control/control_generated.h"
-#include "format/manifest_merge.h"
+#include "format/commit_validation.h"
 #include "meta/service_context.h"
 
 namespace tidepool {
@@ -25,24 +25,23 @@ class DraftService {
   Task<Result<wire::DraftT>> BeginDraft(wire::DraftRequestT request, const PeerIdentity& peer);
   Task<Result<wire::DraftT>> JoinDraft(wire::AttemptRequestT request);
   Task<Status> FinishWriter(wire::WriterRequestT request);
-  Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request);
+  Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request, const PeerIdentity& peer);
   Task<Status> AbortDraft(wire::AttemptRequestT request);
 
  private:
-  Task<Result<std::vector<WriterFragment>>> ReadFragments(const wire::CommitRequestT& request);
-  // Merges `fragments`, and checks that the source which readers use holds all their blobs.
-  Task<Result<MergedManifest>> BuildManifest(const wire::CommitRequestT& request,
-                                             const DraftRecord& draft, const VersionRecord* base,
-                                             std::vector<WriterFragment> fragments);
-  // Makes the manifest durable, and then assigns the version number if the draft is still open.
-  // Returns false, without a version, if a rebasing commit finds that its base in `state` is stale.
-  Task<Result<bool>> CreateVersion(const DatasetState& state, const wire::CommitRequestT& request);
-  // Repeats CreateVersion until its base is still the newest version.
-  Task<Status> CreateRebasedVersion(const wire::CommitRequestT& request);
+  // Returns the finished writers by name.
+  Task<Result<std::map<std::string, wire::WriterRequestT>>> ReadWriters(const std::string& attempt);
+  // Merges the fragments, and checks that the source which readers use holds all their blobs.
+  Task<Result<MergedManifest>> BuildManifest(const std::string& dataset, const DraftRecord& draft,
+                                             const CommitInputs& inputs);
+  // Makes the manifest durable, and then assigns the version number if the draft is still open, or
+  // aborts it after a conflict. It changes nothing if its inputs have changed meanwhile.
+  Task<Status> TryCreateVersion(const wire::CommitRequestT& request,
+                                const Permissions& permissions);
 
   ServiceContext& context_;
-  // By dataset. They keep this node's rebasing commits from invalidating each other's merges.
-  std::map<std::string, std::weak_ptr<Semaphore>> rebase_mutexes_;
+  // By dataset. They keep this node's commits from invalidating each other's merges.
+  std::map<std::string, std::weak_ptr<Semaphore>> commit_mutexes_;
 };
 
 }  // namespace tidepool

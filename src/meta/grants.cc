@@ -72,14 +72,10 @@ Status Permissions::CheckRead(std::string_view dataset) const {
 Status Permissions::CheckPublish(const DatasetState& state) const {
   if (const Grant* grant = FindGrant(state.name))
     return CheckGrant(*grant, state.name, Level::kWrite);
-  if (is_admin_ || IsCreator(state) || state.head.creator.empty() ||
-      state.head.retention.retain_count == 0) {
-    return {};
-  }
+  if (is_admin_ || IsCreator(state) || state.head.creator.empty()) return {};
   return MakeError(ErrorCode::kPermissionDenied,
-                   "{:?} needs a write grant for dataset {:?}: {:?} created it, and its retention "
-                   "deletes a version with each commit",
-                   name_, state.name, state.head.creator);
+                   "{:?} needs a write grant for dataset {:?}: {:?} created it", name_, state.name,
+                   state.head.creator);
 }
 
 Status Permissions::CheckDraft(const DatasetState& state, const DraftRecord& draft) const {

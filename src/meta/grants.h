@@ -41,8 +41,8 @@ class Permissions {
 
   // To open, list and pin. Without a grant, everyone may.
   [[nodiscard]] Status CheckRead(std::string_view dataset) const;
-  // To begin and commit a draft. Without a grant, everyone may, unless the dataset has another
-  // creator and a retention, with which the commit would delete a version.
+  // To begin and commit a draft. Without a grant, the dataset's creator may, and everyone while it
+  // has none.
   [[nodiscard]] Status CheckPublish(const DatasetState& state) const;
   // To join, finish, commit, abort or fence `draft`. Without a grant, its owner and the dataset's
   // creator may.

@@ -144,7 +144,6 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kJoinDraft, &Services::drafts, &DraftService::JoinDraft);
   RegisterEpochMethod(kFinishWriter, &Services::drafts, &DraftService::FinishWriter);
   RegisterEpochMethod(kCommitDraft, &Services::drafts, &DraftService::CommitDraft);
-  RegisterEpochMethod(kCommitDraftWithOptions, &Services::drafts, &DraftService::CommitDraft);
   RegisterEpochMethod(kAbortDraft, &Services::drafts, &DraftService::AbortDraft);
   RegisterEpochMethod(
       kListDatasets, &Services::versions,

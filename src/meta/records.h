@@ -82,6 +82,8 @@ struct DraftRecord {
   int64_t created_at_ms = 0;
   std::string abort_reason;
   std::string owner;  // The name of the identity that began the attempt, if it is known.
+  uint64_t expected_version = 0;  // The latest version when the attempt began, or 0.
+  bool is_base_latest = false;    // The commit is rebased.
 
   [[nodiscard]] std::string GetId() const { return attempt; }
   [[nodiscard]] bool IsTombstone() const {

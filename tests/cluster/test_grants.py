@@ -89,7 +89,7 @@ def teams(start_shared_cluster):
 
 def test_only_the_creator_deletes_and_sets_the_retention(teams, dataset):
     teams.publish("alice", dataset)
-    teams.publish("bob", dataset)
+    teams.publish("admin", dataset)
     assert teams.run("bob", f"cat {dataset}@1/shard").stdout == b"content"
 
     for command in (f"delete {dataset}@1", f"delete {dataset}@2", f"retention {dataset} --keep 1"):
@@ -101,15 +101,15 @@ def test_only_the_creator_deletes_and_sets_the_retention(teams, dataset):
     teams.run("bob", f"delete absent-{dataset}@1", exit_code=3)
 
 
-def test_publish_does_not_delete_through_the_retention_of_another_creator(teams, dataset):
-    teams.publish("alice", dataset)
+def test_only_the_creator_changes_latest(teams, dataset):
     draft = teams.connect("bob").publish(dataset)
     draft.write("shard", b"replacement")
-    teams.run("alice", f"retention {dataset} --keep 1")
+    teams.publish("alice", dataset)
 
-    with pytest.raises(tidepool.PermissionDeniedError, match="retention"):
+    with pytest.raises(tidepool.PermissionDeniedError, match='"alice" created it'):
         draft.commit()
-    teams.assert_refused("bob", f"publish {dataset} {teams.tree}", "retention")
+    for command in (f"publish {dataset} {teams.tree}", f"rollback {dataset}@1"):
+        teams.assert_refused("bob", command, "needs a write grant")
     assert teams.cluster.list_versions(dataset) == [1]
 
 
@@ -124,7 +124,7 @@ def test_draft_of_another_identity_is_neither_joined_nor_fenced(teams, dataset, 
         with pytest.raises(tidepool.PermissionDeniedError, match='belongs to "alice"'):
             bob.join_draft(draft.handle, "other")
         for token in ("job", "restart"):
-            with pytest.raises(tidepool.PermissionDeniedError, match='belongs to "alice"'):
+            with pytest.raises(tidepool.PermissionDeniedError, match='"alice"'):
                 bob.publish(dataset, draft="step-1", attempt_token=token)
         teams.connect("alice").join_draft(draft.handle, "other")
 
@@ -133,7 +133,7 @@ def test_draft_of_another_identity_is_neither_joined_nor_fenced(teams, dataset, 
 
 def test_creator_survives_collection_and_the_loss_of_the_catalog(start_cluster):
     teams = Teams(start_cluster("--secure", host_count=0))
-    for identity in ("alice", "bob", "bob"):
+    for identity in ("alice", "admin", "admin"):
         teams.publish(identity, "model")
     teams.run("alice", "delete model@1")
     teams.run("admin", "gc")

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tidepool
 from tests.support.minio import run_minio
 from tests.support.trees import MIB, make_bytes, read_tree, write_tree
 
@@ -184,13 +185,18 @@ def test_resume_reuses_unchanged_copies_of_the_same_attempt_only(cluster, datase
     originals = write_tree(tmp_path / "originals", OBJECTS)
     resume_file = tmp_path / "resume"
 
-    def copy_objects(attempt, writer, commit_flag):
+    def copy_objects(attempt, writer, commit_flag, **options):
         draft = ["--draft=import", f"--attempt={attempt}", f"--writer={writer}", commit_flag]
-        cluster.run("import", dataset, originals, "--copy", "--resume-file", resume_file, *draft)
+        copy = ["--copy", "--resume-file", resume_file]
+        cluster.run("import", dataset, originals, *copy, *draft, **options)
         return resume_file.stat().st_size
 
-    first_size = copy_objects("first", "a", "--no-commit")
-    assert copy_objects("first", "b", "--no-commit") == first_size, "each copy appends a record"
+    # The imports of writer "a" fail at their last step, because it has finished without objects.
+    client = tidepool.connect(cluster.client_config)
+    client.publish(dataset, draft="import", attempt_token="first", writer="a").finish()
+    first_size = copy_objects("first", "a", "--no-commit", exit_code=5)
+    repeated_size = copy_objects("first", "a", "--no-commit", exit_code=5)
+    assert repeated_size == first_size, "each copy appends a record"
     write_tree(originals, {"small": b"changed"})
     second_size = copy_objects("first", "c", "--commit-writers=c")
     assert first_size < second_size < 1.5 * first_size
