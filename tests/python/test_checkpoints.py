@@ -8,7 +8,10 @@ from pathlib import Path
 
 import pytest
 import torch
+import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from torch.distributed._shard import sharded_tensor
+from torch.distributed._shard.sharding_spec import ChunkShardingSpec
 from torch.utils._pytree import tree_map_only
 
 import tidepool
@@ -113,6 +116,36 @@ def test_async_save_stores_the_state_at_its_call(dataset):
     torch.testing.assert_close(state, create_state(), rtol=0, atol=0)
 
 
+@pytest.mark.filterwarnings("ignore:Please use DTensor")
+def test_async_save_copies_a_sharded_tensor(dataset, tmp_path, monkeypatch):
+    def create_state(value):
+        return {"weight": sharded_tensor.full(ChunkShardingSpec(0, ["rank:0/cpu"]), (4, 4), value)}
+
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    dist.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
+    try:
+        state, is_modified = create_state(1.0), threading.Event()
+        planner = BlockingSavePlanner(is_modified.wait)
+        future = dcp.async_save(state, storage_writer=CheckpointWriter(dataset), planner=planner)
+        state["weight"].local_tensor().fill_(-1)
+        is_modified.set()
+        future.result()
+        dcp.load(state, storage_reader=CheckpointReader(dataset))
+        assert state["weight"].local_tensor().equal(torch.ones(4, 4))
+    finally:
+        dist.destroy_process_group()
+
+
+def test_delayed_save_does_not_replace_a_later_one(client, dataset):
+    def save_later_step():
+        dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
+
+    planner = BlockingSavePlanner(save_later_step)
+    with pytest.raises(dcp.CheckpointException, match="ConflictError"):
+        dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset), planner=planner)
+    assert load_steps(client, dataset) == [2]
+
+
 def test_overlapping_saves_keep_their_checkpoint_ids(client, dataset):
     writer = CheckpointWriter(dataset)
     futures = [
@@ -124,7 +157,7 @@ def test_overlapping_saves_keep_their_checkpoint_ids(client, dataset):
         assert load_steps(client, f"{dataset}-{step}") == [step]
 
 
-def test_threads_that_share_a_writer_lose_no_save(client, dataset):
+def test_of_two_threads_that_share_a_writer_one_conflicts(client, dataset):
     writer = CheckpointWriter(dataset)
     barrier = threading.Barrier(2, timeout=120)
 
@@ -132,8 +165,10 @@ def test_threads_that_share_a_writer_lose_no_save(client, dataset):
         dcp.save({"step": step}, storage_writer=writer, planner=BlockingSavePlanner(barrier.wait))
 
     with ThreadPoolExecutor(2) as executor:
-        list(executor.map(save_step, range(2)))
-    assert sorted(load_steps(client, dataset)) == [0, 1]
+        futures = [executor.submit(save_step, step) for step in range(2)]
+    (saved_step,) = load_steps(client, dataset)
+    assert futures[saved_step].exception() is None
+    assert "ConflictError" in str(futures[1 - saved_step].exception())
 
 
 def test_unsupported_torch_is_refused():

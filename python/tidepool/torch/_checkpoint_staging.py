@@ -5,11 +5,13 @@ blocks the process's other allocations. See journal/checkpoint-staging.md.
 """
 
 import contextlib
+import copy
 import ctypes
 import mmap
 from typing import Any
 
 import torch
+from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.checkpoint._state_dict_stager import StateDictStager
 
 _MIN_BLOCK_SIZE = 64 << 20
@@ -51,7 +53,19 @@ class _MappedMemoryStager(StateDictStager):
             return torch.UntypedStorage(0, device="cpu")
         return self._allocate_storage(storage.nbytes()).copy_(storage)
 
+    def _offload_sharded_tensor(self, tensor: ShardedTensor, memo: Any) -> ShardedTensor:
+        """Copy the local shards. The wrapper has no storage, and its process group is shared."""
+        staged = torch.Tensor._make_wrapper_subclass(type(tensor), tensor.shape, dtype=tensor.dtype)
+        for name in ("_metadata", "_sharding_spec", "_process_group"):
+            setattr(staged, name, getattr(tensor, name))
+        staged._local_shards = [copy.copy(shard) for shard in tensor.local_shards()]
+        for shard in staged._local_shards:
+            shard.tensor = self.deepcopy_with_tensor_offload(shard.tensor, memo)
+        return staged
+
     def _offload_tensor(self, x: torch.Tensor, memo: Any, non_blocking: bool = False) -> Any:
+        if isinstance(x, ShardedTensor):
+            return self._offload_sharded_tensor(x, memo)
         staged = super()._offload_tensor(x, memo, non_blocking)
         # The base class omits the flags of a lazily conjugated or negated view.
         torch._C._set_conj(staged, x.is_conj())

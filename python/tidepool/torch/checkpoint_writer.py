@@ -197,5 +197,7 @@ class CheckpointWriter(StorageWriter, BlockingAsyncStager):
         draft_handle = self._draft_handles.pop(threading.get_ident())
         draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
         draft.write(METADATA_KEY, pickle.dumps(metadata))
+        # The delayed commit of a dead job must not become `latest` after its successor's save.
+        draft.expect_unchanged([METADATA_KEY])
         writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
         self.published = draft.commit(writers)
