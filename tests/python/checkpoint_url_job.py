@@ -1,12 +1,13 @@
 """A rank that saves a sharded tensor filled with VALUE to URL, or checks that URL holds it.
 
-Usage: checkpoint_url_job.py URL (save|load|interrupt):VALUE...
-`interrupt` stops the save after every rank has written its shard.
+Usage: checkpoint_url_job.py URL (save|refuse|load|interrupt):VALUE...
+`interrupt` stops the save after every rank has written its shard. `refuse` expects it to fail.
 """
 
 import sys
 from unittest import mock
 
+import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
@@ -26,6 +27,9 @@ for command in commands:
         assert torch.equal(state["weight"].full_tensor(), expected)
     elif action == "save":
         dcp.save(state, checkpoint_id=url)
+    elif action == "refuse":
+        with pytest.raises(dcp.CheckpointException, match="finished checkpoint"):
+            dcp.save(state, checkpoint_id=url)
     else:
         with mock.patch.object(dcp.FileSystemWriter, "finish"):
             dcp.save(state, checkpoint_id=url)

@@ -1,21 +1,16 @@
 """`torch.distributed.checkpoint` saves by URL that overwrite a directory."""
 
-import itertools
-
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint._fsspec_filesystem import FsspecWriter
 
+import tidepool
+
 pytestmark = [
     pytest.mark.filterwarnings("ignore:torch.distributed is"),
     pytest.mark.filterwarnings("ignore:Detected an existing checkpoint"),
 ]
-
-
-class FailingPlanner(dcp.DefaultSavePlanner):
-    def resolve_data(self, write_item):
-        raise RuntimeError("serialization failed")
 
 
 def save_checkpoint(url, value, **options):
@@ -29,51 +24,83 @@ def load_values(url):
     return set(torch.cat(list(state.values())).tolist())
 
 
+def get_overwrite_refusal():
+    return pytest.raises(
+        (dcp.CheckpointException, FileExistsError), match="save to a new directory"
+    )
+
+
 @pytest.mark.parametrize("use_collectives", [True, False])
 @pytest.mark.parametrize("directory", ["", "/last"])
-def test_every_version_loads_one_checkpoint(
-    file_system, client, dataset, directory, use_collectives
-):
+def test_overwrite_is_refused(file_system, client, dataset, directory, use_collectives):
     url = f"tidepool://{dataset}{directory}"
     save_checkpoint(url, 1, use_collectives=use_collectives)
-    expected_paths = file_system.find(dataset)
-    first_number = client.list_versions(dataset)[-1].number
-    save_checkpoint(url, 2, use_collectives=use_collectives)
-    versions = client.list_versions(dataset)[first_number:]
-    # Two shards, the temporary metadata, and its rename.
-    values = [load_values(f"tidepool://{info.path}{directory}") for info in versions]
-    assert values == [{1}, {1}, {1}, {2}]
-    assert file_system.find(dataset) == expected_paths
-
-
-def test_failed_save_keeps_the_checkpoint(file_system, client, dataset):
-    url = f"tidepool://{dataset}/last"
-    save_checkpoint(url, 1)
-    client.set_retention(dataset, 1)
-    with pytest.raises(dcp.CheckpointException, match="serialization failed"):
-        save_checkpoint(url, 2, planner=FailingPlanner())
-    with file_system.transaction:
-        file_system.pipe(f"{dataset}/notes.txt", b"restarted")
-    client.collect_garbage()
+    version_count = len(client.list_versions(dataset))
+    with get_overwrite_refusal():
+        save_checkpoint(url, 2)
+    with get_overwrite_refusal():
+        save_checkpoint(url, 2, use_collectives=False)
+    with get_overwrite_refusal(), file_system.transaction:
+        save_checkpoint(url, 2)
+    assert len(client.list_versions(dataset)) == version_count
     assert load_values(url) == {1}
 
 
-def test_copy_and_removal_create_no_backup(file_system, dataset):
-    for content, name in itertools.product((b"1", b"2"), (".metadata", "__0_0.distcp")):
-        file_system.exists(f"{dataset}/last/{name}")
-        file_system.pipe(f"{dataset}/last/{name}", content)
-    assert file_system.cat(file_system.find(dataset)) == {
-        f"{dataset}/last/.metadata": b"2",
-        f"{dataset}/last/__0_0.distcp": b"2",
-    }
-    assert file_system.exists(f"{dataset}/last/.metadata")
-    file_system.rm(f"{dataset}/last", recursive=True)
-    assert file_system.find(dataset) == []
-
-
-def test_finished_save_of_another_layout_removes_the_backup(file_system, dataset):
+def test_overwrite_as_one_version(file_system, client, dataset, tmp_path):
     url = f"tidepool://{dataset}/last"
-    for value, use_collectives in enumerate([True, False, True], start=1):
-        save_checkpoint(url, value, use_collectives=use_collectives)
-        assert load_values(url) == {value}
-        assert not file_system.exists(f"{url}/.tidepool-backup")
+    save_checkpoint(url, 1)
+    first_number = client.list_versions(dataset)[-1].number
+    with file_system.transaction:
+        file_system.rm(url, recursive=True)
+        save_checkpoint(url, 2)
+    with client.publish(dataset, draft="step-3", base="latest"):
+        save_checkpoint(f"tidepool://{dataset}@step-3/last", 3)
+    save_checkpoint(str(tmp_path), 4)
+    file_system.put(f"{tmp_path}/", url, recursive=True)
+    versions = client.list_versions(dataset)[first_number:]
+    assert [load_values(f"tidepool://{info.path}/last") for info in versions] == [{2}, {3}, {4}]
+
+
+def test_copy_may_write_the_metadata_first(file_system, dataset, tmp_path):
+    save_checkpoint(str(tmp_path), 1)
+    for path in sorted(tmp_path.iterdir()):
+        file_system.put_file(str(path), f"{dataset}/last/{path.name}")
+    assert load_values(f"tidepool://{dataset}/last") == {1}
+
+
+@pytest.mark.parametrize("leftover_value", [None, 1, 3])
+def test_delayed_shard_commit_conflicts(file_system, dataset, leftover_value):
+    url = f"tidepool://{dataset}/last"
+    if leftover_value:
+        save_checkpoint(url, leftover_value)
+        file_system.rm(f"{url}/.metadata")
+    delayed_shard = file_system.open(f"{url}/__0_0.distcp", "wb")
+    delayed_shard.write(b"the shard of a dead job")
+    save_checkpoint(url, 3)
+    with pytest.raises(tidepool.ConflictError):
+        delayed_shard.close()
+    assert load_values(url) == {3}
+
+
+def test_delayed_metadata_rename_conflicts(file_system, client, dataset):
+    url = f"tidepool://{dataset}/last"
+    save_checkpoint(url, 1)
+    file_system.mv(f"{url}/.metadata", f"{url}/.metadata.tmp")
+    with pytest.raises(tidepool.ConflictError), file_system.transaction:
+        file_system.mv(f"{url}/.metadata.tmp", f"{url}/.metadata")
+        with client.publish(dataset, base="latest") as draft:
+            draft.write("last/__0_0.distcp", b"the first shard of the restarted job")
+    assert not file_system.exists(f"{url}/.metadata")
+
+
+@pytest.mark.parametrize("use_collectives", [True, False])
+@pytest.mark.parametrize("next_use_collectives", [True, False])
+def test_stored_backup_loads_until_the_next_save(
+    file_system, dataset, use_collectives, next_use_collectives
+):
+    url = f"tidepool://{dataset}/last"
+    save_checkpoint(f"{url}/.tidepool-backup", 1, use_collectives=use_collectives)
+    file_system.pipe(f"{url}/__0_0.distcp", b"the first shard of a killed overwrite")
+    assert load_values(url) == {1}
+    save_checkpoint(url, 2, use_collectives=next_use_collectives)
+    assert load_values(url) == {2}

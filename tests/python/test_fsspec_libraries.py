@@ -65,24 +65,31 @@ def test_zarr(url):
     assert list(zarr.open_group(url, mode="r")) == []
 
 
-def test_retention_keeps_a_complete_distributed_checkpoint(
+def test_zarr_creates_a_dataset(dataset):
+    url = f"tidepool://{dataset}"
+    zarr.open_group(url, mode="w").create_array("values", shape=(3,), dtype="int32")[:] = 1
+    assert zarr.open_group(url, mode="r")["values"][:].tolist() == [1] * 3
+
+
+def test_killed_distributed_save_keeps_the_finished_checkpoint(
     file_system, client, dataset, publish_objects, start_ranks
 ):
-    def run_job(url, *commands):
-        ranks = start_ranks(2, CHECKPOINT_JOB, url, *commands)
+    def run_job(directory, *commands):
+        ranks = start_ranks(2, CHECKPOINT_JOB, f"tidepool://{dataset}/{directory}", *commands)
         assert [rank.wait() for rank in ranks] == [0, 0]
 
     publish_objects({"README": b""}).close()
     client.set_retention(dataset, 1)
-    run_job(f"tidepool://{dataset}/model", "save:1", "load:1", "save:2", "load:2", "interrupt:3")
-    client.collect_garbage()
+    run_job("first", "save:1", "refuse:2", "load:1")
+    run_job("second", "interrupt:3")
     complete, partial = client.list_versions(dataset)
     assert (complete.is_partial, partial.is_partial) == (False, True)
     with file_system.transaction:
         file_system.pipe(f"{dataset}/README", b"restarted")
     client.collect_garbage()
     assert len(client.list_versions(dataset)) == 1
-    run_job(f"tidepool://{dataset}/model", "load:2", "interrupt:4", "load:2", "save:5", "load:5")
+    run_job("first", "load:1")
+    run_job("second", "interrupt:4", "save:5", "load:5")
 
 
 def test_lightning_resumes_after_a_kill(file_system, client, dataset, start_process):

@@ -13,10 +13,6 @@ class Fixtures(abstract.AbstractFixtures):
     def fs_path(self, dataset):
         return dataset
 
-    @pytest.fixture
-    def supports_empty_directories(self):
-        return False
-
 
 class TestGet(abstract.AbstractGetTests, Fixtures):
     pass

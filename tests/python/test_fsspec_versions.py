@@ -101,17 +101,37 @@ def test_listed_paths_pin_their_version_until_dropped(client, dataset, publish_o
     wait_until(lambda: not client.list_pins(dataset))
 
 
-def test_glob_replaces_latest_with_the_number(dataset, publish_objects):
-    publish_objects({"a": b"1", "b/c": b"2"})
-    file_system = fsspec.filesystem("tidepool")
-    assert file_system.glob(f"{dataset}@latest/*") == [f"{dataset}@1/a", f"{dataset}@1/b"]
-    assert file_system.cat(f"{dataset}@latest/*/*") == {f"{dataset}@latest/b/c": b"2"}
+def test_listed_paths_start_with_the_listed_directory(file_system, dataset, publish_objects):
+    publish_objects({"a/b": b"1", "a/c/d": b"2"})
+    directory = fsspec.filesystem("dir", path=f"{dataset}@latest/a", fs=file_system)
+    assert directory.glob("*") == ["b", "c"]
+    assert file_system.cat(f"{dataset}@latest/*/*/*") == {f"{dataset}@latest/a/c/d": b"2"}
+
+
+@pytest.mark.parametrize(
+    ("options", "list_paths"),
+    [
+        ({}, lambda fs, path: fs.ls(path, detail=False, refresh=True)),
+        ({}, lambda fs, path: fs.find(path, refresh=True)),
+        ({}, lambda fs, path: fs.glob(f"{path}/*", refresh=True)),
+        ({}, lambda fs, path: fs.exists(f"{path}/new", refresh=True) and fs.find(path)),
+        ({}, lambda fs, path: fs.invalidate_cache(path) or fs.find(path)),
+        ({"use_listings_cache": False}, lambda fs, path: fs.find(path)),
+        ({"listings_expiry_time": 1e-6}, lambda fs, path: fs.find(path)),
+    ],
+)
+def test_request_for_a_current_listing(dataset, publish_objects, options, list_paths):
+    publish_objects({"status/old": b""})
+    file_system = pickle.loads(pickle.dumps(fsspec.filesystem("tidepool", **options)))
+    assert file_system.exists(f"{dataset}/status/old")
+    publish_objects({"status/new": b""})
+    assert list_paths(file_system, f"{dataset}/status") == [f"{dataset}/status/new"]
 
 
 def test_spawned_worker_reads_a_deleted_listed_version(client, dataset, publish_objects):
     publish_objects({"a": b"old"})
     file_system = fsspec.filesystem("tidepool")
-    urls = [file_system.unstrip_protocol(path) for path in file_system.glob(f"{dataset}/*")]
+    urls = ["tidepool://" + path for path in file_system.glob(f"{dataset}/*")]
     client.delete_version(f"{dataset}@1")
     with multiprocessing.get_context("spawn").Pool(1) as pool:
         assert pool.map(read_url, urls) == [b"old"]

@@ -1,11 +1,16 @@
 """What a write through fsspec commits."""
 
+import gc
+import gzip
 import random
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
+import pandas as pd
 import pytest
+import zarr
+from fsspec.generic import rsync
 
 import tidepool
 
@@ -32,12 +37,46 @@ def test_closed_file_is_a_version_on_top_of_the_latest(dataset, publish_objects,
     assert read_objects(2) == {"a b/größe.txt": "größe".encode(), "other": b"1"}
 
 
-def test_exception_discards_the_file(file_system, dataset, read_objects):
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"truncated"), ("wt", "truncated")])
+@pytest.mark.parametrize("is_by_url", [False, True])
+def test_exception_discards_the_file(
+    file_system, dataset, read_objects, is_by_url, mode, data, compression
+):
     file_system.pipe(f"{dataset}/a", b"old")
-    with pytest.raises(KeyError), file_system.open(f"{dataset}/a", "wb") as file:
-        file.write(b"truncated")
-        raise KeyError
+    open_file = fsspec.open if is_by_url else file_system.open
+    with (
+        pytest.raises(KeyboardInterrupt),
+        open_file(f"tidepool://{dataset}/a", mode, compression=compression) as file,
+    ):
+        file.write(data)
+        raise KeyboardInterrupt
+    del file
     assert read_objects() == {"a": b"old"}
+
+
+@pytest.mark.filterwarnings("ignore:.*never closed")
+def test_exception_discards_every_file_of_open_files(file_system, dataset, read_objects):
+    file_system.pipe(f"{dataset}/a", b"old")
+    urls = [f"tidepool://{dataset}/{key}" for key in "bac"]
+    with pytest.raises(KeyError), fsspec.open_files(urls, "wt") as files:
+        for file in files:
+            file.write("truncated")
+        raise KeyError
+    del files, file
+    gc.collect()
+    assert read_objects() == {"a": b"old"}
+
+
+def test_exception_handler_commits_only_its_own_file(file_system, dataset, read_objects):
+    earlier_file = file_system.open(f"{dataset}/earlier", "wb")
+    try:
+        raise KeyError
+    except KeyError:
+        file_system.pipe(f"{dataset}/report", b"1")
+        with pytest.raises(KeyError, match="discarded"):
+            earlier_file.close()
+    assert read_objects() == {"report": b"1"}
 
 
 @pytest.mark.parametrize("key", ["", "a//b", "../a", "./a"])
@@ -47,19 +86,55 @@ def test_key_that_listings_omit_is_refused(file_system, dataset, key):
     assert not file_system.exists(dataset)
 
 
-def test_unreferenced_file_is_committed(file_system, dataset, read_objects):
-    file_system.open(f"{dataset}/a", "wb").write(b"1")
-    assert read_objects() == {"a": b"1"}
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"1"), ("wt", "1")])
+def test_unclosed_file_is_discarded_with_a_warning(file_system, dataset, mode, data):
+    with pytest.warns(UserWarning, match="never closed"):
+        file_system.open(f"{dataset}/a", mode).write(data)
+    assert not file_system.exists(dataset)
+    with pytest.raises(tidepool.ConflictError, match="close the files"), file_system.transaction:
+        file_system.pipe(f"{dataset}/a", b"1")
+        file_system.open(f"{dataset}/b", "wb").write(b"1")
+    assert not file_system.exists(dataset)
 
 
-def test_close_raises_if_the_commit_fails(file_system, dataset, read_objects):
-    first, second = (file_system.open(f"{dataset}/lock", "xb") for _ in range(2))
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_close_raises_if_the_commit_fails(file_system, dataset, compression):
+    path = f"{dataset}/lock"
+    first, second = (file_system.open(path, "xb", compression=compression) for _ in range(2))
     first.write(b"first")
     second.write(b"second")
     first.close()
     with pytest.raises(FileExistsError):
         second.close()
-    assert read_objects() == {"lock": b"first"}
+    content = file_system.cat(path)
+    assert (gzip.decompress(content) if compression else content) == b"first"
+
+
+def test_file_cannot_have_the_name_of_a_directory(file_system, dataset, read_objects):
+    with pytest.raises(IsADirectoryError):
+        file_system.touch(f"{dataset}/logs/")
+    file_system.pipe(f"{dataset}/logs/a", b"1")
+    for key in ("logs", "logs/a/b"):
+        with pytest.raises(tidepool.ConflictError, match="logs"):
+            file_system.pipe(f"{dataset}/{key}", b"2")
+    assert read_objects() == {"logs/a": b"1"}
+
+
+def test_created_directory_exists_until_its_removal(file_system, dataset):
+    fsspec.filesystem("tidepool").makedirs(f"{dataset}/a/b")
+    assert file_system.isdir(f"{dataset}/a/b")
+    assert file_system.ls(f"{dataset}/a/b") == []
+    file_system.rm(f"{dataset}/a", recursive=True)
+    assert not file_system.exists(f"{dataset}/a/b")
+
+
+def test_rsync(file_system, dataset, read_objects, tmp_path):
+    file_system.pipe({f"{dataset}/train/a": b"a", f"{dataset}/train/nested/b": b"b"})
+    url = f"tidepool://{dataset}@latest/train"
+    rsync(url, f"file://{tmp_path}/copy", on_error="raise")
+    (tmp_path / "copy/a").rename(tmp_path / "copy/c")
+    rsync(f"file://{tmp_path}/copy", url, delete_missing=True, on_error="raise")
+    assert read_objects() == {"train/c": b"a", "train/nested/b": b"b"}
 
 
 def test_append_extends_the_newest_content(file_system, dataset, read_objects):
@@ -143,10 +218,11 @@ def test_transaction_is_one_version(file_system, client, dataset, publish_object
             f"{dataset}/kept": b"1",
             f"{dataset}/new": LARGE_CONTENT,
         }
-        fsspec.filesystem("tidepool").pipe(f"{dataset}/concurrent", b"2")
+        with client.publish(dataset, base="latest") as draft:
+            draft.write("concurrent", b"2")
         assert read_objects().keys() == {"removed", "kept", "concurrent"}
     assert read_objects() == {"kept": b"1", "concurrent": b"2", "new": LARGE_CONTENT}
-    assert [info.is_partial for info in client.list_versions(dataset)] == [False, True, False]
+    assert [info.is_partial for info in client.list_versions(dataset)] == [False] * 3
 
 
 def test_failed_transaction_commits_nothing(file_system, dataset, read_objects):
@@ -156,6 +232,32 @@ def test_failed_transaction_commits_nothing(file_system, dataset, read_objects):
         file_system.pipe(f"{dataset}-other/a", b"new")
     file_system.pipe(f"{dataset}/b", b"later")
     assert read_objects(2) == {"a": b"old", "b": b"later"}
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_transaction_covers_writes_by_url(file_system, client, dataset, is_committed):
+    url, frame = f"tidepool://{dataset}", pd.DataFrame({"value": [1]})
+    file_system.pipe(f"{dataset}/a", b"old")
+    transaction = file_system.start_transaction()
+    frame.to_csv(f"{url}/table.csv")
+    frame.to_parquet(f"{url}/table.parquet")
+    zarr.create_array(f"{url}/array", shape=(2,), chunks=(1,), dtype="int32")[:] = 1
+    with (other := fsspec.filesystem("tidepool")).transaction:  # As Lightning does.
+        other.pipe(f"{url}/last.ckpt", b"1")
+    transaction.complete(commit=is_committed)
+    object_counts = [info.object_count for info in client.list_versions(dataset)]
+    assert object_counts == ([1, 7] if is_committed else [1])
+    other.pipe(f"{url}/later", b"1")
+    assert len(client.list_versions(dataset)) == len(object_counts) + 1
+
+
+def test_rollback_of_a_nested_transaction_fails_the_outer_one(file_system, dataset):
+    with pytest.raises(tidepool.ConflictError, match="nested"), file_system.transaction:
+        other = fsspec.filesystem("tidepool")
+        with pytest.raises(KeyError), other.transaction:
+            other.pipe(f"{dataset}/a", b"1")
+            raise KeyError
+    assert not file_system.exists(dataset)
 
 
 def test_named_draft_is_one_version(client, dataset, read_objects):
@@ -216,6 +318,8 @@ def test_move_of_two_files_to_one_key_is_refused(file_system, dataset, read_obje
 
 def test_remove(file_system, dataset, publish_objects, read_objects):
     assert not file_system.exists(dataset)
+    with pytest.raises(FileNotFoundError):
+        file_system.rm(dataset, recursive=True)
     publish_objects(dict.fromkeys(["a.tmp", "b/", "b//c", "b/d", "b2"], b""))
     with pytest.raises(FileNotFoundError):
         file_system.rm([f"{dataset}/b2", f"{dataset}/missing"])

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 from tidepool.client import Client
 from tidepool.version import Version
 
-URL_PREFIX = "tidepool://"
+_URL_PREFIX = "tidepool://"
 
 _listed_versions: WeakValueDictionary[tuple[Client, str], Version] = WeakValueDictionary()
 
@@ -36,14 +36,10 @@ class PinnedPath(str):
         path.version = share_version(version)
         return path
 
-    def insert_version_number(self, prefix: str = "") -> Self:
-        """Return `prefix` followed by `DATASET@NUMBER/KEY`."""
-        _, separator, key = self.removeprefix(URL_PREFIX).partition("/")
-        return type(self)(f"{prefix}{self.version.info.path}{separator}{key}", self.version)
-
     def __radd__(self, prefix: str) -> str:
-        if isinstance(prefix, str) and prefix.endswith(URL_PREFIX):
-            return self.insert_version_number(prefix)
+        if isinstance(prefix, str) and prefix.endswith(_URL_PREFIX):
+            _, separator, key = self.removeprefix(_URL_PREFIX).partition("/")
+            return type(self)(f"{prefix}{self.version.info.path}{separator}{key}", self.version)
         return prefix + str(self)
 
     def __copy__(self) -> Self:

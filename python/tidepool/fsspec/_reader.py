@@ -1,13 +1,17 @@
 """The operations of the fsspec file system that read, and the versions that they see."""
 
 import contextlib
+import math
+import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from glob import has_magic
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
+from fsspec.spec import make_instance
 
 from tidepool import _native
 from tidepool._native import PendingRead
@@ -16,7 +20,9 @@ from tidepool.draft import Draft, find_open_draft
 from tidepool.errors import InvalidArgumentError, NotFoundError, TidepoolError
 from tidepool.files import ObjectReader
 from tidepool.fsspec._commit import get_write_stamp
-from tidepool.fsspec._pinned_path import URL_PREFIX, PinnedPath, find_listed_version
+from tidepool.fsspec._distributed_checkpoint import find_stored_key
+from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
+from tidepool.fsspec._read_set import Content, ReadSet, get_content, get_context_read_set
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
@@ -31,6 +37,16 @@ class Location(NamedTuple):
     @property
     def root(self) -> str:
         return f"{self.dataset}@{self.version}"
+
+
+class _View(NamedTuple):
+    version: Version
+    write_stamp: int  # From before the version was opened.
+    open_time: float
+
+
+# The directories that `mkdir` has made in this process, by client configuration. None is stored.
+created_directories: set[tuple[Path, Location]] = set()
 
 
 def _describe_directory(name: str) -> Entry:
@@ -82,8 +98,8 @@ def _check_path_components(root: str, key: str) -> bool:
 class ReadOnlyFileSystem(AbstractFileSystem):
     """An instance pins each version on first use, so its view of `latest` is stable.
 
-    The view moves on `invalidate_cache`, and when this process writes to the dataset through
-    fsspec. A pickled copy sees the same versions. `config` and `pin` are as in `tidepool.open`.
+    The view moves on request, and when this process writes to the dataset through fsspec. A
+    pickled copy sees the same versions. `config` and `pin` are as in `tidepool.open`.
     """
 
     protocol = "tidepool"
@@ -94,8 +110,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         super().__init__(**options)
         self.client = connect(config)
         self._pin = pin
-        # By `Location.root`, each with the write stamp from before it was opened.
-        self._versions: dict[str, tuple[Version, int]] = {}
+        self._views: dict[str, _View] = {}  # By `Location.root`.
+        # Libraries create an instance for a URL in the caller's thread, and use it in their own.
+        self._read_sets: list[ReadSet] = [{}, get_context_read_set()]
         self._is_checked_for_changes = False
 
     def _parse_path(self, path: str) -> Location:
@@ -112,28 +129,36 @@ class ReadOnlyFileSystem(AbstractFileSystem):
             return None
         return find_open_draft(self.client, location.dataset, location.version)
 
-    def _get_stamp(self, location: Location) -> int:
-        return 0 if self._pin or location.version.isdigit() else get_write_stamp(location.dataset)
+    def _is_current(self, view: _View, location: Location) -> bool:
+        if self._pin or location.version.isdigit():
+            return True
+        lifetime = self.dircache.listings_expiry_time if self.dircache.use_listings_cache else 0
+        age = time.monotonic() - view.open_time
+        is_expired = age >= (math.inf if lifetime is None else lifetime)
+        return not is_expired and view.write_stamp == get_write_stamp(location.dataset)
 
     def _get_version(self, location: Location) -> Version:
         if draft := self._find_draft(location):
             return draft.preview()
-        stamp = self._get_stamp(location)
-        entry = self._versions.get(location.root)
-        if entry is None or entry[1] != stamp:
-            listed = None if self._pin else find_listed_version(self.client, location.root)
-            opened = listed or self.client.open(location.root, pin=self._pin), stamp
-            # Of several threads that open `latest` at once, the first to finish decides.
-            entry = self._versions.setdefault(location.root, opened)
-            if entry[1] != stamp:
-                entry = self._versions[location.root] = opened
-        return entry[0]
+        view = self._views.get(location.root)
+        if view and self._is_current(view, location):
+            return view.version
+        write_stamp, open_time = get_write_stamp(location.dataset), time.monotonic()
+        listed = None if self._pin else find_listed_version(self.client, location.root)
+        opened = _View(
+            listed or self.client.open(location.root, pin=self._pin), write_stamp, open_time
+        )
+        # Of several threads that open `latest` at once, the first to finish decides.
+        view = self._views.setdefault(location.root, opened)
+        if not self._is_current(view, location):
+            view = self._views[location.root] = opened
+        return view.version
 
     def _refresh_version(self, path: str) -> None:
         """Resolve the `latest` or the draft name of `path` again on its next use."""
         root = self._strip_protocol(path).partition("/")[0]
         if root and not has_magic(root) and not self._parse_path(root).version.isdigit():
-            self._versions.pop(self._parse_path(root).root, None)
+            self._views.pop(self._parse_path(root).root, None)
 
     def _resolve_path(self, path: str) -> tuple[str, Version, str]:
         """Return the `DATASET[@VERSION]` of `path` as it is spelled, its version and its key."""
@@ -141,16 +166,40 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         root = self._strip_protocol(path).partition("/")[0]
         return root, self._get_version(location), location.key
 
+    def _list_read_sets(self) -> list[ReadSet]:
+        return [*self._read_sets, get_context_read_set()]
+
+    def _record_read(self, location: Location, content: Content) -> None:
+        file_id = self.client.config_path, location.dataset, location.key
+        for read_set in self._list_read_sets():
+            read_set[file_id] = content
+
+    def _resolve_read(self, path: str) -> tuple[Version, str]:
+        """Return the version and key of `path`, and record what a later write of it expects."""
+        location = self._parse_path(path)
+        try:
+            version = self._get_version(location)
+        except NotFoundError:
+            if location.version == "latest":
+                self._record_read(location, None)
+            raise
+        if location.version == "latest":
+            self._record_read(location, get_content(version, location.key))
+        return version, location.key
+
     def _resolve_range(
         self, path: str, start: int | None, end: int | None
     ) -> tuple[Version, Range]:
         """Interpret `start` and `end` as the bounds of a slice."""
-        _, version, key = self._resolve_path(path)
+        version, key = self._resolve_read(path)
         offset, stop, _ = slice(start, end).indices(version.stat(key).size)
         return version, Range(key, offset, max(0, stop - offset))
 
     def _list_entries(self, path: str, delimiter: str) -> Iterator[Entry]:
-        root, version, key = self._resolve_path(path)
+        try:
+            root, version, key = self._resolve_path(path)
+        except NotFoundError:
+            return
         for page in version.list_pages(f"{key}/" if key else "", delimiter=delimiter):
             for entry in page.objects:
                 is_directory_marker = entry.size == 0 and entry.key.endswith("/")
@@ -160,10 +209,20 @@ class ReadOnlyFileSystem(AbstractFileSystem):
                 if _check_path_components(root, prefix[:-1]):
                     yield _pin_entry(_describe_directory(f"{root}/{prefix[:-1]}"), version)
 
-    def info(self, path: str, **_: Any) -> Entry:
+    def info(self, path: str, refresh: bool = False, **_: Any) -> Entry:
         name = self._strip_protocol(path)
         if not name:
             return _describe_directory(name)
+        if refresh:
+            self._refresh_version(name)
+        try:
+            return self._describe_stored_path(name)
+        except NotFoundError:
+            if (self.client.config_path, self._parse_path(name)) in created_directories:
+                return _describe_directory(name)
+            raise
+
+    def _describe_stored_path(self, name: str) -> Entry:
         root, version, key = self._resolve_path(name)
         if key:
             try:
@@ -173,7 +232,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
                     raise
         return _pin_entry(_describe_directory(name), version)
 
-    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+    def ls(self, path: str, detail: bool = True, refresh: bool = False, **_: Any) -> list[Any]:
+        if refresh:
+            self._refresh_version(path)
         if self._strip_protocol(path):
             entries = list(self._list_entries(path, delimiter="/"))
             if not entries and (entry := self.info(path))["type"] == "file":
@@ -192,43 +253,29 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> Any:
         name = self._strip_protocol(path)
+        if options.pop("refresh", False):
+            self._refresh_version(name)
         if maxdepth is not None or not (name and self.isdir(name)):
             return super().find(path, maxdepth, withdirs, detail, **options)
         # One scan of the manifest replaces a listing of each directory.
         entries = {entry["name"]: entry for entry in self._list_entries(name, delimiter="")}
         if withdirs:
-            version = self._resolve_path(name)[1]
-            parents = (_pin_entry(item, version) for item in _describe_parents(name, entries))
+            parents = _describe_parents(name, entries)
+            if entries:
+                version = self._resolve_path(name)[1]
+                parents = [_pin_entry(item, version) for item in parents]
             entries = dict(sorted(({item["name"]: item for item in parents} | entries).items()))
         return entries if detail else list(entries)
 
     def glob(
-        self,
-        path: str,
-        maxdepth: int | None = None,
-        *,
-        detail: bool = False,
-        keeps_spelling: bool = False,
-        **options: Any,
+        self, path: str, maxdepth: int | None = None, *, detail: bool = False, **options: Any
     ) -> Any:
-        """Expand `path`. Unless `keeps_spelling`, a version number replaces `@latest`."""
-        if self._is_checked_for_changes:
+        if options.pop("refresh", False) or self._is_checked_for_changes:
             self._refresh_version(path)
-        matches = {}
-        for listed, entry in super().glob(path, maxdepth, detail=True, **options).items():
-            name = entry.get("name", listed)
-            is_latest = name.partition("/")[0].endswith("@latest")
-            if is_latest and not keeps_spelling and isinstance(name, PinnedPath):
-                name = name.insert_version_number()
-            matches[name] = entry | {"name": name}
+        # The name in an entry pins its version, but the key for a literal path does not.
+        entries = super().glob(path, maxdepth, detail=True, **options).values()
+        matches = {entry["name"]: entry for entry in entries}
         return matches if detail else list(matches)
-
-    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> Any:
-        # Bulk operations compare the results with their arguments.
-        return super().expand_path(path, *arguments, **options | {"keeps_spelling": True})
-
-    def unstrip_protocol(self, name: str) -> str:
-        return name if name.startswith(URL_PREFIX) else URL_PREFIX + name
 
     def ukey(self, path: str) -> str:
         """Return the identity of the content at `path`, in the newest version for `latest`.
@@ -246,9 +293,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         return int(entry["checksum"] if entry["type"] == "file" else super().checksum(path))
 
     # The inherited `exists` and `isfile` return False after any error, including an outage.
-    def exists(self, path: str, **_: Any) -> bool:
+    def exists(self, path: str, **options: Any) -> bool:
         try:
-            self.info(path)
+            self.info(path, **options)
         except NotFoundError:
             return False
         return True
@@ -301,23 +348,25 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         ]
 
     def _open(self, path: str, mode: str = "rb", **_: Any) -> ObjectReader:
-        _root, version, key = self._resolve_path(path)
-        return version.open(key)
+        version, key = self._resolve_read(path)
+        return version.open(find_stored_key(version, key))
 
     def invalidate_cache(self, path: str | None = None) -> None:
-        """Without `path`, release the pins and resolve `latest` again on its next use."""
-        # Libraries invalidate single paths routinely, which must not change the version they see.
-        if path is None:
-            self._versions = {}
+        """Release the pins of the dataset of `path`, or all, and resolve `latest` again."""
+        if path and self._strip_protocol(path):
+            self._refresh_version(path)
+        else:
+            self._views = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         versions = {
-            root: version
-            for root, (version, stamp) in self._versions.copy().items()
-            if stamp == self._get_stamp(self._parse_path(root))
+            root: view.version
+            for root, view in self._views.copy().items()
+            if self._is_current(view, self._parse_path(root))
         }
-        return type(self), (self.client.config_path, self._pin), versions
+        options = self.storage_options | {"config": self.client.config_path, "pin": self._pin}
+        return make_instance, (type(self), (), options), versions
 
     def __setstate__(self, versions: dict[str, Version]) -> None:
         for root, version in versions.items():
-            self._versions[root] = version, self._get_stamp(self._parse_path(root))
+            self._views[root] = _View(version, get_write_stamp(version.dataset), time.monotonic())

@@ -3,12 +3,12 @@
 import contextlib
 import errno
 import os
-import posixpath
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 from fsspec import AbstractFileSystem
+from fsspec.core import get_compression
 
 from tidepool.draft import Draft, find_open_draft
 from tidepool.errors import (
@@ -17,20 +17,24 @@ from tidepool.errors import (
     NotFoundError,
     PermissionDeniedError,
 )
-from tidepool.fsspec._checkpoint_backup import (
-    create_backup,
-    get_backup_key,
-    is_metadata_key,
-    is_shard_key,
-    remove_backup,
-)
 from tidepool.fsspec._commit import (
     PendingCommit,
     VersionTransaction,
-    WritableFile,
     advance_write_stamp,
+    context_transaction,
 )
-from tidepool.fsspec._reader import Location, ReadOnlyFileSystem, is_normalized_path
+from tidepool.fsspec._distributed_checkpoint import (
+    expect_unchanged_shards,
+    require_unfinished_checkpoint,
+)
+from tidepool.fsspec._read_set import Content, get_content
+from tidepool.fsspec._reader import (
+    Location,
+    ReadOnlyFileSystem,
+    created_directories,
+    is_normalized_path,
+)
+from tidepool.fsspec._writable_file import WritableFile
 
 _COPY_BUFFER_SIZE = 8 << 20
 
@@ -49,15 +53,28 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     """
 
     transaction_type = VersionTransaction
-    # Set in the copy of an instance that runs one operation.
-    _operation: PendingCommit | None = None
-    # The directory in which this instance is saving a distributed checkpoint.
-    _save_directory: Location | None = None
-    # The directories whose metadata this instance has last read from the backup.
-    _redirected_directories: frozenset[Location] = frozenset()
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        # A transaction that this instance was created in or has started, or its one operation.
+        self._pending = context_transaction.get()
+
+    def start_transaction(self) -> VersionTransaction:
+        transaction: VersionTransaction = self.transaction
+        transaction.start()
+        return transaction
 
     def _get_pending_commit(self) -> PendingCommit | None:
-        return self.transaction.pending if self._intrans else self._operation
+        candidates = filter(None, (context_transaction.get(), self._pending))
+        return next((item for item in candidates if item.accepts_changes(self.client)), None)
+
+    def _record_read(self, location: Location, content: Content) -> None:
+        if pending := self._get_pending_commit():
+            if self._find_draft(location) and pending.base:
+                content = get_content(pending.base, location.key)
+            file_id = self.client.config_path, location.dataset, location.key
+            pending.read_set.setdefault(file_id, content)
+        super()._record_read(location, content)
 
     def _find_draft(self, location: Location) -> Draft | None:
         pending = self._get_pending_commit()
@@ -93,6 +110,18 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             return draft
         return pending.get_draft(dataset)
 
+    def _change_keys(
+        self, path: str, keys: Iterable[str], pending: PendingCommit, *, is_derived: bool = True
+    ) -> Draft:
+        """Return the draft of `path`, in which the caller then writes or removes `keys`."""
+        draft = self._get_draft(path, pending)
+        if draft is pending.draft:
+            read_sets = self._list_read_sets()
+            for key in keys:
+                file_id = self.client.config_path, draft.dataset, key
+                pending.add_change(file_id, read_sets, is_derived=is_derived)
+        return draft
+
     @contextlib.contextmanager
     def _start_operation(
         self, name: str, *, is_partial: bool = True
@@ -103,76 +132,55 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             return
         # Other threads may use this instance meanwhile. The copy also resolves `latest` again.
         scope = type(self)(self.client.config_path, self._pin)
-        scope._versions = {
-            root: entry for root, entry in self._versions.copy().items() if "@latest" not in root
+        scope._views = {
+            root: view for root, view in self._views.copy().items() if "@latest" not in root
         }
-        with PendingCommit(self.client, name, is_partial=is_partial) as scope._operation:
-            yield scope, scope._operation
+        scope._read_sets = self._read_sets
+        with PendingCommit(self.client, name, is_partial=is_partial) as scope._pending:
+            yield scope, scope._pending
 
-    def _parse_parent(self, path: str) -> Location:
-        location = self._parse_path(path)
-        return location._replace(key=posixpath.dirname(location.key))
-
-    def exists(self, path: str, **options: Any) -> bool:
-        # Each rank of a save begins with this check. A file-by-file copy must not start a backup,
-        # because it may write the metadata before the shards.
-        if is_metadata_key(self._strip_protocol(path).partition("/")[2]):
-            with contextlib.suppress(InvalidArgumentError):
-                self._save_directory = self._parse_parent(path)
-        return bool(super().exists(path, **options))
-
-    def _requires_backup(self, path: str) -> bool:
-        """Return whether a change of `path` is a separate commit within a checkpoint's save."""
-        return (
-            self._save_directory is not None
-            and self._save_directory.version == "latest"
-            and self._save_directory == self._parse_parent(path)
-            and is_shard_key(self._parse_path(path).key)
-            and not self._get_pending_commit()
-        )
-
-    def _resolve_read_path(self, path: str) -> str:
-        """Redirect the load of a checkpoint to its backup while an overwrite is unfinished."""
-        location = self._parse_path(path)
-        backup_path = f"{location.root}/{get_backup_key(location.key)}"
-        if is_metadata_key(location.key):
-            version = self._get_version(location)
-            if location.key not in version and get_backup_key(location.key) in version:
-                self._redirected_directories |= {self._parse_parent(path)}
-            else:
-                self._redirected_directories -= {self._parse_parent(path)}
-        elif not is_shard_key(location.key):
-            return path
-        return backup_path if self._parse_parent(path) in self._redirected_directories else path
-
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
-        if mode == "rb":
-            return super()._open(self._resolve_read_path(path), mode, **options)
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if "r" not in mode and str(path).endswith("/") and self._parse_path(path).key:
+            raise IsADirectoryError(errno.EISDIR, "a file's path cannot end in '/'", path)
+        if mode == "rb" or "b" not in mode:  # Text mode calls this method again.
+            return super().open(path, mode, block_size, cache_options, compression, **options)
         if mode not in ("wb", "xb", "ab"):
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
-        if not autocommit and not self._intrans:
+        if not options.get("autocommit", True) and not self._get_pending_commit():
             raise InvalidArgumentError("autocommit=False requires a transaction")
+        path = self._strip_protocol(path)
+        return self._create_file(path, mode, get_compression(path, compression))
+
+    def _create_file(self, path: str, mode: str, compression: str | None) -> WritableFile:
         shared = self._get_pending_commit()
         pending = shared or PendingCommit(
             self.client, "write", is_partial=True, overwrite=mode != "xb"
         )
+        commit_scope = contextlib.nullcontext() if shared else pending
         with contextlib.ExitStack() as cleanup:
-            if not shared:
-                cleanup.callback(pending.abort)
-            key, draft = self._parse_target_key(path), self._get_draft(path, pending)
-            if is_shard_key(key):
-                self._redirected_directories -= {self._parse_parent(path)}
-            if is_metadata_key(key):
-                self._save_directory = None
-            elif self._requires_backup(path):
-                create_backup(draft, key)
+            cleanup.enter_context(commit_scope)
+            key = self._parse_target_key(path)
+            draft = self._change_keys(path, [key], pending, is_derived=mode != "xb")
+            # Each rank has its own transaction. A `put` or a named draft has the whole checkpoint.
+            if draft is pending.draft and pending.operation in ("write", "transaction"):
+                require_unfinished_checkpoint(draft, key)
             exists = mode != "wb" and key in (preview := draft.preview())
             if exists and mode == "xb":
                 raise AlreadyExistsError(f"{path!r} already exists")
-            file = WritableFile(path, draft.open(key), None if shared else pending)
-            cleanup.callback(file.discard)
+            writer = cleanup.enter_context(draft.open(key))
             if exists:
-                shutil.copyfileobj(preview.open(key), file, _COPY_BUFFER_SIZE)
+                shutil.copyfileobj(preview.open(key), writer, _COPY_BUFFER_SIZE)
+            file = WritableFile(path, writer, compression, commit_scope)
+            if shared:
+                shared.files.append(file)  # An unclosed file makes the commit fail.
             cleanup.pop_all()
         return file
 
@@ -193,31 +201,35 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
 
     def rm_file(self, path: str) -> None:
         with self._start_operation("rm") as (scope, pending):
-            scope._get_draft(path, pending).remove(self._parse_path(path).key)
+            key = self._parse_path(path).key
+            scope._change_keys(path, [key], pending).remove(key)
 
     def rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None) -> None:
         with self._start_operation("rm") as (scope, pending):
             # With their drafts open, the paths expand in the versions that the drafts change.
             for pattern in _list_paths(path):
                 scope._get_draft(pattern, pending)
-            # A save removes the shard whose write has raised.
-            if isinstance(path, str) and self._requires_backup(path):
-                create_backup(scope._get_draft(path, pending), self._parse_path(path).key)
             removes_subtrees = recursive and maxdepth is None
+            names = scope.expand_path(path, recursive and not removes_subtrees, maxdepth)
             removals: dict[tuple[Draft, str], None] = {}
-            for name in scope.expand_path(path, recursive and not removes_subtrees, maxdepth):
-                draft = scope._get_draft(name, pending)
+            for name in names:
                 _, version, key = scope._resolve_path(name)
                 keys = [key] if key and key in version else []
-                if removes_subtrees:
-                    keys += version.list_keys(f"{key}/" if key else "")
-                if not keys:
-                    scope.info(name)  # Raises unless it is a directory.
-                    if not recursive and name in self._strip_protocol(_list_paths(path)):
-                        raise IsADirectoryError(errno.EISDIR, "pass recursive=True", name)
+                draft = scope._change_keys(name, keys, pending)
+                if removes_subtrees and not keys:
+                    keys = version.list_keys(prefix := f"{key}/" if key else "")
+                    scope._change_keys(name, keys, pending, is_derived=False)
+                    draft.expect_unchanged(prefixes=[prefix])
+                elif not keys and not recursive and name in self._strip_protocol(_list_paths(path)):
+                    scope.info(name)
+                    raise IsADirectoryError(errno.EISDIR, "pass recursive=True", name)
+                if not keys:  # Raises unless it is a directory. Every draft has a root directory.
+                    (scope if key else self).info(name)
                 removals.update(dict.fromkeys((draft, key) for key in keys))
             for draft, key in removals:
                 draft.remove(key)
+        for name in names:
+            self._forget_directories(name)
 
     def cp_file(
         self, path1: str, path2: str, plan: list[tuple[str, str]] | None = None, **_: Any
@@ -227,6 +239,8 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             self.copy([path1], [path2])
         elif self.info(path1)["type"] == "file":
             plan.append((path1, path2))
+        else:
+            self.mkdir(path2)
 
     def copy(self, path1: Paths, path2: Paths, *arguments: Any, **options: Any) -> None:
         """Copy files. Within a dataset, the copies reference the stored bytes."""
@@ -246,7 +260,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             plan = scope._plan_copies(path1, path2, *arguments, **options)
             if is_restore:
                 # The draft references the objects of its base, and commits on top of `latest`.
-                pending.get_draft(target.dataset, base=scope._get_version(source).number)
+                pending.get_draft(target.dataset, scope._get_version(source).number)
             scope._copy_objects(plan, pending, source.root if is_restore else target.root)
 
     def mv(
@@ -271,17 +285,22 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         # Renaming into place is how a writer such as torch.distributed.checkpoint completes a save.
         with self._start_operation("mv", is_partial=False) as (scope, pending):
             draft = scope._get_draft(root, pending)
-            recursive = recursive or (isinstance(path1, str) and scope.isdir(path1))
+            is_directory = isinstance(path1, str) and scope.isdir(path1)
+            recursive = recursive or is_directory
             plan = scope._plan_copies(path1, path2, recursive, maxdepth, on_error="raise")
             scope._check_targets_differ(plan)
             scope._copy_objects(plan, pending, root)
             source_keys = {self._parse_path(source).key for source, _ in plan}
             target_keys = {self._parse_path(target).key for _, target in plan}
+            scope._change_keys(root, source_keys - target_keys, pending, is_derived=False)
             for key in source_keys - target_keys:
                 draft.remove(key)
-            for key in filter(is_metadata_key, target_keys):
-                if f"{key}.tmp" in source_keys:
-                    remove_backup(draft, key)
+            for key in target_keys:
+                expect_unchanged_shards(draft, key)
+            if is_directory:
+                draft.expect_unchanged(prefixes=[f"{sources[0].key}/".removeprefix("/")])
+        for path in _list_paths(path1):
+            self._forget_directories(path)
 
     def _plan_copies(self, *arguments: Any, **options: Any) -> list[tuple[str, str]]:
         plan: list[tuple[str, str]] = []
@@ -313,15 +332,21 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             else:
                 streamed.append((source, target))
         if references:
-            self._get_draft(plan[0][1], pending).copy(references)
+            self._change_keys(plan[0][1], references, pending).copy(references)
         for source, target in streamed:
             with self.open(source) as source_file, self.open(target, "wb") as target_file:
                 shutil.copyfileobj(source_file, target_file, _COPY_BUFFER_SIZE)
 
     def mkdir(self, path: str, *_arguments: Any, **_options: Any) -> None:
-        """Directories exist only as key prefixes, so this creates nothing."""
+        """Store nothing. Until it has a file, the directory exists only in this process."""
         if self._strip_protocol(path):
             self._require_writable(path)
+            location = self._parse_path(path)
+            components = location.key.split("/")
+            created_directories.update(
+                (self.client.config_path, location._replace(key="/".join(components[:count])))
+                for count in range(len(components) + 1)
+            )
 
     makedirs = mkdir
 
@@ -330,3 +355,16 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         with contextlib.suppress(NotFoundError):
             if self.ls(path):
                 raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), path)
+        self._forget_directories(path)
+
+    def _forget_directories(self, path: str) -> None:
+        """Undo the `mkdir` of `path` and of the directories below it."""
+        top = self._parse_path(path)
+        if (self.client.config_path, top) not in created_directories:
+            return
+        prefix = f"{top.key}/".removeprefix("/")
+        for entry in list(created_directories):
+            config_path, location = entry
+            is_in_root = (config_path, location.root) == (self.client.config_path, top.root)
+            if is_in_root and f"{location.key}/".startswith(prefix):
+                created_directories.discard(entry)

@@ -1,0 +1,114 @@
+"""A read, modification and write through fsspec conflicts instead of losing another write."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pandas as pd
+import pytest
+import zarr
+
+import tidepool
+
+
+@pytest.fixture
+def write_elsewhere(client, dataset):
+    """A function that changes one key as another process would, unseen by fsspec."""
+
+    def write_key(key, content):
+        with client.publish(dataset, base="latest") as draft:
+            draft.write(key, content)
+
+    return write_key
+
+
+def test_stale_zarr_array(client, dataset, write_elsewhere):
+    url = f"tidepool://{dataset}/array"
+    zarr.create_array(url, shape=(4,), chunks=(2,), dtype="uint8", compressors=None)
+    array = zarr.open_array(url, mode="r+")
+    write_elsewhere("array/c/0", bytes([1, 0]))
+    with pytest.raises(tidepool.ConflictError, match="read it again"):
+        array[1] = 2
+    array[1] = 2
+    write_elsewhere("array/c/0", bytes([1, 3]))
+    array[2] = 4  # Another chunk.
+    assert array[:].tolist() == [1, 3, 4, 0]
+
+
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_read_and_write_by_url(dataset, write_elsewhere, file_format):
+    url = f"tidepool://{dataset}/table"
+    read_frame = getattr(pd, f"read_{file_format}")
+    write_frame = getattr(pd.DataFrame, f"to_{file_format}")
+    write_frame(pd.DataFrame({"value": [1]}), url)
+    frame = read_frame(url)
+    content = write_frame(pd.DataFrame({"value": [1, 2]}))
+    write_elsewhere("table", content.encode() if file_format == "csv" else content)
+    for _ in range(2):
+        with pytest.raises(tidepool.ConflictError):
+            write_frame(frame, url)
+    write_frame(read_frame(url) * 2, url)
+    assert read_frame(url)["value"].tolist() == [2, 4]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda fs, path: fs.pipe(path, b"derived"),
+        lambda fs, path: fs.pipe({path: b"derived"}),
+        lambda fs, path: fs.rm(path),
+        lambda fs, path: fs.rm_file(path),
+        lambda fs, path: fs.mv(f"{path}.tmp", path),
+        lambda fs, path: fs.cp(f"{path}.tmp", path),
+    ],
+)
+def test_change_after_the_view_has_moved(file_system, dataset, write_elsewhere, change):
+    path = f"{dataset}/a"
+    file_system.pipe(path, b"old")
+    file_system.cat(path)
+    write_elsewhere("a", b"concurrent")
+    file_system.pipe(f"{path}.tmp", b"derived")
+    assert fsspec.filesystem("tidepool").cat(path) == b"concurrent"
+    with pytest.raises(tidepool.ConflictError):
+        change(file_system, path)
+    assert file_system.cat(path) == b"concurrent"
+
+
+def test_overlapping_appends(file_system, dataset):
+    first, second = (file_system.open(f"{dataset}/log", "ab") for _ in range(2))
+    first.write(b"first")
+    first.close()
+    with pytest.raises(tidepool.ConflictError):
+        second.close()
+    assert file_system.cat(f"{dataset}/log") == b"first"
+
+
+@pytest.mark.parametrize("is_read_first", [False, True])
+def test_transaction_expects_its_reads(file_system, dataset, write_elsewhere, is_read_first):
+    file_system.pipe(f"{dataset}/input", b"old")
+    with pytest.raises(tidepool.ConflictError, match="input"), file_system.transaction:
+        if not is_read_first:
+            file_system.pipe(f"{dataset}/started", b"")
+        content = file_system.cat(f"{dataset}/input")
+        write_elsewhere("input", b"new")
+        file_system.pipe(f"{dataset}/output", content)
+    assert file_system.find(dataset) == [f"{dataset}/input"]
+
+
+@pytest.mark.parametrize("is_instance_shared", [False, True])
+def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
+    path = f"{dataset}/counter"
+    file_system.pipe(path, b"0")
+
+    def get_file_system():
+        return file_system if is_instance_shared else fsspec.filesystem("tidepool")
+
+    def increment_counter(_):
+        while True:
+            with contextlib.suppress(tidepool.ConflictError):
+                value = int(get_file_system().cat(path))
+                return get_file_system().pipe(path, b"%d" % (value + 1))
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(increment_counter, range(20)))
+    assert file_system.cat(path) == b"20"
