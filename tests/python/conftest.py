@@ -75,12 +75,17 @@ def start_ranks(start_process):
             "MASTER_PORT": str(port),
             "WORLD_SIZE": str(world_size),
             "TORCHELASTIC_USE_AGENT_STORE": "True",
+            "LOCAL_WORLD_SIZE": str(world_size),
+            "GROUP_RANK": "0",
             "GLOO_SOCKET_IFNAME": "lo",
             "OMP_NUM_THREADS": "1",
         }
         return [
             start_process(
-                sys.executable, script, *arguments, environment=environment | {"RANK": str(rank)}
+                sys.executable,
+                script,
+                *arguments,
+                environment=environment | dict.fromkeys(("RANK", "LOCAL_RANK"), str(rank)),
             )
             for rank in range(world_size)
         ]
