@@ -53,7 +53,8 @@ class Trainer:
         self.step = 0
         self.model = nn.parallel.DistributedDataParallel(LanguageModel())
         self.optimizer = torch.optim.AdamW(self.model.parameters(), lr=3e-3)
-        self.dataset = TokenWindowDataset(corpus, CONTEXT_LENGTH + 1, stride=CONTEXT_LENGTH)
+        dataset = TokenWindowDataset(corpus, CONTEXT_LENGTH + 1, stride=CONTEXT_LENGTH)
+        self.loader = DataLoader(dataset, batch_size=BATCH_SIZE, num_workers=2)
 
     def run_step(self, windows: torch.Tensor) -> float:
         """Train on one batch and return the mean loss of all ranks."""
@@ -68,12 +69,12 @@ class Trainer:
 
     def state_dict(self) -> dict[str, Any]:
         model, optimizer = get_state_dict(self.model, self.optimizer)
-        dataset = self.dataset.state_dict()
+        dataset = self.loader.state_dict()
         return {"step": self.step, "model": model, "optimizer": optimizer, "dataset": dataset}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.step = state["step"]
-        self.dataset.load_state_dict(state["dataset"])
+        self.loader.load_state_dict(state["dataset"])
         set_state_dict(
             self.model,
             self.optimizer,
@@ -98,8 +99,8 @@ def restore_latest_checkpoint(trainer: Trainer, checkpoint_dataset: str) -> None
 
 
 def train_model(trainer: Trainer, arguments: argparse.Namespace) -> None:
-    loader = DataLoader(trainer.dataset, batch_size=BATCH_SIZE, num_workers=2)
-    batches = itertools.chain.from_iterable(itertools.repeat(loader))  # Each pass is one epoch.
+    # Each pass over the loader is one epoch.
+    batches = itertools.chain.from_iterable(itertools.repeat(trainer.loader))
     # Background saves must not interleave their collectives with those of training.
     checkpoint_group = dist.new_group()
     pending_save: Any = None

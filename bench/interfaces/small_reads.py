@@ -19,7 +19,7 @@ import torch
 import tidepool
 from tests.support.cluster import Cluster
 from tests.support.trees import KIB, MIB
-from tidepool.torch import TokenWindowDataset
+from tidepool.torch import DataLoader, TokenWindowDataset
 
 SHARD_SIZE = 64 * MIB
 SHARD_COUNT = 8
@@ -43,6 +43,10 @@ def create_loops(version: tidepool.Version, seed: int) -> dict[str, Callable[[],
             seed=2 * seed + (prefetch_count > 0),  # Neither order repeats the other.
         )
 
+    def read_batches(dataset: TokenWindowDataset) -> Iterable[object]:
+        loader = DataLoader(dataset, BATCH_SIZE, collate_fn=list)
+        return itertools.islice(loader, SAMPLE_COUNT // BATCH_SIZE)
+
     announced, unannounced = create_dataset(128), create_dataset(0)
     window_count = SHARD_COUNT * ((SHARD_SIZE - HEADER_SIZE) // SAMPLE_SIZE)
     indexes = np.random.default_rng(seed).permutation(window_count)[:SAMPLE_COUNT].tolist()
@@ -50,8 +54,8 @@ def create_loops(version: tidepool.Version, seed: int) -> dict[str, Callable[[],
     return {
         "read": lambda: itertools.starmap(version.read, ranges),
         "read_many": lambda: map(version.read_many, itertools.batched(ranges, BATCH_SIZE)),
-        "dataset, prefetch_count=0": lambda: itertools.islice(unannounced, SAMPLE_COUNT),
-        "dataset": lambda: itertools.islice(announced, SAMPLE_COUNT),
+        "dataset, prefetch_count=0": lambda: read_batches(unannounced),
+        "dataset": lambda: read_batches(announced),
     }
 
 

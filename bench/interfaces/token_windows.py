@@ -38,8 +38,10 @@ def create_loops(version: tidepool.Version) -> dict[str, Callable[[], Iterable[o
     return {
         "read_many": lambda: read_batches(False),
         "read_many with prefetch": lambda: read_batches(True),
-        "dataset, prefetch_count=0": lambda: unannounced_dataset,
-        "dataset": lambda: dataset,
+        "dataset, prefetch_count=0": lambda: DataLoader(
+            unannounced_dataset, BATCH_SIZE, collate_fn=list
+        ),
+        "dataset": lambda: DataLoader(dataset, BATCH_SIZE, collate_fn=list),
         "DataLoader": lambda: DataLoader(dataset, BATCH_SIZE),
     }
 
@@ -53,7 +55,7 @@ def main() -> None:
     with start_testbed() as testbed:
         testbed.publish_objects("tokens", shards)
         version = tidepool.open("tokens")
-        windows = list(TokenWindowDataset(version, WINDOW_LENGTH, shuffle=False))
+        windows = list(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH, shuffle=False), None))
         assert np.array_equal(torch.cat(windows), tokens)  # This also fills the cache.
         loops = create_loops(version)
         costs: dict[str, list[float]] = {name: [] for name in loops}

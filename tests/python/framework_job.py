@@ -6,6 +6,7 @@ It resumes from the checkpoint in OUTPUT_DIRECTORY. With PAUSE_STEP, it saves a 
 that step, runs one more step and waits to be killed.
 """
 
+import functools
 import json
 import os
 import sys
@@ -25,14 +26,22 @@ def report_batch(step, batch, pause_step):
         sys.stdin.read()
 
 
-def run_lightning(loader, checkpoint_path, pause_step):
+def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False):
     import lightning
     from lightning.pytorch.plugins.environments import TorchElasticEnvironment
+    from lightning.pytorch.strategies import ModelParallelStrategy
 
     class Model(lightning.LightningModule):
         def __init__(self):
             super().__init__()
             self.layer = torch.nn.Linear(1, 1)
+
+        def configure_model(self):
+            pass
+
+        def train_dataloader(self):
+            # Lightning rebuilds a loader from its arguments here, and else from its attributes.
+            return DataLoader(loader.dataset, BATCH_SIZE)
 
         def training_step(self, batch):
             report_batch(self.global_step + 1, batch, pause_step)
@@ -48,12 +57,15 @@ def run_lightning(loader, checkpoint_path, pause_step):
     trainer = lightning.Trainer(
         accelerator="cpu",
         devices=2,
-        strategy="ddp",
+        strategy=ModelParallelStrategy(1, 2) if is_tensor_parallel else "ddp",
         plugins=TorchElasticEnvironment(),
         max_epochs=EPOCH_COUNT,
         barebones=True,
     )
-    trainer.fit(Model(), loader, ckpt_path=checkpoint_path if checkpoint_path.exists() else None)
+    loader_argument = None if is_tensor_parallel else loader
+    trainer.fit(
+        Model(), loader_argument, ckpt_path=checkpoint_path if checkpoint_path.exists() else None
+    )
 
 
 def run_accelerate(loader, checkpoint_path, pause_step):
@@ -81,7 +93,11 @@ def main(framework, version, output_directory, worker_count, pause_step=0):
     os.environ.update(LOCAL_RANK=os.environ["RANK"], LOCAL_WORLD_SIZE="2", GROUP_RANK="0")
     # Both frameworks create the process group after this.
     loader = DataLoader(TokenWindowDataset(version, 1), BATCH_SIZE, num_workers=int(worker_count))
-    run_job = {"lightning": run_lightning, "accelerate": run_accelerate}[framework]
+    run_job = {
+        "lightning": run_lightning,
+        "tensor_parallel": functools.partial(run_lightning, is_tensor_parallel=True),
+        "accelerate": run_accelerate,
+    }[framework]
     run_job(loader, Path(output_directory, "checkpoint"), int(pause_step))
 
 

@@ -13,10 +13,9 @@ import pytest
 import torch
 from accelerate.data_loader import prepare_data_loader, skip_first_batches
 from lightning.pytorch.callbacks import ModelCheckpoint
-from torchdata.stateful_dataloader import StatefulDataLoader
 
 import tidepool
-from tidepool.torch import DataLoader, TokenWindowDataset
+from tidepool.torch import DataLoader, TokenWindowDataset, align_lightning_progress
 
 JOB_SCRIPT = Path(__file__).with_name("framework_job.py")
 SAMPLE_COUNT = 30
@@ -48,7 +47,7 @@ def take_batches(loader, batch_count=None):
 
 def read_reference_batches(version, batch_size, **options):
     dataset = TokenWindowDataset(version, 1, **options)
-    epochs = [[int(sample) for sample in dataset] for _ in range(EPOCH_COUNT)]
+    epochs = [[int(sample) for sample in DataLoader(dataset)] for _ in range(EPOCH_COUNT)]
     return [list(batch) for epoch in epochs for batch in itertools.batched(epoch, batch_size)]
 
 
@@ -116,15 +115,10 @@ def create_trainer(output_directory, **options):
     )
 
 
-@pytest.mark.parametrize(
-    "loader_class", [DataLoader, torch.utils.data.DataLoader, StatefulDataLoader]
-)
 @pytest.mark.parametrize("worker_count", [0, 3])
-def test_lightning_trains_on_each_sample_once_an_epoch(
-    version, tmp_path, loader_class, worker_count
-):
+def test_lightning_trains_on_each_sample_once_an_epoch(version, tmp_path, worker_count):
     model = RecordingModel()
-    loader = loader_class(TokenWindowDataset(version, 1), 8, num_workers=worker_count)
+    loader = DataLoader(TokenWindowDataset(version, 1), 8, num_workers=worker_count)
     create_trainer(tmp_path).fit(model, loader)
     assert model.batches == read_reference_batches(version, 8)
 
@@ -153,37 +147,66 @@ def test_lightning_resumes_from_every_checkpoint(
         assert fit_model(path, enable_checkpointing=False) == expected[step:], path.name
 
 
-@pytest.mark.parametrize("loader_class", [torch.utils.data.DataLoader, StatefulDataLoader])
-@pytest.mark.parametrize("worker_count", [0, 3])
-def test_lightning_resumes_other_loaders_exactly_or_refuses(
-    version, tmp_path, loader_class, worker_count
+class AligningModel(RecordingModel):
+    def on_train_start(self):
+        align_lightning_progress(self.trainer)
+
+
+@pytest.mark.parametrize("model_class", [RecordingModel, AligningModel])
+@pytest.mark.parametrize("batch_size", [3, 8, 20])
+def test_lightning_resumes_with_another_batch_size_exactly_or_refuses(
+    version, tmp_path, model_class, batch_size
 ):
-    def fit_model(checkpoint_path=None, **options):
-        model = RecordingModel()
-        loader = loader_class(TokenWindowDataset(version, 1), 8, num_workers=worker_count)
+    def fit_model(batch_size, checkpoint_path=None, **options):
+        model = model_class()
+        loader = DataLoader(TokenWindowDataset(version, 1), batch_size)
         create_trainer(tmp_path, **options).fit(model, loader, ckpt_path=checkpoint_path)
         return model.batches
 
     callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=1)
-    expected = fit_model(callbacks=callback)
-    for step in (7, 8):  # Step 8 ends the second epoch.
-        path = tmp_path / f"step={step}.ckpt"
-        if loader_class is StatefulDataLoader and step == 7:
-            assert fit_model(path, enable_checkpointing=False) == expected[step:]
+    expected = fit_model(8, callbacks=callback)
+    for step in range(1, 9):
+        try:
+            batches = fit_model(batch_size, tmp_path / f"step={step}.ckpt")
+        except tidepool.ConflictError as error:
+            message = str(error)
         else:
-            # After an error in iter(loader), Lightning's teardown raises a RuntimeError as well.
-            with pytest.raises((tidepool.ConflictError, RuntimeError)) as raised:
-                fit_model(path, enable_checkpointing=False)
-            error = raised.value.__context__ if raised.type is RuntimeError else raised.value
-            assert isinstance(error, tidepool.ConflictError)
-            assert "tidepool.torch.DataLoader" in str(error)
+            assert list(itertools.chain(*batches)) == list(itertools.chain(*expected[step:])), step
+            continue
+        assert "align_lightning_progress" in message
+        assert model_class is RecordingModel
+        assert batch_size != 8
 
 
-@pytest.mark.parametrize("loader_class", [DataLoader, torch.utils.data.DataLoader])
-def test_lightning_reloads_datasets_in_a_new_order(version, tmp_path, loader_class):
+def test_lightning_validates_on_the_training_dataset_without_moving_it(version, tmp_path):
+    model, dataset = RecordingModel(), TokenWindowDataset(version, 1)
+    trainer = create_trainer(tmp_path, val_check_interval=2)
+    trainer.fit(model, DataLoader(dataset, 8), DataLoader(dataset, 4))
+    assert model.batches == read_reference_batches(version, 8)
+    assert len(model.validation_tokens) == 2 * EPOCH_COUNT
+    for tokens in model.validation_tokens.values():
+        assert sorted(tokens) == list(range(SAMPLE_COUNT))
+
+
+def test_lightning_validates_on_all_samples_after_the_sanity_check(version, tmp_path):
+    model, dataset = RecordingModel(), TokenWindowDataset(version, 1)
+    validation_loader = torch.utils.data.DataLoader(dataset.get_samples(), 4)
+    create_trainer(tmp_path).fit(model, DataLoader(dataset, 8), validation_loader)
+    assert list(model.validation_tokens.values()) == [list(range(SAMPLE_COUNT))] * EPOCH_COUNT
+
+
+def test_ranks_of_one_tensor_parallel_replica_get_equal_batches(version, start_ranks, tmp_path):
+    ranks = start_ranks(2, JOB_SCRIPT, "tensor_parallel", version.info.path, tmp_path, 0)
+    for process in ranks:
+        steps = [json.loads(line) for line in process.stdout if line.startswith("{")]
+        assert [step["tokens"] for step in steps] == read_reference_batches(version, 4)
+        assert process.wait() == 0
+
+
+def test_lightning_reloads_datasets_in_a_new_order(version, tmp_path):
     class ReloadingModel(RecordingModel):
         def train_dataloader(self):
-            return loader_class(TokenWindowDataset(version, 1), 8)
+            return DataLoader(TokenWindowDataset(version, 1), 8)
 
     model = ReloadingModel()
     create_trainer(tmp_path, reload_dataloaders_every_n_epochs=1).fit(model)
@@ -248,7 +271,7 @@ def test_accelerate_keeps_uneven_samples_without_even_batches(version):
     [
         ({"split_batches": True}, "split_batches=False"),
         ({"loader_class": torch.utils.data.DataLoader}, r"tidepool\.torch\.DataLoader"),
-        ({"loader_class": torch.utils.data.DataLoader, "worker_count": 1}, "world_size=1"),
+        ({"loader_class": torch.utils.data.DataLoader, "worker_count": 1}, "get_samples"),
     ],
 )
 def test_inexact_accelerate_option_is_refused(version, options, remedy):
@@ -257,10 +280,9 @@ def test_inexact_accelerate_option_is_refused(version, options, remedy):
         take_batches(prepare_loader(dataset, 0, 2, **options))
 
 
-@pytest.mark.parametrize("loader_class", [DataLoader, torch.utils.data.DataLoader])
-def test_dataset_state_is_refused_under_accelerate(version, loader_class):
+def test_dataset_state_is_refused_under_accelerate(version):
     dataset = TokenWindowDataset(version, 1)
-    take_batches(prepare_loader(dataset, 0, 1, loader_class=loader_class), 2)
+    take_batches(prepare_loader(dataset, 0, 1), 2)
     with pytest.raises(tidepool.ConflictError, match="use_stateful_dataloader=True"):
         dataset.state_dict()
 
@@ -271,3 +293,19 @@ def test_epoch_change_after_accelerate_started_reading_is_refused(version):
     dataset.set_epoch(2)
     with pytest.raises(tidepool.ConflictError, match=r"before Accelerator\.prepare"):
         take_batches(loader)
+
+
+def run_latest_version_job(version, start_ranks, argument_type):
+    script = JOB_SCRIPT.with_name("latest_version_job.py")
+    ranks = start_ranks(2, script, version.dataset, argument_type)
+    return [json.loads(process.communicate()[0].splitlines()[-1]) for process in ranks]
+
+
+def test_ranks_that_open_latest_around_a_publish_agree(version, start_ranks):
+    first, second = run_latest_version_job(version, start_ranks, "path")
+    assert sorted(first + second) == list(range(SAMPLE_COUNT))
+
+
+def test_ranks_with_different_versions_all_fail(version, start_ranks):
+    for message in run_latest_version_job(version, start_ranks, "version"):
+        assert f"{version.dataset}@1 and {version.dataset}@2" in message

@@ -1,28 +1,19 @@
-"""Each loader delivers the batches that a list-based model of the epoch order predicts."""
+"""The loader delivers the batches that a list-based model of the epoch order predicts."""
 
 import copy
-import functools
 import itertools
 import pickle
 from typing import NamedTuple
 
 import numpy as np
 import pytest
-import torch
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
-from torchdata.stateful_dataloader import StatefulDataLoader
 
-import tidepool
 from tidepool.torch import DataLoader, TokenWindowDataset
 from tidepool.torch._permutation import Permutation
 
 MAX_SAMPLE_COUNT = 40
-LOADER_CLASSES = {
-    "tidepool": DataLoader,
-    "torch": torch.utils.data.DataLoader,
-    "torchdata": StatefulDataLoader,
-}
 COPY_FUNCTIONS = [copy.copy, copy.deepcopy, lambda value: pickle.loads(pickle.dumps(value))]
 
 seeded = settings(
@@ -56,8 +47,8 @@ class Job(NamedTuple):
             prefetch_count=2 * (self.concurrency - 1),
         )
 
-    def create_loader(self, loader_name, dataset):
-        return LOADER_CLASSES[loader_name](
+    def create_loader(self, dataset):
+        return DataLoader(
             dataset,
             batch_size=self.batch_size,
             num_workers=self.worker_count,
@@ -103,13 +94,12 @@ def draw_step_count(data, batch_count):
     return data.draw(st.just(batch_count) | st.integers(0, batch_count), label="step_count")
 
 
-@pytest.mark.parametrize("loader_name", LOADER_CLASSES)
 @seeded
 @given(job=jobs, data=st.data())
-def test_each_pass_is_the_next_epoch(version, loader_name, job, data):
+def test_each_pass_is_the_next_epoch(version, job, data):
     rank = data.draw(st.integers(0, job.world_size - 1), label="rank")
     dataset = data.draw(st.sampled_from(COPY_FUNCTIONS))(job.create_dataset(version, rank))
-    loader = job.create_loader(loader_name, dataset)
+    loader = job.create_loader(dataset)
     epoch = 0
     for _ in range(3):
         if data.draw(st.booleans(), label="selects_epoch"):
@@ -129,7 +119,7 @@ def test_state_resumes_in_any_other_job(version, old_job, new_job, data):
     step_count = draw_step_count(data, len(old_job.predict_batches(0, 1)))
     states = []
     for rank in range(old_job.world_size):
-        loader = old_job.create_loader("tidepool", old_job.create_dataset(version, rank))
+        loader = old_job.create_loader(old_job.create_dataset(version, rank))
         loader.set_epoch(1)
         if len(loader) >= step_count:
             expected = old_job.predict_batches(rank, 1)[:step_count]
@@ -141,46 +131,23 @@ def test_state_resumes_in_any_other_job(version, old_job, new_job, data):
     position = step_count * old_job.batch_size * old_job.world_size
     is_finished = is_finished or not new_job.predict_batches(0, 1, position)
     epoch, position = (2, 0) if is_finished else (1, position)
-    loader_name = data.draw(st.sampled_from(list(LOADER_CLASSES)))
     for rank in range(new_job.world_size):
         dataset = new_job.create_dataset(version, rank)
         dataset.load_state_dict(states[0])
-        loader = new_job.create_loader(
-            loader_name, data.draw(st.sampled_from(COPY_FUNCTIONS))(dataset)
-        )
+        loader = new_job.create_loader(data.draw(st.sampled_from(COPY_FUNCTIONS))(dataset))
         assert take_batches(loader) == new_job.predict_batches(rank, epoch, position)
         assert take_batches(loader) == new_job.predict_batches(rank, epoch + 1)
 
 
-@seeded
-@given(job=jobs, data=st.data())
-def test_stateful_loader_resumes_on_any_rank(version, job, data):
-    job = job._replace(drops_uneven_samples=True)
-    loader = job.create_loader("torchdata", job.create_dataset(version, 0))
-    take_batches(loader)
-    step_count = draw_step_count(data, len(loader))
-    take_batches(loader, step_count)
-    state = copy.deepcopy(loader.state_dict())
-
-    rank = job.world_size - 1
-    loader = job.create_loader("torchdata", job.create_dataset(version, rank))
-    loader.load_state_dict(state)
-    expected = job.predict_batches(rank, 1)[step_count:] + job.predict_batches(rank, 2)
-    assert take_batches(loader) + take_batches(loader) == expected
-
-
-@pytest.mark.parametrize("loader_name", LOADER_CLASSES)
 @pytest.mark.parametrize("worker_count", [0, 2])
-def test_selecting_the_epoch_of_a_last_batch_state_repeats_nothing(
-    version, loader_name, worker_count
-):
+def test_selecting_the_epoch_of_a_last_batch_state_repeats_nothing(version, worker_count):
     job = Job(20, 1, 4, worker_count, False, True, False, 4)
-    loader = job.create_loader("tidepool", job.create_dataset(version, 0))
+    loader = job.create_loader(job.create_dataset(version, 0))
     take_batches(loader, len(loader))
     dataset = job.create_dataset(version, 0)
     dataset.load_state_dict(loader.state_dict())
     assert dataset.epoch == 1
-    loader = job.create_loader(loader_name, dataset)
+    loader = job.create_loader(dataset)
     for epoch, expected in enumerate([[], job.predict_batches(0, 1)]):
         dataset.set_epoch(epoch)
         assert take_batches(loader) == expected
@@ -190,48 +157,21 @@ def test_selecting_the_epoch_of_a_last_batch_state_repeats_nothing(
 def test_copy_has_its_own_position(version, copy_dataset):
     job = Job(20, 1, 4, 2, False, True, False, 4)
     dataset = job.create_dataset(version, 0)
-    take_batches(job.create_loader("tidepool", dataset), 2)
+    take_batches(job.create_loader(dataset), 2)
     duplicate = copy_dataset(dataset)
     expected = job.predict_batches(0, 0)[2:]
-    assert take_batches(job.create_loader("torch", duplicate)) == expected
-    assert take_batches(job.create_loader("tidepool", dataset)) == expected
+    assert take_batches(job.create_loader(duplicate)) == expected
+    assert take_batches(job.create_loader(dataset)) == expected
 
 
-class WrappingDataset(torch.utils.data.IterableDataset):
-    def __init__(self, dataset):
-        self.dataset = dataset
-
-    def __iter__(self):
-        yield from self.dataset
-
-
-@pytest.mark.parametrize("loader_name", LOADER_CLASSES)
-@pytest.mark.parametrize("worker_count", [0, 3])
-def test_wrapped_dataset_moves_to_the_next_epoch(version, loader_name, worker_count):
-    job = Job(37, 2, 4, worker_count, False, True, False, 4)
-    loader = job.create_loader(loader_name, WrappingDataset(job.create_dataset(version, 1)))
-    for epoch in range(2):
-        assert take_batches(loader) == job.predict_batches(1, epoch)
-
-
-def test_spawned_workers_of_torch_loader_get_rank_and_epoch(version, monkeypatch):
+def test_spawned_workers_get_rank_and_epoch(version, monkeypatch):
     job = Job(37, 2, 4, 2, True, True, False, 4)
     dataset = TokenWindowDataset(version, 1, keys=["37"])
     monkeypatch.setenv("RANK", "1")
     monkeypatch.setenv("WORLD_SIZE", "2")
-    loader = job.create_loader("torch", dataset)
+    loader = job.create_loader(dataset)
     loader.multiprocessing_context = "spawn"
     for epoch in range(2):
         assert take_batches(loader) == job.predict_batches(1, epoch)
     dataset.set_epoch(7)
     assert take_batches(loader) == job.predict_batches(1, 7)
-
-
-def test_stateful_loader_refuses_another_batch_size(version):
-    create_loader = functools.partial(StatefulDataLoader, num_workers=2)
-    loader = create_loader(TokenWindowDataset(version, 1), batch_size=4)
-    take_batches(loader, 3)
-    resumed_loader = create_loader(TokenWindowDataset(version, 1), batch_size=5)
-    resumed_loader.load_state_dict(loader.state_dict())
-    with pytest.raises(tidepool.InvalidArgumentError, match=r"tidepool\.torch\.DataLoader"):
-        take_batches(resumed_loader)

@@ -1,8 +1,10 @@
+import io
 import itertools
 
 import numpy as np
 import pytest
 import torch
+from torchdata.stateful_dataloader import StatefulDataLoader
 
 import tidepool
 from tidepool.torch import DataLoader, ShardDataset, TokenWindowDataset
@@ -31,6 +33,8 @@ def make_rank_datasets(version, world_size, **options):
 
 
 def get_window_starts(batches):
+    if isinstance(batches, TokenWindowDataset):
+        batches = DataLoader(batches, batch_size=None)
     windows = torch.cat([batch.reshape(-1, WINDOW_LENGTH) for batch in batches])
     assert (windows.diff() == 1).all()
     return windows[:, 0].tolist()
@@ -70,9 +74,9 @@ def test_stride_and_header_select_windows(version):
 
 def test_ranks_partition_the_epoch(version):
     datasets = make_rank_datasets(version, 4, drop_last=False)
-    assert sorted(get_window_starts(itertools.chain(*datasets))) == WINDOW_STARTS
+    assert sorted(itertools.chain(*map(get_window_starts, datasets))) == WINDOW_STARTS
     for dataset in make_rank_datasets(version, 4):
-        assert len(list(dataset)) == len(dataset) == len(WINDOW_STARTS) // 4
+        assert len(get_window_starts(dataset)) == len(dataset) == len(WINDOW_STARTS) // 4
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
@@ -109,12 +113,94 @@ def test_resume_at_another_world_size_reads_each_sample_once(
     assert sorted(window_starts) == WINDOW_STARTS
 
 
-def test_state_is_refused_after_untracked_workers(version):
+class WrappingDataset(torch.utils.data.IterableDataset):
+    def __init__(self, dataset):
+        self.dataset = dataset
+
+    def __iter__(self):
+        yield from self.dataset
+
+
+@pytest.mark.parametrize(
+    "create_iterable",
+    [
+        lambda dataset: dataset,
+        lambda dataset: DataLoader(dataset).dataset,
+        lambda dataset: DataLoader(WrappingDataset(dataset)),
+        torch.utils.data.DataLoader,
+        lambda dataset: torch.utils.data.DataLoader(dataset, num_workers=1),
+        lambda dataset: torch.utils.data.DataLoader(DataLoader(dataset).dataset),
+        StatefulDataLoader,
+    ],
+)
+def test_pass_without_the_loader_names_the_upgrade_step(version, create_iterable):
+    with pytest.raises(tidepool.ConflictError, match=r"tidepool\.torch\.DataLoader.*get_samples"):
+        next(iter(create_iterable(TokenWindowDataset(version, WINDOW_LENGTH))))
+
+
+def test_samples_are_map_style_and_ignore_rank_and_position(version):
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH, rank=1, world_size=2)
+    next(iter(DataLoader(dataset)))
+    state, samples = dataset.state_dict(), dataset.get_samples()
+    assert get_window_starts(samples) == WINDOW_STARTS
+    assert get_window_starts([samples[-1]]) == WINDOW_STARTS[-1:]
+    sampler = torch.utils.data.DistributedSampler(samples, 3, 1)
+    loader = torch.utils.data.DataLoader(samples, 4, sampler=sampler, num_workers=2)
+    assert get_window_starts(loader) == [WINDOW_STARTS[index] for index in sampler]
+    assert dataset.state_dict() == state
+
+
+def test_second_loader_does_not_move_the_first(version):
+    reference = get_window_starts(TokenWindowDataset(version, WINDOW_LENGTH))
     dataset = TokenWindowDataset(version, WINDOW_LENGTH)
-    loader = torch.utils.data.DataLoader(dataset, batch_size=4, num_workers=2)
-    assert sorted(get_window_starts(loader)) == WINDOW_STARTS
-    with pytest.raises(tidepool.ConflictError, match=r"tidepool\.torch\.DataLoader"):
+    loader = DataLoader(dataset, batch_size=4)
+    next(iter(loader))
+    state = loader.state_dict()
+    assert get_window_starts(dataset) == reference[4:]
+    assert loader.state_dict() == state
+    with pytest.raises(tidepool.ConflictError, match="call state_dict on the loader"):
         dataset.state_dict()
+    assert get_window_starts(loader) == reference[4:]
+    assert dataset.state_dict() == loader.state_dict()
+
+
+def test_loader_refuses_a_position_that_another_moved_after_its_creation(version):
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH)
+    loader = DataLoader(dataset, batch_size=4)
+    next(iter(DataLoader(dataset)))
+    with pytest.raises(tidepool.ConflictError, match="another loader has moved"):
+        next(iter(loader))
+
+
+@pytest.mark.parametrize("key", ["index.json", "shard.idx", "README"])
+def test_object_of_another_type_is_refused(publish_objects, key):
+    version = publish_objects({"shard.bin": SHARDS[0], key: b"{}" * 20, "_SUCCESS": b""})
+    with pytest.raises(tidepool.InvalidArgumentError, match=f"{key}.*prefix or keys"):
+        TokenWindowDataset(version, WINDOW_LENGTH)
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH, keys=["shard.bin"], shuffle=False)
+    assert get_window_starts(dataset) == WINDOW_STARTS[:30]
+
+
+def encode_npy(array):
+    file = io.BytesIO()
+    np.save(file, array)
+    return file.getvalue()
+
+
+def test_npy_header_is_not_read_as_tokens(publish_objects):
+    version = publish_objects({"shard.npy": encode_npy(SHARDS[0])})
+    for options in [{}, {"header_size": 128, "dtype": "uint8"}]:
+        with pytest.raises(tidepool.InvalidArgumentError, match="uint16 and header_size=128"):
+            TokenWindowDataset(version, WINDOW_LENGTH, **options)
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH, header_size=128, shuffle=False)
+    assert get_window_starts(dataset) == WINDOW_STARTS[:30]
+
+
+def test_npy_header_among_many_raw_objects_is_refused_when_read(publish_objects):
+    objects = {f"{index:03}.npy": SHARDS[0] for index in range(100)}
+    version = publish_objects(objects | {"001.npy": encode_npy(SHARDS[0])})
+    with pytest.raises(tidepool.InvalidArgumentError, match=r"001\.npy.*header_size=128"):
+        list(DataLoader(TokenWindowDataset(version, 100), batch_size=50))
 
 
 def test_state_of_other_content_or_seed_is_refused(version, publish_objects):
@@ -144,7 +230,7 @@ def test_dataset_attribute_of_loader_controls_the_position(version):
     loader.dataset.set_epoch(0)
     assert get_window_starts(loader) == reference
     loader.dataset.load_state_dict(state)
-    assert get_window_starts(loader.dataset) == reference[4:]
+    assert get_window_starts(loader) == reference[4:]
 
 
 def test_shard_dataset_yields_each_object(version):

@@ -1,12 +1,11 @@
-"""The split of an epoch by rank, batch and worker, as a pure function of a start position.
+"""The split of an epoch by rank and batch, as a pure function of a start position.
 
 An epoch is one global order of the samples that depends only on the seed and the epoch number.
-From any position in it, rank r takes every `world_size`-th sample, starting with the r-th, and a
-rank's workers take whole batches in turn. After each step the job has therefore consumed a prefix
-of the order, and the length of that prefix resumes it at any world size and worker count.
+From any position in it, rank r takes every `world_size`-th sample, starting with the r-th.
+After each step the job has therefore consumed a prefix of the order, and the length of that prefix
+resumes it at any world size, batch size and worker count.
 """
 
-import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -39,17 +38,13 @@ class Schedule(NamedTuple):
     def count_batches(self) -> int:
         return -(-len(self.get_positions()) // self.batch_size)
 
-    def iterate_positions(self, first_batch_index: int, batch_stride: int) -> Iterator[int]:
-        """Yield the positions of every `batch_stride`-th batch from `first_batch_index`."""
-        positions = self.get_positions()
-        offsets = range(0, len(positions), self.batch_size)[first_batch_index::batch_stride]
-        return itertools.chain.from_iterable(
-            positions[offset : offset + self.batch_size] for offset in offsets
-        )
+    def get_batch_positions(self, batch_index: int, batch_count: int = 1) -> range:
+        offset = batch_index * self.batch_size
+        return self.get_positions()[offset : offset + batch_count * self.batch_size]
 
-    def iterate_job_positions(self, samples_per_step: int) -> Iterator[int]:
+    def iterate_job_positions(self) -> Iterator[int]:
         """Yield the job's position after each step. The last step of rank 0 ends the epoch."""
-        stride = samples_per_step * self.world_size
+        stride = self.batch_size * self.world_size
         end = self.start.position + len(self._replace(rank=0).get_positions()) * self.world_size
         yield from range(self.start.position + stride, end, stride)
         yield self.sample_count

@@ -2,11 +2,9 @@
 
 import bisect
 import hashlib
-import time
 from array import array
-from collections import deque
-from collections.abc import Iterable, Iterator
-from itertools import accumulate, batched, chain, islice, repeat
+from collections.abc import Iterable
+from itertools import accumulate, repeat
 from typing import NamedTuple, Unpack
 
 import numpy as np
@@ -14,14 +12,16 @@ import numpy.typing as npt
 import torch
 
 from tidepool._validation import require_at_least
-from tidepool.client import connect
 from tidepool.errors import InvalidArgumentError
 from tidepool.records import Range
 from tidepool.torch._permutation import Indexes
+from tidepool.torch._ranks import open_common_version
+from tidepool.torch._token_files import NPY_MAGIC, require_npy_layout, require_one_file_type
 from tidepool.torch.resumable import OrderOptions, ResumableDataset
 from tidepool.version import Version
 
-type _Window = tuple[str, int, int]
+# A read for each of millions of objects would delay the start of a job.
+_MAX_INSPECTED_OBJECT_COUNT = 32
 
 
 class _ObjectTable:
@@ -30,10 +30,14 @@ class _ObjectTable:
     Reference counting would copy the pages of a list of Python objects into every worker.
     """
 
-    def __init__(self, version: Version | str, prefix: str, keys: Iterable[str] | None) -> None:
+    def __init__(
+        self, version: Version | str, prefix: str, keys: Iterable[str] | None, options: OrderOptions
+    ) -> None:
         if prefix and keys is not None:
             raise InvalidArgumentError("prefix and keys are mutually exclusive")
-        self.version = connect().open(version) if isinstance(version, str) else version
+        if isinstance(version, str):
+            version = open_common_version(version, is_split=options.get("world_size") != 1)
+        self.version = version
         self.sizes = array("Q")
         self._key_bytes = bytearray()
         self._key_offsets = array("Q", [0])
@@ -59,7 +63,7 @@ class Shard(NamedTuple):
 
 
 class ShardDataset(ResumableDataset[Shard]):
-    """Yields whole objects: those named by `keys`, or else those whose keys start with `prefix`.
+    """Whole objects: those named by `keys`, or else those whose keys start with `prefix`.
 
     See `ResumableDataset` for the other arguments.
     """
@@ -70,11 +74,11 @@ class ShardDataset(ResumableDataset[Shard]):
         *,
         prefix: str = "",
         keys: Iterable[str] | None = None,
-        concurrency: int = 1,
-        prefetch_count: int = 2,
+        concurrency: int | None = None,
+        prefetch_count: int | None = None,
         **options: Unpack[OrderOptions],
     ) -> None:
-        self._objects = _ObjectTable(version, prefix, keys)
+        self._objects = _ObjectTable(version, prefix, keys, options)
         super().__init__(
             self._objects.version,
             sample_count=len(self._objects.sizes),
@@ -92,7 +96,7 @@ class ShardDataset(ResumableDataset[Shard]):
 
 
 class TokenWindowDataset(ResumableDataset[torch.Tensor]):
-    """Yields int64 tensors of `window_length` tokens, shuffled across all selected objects.
+    """Int64 tensors of `window_length` tokens, shuffled across all selected objects.
 
     Each object is `header_size` bytes followed by an array of `dtype`. A window starts every
     `stride` tokens, by default `window_length`, and never spans objects. See `ShardDataset` for
@@ -109,8 +113,8 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         header_size: int = 0,
         prefix: str = "",
         keys: Iterable[str] | None = None,
-        concurrency: int = 32,
-        prefetch_count: int = 128,
+        concurrency: int | None = None,
+        prefetch_count: int | None = None,
         **options: Unpack[OrderOptions],
     ) -> None:
         stride = window_length if stride is None else stride
@@ -122,7 +126,8 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         self._header_size = header_size
         self._window_size = window_length * self._dtype.itemsize
         self._stride_size = stride * self._dtype.itemsize
-        self._objects = _ObjectTable(version, prefix, keys)
+        self._objects = _ObjectTable(version, prefix, keys, options)
+        self._verify_objects(is_listed=keys is None)
         window_counts = map(self._count_windows, range(len(self._objects.sizes)))
         self._first_windows = array("Q", accumulate(window_counts, initial=0))
         layout = f"dtype={self._dtype} {window_length=} {stride=} {header_size=}"
@@ -134,6 +139,15 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
             prefetch_count=prefetch_count,
             **options,
         )
+
+    def _verify_objects(self, is_listed: bool) -> None:
+        objects = self._objects
+        indexes = np.flatnonzero(objects.sizes)
+        if is_listed:
+            require_one_file_type(objects.get_key(int(index)) for index in indexes)
+        inspected = indexes[:: len(indexes) // _MAX_INSPECTED_OBJECT_COUNT + 1]
+        keys = list(map(objects.get_key, inspected))
+        require_npy_layout(objects.version, keys, self._dtype, self._header_size)
 
     def _count_windows(self, object_index: int) -> int:
         size = self._objects.sizes[object_index]
@@ -153,41 +167,24 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
     def decode_sample(self, byte_range: Range, data: bytes) -> torch.Tensor:
         return torch.from_numpy(np.frombuffer(data, self._dtype).astype(np.int64))
 
-    def _read_samples(self, index_arrays: Iterator[Indexes]) -> Iterator[torch.Tensor]:
-        """Locate, announce, read and decode `concurrency` windows a call."""
-        if (
-            type(self).locate_sample is not TokenWindowDataset.locate_sample
-            or type(self).decode_sample is not TokenWindowDataset.decode_sample
-        ):
-            return super()._read_samples(index_arrays)
-        windows = chain.from_iterable(map(self._locate_windows, index_arrays))
-        batches = self._announce_batches(batched(windows, self._concurrency))
-        return chain.from_iterable(map(self._read_windows, batches))
-
-    def _locate_windows(self, indexes: Indexes) -> Iterator[_Window]:
+    def _locate_samples(self, indexes: Indexes) -> list[Range]:
+        if type(self).locate_sample is not TokenWindowDataset.locate_sample:
+            return super()._locate_samples(indexes)
         first_windows = np.frombuffer(self._first_windows, dtype=np.uint64)
         object_indexes = first_windows.searchsorted(indexes, side="right") - 1
         offsets = self._header_size + (indexes - first_windows[object_indexes]) * self._stride_size
         keys = map(self._objects.get_key, object_indexes.tolist())
-        return zip(keys, offsets.tolist(), repeat(self._window_size))
+        return list(map(Range._make, zip(keys, offsets.tolist(), repeat(self._window_size))))
 
-    def _announce_batches(
-        self, batches: Iterator[tuple[_Window, ...]]
-    ) -> Iterator[tuple[_Window, ...]]:
-        """Yield `batches`, each announced early with a deadline from the consumer's mean rate."""
-        lookahead_count = -(-self._prefetch_count // self._concurrency)
-        pending = deque(islice(batches, 1))
-        start_time = time.monotonic()
-        yielded_count = 0
-        while pending:
-            interval = (time.monotonic() - start_time) / max(yielded_count, 1)
-            for batch in islice(batches, lookahead_count + 1 - len(pending)):
-                self.version.prefetch(batch, needed_in=interval * len(pending))
-                pending.append(batch)
-            yield pending.popleft()
-            yielded_count += 1
-            pending.extend(() if pending else islice(batches, 1))
-
-    def _read_windows(self, windows: tuple[_Window, ...]) -> Iterator[torch.Tensor]:
-        tokens = np.frombuffer(b"".join(self.version.read_many(windows)), self._dtype)
-        return map(torch.from_numpy, tokens.astype(np.int64).reshape(len(windows), -1))
+    def _decode_samples(self, ranges: list[Range], contents: list[bytes]) -> list[torch.Tensor]:
+        for (key, offset, _), data in zip(ranges, contents, strict=True):
+            if offset == 0 and data.startswith(NPY_MAGIC):  # An object that was not inspected.
+                require_npy_layout(self.version, [key], self._dtype, self._header_size)
+        if (
+            type(self).locate_sample is not TokenWindowDataset.locate_sample
+            or type(self).decode_sample is not TokenWindowDataset.decode_sample
+            or not contents
+        ):
+            return super()._decode_samples(ranges, contents)
+        tokens = np.frombuffer(b"".join(contents), self._dtype).astype(np.int64)
+        return list(map(torch.from_numpy, tokens.reshape(len(contents), -1)))
