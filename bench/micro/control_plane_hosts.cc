@@ -10,6 +10,7 @@
 
 #include "control/host_agent.h"
 #include "control/meta_client.h"
+#include "control/process_table_testing.h"
 #include "format/blob_name.h"
 #include "format/fragment_writer.h"
 #include "io/event_loop.h"
@@ -44,7 +45,7 @@ T GetValueOrExit(Result<T> result) {
 std::string GetHostName(size_t index) { return std::format("load-{:05}", index); }
 
 // The machine's real process table under a boot id of its own, as a separate machine would have.
-class HostProcessTable final : public ProcessTable {
+class HostProcessTable final : public SimulatedProcessTable {
  public:
   explicit HostProcessTable(std::string boot_id) : boot_id_(std::move(boot_id)) {}
 

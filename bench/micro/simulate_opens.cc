@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "control/host_agent.h"
 #include "control/meta_client.h"
+#include "control/process_table_testing.h"
 #include "format/blob_name.h"
 #include "format/fragment_writer.h"
 #include "meta/memory_catalog.h"
@@ -30,7 +31,7 @@ struct Options {
   uint64_t seed = 1;
 };
 
-class IdleProcessTable final : public ProcessTable {
+class IdleProcessTable final : public SimulatedProcessTable {
  public:
   explicit IdleProcessTable(std::string boot_id) : boot_id_(std::move(boot_id)) {}
 

@@ -139,7 +139,7 @@ class [[nodiscard]] PendingRead {
 };
 
 // A pinned, immutable dataset version. Copies share one pin, which is released by Close() or with
-// the last copy. Thread-safe. In a forked child, the first use takes a pin of the child's own.
+// the last copy. Thread-safe. In a forked child, the first use pins the version for the child.
 class Version {
  public:
   class Impl;

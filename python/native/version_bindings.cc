@@ -48,6 +48,10 @@ ReadOptions MakeReadOptions(std::optional<double> timeout) {
   return {.timeout = ConvertSeconds(*timeout, "timeout")};
 }
 
+void SubtractElapsedTime(ReadOptions& options, std::chrono::steady_clock::time_point start) {
+  if (options.timeout) *options.timeout -= std::chrono::steady_clock::now() - start;
+}
+
 // Page faults on 4 KiB pages cost several times more than copying and verifying their content.
 void RequestHugePages(std::span<std::byte> buffer) {
   void* start = buffer.data();
@@ -95,7 +99,9 @@ class ReadOperation {
   void SetDestination(std::optional<int64_t> length) {
     uint64_t size = ConvertLength(length);
     if (size > kMaxUncheckedLength) {
+      const auto start = std::chrono::steady_clock::now();
       const ObjectInfo object = CallBlocking([&] { return version_.Stat(key_, options_); });
+      SubtractElapsedTime(options_, start);
       size = ClampToObject(size, offset_, object);
     }
     destination_ = new_bytes_.emplace(size).buffer();
@@ -165,14 +171,16 @@ using RangeTuple = std::tuple<ByteString, int64_t, std::optional<int64_t>>;
 
 nb::list ReadRanges(const Version& version, const std::vector<RangeTuple>& ranges,
                     std::optional<double> timeout) {
-  const ReadOptions options = MakeReadOptions(timeout);
+  ReadOptions options = MakeReadOptions(timeout);
   std::vector<std::string_view> long_range_keys;
   for (const auto& [key, offset, length] : ranges) {
     if (ConvertLength(length) > kMaxUncheckedLength) long_range_keys.push_back(key.bytes);
   }
   std::vector<ObjectInfo> objects;
   if (!long_range_keys.empty()) {
+    const auto start = std::chrono::steady_clock::now();
     objects = CallBlocking([&] { return StatMany(version, long_range_keys, options); });
+    SubtractElapsedTime(options, start);
   }
 
   std::vector<NewBytes> outputs;

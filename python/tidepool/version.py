@@ -59,8 +59,9 @@ class Version:
     """A pinned, immutable dataset version.
 
     The pin is released by `close`, by leaving the `with` block, with the last reference, or when
-    the process exits. A version is thread-safe. A forked or unpickled copy takes a pin of its own
-    on the same content, or fails. Timeouts are in seconds.
+    the process exits. A version is thread-safe. A forked or unpickled copy keeps the same content
+    pinned by itself, or fails. On the original's host it needs no metadata service. Timeouts are in
+    seconds.
     """
 
     def __init__(self, client: Client, native: _native.Version) -> None:

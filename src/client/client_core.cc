@@ -3,12 +3,16 @@
 #include <boost/scope/defer.hpp>
 #include <utility>
 
+#include "base/log.h"
+
 namespace tidepool {
 namespace {
 
 // The host's node routes most reads, so the client's own member list may lag.
 constexpr Duration kMemberRefreshInterval = 5s;
 constexpr Duration kConnectRetryInterval = 100ms;
+// Longer than a failover between metadata nodes.
+constexpr Duration kOpenWarningDelay = 5s;
 
 // A node's name defaults to that of its host.
 const std::string& GetHostName(const ClientConfig& config, const ClientEnvironment& environment) {
@@ -42,6 +46,7 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
              .node = config_.GetNodeAddress(),
              .host = environment_.host,
              .process = environment_.process,
+             .processes = environment_.processes,
              .retry_timeout = config_.metadata_timeout}),
       activity_(runtime, rpc_, config_, GetHostName(config_, environment_)),
       host_cache_(runtime, rpc_, stats_, config_, environment_.post) {}
@@ -100,7 +105,7 @@ Task<Result<ReadPlan>> ClientCore::PinVersion(OpenRequest request) {
     Event caller_ended;
   };
   const auto open = std::make_shared<PendingOpen>();
-  tasks_.Spawn([this, open, request = std::move(request)]() -> Task<> {
+  tasks_.Spawn([this, open, request]() -> Task<> {
     open->plan = co_await meta_.Open(request);
     open->replied.Set();
     co_await open->caller_ended.Wait();
@@ -109,7 +114,12 @@ Task<Result<ReadPlan>> ClientCore::PinVersion(OpenRequest request) {
     }
   });
   const boost::scope::defer_guard on_exit([&] { open->caller_ended.Set(); });
-  co_await open->replied.Wait();
+  if (!co_await WaitUntil(clock(), clock().Now() + kOpenWarningDelay, open->replied)) {
+    LogWarning(
+        "waiting for the metadata service to pin a version",
+        {{"dataset", request.dataset}, {"metadata", std::format("{:n:}", config_.metadata)}});
+    co_await open->replied.Wait();
+  }
   open->is_delivered = true;
   co_return std::move(open->plan);
 }

@@ -16,6 +16,7 @@ struct ClientEnvironment {
   Security security;
   std::string host = "unknown";
   ProcessIdentity process;
+  const ProcessTable* processes = nullptr;
   LoopPoster post = [](std::move_only_function<void()> function) { function(); };
 };
 
@@ -37,6 +38,7 @@ class ClientCore {
   Task<Result<std::shared_ptr<DraftWriter>>> JoinDraft(std::string dataset, std::string attempt,
                                                        std::string writer);
 
+  Clock& clock() { return runtime_.clock(); }
   MetaClient& meta() { return meta_; }
 
   // Thread-safe.

@@ -77,6 +77,7 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const ClientConfig& config,
   ClientEnvironment environment{.security = *std::move(security),
                                 .host = GetHostName(),
                                 .process = GetSystemProcessTable().GetOwnIdentity(),
+                                .processes = &GetSystemProcessTable(),
                                 .post = std::bind_front(&EventLoop::Post, state->loop.get())};
   std::unique_ptr<IoThread> thread(new IoThread(state, options.is_interrupted));
   const Status status = thread->Run([&]() -> Task<Status> {

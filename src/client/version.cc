@@ -3,49 +3,42 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/log.h"
 #include "client/client_impl.h"
 #include "client/manifest_diff.h"
 #include "client/pending_read.h"
+#include "client/pinned_reader.h"
 #include "client/usage_counter.h"
 
 namespace tidepool {
 namespace {
 
-// How long a caller waits for a pin's release, which then continues in the background.
-constexpr Duration kReleaseTimeout = 2s;
+// Releases the pin of `pinned` on destruction.
+struct ScopedPin {
+  explicit ScopedPin(std::shared_ptr<PinnedReader> pinned) : pinned(std::move(pinned)) {}
+  ScopedPin(ScopedPin&&) = delete;
 
-// A VersionReader with its pin, which destruction releases.
-struct PinnedReader {
-  PinnedReader(IoThread& thread, std::shared_ptr<VersionReader> reader)
-      : thread(thread), reader(std::move(reader)) {}
-  PinnedReader(PinnedReader&&) = delete;
-
-  ~PinnedReader() {
-    std::ignore = Release();
-    thread.Post([reader = std::move(reader)] {});  // Only that thread may destroy it.
+  ~ScopedPin() {
+    std::ignore = pinned->Release();
+    IoThread& thread = pinned->thread();
+    thread.Post([pinned = std::move(pinned)] {});  // Only that thread may destroy it.
   }
 
-  // A release that fails with a retryable error is completed by the next synchronization of pins.
-  Status Release() {
-    if (is_released.exchange(true)) return {};
-    const auto status = std::make_shared<Status>();
-    const OperationPtr release =
-        thread.Spawn([reader = reader, status]() -> Task<> { *status = co_await reader->Close(); });
-    if (thread.IsCurrentThread()) return {};
-    const bool is_done = release->WaitFor(kReleaseTimeout);
-    if (is_done && (*status || !status->error().IsRetryable())) return *status;
-    LogWarning(
-        "the metadata service has not confirmed the release of a pin, which is retried in the "
-        "background",
-        {{"dataset", reader->info().dataset}, {"pin", reader->pin()}});
-    return {};
-  }
-
-  IoThread& thread;
-  std::shared_ptr<VersionReader> reader;
-  std::atomic<bool> is_released = false;
+  std::shared_ptr<PinnedReader> pinned;
 };
+
+struct OpenReader {
+  IoThread& thread;
+  VersionReader* reader;
+};
+
+Task<Result<std::shared_ptr<VersionReader>>> OpenInCore(ClientCore& core, OpenRequest request,
+                                                        std::string job, bool is_forked) {
+  auto reader = co_await core.Open(std::move(request), std::move(job));
+  // A forked child pins during its first call, whose kNotFound would mean that a key is absent.
+  if (!is_forked || GetErrorCode(reader) != ErrorCode::kNotFound) co_return reader;
+  co_return MakeError(ErrorCode::kConflict, "cannot pin the version of the parent process: {}",
+                      reader.error().message);
+}
 
 }  // namespace
 
@@ -56,11 +49,11 @@ class Version::Impl {
 
   // Takes the first pin. Forked children then pin the same version from it.
   Status Open() {
-    return GetReader().transform([&](const PinnedReader* pinned) {
-      info_ = pinned->reader->info();
+    return GetReader().transform([&](const OpenReader& open) {
+      info_ = open.reader->info();
       request_ = {.dataset = info_.dataset,
                   .version = info_.number,
-                  .parent_pin = pinned->reader->pin(),
+                  .parent_pin = open.reader->pin(),
                   .content_id = info_.content_id};
     });
   }
@@ -69,46 +62,59 @@ class Version::Impl {
   void AdoptPreview(IoThread& thread, std::shared_ptr<VersionReader> reader) {
     is_preview_ = true;
     info_ = reader->info();
-    std::ignore = pinned_.GetOrCreate([&] {
-      auto pinned = std::make_unique<PinnedReader>(thread, std::move(reader));
-      pinned->is_released = true;
-      return pinned;
+    std::ignore = pin_.GetOrCreate([&] {
+      return std::make_unique<ScopedPin>(std::make_shared<PinnedReader>(thread, std::move(reader)));
     });
   }
 
-  Result<PinnedReader*> GetReader() {
+  // Returns this process's reader, which may have yet to open. It never waits for a server.
+  Result<PinnedReader*> GetPinnedReader() {
     if (is_closed_.load(std::memory_order_relaxed)) {
       return MakeError(ErrorCode::kCancelled, "the version was closed");
     }
-    return pinned_.GetOrCreate([&]() -> Result<std::unique_ptr<PinnedReader>> {
+    const auto create_pin = [&]() -> Result<std::unique_ptr<ScopedPin>> {
       if (is_preview_)
         return MakeError(ErrorCode::kInvalidArgument, "the preview belongs to the parent process");
-      return client_->GetThread().and_then([&](IoThread* thread) {
-        return thread->Run([&] { return thread->core().Open(request_, job_); })
-            .transform([&](std::shared_ptr<VersionReader> reader) {
-              return std::make_unique<PinnedReader>(*thread, std::move(reader));
-            })
-            .transform_error(std::bind_front(&Impl::ConvertOpenError, this));
+      return client_->GetThread().transform([&](IoThread* thread) {
+        return std::make_unique<ScopedPin>(std::make_shared<PinnedReader>(
+            *thread, std::bind_back(OpenInCore, request_, job_, info_.number != 0)));
       });
+    };
+    return pin_.GetOrCreate(create_pin).transform([](ScopedPin* pin) { return pin->pinned.get(); });
+  }
+
+  // Waits until this process has pinned the version, and subtracts that wait from `options`.
+  Result<OpenReader> GetReader(ReadOptions& options) {
+    return GetPinnedReader().and_then([&](PinnedReader* pinned) {
+      IoThread& thread = pinned->thread();
+      Result<VersionReader*> reader = pinned->FindReader();
+      if (*reader == nullptr) reader = thread.Run([&] { return pinned->GetReader(options); });
+      return reader.transform([&](VersionReader* open) { return OpenReader{thread, open}; });
     });
   }
 
-  // Returns null if the version is closed, or this process has yet to pin it.
-  [[nodiscard]] const PinnedReader* FindReader() const {
-    return is_closed_.load(std::memory_order_relaxed) ? nullptr : pinned_.Find();
+  Result<OpenReader> GetReader() {
+    ReadOptions options;
+    return GetReader(options);
+  }
+
+  // Returns null if this process has yet to pin the version.
+  [[nodiscard]] const VersionReader* FindReader() const {
+    const ScopedPin* pin = pin_.Find();
+    return pin == nullptr ? nullptr : pin->pinned->FindReader();
   }
 
   // Runs the task of `make_task(reader)` on the I/O thread.
   auto Run(auto make_task) {
-    return GetReader().and_then([&](PinnedReader* pinned) {
-      return pinned->thread.Run([&] { return make_task(*pinned->reader); });
+    return GetReader().and_then([&](const OpenReader& open) {
+      return open.thread.Run([&] { return make_task(*open.reader); });
     });
   }
 
   // The handle is "DATASET@VERSION/CONTENT_ID/PIN/JOB".
   [[nodiscard]] std::string GetHandle() const {
-    const PinnedReader* pinned = pinned_.Find();
-    const std::string& pin = pinned == nullptr ? request_.parent_pin : pinned->reader->pin();
+    const VersionReader* reader = FindReader();
+    const std::string& pin = reader == nullptr ? request_.parent_pin : reader->pin();
     return FormatDatasetPath({.dataset = info_.dataset,
                               .version = info_.number,
                               .key = std::format("{}/{}/{}", info_.content_id, pin, job_)});
@@ -116,27 +122,21 @@ class Version::Impl {
 
   Status Close() {
     is_closed_ = true;
-    PinnedReader* pinned = pinned_.Find();
-    return pinned == nullptr ? Status() : pinned->Release();
+    const ScopedPin* pin = pin_.Find();
+    return pin == nullptr ? Status() : pin->pinned->Release();
   }
 
   [[nodiscard]] const VersionInfo& info() const { return info_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_.load(std::memory_order_relaxed); }
 
  private:
-  // A forked child pins during its first call, whose kNotFound would mean that a key is absent.
-  [[nodiscard]] Error ConvertOpenError(Error error) const {
-    if (info_.number == 0 || error.code != ErrorCode::kNotFound) return error;
-    return {.code = ErrorCode::kConflict,
-            .message = "cannot pin the version of the parent process: " + error.message};
-  }
-
   std::shared_ptr<Client::Impl> client_;
   OpenRequest request_;
   std::string job_;
   VersionInfo info_;
   bool is_preview_ = false;
   std::atomic<bool> is_closed_ = false;
-  ProcessLocal<PinnedReader> pinned_;
+  ProcessLocal<ScopedPin> pin_;
 };
 
 Result<Version> OpenVersion(std::shared_ptr<Client::Impl> client, const OpenRequest& request,
@@ -179,15 +179,16 @@ Version::Version(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 const VersionInfo& Version::GetInfo() const { return impl_->info(); }
 
 Result<ObjectInfo> Version::Stat(std::string_view key, const ReadOptions& options) const {
-  return impl_->GetReader().and_then([&](PinnedReader* pinned) -> Result<ObjectInfo> {
-    if (std::optional<ObjectInfo> info = pinned->reader->StatCached(key)) return *std::move(info);
-    return pinned->thread.Run([&] { return pinned->reader->Stat(std::string(key), options); });
+  ReadOptions remaining = options;
+  return impl_->GetReader(remaining).and_then([&](const OpenReader& open) -> Result<ObjectInfo> {
+    if (std::optional<ObjectInfo> info = open.reader->StatCached(key)) return *std::move(info);
+    return open.thread.Run([&] { return open.reader->Stat(std::string(key), remaining); });
   });
 }
 
 std::optional<ObjectInfo> Version::TryStat(std::string_view key) const {
-  const PinnedReader* pinned = impl_->FindReader();
-  return pinned == nullptr ? std::nullopt : pinned->reader->StatCached(key);
+  const VersionReader* reader = impl_->FindReader();
+  return reader == nullptr || impl_->is_closed() ? std::nullopt : reader->StatCached(key);
 }
 
 Result<ListPage> Version::List(const ListOptions& options) const {
@@ -195,20 +196,21 @@ Result<ListPage> Version::List(const ListOptions& options) const {
 }
 
 Result<DiffPage> Version::Diff(const Version& new_version, const DiffOptions& options) const {
-  return new_version.impl_->GetReader().and_then([&](const PinnedReader* other) {
+  return new_version.impl_->GetReader().and_then([&](const OpenReader& other) {
     return impl_->Run([&](VersionReader& reader) {
-      return DiffManifests(reader.GetPageLoader(), reader.root(), other->reader->root(), options);
+      return DiffManifests(reader.GetPageLoader(), reader.root(), other.reader->root(), options);
     });
   });
 }
 
 Result<size_t> Version::ReadInto(std::string_view key, uint64_t offset, std::span<std::byte> buffer,
                                  const ReadOptions& options) const {
-  return impl_->GetReader().and_then([&](PinnedReader* pinned) -> Result<size_t> {
-    const LocalRead local = pinned->reader->ReadLocal(key, offset, buffer);
+  ReadOptions remaining = options;
+  return impl_->GetReader(remaining).and_then([&](const OpenReader& open) -> Result<size_t> {
+    const LocalRead local = open.reader->ReadLocal(key, offset, buffer);
     if (local.is_complete) return local.length;
-    return pinned->thread.Run([&] {
-      return pinned->reader->FinishRead(std::string(key), offset, buffer, local, options);
+    return open.thread.Run([&] {
+      return open.reader->FinishRead(std::string(key), offset, buffer, local, remaining);
     });
   });
 }
@@ -228,29 +230,33 @@ Result<std::vector<std::byte>> Version::Read(std::string_view key, uint64_t offs
 
 PendingRead Version::ReadAsync(std::string_view key, uint64_t offset, std::span<std::byte> buffer,
                                const ReadOptions& options, ReadCallback callback) const {
-  const Result<PinnedReader*> pinned = impl_->GetReader();
+  const Result<PinnedReader*> pinned = impl_->GetPinnedReader();
   if (!pinned) return MakeCompletedRead(std::unexpected(pinned.error()), std::move(callback));
-  const LocalRead local = (*pinned)->reader->ReadLocal(key, offset, buffer);
+  VersionReader* reader = (*pinned)->FindReader();
+  const LocalRead local = reader == nullptr ? LocalRead() : reader->ReadLocal(key, offset, buffer);
   if (local.is_complete) return MakeCompletedRead(local.length, std::move(callback));
-  auto finish_read = [reader = (*pinned)->reader, key = std::string(key), offset, buffer, local,
-                      options] { return reader->FinishRead(key, offset, buffer, local, options); };
-  return StartPendingRead(*this, (*pinned)->thread, std::move(finish_read), std::move(callback));
+  auto finish_read = [owner = (*pinned)->shared_from_this(), reader, key = std::string(key), offset,
+                      buffer, local, options] {
+    return reader == nullptr ? owner->Read(key, offset, buffer, options)
+                             : reader->FinishRead(key, offset, buffer, local, options);
+  };
+  return StartPendingRead(*this, (*pinned)->thread(), std::move(finish_read), std::move(callback));
 }
 
 void Version::Prefetch(std::vector<PrefetchRange> ranges) const {
-  if (const Result<PinnedReader*> pinned = impl_->GetReader()) {
-    (*pinned)->thread.Post([reader = (*pinned)->reader, ranges = std::move(ranges)]() mutable {
-      reader->Prefetch(std::move(ranges));
-    });
+  if (const Result<PinnedReader*> pinned = impl_->GetPinnedReader()) {
+    (*pinned)->thread().Post(
+        [owner = (*pinned)->shared_from_this(), ranges = std::move(ranges)]() mutable {
+          owner->Prefetch(std::move(ranges));
+        });
   }
 }
 
 Status Version::Warm(std::string_view key, const ProgressCallback& on_progress,
                      KeyMatch match) const {
-  return impl_->GetReader().and_then([&](PinnedReader* pinned) {
-    return pinned->thread.RunWithProgress(
-        std::bind_front(&VersionReader::Warm, pinned->reader.get(), std::string(key), match),
-        on_progress);
+  return impl_->GetReader().and_then([&](const OpenReader& open) {
+    return open.thread.RunWithProgress(
+        std::bind_front(&VersionReader::Warm, open.reader, std::string(key), match), on_progress);
   });
 }
 
@@ -258,9 +264,9 @@ Result<DamageReport> Version::Verify(std::string_view key, const ProgressCallbac
                                      KeyMatch match) const {
   DamageReport report;
   return impl_->GetReader()
-      .and_then([&](PinnedReader* pinned) {
-        return pinned->thread.RunWithProgress(
-            std::bind_front(&VersionReader::Verify, pinned->reader.get(), std::string(key), match,
+      .and_then([&](const OpenReader& open) {
+        return open.thread.RunWithProgress(
+            std::bind_front(&VersionReader::Verify, open.reader, std::string(key), match,
                             std::ref(report)),
             on_progress);
       })
@@ -272,10 +278,10 @@ Result<uint64_t> Version::CountCachedBytes(std::string_view key,
                                            KeyMatch match) const {
   uint64_t byte_count = 0;
   return impl_->GetReader()
-      .and_then([&](PinnedReader* pinned) {
-        return pinned->thread.RunWithProgress(
-            std::bind_front(&VersionReader::CountCachedBytes, pinned->reader.get(),
-                            std::string(key), match, std::ref(byte_count)),
+      .and_then([&](const OpenReader& open) {
+        return open.thread.RunWithProgress(
+            std::bind_front(&VersionReader::CountCachedBytes, open.reader, std::string(key), match,
+                            std::ref(byte_count)),
             on_progress);
       })
       .transform([&] { return byte_count; });

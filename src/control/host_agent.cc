@@ -28,6 +28,7 @@ class HostAgentImpl final : public HostAgent {
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
         activity_sender_(rpc, options_.metadata),
+        markers_(runtime, *options_.processes),
         pins_(runtime, service_,
               {.host = options_.member.name,
                .boot_ids = {boot_id_},
@@ -47,7 +48,8 @@ class HostAgentImpl final : public HostAgent {
 
   Task<> LoadAndStart() {
     const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
-    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history);
+    std::ignore = co_await markers_.Refresh();
+    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history, markers_);
     boot_file_.StartSave();
     pin_file_.StartSave();
     co_await membership_.LoadAndStart(pins_.id());
@@ -71,6 +73,10 @@ class HostAgentImpl final : public HostAgent {
                           std::bind_front(&HostAgentImpl::HandleCreatePin, this), check_cluster);
     RegisterControlMethod(server, kOpenLocally, std::bind_front(&HostAgentImpl::HandleOpen, this),
                           check_cluster);
+    RegisterControlMethod(server, kSharePin, std::bind_front(&HostAgentImpl::HandleShare, this));
+    RegisterControlMethod(server, kUnsharePin, [this](wire::PinQueryT pin, const PeerIdentity&) {
+      return HandleUnshare(std::move(pin));
+    });
     RegisterControlMethod(server, kReleaseProcessPins,
                           std::bind_front(&HostAgentImpl::HandleRelease, this));
     RegisterControlMethod(
@@ -103,11 +109,11 @@ class HostAgentImpl final : public HostAgent {
     co_return co_await pin_file_.Save();
   }
 
-  Task<Result<wire::LocalOpenReplyT>> HandleOpen(wire::PinGroupT request,
-                                                 const PeerIdentity& peer) {
+  // Replaces the holder of `request` with what this node knows of `peer`.
+  Status IdentifyHolder(wire::PinGroupT& request, const PeerIdentity& peer) const {
     if (request.holders.size() != 1) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "an open has 1 holder, not {}",
-                          request.holders.size());
+      return MakeError(ErrorCode::kInvalidArgument, "an open has 1 holder, not {}",
+                       request.holders.size());
     }
     // The kernel translates the PID of a client in a container into this node's namespace.
     ProcessIdentity process = DecodeHolder(request.holders.front());
@@ -120,6 +126,50 @@ class HostAgentImpl final : public HostAgent {
     const uint64_t open_id = holder.open_id;
     holder = EncodeHolder(process, peer.name);
     holder.open_id = open_id;
+    return {};
+  }
+
+  [[nodiscard]] wire::LocalOpenReplyT MakeOpenReply(const wire::VersionT& version,
+                                                    std::string pin) {
+    return {.version = SerializeToString(version),
+            .pin = std::move(pin),
+            .member_list_number = membership_.list()->number,
+            .node_name = options_.member.name,
+            .cluster_id = membership_.cache().MakeRequest().cluster_id};
+  }
+
+  Task<Result<wire::LocalOpenReplyT>> HandleShare(wire::PinGroupT request,
+                                                  const PeerIdentity& peer) {
+    if (const Status status = IdentifyHolder(request, peer); !status)
+      co_return std::unexpected(status.error());
+    const std::string& pin = request.parent_pin;
+    const wire::VersionT* version = pins_.FindVersion(pin);
+    const bool is_observable =
+        markers_.is_supported() && request.holders.front().pid_namespace == pid_namespace_;
+    // Only the metadata service checks the grants of another owner.
+    if (version == nullptr || !is_observable || version->dataset != request.dataset ||
+        version->number != request.version || pins_.FindHolder(pin)->owner != peer.name) {
+      co_return MakeMissingPinError(request.dataset, pin);
+    }
+    markers_.AddSharer(pin);
+    co_return MakeOpenReply(*version, pin);
+  }
+
+  Task<Result<wire::EmptyT>> HandleUnshare(wire::PinQueryT pin) {
+    const wire::HolderT* holder = pins_.FindHolder(pin.name);
+    if (holder == nullptr || !HasEnded(*holder)) co_return wire::EmptyT{};
+    std::ignore = co_await markers_.Refresh();
+    if (markers_.MayBeShared(pin.name)) co_return wire::EmptyT{};
+    pin_file_.StartSave();
+    co_return (co_await pins_.Release(pin.dataset, pin.name)).transform([] {
+      return wire::EmptyT{};
+    });
+  }
+
+  Task<Result<wire::LocalOpenReplyT>> HandleOpen(wire::PinGroupT request,
+                                                 const PeerIdentity& peer) {
+    if (const Status status = IdentifyHolder(request, peer); !status)
+      co_return std::unexpected(status.error());
     request.is_owner_admin = peer.roles.Contains(Role::kAdmin);
 
     const std::string cluster_id = service_.cluster_id();
@@ -136,20 +186,23 @@ class HostAgentImpl final : public HostAgent {
       co_return MakeError(ErrorCode::kUnavailable, "cannot save the pin: {}",
                           saved.error().message);
     }
-    co_return wire::LocalOpenReplyT{.version = SerializeToString(opened->version),
-                                    .pin = std::move(opened->pin),
-                                    .member_list_number = membership_.list()->number,
-                                    .node_name = options_.member.name};
+    co_return MakeOpenReply(opened->version, std::move(opened->pin));
   }
 
   Task<Result<wire::EmptyT>> HandleRelease(wire::ReleaseRequestT request,
                                            const PeerIdentity& peer) {
     for (const std::string& pin : request.pins) {
+      if (request.spares_shared && markers_.MayBeShared(pin))
+        std::ignore = co_await markers_.Refresh();
       const wire::HolderT* holder = pins_.FindHolder(pin);
       if (holder == nullptr) {
         co_return MakeError(ErrorCode::kUnavailable, "this node does not hold pin '{}'", pin);
       }
       Status status = CheckPinOwner(peer, holder->owner, request.dataset, pin);
+      if (status && request.spares_shared && markers_.MayBeShared(pin)) {
+        AbandonOpen(holder->owner, holder->open_id);
+        co_return MakeError(ErrorCode::kConflict, "other processes share pin '{}'", pin);
+      }
       pin_file_.StartSave();
       if (status) status = co_await pins_.Release(request.dataset, pin);
       if (!status) co_return std::unexpected(status.error());
@@ -169,11 +222,13 @@ class HostAgentImpl final : public HostAgent {
 
   Task<Result<wire::EmptyT>> HandleAbandon(wire::AbandonRequestT request,
                                            const PeerIdentity& peer) {
-    for (const uint64_t open_id : request.open_ids) {
-      abandoned_opens_.emplace_back(peer.name, open_id);
-      if (abandoned_opens_.size() > kMaxAbandonedOpenCount) abandoned_opens_.pop_front();
-    }
+    for (const uint64_t open_id : request.open_ids) AbandonOpen(peer.name, open_id);
     co_return wire::EmptyT{};
+  }
+
+  void AbandonOpen(const std::string& owner, uint64_t open_id) {
+    abandoned_opens_.emplace_back(owner, open_id);
+    if (abandoned_opens_.size() > kMaxAbandonedOpenCount) abandoned_opens_.pop_front();
   }
 
   Task<Status> ForwardCreations(const CreationBatcher::Batch& batch) {
@@ -183,19 +238,29 @@ class HostAgentImpl final : public HostAgent {
     co_return {};
   }
 
-  void ReleaseUnheldPins(const wire::PinGroupT& group) {
-    for (const wire::HolderT& holder : group.holders) {
-      const bool is_abandoned =
-          std::ranges::contains(abandoned_opens_, std::pair(holder.owner, holder.open_id));
-      if (!is_abandoned && !options_.processes->HasExited(DecodeHolder(holder))) continue;
-      pins_.StartRelease(group, holder);
-      pin_file_.StartSave();
+  [[nodiscard]] bool HasEnded(const wire::HolderT& holder) const {
+    return std::ranges::contains(abandoned_opens_, std::pair(holder.owner, holder.open_id)) ||
+           options_.processes->HasExited(DecodeHolder(holder));
+  }
+
+  Task<> ReleaseUnheldPins(std::vector<wire::PinGroupT> groups) {
+    bool is_refreshed = false;
+    for (const wire::PinGroupT& group : groups) {
+      for (const wire::HolderT& holder : group.holders) {
+        if (!HasEnded(holder)) continue;
+        const std::string pin = FormatProcessPinName(group.id, holder.index);
+        if (markers_.MayBeShared(pin) && !std::exchange(is_refreshed, true))
+          std::ignore = co_await markers_.Refresh();
+        if (markers_.MayBeShared(pin)) continue;
+        pins_.StartRelease(group, holder);
+        pin_file_.StartSave();
+      }
     }
   }
 
   Task<> MonitorHolders() {
     while (true) {
-      for (const auto& group : pins_.groups() | std::views::values) ReleaseUnheldPins(group);
+      co_await ReleaseUnheldPins({std::from_range, pins_.groups() | std::views::values});
       co_await clock_.Sleep(kLivenessInterval);
     }
   }
@@ -205,7 +270,7 @@ class HostAgentImpl final : public HostAgent {
     while (true) {
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
-        for (const wire::PinGroupT& group : *direct_groups) ReleaseUnheldPins(group);
+        co_await ReleaseUnheldPins(*direct_groups);
         boot_file_.StartSave();
         pin_file_.StartSave();
       }
@@ -218,9 +283,11 @@ class HostAgentImpl final : public HostAgent {
   Clock& clock_;
   HostAgentOptions options_;
   std::string boot_id_;
+  uint64_t pid_namespace_ = options_.processes->GetOwnIdentity().pid_namespace;
   MetaChannel service_;
   ActivitySender activity_sender_;
   Signal round_changed_;
+  PinMarkers markers_;
   PinSession pins_;
   std::deque<std::pair<std::string, uint64_t>> abandoned_opens_;  // Owner and open id.
   CreationBatcher pin_creations_{

@@ -13,6 +13,9 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kAbandonReportInterval = 2s;
+constexpr Duration kShareRetryInterval = 250ms;
+// The ReadPlan::pin of a shared pin is its name, this, and a number.
+constexpr char kShareSeparator = '+';
 
 Timestamp DecodeTimestamp(int64_t milliseconds) {
   return Timestamp(std::chrono::milliseconds(milliseconds));
@@ -126,11 +129,16 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
 MetaClient::~MetaClient() = default;
 
 Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
-  wire::PinGroupT group{.dataset = request.dataset,
-                        .version = request.version,
-                        .holders = {EncodeHolder(options_.process, {})},
-                        .named_pin = request.named_pin,
-                        .parent_pin = request.parent_pin};
+  wire::PinGroupT group{
+      .dataset = request.dataset,
+      .version = request.version,
+      .holders = {EncodeHolder(options_.process, {})},
+      .named_pin = request.named_pin,
+      .parent_pin = request.parent_pin.substr(0, request.parent_pin.find(kShareSeparator))};
+  if (node_ && options_.processes != nullptr && request.named_pin.empty() &&
+      !group.parent_pin.empty()) {
+    co_return co_await OpenCopy(group);
+  }
   bool use_node = node_ != nullptr;
   Result<ReadPlan> plan = co_await OpenExisting(group, use_node);
   if (request.named_pin.empty()) co_return plan;
@@ -150,6 +158,40 @@ Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
     plan = co_await OpenExisting(group, use_node);
   }
   co_return plan;
+}
+
+Task<Result<ReadPlan>> MetaClient::OpenCopy(const wire::PinGroupT& request) {
+  const Result<ReadPlan> plan = co_await SharePin(request);
+  if (plan) co_return plan;
+  if (plan.error().IsRetryable())
+    co_return co_await WhenAny(OpenDirectly(request), SharePinWhenNodeReturns(request));
+  bool use_node = true;
+  co_return co_await OpenExisting(request, use_node);
+}
+
+Task<Result<ReadPlan>> MetaClient::SharePin(wire::PinGroupT request) {
+  // The marker comes first, so that the node either refuses or finds it before any release.
+  Result<Marker> marker =
+      options_.processes->AddMarker(ComputeMarkerId(request.parent_pin, PinRole::kSharer));
+  if (!marker) co_return MakeError(ErrorCode::kInternal, "{}", marker.error().message);
+  Result<wire::LocalOpenReplyT> reply = co_await WithTimeout(
+      runtime_.clock(), options_.retry_timeout, node_->Call(kSharePin, request));
+  if (!reply) co_return std::unexpected(reply.error());
+  if (const std::string& cluster_id = service_->cluster_id(); !cluster_id.empty()) {
+    const Status status = CheckNodeCluster(options_.node, reply->cluster_id, cluster_id);
+    if (!status) co_return std::unexpected(status.error());
+  }
+  reply->pin += std::format("{}{}", kShareSeparator, ++share_count_);
+  const Result<ReadPlan> plan = co_await MakeLocalPlan(*std::move(reply));
+  if (plan) shared_pins_[plan->pin] = *std::move(marker);
+  co_return plan;
+}
+
+Task<Result<ReadPlan>> MetaClient::SharePinWhenNodeReturns(const wire::PinGroupT& request) {
+  while (true) {
+    co_await runtime_.clock().Sleep(kShareRetryInterval);
+    if (Result<ReadPlan> plan = co_await SharePin(request)) co_return plan;
+  }
 }
 
 // Only this loop renews `release_count`, so no request has an effect after the call has returned.
@@ -189,16 +231,27 @@ Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
   if (!reply && IsFinal(reply)) abandon_open.set_active(false);
   if (!IsFinal(reply)) node_->set_cluster_id({});  // The node may restart in another cluster.
   if (!reply) co_return std::unexpected(reply.error());
-  const auto version = Deserialize<wire::VersionT>(AsBytes(reply->version));
+  const Result<ReadPlan> plan = co_await MakeLocalPlan(*std::move(reply));
+  if (!plan) co_return plan;
+  abandon_open.set_active(false);
+  NodePin& pin = node_pins_[plan->pin] = {.open_id = open_id};
+  // Without the marker, a restarted node asks the metadata service before it shares the pin.
+  if (options_.processes != nullptr) {
+    pin.marker = options_.processes->AddMarker(ComputeMarkerId(plan->pin, PinRole::kHolder))
+                     .value_or(nullptr);
+  }
+  co_return plan;
+}
+
+Task<Result<ReadPlan>> MetaClient::MakeLocalPlan(wire::LocalOpenReplyT reply) {
+  const auto version = Deserialize<wire::VersionT>(AsBytes(reply.version));
   if (!version) co_return std::unexpected(version.error());
   // Reads are correct with any member list, so a failed refresh does not fail the open.
-  if (reply->member_list_number > members_->list()->number) {
+  if (reply.member_list_number > members_->list()->number) {
     std::ignore = co_await RefreshMembers(*node_);
   }
-  abandon_open.set_active(false);
-  node_open_ids_[reply->pin] = open_id;
-  ReadPlan plan = MakePlan(*version, std::move(reply->pin), members_->list());
-  plan.node_name = std::move(reply->node_name);
+  ReadPlan plan = MakePlan(*version, std::move(reply.pin), members_->list());
+  plan.node_name = std::move(reply.node_name);
   co_return plan;
 }
 
@@ -235,14 +288,38 @@ Task<> MetaClient::SynchronizeDirectPins() {
 }
 
 Task<Status> MetaClient::Close(std::string dataset, std::string pin) {
+  if (const size_t separator = pin.find(kShareSeparator); separator != std::string::npos) {
+    if (shared_pins_.erase(pin) == 0) co_return {};
+    // If this fails, the node finds by itself that the marker is gone.
+    const wire::PinQueryT shared{.dataset = std::move(dataset), .name = pin.substr(0, separator)};
+    std::ignore = co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
+                                       node_->Call(kUnsharePin, shared));
+    co_return {};
+  }
+  const auto entry = node_pins_.find(pin);
+  if (entry == node_pins_.end())
+    co_return co_await ReleaseProcessPin(std::move(dataset), std::move(pin));
+  // Only the node knows whether the pin is shared, so no other server may release it.
+  boost::scope::scope_exit abandon_open([this, id = entry->second.open_id] { AbandonOpen(id); });
+  node_pins_.erase(entry);
+  const Result<wire::EmptyT> reply = co_await WithTimeout(
+      runtime_.clock(), options_.retry_timeout,
+      node_->Call(kReleaseProcessPins, {.dataset = dataset, .pins = {pin}, .spares_shared = true}));
+  if (GetErrorCode(reply) == ErrorCode::kConflict) co_return {};
+  abandon_open.set_active(!IsFinal(reply));
+  co_return DiscardValue(reply);
+}
+
+Task<Status> MetaClient::ReleaseProcessPin(std::string dataset, std::string pin) {
   if (node_ && direct_pins_->FindHolder(pin) == nullptr) {
-    const auto open = node_open_ids_.extract(pin);
+    std::optional<uint64_t> open_id;
+    if (const auto entry = node_pins_.extract(pin)) open_id = entry.mapped().open_id;
     const Result<wire::EmptyT> reply =
         co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
                              node_->Call(kReleaseProcessPins, {.dataset = dataset, .pins = {pin}}));
     if (IsFinal(reply)) co_return DiscardValue(reply);
     // The node still lists the pin, and would register it again after a recovery.
-    if (open) AbandonOpen(open.mapped());
+    if (open_id) AbandonOpen(*open_id);
   }
   co_return co_await direct_pins_->Release(std::move(dataset), std::move(pin));
 }
@@ -288,7 +365,7 @@ Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
     co_return MakeMissingPinError(dataset, name);
   }
   const std::string& id = list->pins.front().id;
-  if (id.empty()) co_return co_await Close(std::move(dataset), std::move(name));
+  if (id.empty()) co_return co_await ReleaseProcessPin(std::move(dataset), std::move(name));
   co_return DiscardValue(co_await service_->Call(
       kReleaseNamedPin,
       {.dataset = dataset, .name = name, .id = id, .request_id = GenerateId(runtime_.random())}));

@@ -29,6 +29,7 @@ struct MetaClientOptions {
   // Label and holder of this client's process pins.
   std::string host = "unknown";
   ProcessIdentity process;
+  const ProcessTable* processes = nullptr;  // Holds markers. Without it, no pin is shared.
   // A call fails with a retryable error after it has been retried for this long.
   Duration retry_timeout = 30s;
 };
@@ -38,7 +39,8 @@ struct OpenRequest {
   uint64_t version = kLatestVersion;
   // Opens the version of this named pin, which is created on `version` if it does not exist.
   std::string named_pin;
-  // The ReadPlan::pin of any process on `version`. While it exists, a deleted version opens.
+  // The ReadPlan::pin of any process on `version`. While it exists, a deleted version opens. If
+  // the host's node holds it, the open shares it and needs no metadata service.
   std::string parent_pin;
   // If set, ClientCore::Open fails with kConflict on a version with another content id.
   std::string content_id;
@@ -67,7 +69,8 @@ class MetaClient {
 
   // Pins a version for this process until Close() or the exit of the process.
   Task<Result<ReadPlan>> Open(OpenRequest request);
-  // Releases a ReadPlan::pin. Succeeds if it was already released.
+  // Releases a ReadPlan::pin once no process shares it. Succeeds if it was already released. After
+  // a retryable error, the release completes in the background.
   Task<Status> Close(std::string dataset, std::string pin);
   // Returns the current member list. Only changes are transferred.
   Task<Result<MemberListPtr>> GetMembers();
@@ -111,6 +114,18 @@ class MetaClient {
   Task<Result<ClusterStatus>> GetClusterStatus();
 
  private:
+  struct NodePin {
+    uint64_t open_id = 0;
+    Marker marker;
+  };
+
+  Task<Result<ReadPlan>> OpenCopy(const wire::PinGroupT& request);
+  Task<Result<ReadPlan>> SharePin(wire::PinGroupT request);
+  // Returns only if it succeeds.
+  Task<Result<ReadPlan>> SharePinWhenNodeReturns(const wire::PinGroupT& request);
+  Task<Result<ReadPlan>> MakeLocalPlan(wire::LocalOpenReplyT reply);
+  // Releases `pin` even if processes share it.
+  Task<Status> ReleaseProcessPin(std::string dataset, std::string pin);
   // Both clear `use_node` if the node fails, and continue without it.
   Task<Result<ReadPlan>> OpenExisting(const wire::PinGroupT& request, bool& use_node);
   Task<Result<wire::PinT>> FindOrCreatePin(wire::NamedPinRequestT request, bool& use_node);
@@ -129,7 +144,9 @@ class MetaClient {
   std::unique_ptr<MemberCache> members_;
   std::unique_ptr<PinSession> direct_pins_;
   std::deque<uint64_t> abandoned_open_ids_;
-  std::map<std::string, uint64_t> node_open_ids_;  // Of the pins that the node holds.
+  std::map<std::string, NodePin> node_pins_;  // Those that the node holds for this client.
+  std::map<std::string, Marker> shared_pins_;
+  uint64_t share_count_ = 0;
   TaskGroup abandon_reporter_;
   TaskGroup tasks_;
 };

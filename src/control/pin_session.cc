@@ -9,6 +9,15 @@
 #include "base/log.h"
 
 namespace tidepool {
+namespace {
+
+auto GetPinNames(const wire::PinGroupT& group) {
+  return group.holders | std::views::transform([&group](const wire::HolderT& holder) {
+           return FormatProcessPinName(group.id, holder.index);
+         });
+}
+
+}  // namespace
 
 wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner) {
   return {.boot_id = process.boot_id,
@@ -60,12 +69,18 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   group.version = version->number;
   group.content_id = version->content_id;
   group.round_id = version->round_id;
+  groups_.emplace(group.id, group);
+  if (!options_.is_direct) AddVersion(*version);
   for (const auto& [entry, holder] : std::views::zip(batch, group.holders)) {
     entry->reply = PinnedVersion{*version, FormatProcessPinName(group.id, holder.index)};
     if (entry->is_cancelled) StartRelease(group, holder);
   }
-  groups_.emplace(group.id, group);
   co_return {};
+}
+
+void PinSession::AddVersion(const wire::VersionT& version) {
+  for (wire::VersionT& known : versions_ | std::views::values) known.source = version.source;
+  versions_[{version.dataset, version.number, version.content_id}] = version;
 }
 
 void PinSession::SettleOpen(const std::string& group_id) {
@@ -76,14 +91,20 @@ void PinSession::SettleOpen(const std::string& group_id) {
   settled_groups_.AddThrough(id_prefix_ + std::to_string(settled_count));
 }
 
-Task<Status> PinSession::Release(std::string dataset, std::string pin) {
+void PinSession::RemoveHolder(const std::string& pin) {
   const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
-  if (!name) co_return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a process pin", pin);
+  if (!name) return;
   if (const auto group = groups_.find(name->group_id); group != groups_.end()) {
     std::erase_if(group->second.holders,
                   [&](const wire::HolderT& holder) { return holder.index == name->index; });
     if (group->second.holders.empty()) groups_.erase(group);
   }
+}
+
+Task<Status> PinSession::Release(std::string dataset, std::string pin) {
+  if (!ParseProcessPinName(pin))
+    co_return MakeError(ErrorCode::kInvalidArgument, "'{}' is not a process pin", pin);
+  RemoveHolder(pin);
   co_return co_await releases_.Submit(std::move(dataset), std::move(pin));
 }
 
@@ -95,10 +116,11 @@ Task<Status> PinSession::ReleaseBatch(const std::string& dataset,
 }
 
 void PinSession::StartRelease(const wire::PinGroupT& group, const wire::HolderT& holder) {
-  tasks_.Spawn([this, dataset = group.dataset,
-                pin = FormatProcessPinName(group.id, holder.index)]() -> Task<> {
-    std::ignore = co_await Release(dataset, pin);
+  const std::string pin = FormatProcessPinName(group.id, holder.index);
+  tasks_.Spawn([this, dataset = group.dataset, pin]() -> Task<> {
+    std::ignore = co_await releases_.Submit(dataset, pin);
   });
+  RemoveHolder(pin);
 }
 
 Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
@@ -152,6 +174,7 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
     if (boot_id != options_.boot_ids.back() && std::erase(options_.boot_ids, boot_id) != 0)
       LogWarning("state_directory was copied from a running machine", {{"boot_id", boot_id}});
   }
+  ConfirmPins(earlier_ids, catalog->groups);
   std::vector<wire::PinGroupT> direct_groups;
   std::vector<std::string> adopted_ids;
   for (wire::PinGroupT& group : catalog->groups) {
@@ -175,6 +198,20 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
   co_return direct_groups;
 }
 
+void PinSession::ConfirmPins(const std::set<std::string>& ids,
+                             const std::vector<wire::PinGroupT>& listed) {
+  unconfirmed_pins_.clear();
+  std::map<VersionKey, wire::VersionT> held_versions;
+  for (const auto& [id, group] : groups_) {
+    if (ids.contains(id)) unconfirmed_pins_.insert_range(GetPinNames(group));
+    held_versions.insert(versions_.extract({group.dataset, group.version, group.content_id}));
+  }
+  versions_ = std::move(held_versions);
+  for (const wire::PinGroupT& group : listed) {
+    for (const std::string& pin : GetPinNames(group)) unconfirmed_pins_.erase(pin);
+  }
+}
+
 void PinSession::ReleaseFormerHolders(const wire::PinGroupT& group) {
   for (const wire::HolderT& holder : group.holders) {
     if (FindHolder(FormatProcessPinName(group.id, holder.index)) == nullptr)
@@ -189,10 +226,12 @@ wire::HostPinsT PinSession::ExportState() const {
           .groups = groups_ | std::views::values | std::ranges::to<std::vector>(),
           .settled_groups = settled_groups_.sequences(),
           .session_id = id_,
-          .adopted_session_ids = adopted_session_ids_};
+          .adopted_session_ids = adopted_session_ids_,
+          .versions = {std::from_range, versions_ | std::views::values}};
 }
 
-void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history) {
+void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history,
+                             const PinMarkers& markers) {
   constexpr size_t kMaxBootCount = 8;
   if (state.host == options_.host) {
     round_id_ = state.round_id;
@@ -208,12 +247,25 @@ void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_
       if (std::ranges::contains(group.holders, options_.boot_ids.back(), &wire::HolderT::boot_id))
         std::swap(groups_[group.id], group);
     }
+    for (const wire::VersionT& version : state.versions)
+      versions_[{version.dataset, version.number, version.content_id}] = version;
+    for (const wire::PinGroupT& group : groups_ | std::views::values)
+      unconfirmed_pins_.insert_range(GetPinNames(group));
+    std::erase_if(unconfirmed_pins_, std::bind_front(&PinMarkers::HasHolder, &markers));
   }
   if (boot_history.host != options_.host || boot_history.boot_ids.empty()) return;
   const std::string boot_id = std::exchange(options_.boot_ids, boot_history.boot_ids).back();
   if (boot_id == options_.boot_ids.back()) return;
   options_.boot_ids.push_back(boot_id);
   if (options_.boot_ids.size() > kMaxBootCount) options_.boot_ids.erase(options_.boot_ids.begin());
+}
+
+const wire::VersionT* PinSession::FindVersion(const std::string& pin) const {
+  const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
+  if (!name || FindHolder(pin) == nullptr || unconfirmed_pins_.contains(pin)) return nullptr;
+  const wire::PinGroupT& group = groups_.at(name->group_id);
+  const auto version = versions_.find({group.dataset, group.version, group.content_id});
+  return version == versions_.end() ? nullptr : &version->second;
 }
 
 const wire::HolderT* PinSession::FindHolder(const std::string& pin) const {

@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "control/batcher.h"
 #include "control/meta_channel.h"
+#include "control/pin_markers.h"
 #include "control/process_identity.h"
 #include "control/settled_groups.h"
 
@@ -41,7 +44,7 @@ class PinSession {
   Task<Result<PinnedVersion>> Open(wire::PinGroupT request);
   // If it fails, a later Synchronize() completes the release.
   Task<Status> Release(std::string dataset, std::string pin);
-  // Runs Release() in the background.
+  // Ends the pin in this session at once, and in the catalog in the background.
   void StartRelease(const wire::PinGroupT& group, const wire::HolderT& holder);
 
   // Reconciles the session with the catalog: registers pins again in a new pin round, adopts the
@@ -51,12 +54,16 @@ class PinSession {
 
   [[nodiscard]] wire::HostPinsT ExportState() const;
   // `boot_history` is a durable ExportBootHistory(), saved before any pin of its boot was used.
-  void ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history);
+  void ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history,
+                   const PinMarkers& markers);
   [[nodiscard]] wire::HostPinsT ExportBootHistory() const {
     return {.host = options_.host, .boot_ids = options_.boot_ids};
   }
 
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
+  // Returns the read plan of `pin`. It is null unless the session holds the pin, has opened its
+  // version before, and knows of no release.
+  [[nodiscard]] const wire::VersionT* FindVersion(const std::string& pin) const;
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
   [[nodiscard]] const std::string& id() const { return id_; }
   [[nodiscard]] uint64_t round_id() const { return round_id_; }
@@ -68,10 +75,15 @@ class PinSession {
     uint64_t group_number = 0;
     uint64_t round_id = 0;
   };
+  using VersionKey = std::tuple<std::string, uint64_t, std::string>;  // With the content id.
   using OpenBatcher = Batcher<wire::PinGroupT, PinnedVersion>;
   using ReleaseBatcher = Batcher<std::string, void>;
 
   Task<Status> OpenBatch(const OpenBatcher::Batch& batch);
+  void AddVersion(const wire::VersionT& version);
+  void RemoveHolder(const std::string& pin);
+  // Compares the groups `ids` with the catalog's, and drops the versions that no group holds.
+  void ConfirmPins(const std::set<std::string>& ids, const std::vector<wire::PinGroupT>& listed);
   void SettleOpen(const std::string& group_id);
   Task<Status> ReleaseBatch(const std::string& dataset, const ReleaseBatcher::Batch& batch);
   // Repeats the exchange until the request and the reply have the same pin round, and every
@@ -92,6 +104,9 @@ class PinSession {
   std::map<std::string, wire::PinGroupT> groups_;
   std::map<std::string, PendingOpen> pending_opens_;  // By group id.
   std::vector<std::string> adopted_session_ids_;      // Oldest first.
+  std::map<VersionKey, wire::VersionT> versions_;
+  // Pins of `groups_` that the catalog lacks, or may lack because the state file was outdated.
+  std::set<std::string> unconfirmed_pins_;
   SettledGroups settled_groups_;
   OpenBatcher opens_;
   ReleaseBatcher releases_;

@@ -1,14 +1,20 @@
 #include "control/process_identity.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <format>
 #include <fstream>
 #include <ranges>
+#include <system_error>
 #include <vector>
+
+#include "io/file_descriptor.h"
 
 namespace tidepool {
 namespace {
@@ -36,6 +42,42 @@ std::optional<ProcessStat> ReadProcessStat(const std::string& directory) {
                      .start_time = std::stoull(std::string(fields[kStartTimeIndex]))};
 }
 
+std::unexpected<Error> MakeSystemError(std::string_view action) {
+  return MakeError(ErrorCode::kUnavailable, "cannot {}: {}", action,
+                   std::system_category().message(errno));
+}
+
+// Returns the last locked offset of each line of /proc/locks, which every user may read. It covers
+// the reader's PID namespace and those below it.
+Result<std::multiset<uint64_t>> ReadLockedOffsets() {
+  std::multiset<uint64_t> offsets;
+  std::ifstream file("/proc/locks");
+  if (!file && errno == ENOENT) return offsets;
+  for (std::string line; std::getline(file, line);) {
+    const std::string_view field = std::string_view(line).substr(line.rfind(' ') + 1);
+    uint64_t offset = 0;
+    if (std::from_chars(field.begin(), field.end(), offset).ec == std::errc())
+      offsets.insert(offset);
+  }
+  if (!file.eof()) return MakeSystemError("read /proc/locks");
+  return offsets;
+}
+
+// The kernel resumes each page of the file at a line number, so the removal of one lock can hide
+// another. Two equal passes show that nothing has moved.
+Result<std::set<uint64_t>> ListLockedOffsets() {
+  constexpr int kMaxPassCount = 8;
+  std::set<uint64_t> all_offsets;
+  std::optional<std::multiset<uint64_t>> previous;
+  for (int pass = 0; pass < kMaxPassCount; ++pass) {
+    const Result<std::multiset<uint64_t>> offsets = ReadLockedOffsets();
+    if (!offsets) return std::unexpected(offsets.error());
+    all_offsets.insert_range(*offsets);
+    if (std::exchange(previous, *offsets) == *offsets) break;
+  }
+  return all_offsets;
+}
+
 class SystemProcessTable final : public ProcessTable {
  public:
   SystemProcessTable() { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
@@ -60,6 +102,19 @@ class SystemProcessTable final : public ProcessTable {
     }
     // A missing file is no proof: the hidepid mount option hides other users' processes.
     return kill(process.pid, 0) != 0 && errno == ESRCH;
+  }
+
+  // A marker is a record lock on byte `id` of an anonymous file.
+  [[nodiscard]] Result<Marker> AddMarker(uint64_t id) const override {
+    auto file = std::make_shared<FileDescriptor>(memfd_create("tidepool-marker", MFD_CLOEXEC));
+    const struct flock lock{
+        .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(id), .l_len = 1};
+    if (!*file || fcntl(file->get(), F_SETLK, &lock) != 0) return MakeSystemError("lock a memfd");
+    return file;
+  }
+
+  [[nodiscard]] Task<Result<std::set<uint64_t>>> ListMarkers(Runtime& runtime) const override {
+    return runtime.RunBlocking(ListLockedOffsets);
   }
 
  private:

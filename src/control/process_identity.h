@@ -1,8 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <set>
 #include <string>
+
+#include "io/runtime.h"
 
 namespace tidepool {
 
@@ -14,6 +18,11 @@ struct ProcessIdentity {
   uint64_t start_time = 0;  // Clock ticks since boot.
 };
 
+// An id that the machine lists until the object is destroyed or its process exits. A forked child
+// does not inherit it.
+using Marker = std::shared_ptr<void>;
+inline constexpr uint64_t kMarkerIdLimit = uint64_t{1} << 62;
+
 // The processes that the caller can observe. Simulations supply their own.
 class ProcessTable {
  public:
@@ -24,6 +33,11 @@ class ProcessTable {
   [[nodiscard]] virtual std::optional<ProcessIdentity> FindProcess(int32_t pid) const = 0;
   // Returns true only on proof that `process`, which ran on this machine, has exited.
   [[nodiscard]] virtual bool HasExited(const ProcessIdentity& process) const = 0;
+
+  [[nodiscard]] virtual Result<Marker> AddMarker(uint64_t id) const = 0;
+  // Returns the ids of the markers that the processes which FindProcess() observes held throughout
+  // the call, and possibly further ids. The set is empty on a system without markers.
+  [[nodiscard]] virtual Task<Result<std::set<uint64_t>>> ListMarkers(Runtime& runtime) const = 0;
 };
 
 // Returns the table that reads /proc. Thread-safe.

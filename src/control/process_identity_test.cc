@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <vector>
+
+#include "io/event_loop.h"
 
 namespace tidepool {
 namespace {
@@ -33,6 +36,22 @@ TEST(SystemProcessTableTest, ReusedPidIsProofOnlyInTheSameNamespace) {
   EXPECT_TRUE(table.HasExited(process));
   ++process.pid_namespace;
   EXPECT_FALSE(table.HasExited(process));
+}
+
+TEST(SystemProcessTableTest, ListsMarkersUntilTheyAreDestroyed) {
+  const ProcessTable& table = GetSystemProcessTable();
+  const auto loop = EventLoop::Create();
+  std::set<uint64_t> ids;
+  std::vector<Marker> markers;
+  while (ids.size() < 200) {  // Several pages of /proc/locks.
+    const uint64_t id = loop->random()() % kMarkerIdLimit;
+    ids.insert(id);
+    markers.push_back(table.AddMarker(id).value());
+  }
+  EXPECT_TRUE(std::ranges::includes(loop->Run(table.ListMarkers(*loop)).value(), ids));
+  markers.clear();
+  for (const uint64_t id : loop->Run(table.ListMarkers(*loop)).value())
+    EXPECT_FALSE(ids.contains(id));
 }
 
 }  // namespace

@@ -54,6 +54,11 @@ inline constexpr ControlMethod<wire::ClientActivityT, wire::EmptyT> kReportActiv
 
 // Served by the host agent. The request has one holder.
 inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLocally{3};
+// Keeps `parent_pin` for as long as the caller holds its marker: see pin_markers.h. It fails with
+// kNotFound if the node cannot promise that, and never waits for the metadata service.
+inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kSharePin{50};
+// Follows the removal of a marker, so that the close of a pin's last user ends the pin at once.
+inline constexpr ControlMethod<wire::PinQueryT, wire::EmptyT> kUnsharePin{51};
 // Releases the pins of those opens, also if they are created or loaded later.
 inline constexpr ControlMethod<wire::AbandonRequestT, wire::EmptyT> kAbandonOpens{23};
 

@@ -11,6 +11,7 @@
 
 #include "control/host_agent.h"
 #include "control/meta_client.h"
+#include "control/process_table_testing.h"
 #include "format/blob_name.h"
 #include "format/manifest_testing.h"
 #include "format/manifest_walk.h"
@@ -33,7 +34,7 @@ MATCHER_P(FailsWith, code, "") {
   return GetErrorCode(arg) == code;
 }
 
-struct FakeProcessTable final : ProcessTable {
+struct FakeProcessTable final : SimulatedProcessTable {
   [[nodiscard]] ProcessIdentity GetOwnIdentity() const override { return {boot_id, 1, 1}; }
   [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t /*pid*/) const override {
     return std::nullopt;
@@ -117,9 +118,10 @@ class TestCluster {
   }
 
   MetaClient& AddReader(Host& host, int32_t pid) {
-    return AddClient(
-        host.process.machine(),
-        {.metadata = addresses, .node = "unix:/node", .process = {host.processes.boot_id, 1, pid}});
+    return AddClient(host.process.machine(), {.metadata = addresses,
+                                              .node = "unix:/node",
+                                              .process = {host.processes.boot_id, 1, pid},
+                                              .processes = &host.processes});
   }
 
   template <typename T>

@@ -27,14 +27,14 @@ size_t CountOpenSockets() {
 
 using ForkTest = ApiTest;
 
-TEST_F(ForkTest, ChildInheritsNoSocketAndTakesItsOwnPin) {
+TEST_F(ForkTest, ChildInheritsNoSocketAndSharesThePin) {
   const size_t initial_socket_count = CountOpenSockets();
   Version version = PublishAndOpen({{"key", "content"}});
   Unwrap(client_.DeleteVersion(dataset_, 1));
   EXPECT_TRUE(RunInChild([&] {
     EXPECT_EQ(CountOpenSockets(), initial_socket_count);
     EXPECT_EQ(ReadObject(version, "key"), "content");
-    EXPECT_EQ(CountPins(), 2);
+    EXPECT_EQ(CountPins(), 1);
     Unwrap(version.Close());
   }));
   EXPECT_EQ(CountPins(), 1);

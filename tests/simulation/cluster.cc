@@ -137,7 +137,8 @@ std::unique_ptr<ClientCore> ConnectClient(Program& program) {
   }
   return std::make_unique<ClientCore>(
       program.runtime(), config,
-      ClientEnvironment{.host = host_name, .process = program.identity()});
+      ClientEnvironment{
+          .host = host_name, .process = program.identity(), .processes = &program.host()});
 }
 
 }  // namespace tidepool::simulation

@@ -4,15 +4,15 @@
 #include <set>
 #include <string>
 
-#include "control/process_identity.h"
+#include "control/process_table_testing.h"
 #include "sim/simulator.h"
 
 namespace tidepool::simulation {
 
 // A simulated machine with its process table.
-class Host final : public ProcessTable {
+class Host final : public SimulatedProcessTable {
  public:
-  explicit Host(SimMachine& machine) : machine_(machine) {}
+  explicit Host(SimMachine& machine) : machine_(machine) { set_listing_delay(25ms); }
 
   ProcessIdentity AddProcess();
   void RemoveProcess(const ProcessIdentity& process) { live_pids_.erase(process.pid); }

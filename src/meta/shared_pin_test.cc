@@ -1,0 +1,153 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class SharedPinTest : public ClusterTest {
+ protected:
+  SharedPinTest() {
+    host.processes.set_listing_delay(25ms);
+    Publish("a");
+    Run(host.agent->WaitUntilJoined());
+    original = Require(parent.Open({kDataset}));
+  }
+
+  Task<Result<ReadPlan>> OpenCopy(MetaClient& reader, const ReadPlan& plan) {
+    return reader.Open({.dataset = kDataset, .version = 1, .parent_pin = plan.pin});
+  }
+
+  void SetMetadataPaused(bool is_paused) {
+    for (MetaNode& node : metas) node.process.SetPaused(is_paused);
+  }
+
+  // Deletes the version, and expects that `reader`'s `copy` is the last thing that holds it.
+  void ExpectHeldUntilClose(MetaClient& reader, const ReadPlan& copy) {
+    Delete(1);
+    simulator.RunFor(1min);
+    EXPECT_EQ(Collect().version_count, 0);
+    EXPECT_TRUE(IsIntact(copy.manifest_root));
+    Require(reader.Close(kDataset, copy.pin));
+    simulator.RunFor(5s);
+    EXPECT_THAT(ListPins(), IsEmpty());
+    EXPECT_EQ(Collect().version_count, 1);
+  }
+
+  Host& host = AddHost("host");
+  MetaClient& parent = AddReader(host, 100);
+  MetaClient& worker = AddReader(host, 200);
+  ReadPlan original;
+};
+
+TEST_F(SharedPinTest, WorkersOpenAndCloseWithoutTheMetadataService) {
+  SetMetadataPaused(true);
+  for (int32_t pid = 201; pid <= 264; ++pid) {
+    MetaClient& reader = AddReader(host, pid);
+    const ReadPlan copy = Require(OpenCopy(reader, original));
+    EXPECT_EQ(copy.version.content_id, original.version.content_id);
+    EXPECT_EQ(copy.source, original.source);
+    EXPECT_THAT(copy.members->members, SizeIs(1));
+    Require(reader.Close(kDataset, copy.pin));
+    Require(reader.Close(kDataset, copy.pin));
+  }
+  SetMetadataPaused(false);
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), SizeIs(1));
+}
+
+TEST_F(SharedPinTest, CopyOutlivesTheCloseOfTheOriginal) {
+  const ReadPlan copy = Require(OpenCopy(worker, original));
+  Require(parent.Close(kDataset, original.pin));
+  ExpectHeldUntilClose(worker, copy);
+}
+
+TEST_F(SharedPinTest, CopyOfACopyOutlivesBothProcesses) {
+  const ReadPlan copy = Require(OpenCopy(worker, original));
+  host.processes.exited_pids = {100};
+  simulator.RunFor(5s);
+  MetaClient& grandchild = AddReader(host, 300);
+  const ReadPlan second_copy = Require(OpenCopy(grandchild, copy));
+  Require(worker.Close(kDataset, copy.pin));
+  ExpectHeldUntilClose(grandchild, second_copy);
+}
+
+TEST_F(SharedPinTest, CopyOutlivesACloseWhileTheNodeIsDownAndTheLossOfItsState) {
+  const ReadPlan copy = Require(OpenCopy(worker, original));
+  host.StopNode();
+  host.RemoveStateFile("pins");
+  EXPECT_THAT(Run(parent.Close(kDataset, original.pin)), FailsWith(ErrorCode::kUnavailable));
+  StartNode(host);
+  ExpectHeldUntilClose(worker, copy);
+}
+
+TEST_F(SharedPinTest, HandleOfACopyOpensADeletedVersionOnAnotherHost) {
+  const ReadPlan copy = Require(OpenCopy(worker, original));
+  Delete(1);
+  EXPECT_THAT(Run(OpenCopy(client, copy)), IsOk());
+}
+
+TEST_F(SharedPinTest, OpenWaitsForANodeThatRestartsWithoutTheMetadataService) {
+  simulator.RunFor(1s);
+  SetMetadataPaused(true);
+  host.StopNode();
+  const auto opened = Start(OpenCopy(worker, original));
+  simulator.RunFor(3s);
+  StartNode(host);
+  const Result<ReadPlan> copy = Await(opened);
+  ASSERT_THAT(copy, IsOk());
+  SetMetadataPaused(false);
+  host.processes.exited_pids = {100};
+  ExpectHeldUntilClose(worker, *copy);
+}
+
+TEST_F(SharedPinTest, ReleasedPinInAnOutdatedStateFileIsNotShared) {
+  host.process.machine().file_system().conditions().is_full = true;
+  Require(parent.Close(kDataset, original.pin));
+  Delete(1);
+  EXPECT_EQ(Collect().version_count, 1);
+  SetMetadataPaused(true);
+  StartNode(host);
+  EXPECT_THAT(Run(OpenCopy(worker, original)), FailsWith(ErrorCode::kDeadlineExceeded));
+  SetMetadataPaused(false);
+  simulator.RunFor(15s);
+  EXPECT_THAT(Run(OpenCopy(worker, original)), FailsWith(ErrorCode::kNotFound));
+}
+
+TEST_F(SharedPinTest, OperatorReleasesAPinThatIsShared) {
+  Require(OpenCopy(worker, original));
+  Require(client.ReleasePin(kDataset, original.pin));
+  Delete(1);
+  simulator.RunFor(15s);
+  EXPECT_THAT(Run(OpenCopy(AddReader(host, 300), original)), FailsWith(ErrorCode::kNotFound));
+}
+
+TEST_F(SharedPinTest, CopyThatRacesTheCloseOfTheOriginalIsPinnedOrRefused) {
+  Require(parent.Close(kDataset, original.pin));
+  std::set<bool> outcomes;
+  for (Duration delay = 0ms; delay < 50ms; delay += 1ms) {
+    const uint64_t number = Publish(std::to_string(delay.count()));
+    const ReadPlan plan = Require(parent.Open({kDataset, number}));
+    const OpenRequest request{.dataset = kDataset, .version = number, .parent_pin = plan.pin};
+    // An earlier copy makes the node list the markers before the release.
+    Require(worker.Close(kDataset, Require(worker.Open(request)).pin));
+    Delete(number);
+    const auto closed = Start(parent.Close(kDataset, plan.pin));
+    simulator.RunFor(delay);
+    const Result<ReadPlan> copy = Run(worker.Open(request));
+    EXPECT_THAT(Await(closed), IsOk());
+    outcomes.insert(copy.has_value());
+    if (!copy) continue;
+    simulator.RunFor(5s);
+    Collect();
+    EXPECT_TRUE(IsIntact(copy->manifest_root));
+    Require(worker.Close(kDataset, copy->pin));
+  }
+  EXPECT_THAT(outcomes, SizeIs(2));
+  simulator.RunFor(5s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidepool
