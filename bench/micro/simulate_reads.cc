@@ -26,6 +26,7 @@ struct Arguments {
   double killed_fraction = 0;
   double paused_fraction = 0;
   double isolated_fraction = 0;
+  double starved_fraction = 0;
   double rate_spread = 1;
   size_t table_count = 0;
 };
@@ -57,6 +58,9 @@ void PerturbHosts(ReadCluster& cluster, const Arguments& arguments, Duration fau
     const double rate = link.uplink.rate() * std::pow(arguments.rate_spread, draw_fraction());
     link.downlink.set_rate(rate);
     link.uplink.set_rate(draw_fraction() < arguments.slow_fraction ? rate / 3 : rate);
+    if (arguments.starved_fraction > 0 && draw_fraction() < arguments.starved_fraction) {
+      faults.Spawn(StarveNode(cluster, host));
+    }
     if (draw_fraction() < arguments.killed_fraction) {
       faults.Spawn(KillNode(cluster, host, fault_time));
     } else if (draw_fraction() < arguments.paused_fraction) {
@@ -198,6 +202,8 @@ void AddHerdOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--slow", arguments.slow_fraction, "Fraction of hosts with a third of the uplink");
   app.add_option("--killed", arguments.killed_fraction, "Fraction of nodes killed midway");
   app.add_option("--paused", arguments.paused_fraction, "Fraction of nodes paused midway");
+  app.add_option("--starved", arguments.starved_fraction,
+                 "Fraction of nodes that are short of CPU");
   app.add_option("--isolated", arguments.isolated_fraction,
                  "Fraction of hosts that lose their network for 40% of the floor");
 }

@@ -166,6 +166,16 @@ TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
   EXPECT_LT(RestoreCheckpoint(), 1.25);
 }
 
+TEST_P(HerdTest, HostsThatAreShortOfCpuRarelyReadTheSource) {
+  StartCluster(32 * kMiB, {.host_count = 32,
+                           .memory_size = 128 * kMiB,
+                           .network = {.segment_size = 256 * kKiB},
+                           .shares_host_memory = true});
+  for (ClusterMachine& host : cluster_->hosts()) faults_.Spawn(StarveNode(*cluster_, host));
+  ExpectSuccess(RunRestore(*cluster_, chunks_));
+  EXPECT_LT(cluster_->GetSourceBytes(), 1.25 * 32 * kMiB);
+}
+
 TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {
   StartHerd(RelayMode::kTree);
   for (ClusterMachine& host : cluster_->hosts()) {

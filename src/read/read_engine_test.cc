@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "read/flow/read_window.h"
 #include "read/testing/read_fixture.h"
 
 namespace tidepool {
@@ -233,6 +234,20 @@ TEST_P(ReadEngineTest, LimitsPeerBandwidth) {
   StartCluster(kMiB, {.engine = {.peer_bandwidth = 10 * kMiB}});
   ExpectSuccess(WarmChunks(*cluster_, chunks_));
   EXPECT_NEAR(ToSeconds(MeasureDuration(ReadFirstChunk())), 0.1, 0.015);
+}
+
+TEST_P(ReadEngineTest, RegionalNodeDeclinesABurstBeyondItsRequestBound) {
+  StartCluster(16 * kMiB, {.regional_size = 8 * kMiB, .source_limits = {.read_rate = 4 * kMiB}});
+  size_t max_call_count = 0;
+  const size_t block_count = chunks_.size() * kBlocksPerChunk;
+  ExpectSuccess(ForEachConcurrently(block_count, block_count, [&](size_t index) -> Task<Status> {
+    const Status status =
+        co_await cluster_->Read(cluster_->hosts()[index % 8], chunks_[index / kBlocksPerChunk],
+                                index % kBlocksPerChunk * kBlockSize, kBlockSize);
+    max_call_count = std::max(max_call_count, cluster_->regional().node->server.call_count());
+    co_return status;
+  }));
+  EXPECT_LE(max_call_count, (8 * kMiB / 4 / kMinRequestCost) + 8);
 }
 
 TEST_P(ReadEngineTest, SaturatedSourceCausesNoDuplicateReads) {

@@ -62,6 +62,8 @@ Status NodeRequest::VerifyReply(const NodeReply& reply) {
 
 void NodeRequest::RecordReply(const wire::FetchReplyT& reply) {
   const TimePoint now = dependencies_.clock.Now();
+  reply_delays_[1] = std::max(reply_delays_[1], now - GetStallStartTime());
+  std::ranges::sort(reply_delays_, std::greater());
   const bool was_waiting =
       std::exchange(is_server_waiting_, reply.kind == wire::ReplyKind::Waiting);
   if (reply.kind == wire::ReplyKind::Sending && !was_waiting) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "read/fetch/fetch_dependencies.h"
@@ -35,6 +36,9 @@ class NodeRequest {
   [[nodiscard]] TimePoint GetStallStartTime() const;
   // Returns when this request, or the upstream fetch that it waits for, last made progress.
   [[nodiscard]] TimePoint progress_time() const { return progress_time_; }
+  // Returns the second longest time by which a reply was late. It measures congestion and lack of
+  // CPU on this hop, and one pause of the node does not change it.
+  [[nodiscard]] Duration status_delay() const { return reply_delays_[1]; }
 
  private:
   Status VerifyReply(const NodeReply& reply);
@@ -50,6 +54,7 @@ class NodeRequest {
   TimePoint start_time_;
   TimePoint activity_time_;
   TimePoint progress_time_ = kNever;
+  std::array<Duration, 2> reply_delays_{};  // The longest ones, in descending order.
   // The bytes that the connection had received when each of the two times was last updated.
   uint64_t activity_bytes_;
   uint64_t progress_bytes_;

@@ -70,6 +70,12 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
   co_return range.status;
 }
 
+bool SourceReader::TryStartProbe() {
+  if (clock_.Now() < next_probe_time_) return false;
+  next_probe_time_ = clock_.Now() + kStatusInterval;
+  return true;
+}
+
 Task<> SourceReader::StartPendingRequests() {
   // The other chunks of a stripe arrive within this turn of the event loop.
   if (!pending_ranges_.empty() && pending_ranges_.front().urgency.batch_id != 0) {
@@ -151,6 +157,7 @@ void SourceReader::AddReceivedBlocks(PendingRange& range, uint64_t end_offset) {
                                 : static_cast<uint32_t>((end_offset - chunk.offset) / kBlockSize)};
   if (received.empty() || (!is_complete && received.size() < kMaxReplyBlocks / 2)) return;
   range.next_block = received.end;
+  last_block_time_ = clock_.Now();
   stats_.source_received_bytes.Add(chunk.GetByteCount(received));
   const Buffer suffix = range.bytes.Slice(received.byte_offset() - range.blocks.byte_offset());
   if (Status status = AddVerifiedBlocks(range.transfer, received, suffix); !status) {

@@ -31,6 +31,11 @@ class SourceReader {
     return store_.GetLastResponseTime(chunk.blob);
   }
 
+  // Returns whether a fetch that has timed out may read a block now. One fetch of an engine may in
+  // each interval at which its waiters expect progress.
+  bool TryStartProbe();
+  [[nodiscard]] TimePoint last_block_time() const { return last_block_time_; }
+
   // Verifies the blocks that `handle` has in memory, and overwrites corrupt ones from the source.
   Task<Status> RepairCachedBlocks(ChunkHandle handle);
 
@@ -81,6 +86,8 @@ class SourceReader {
   FlowControl& flow_;
   ReadStats& stats_;
   ActivityRecorder* activity_;
+  TimePoint next_probe_time_ = TimePoint::min();
+  TimePoint last_block_time_ = TimePoint::min();
   IntrusiveList<PendingRange> pending_ranges_;
   TaskGroup starter_;
 };

@@ -1,6 +1,8 @@
 #include "read/fetch/upstream_fetch.h"
 
 #include <algorithm>
+#include <bit>
+#include <boost/scope/defer.hpp>
 #include <utility>
 
 #include "base/log.h"
@@ -71,6 +73,9 @@ TimePoint UpstreamFetch::GetProgressTime() {
   if (is_reading_flash_) return transfer_->cache_handle()->GetFlashProgressTime();
   SampleProgress();
   if (!is_reading_source()) return progress_time_;
+  if (is_probing_source_ && source_silence_start_ == nullptr) {
+    return std::max(progress_time_, dependencies_.source.last_block_time());
+  }
   const TimePoint response_time = dependencies_.source.GetLastResponseTime(transfer_->chunk());
   return std::max(progress_time_,
                   std::min(response_time, source_silence_start_ != nullptr ? *source_silence_start_
@@ -101,6 +106,8 @@ void UpstreamFetch::StartNextAttempt() {
     StartNodeAttempt(std::move(*hop));
     return;
   }
+  // In a restore, a node that is merely late would read a second copy.
+  has_timed_out_ = HasNodeAttempt() && route_.IsHot();
   StartSourceAttempt();
 }
 
@@ -163,23 +170,40 @@ Task<> UpstreamFetch::ReadFlash() {
   Finish({});
 }
 
+Task<Status> UpstreamFetch::ReadSourceBlocks(BlockMask blocks) {
+  return dependencies_.source.ReadBlocks(*transfer_, blocks, urgency_, demanded_,
+                                         source_silence_start_);
+}
+
 Task<> UpstreamFetch::ReadSource() {
-  const auto read_blocks = [&](BlockMask blocks) {
-    return dependencies_.source.ReadBlocks(*transfer_, blocks, urgency_, demanded_,
-                                           source_silence_start_);
-  };
-  // On congested links, a report of progress is often still in transit. One block keeps this node's
-  // waiters from timing out too, and the rest is read only if no report arrives.
-  if (has_timed_out_ && monitor_.is_bulk()) {
-    const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
-    if (co_await read_blocks(ToBlockMask({block, block + 1}))) {
-      co_await dependencies_.clock.Sleep(dependencies_.stalls.GetMaxStatusDelay());
-    }
-  }
+  if (has_timed_out_ && (monitor_.is_bulk() || route_.IsHot())) co_await WaitForDelayedProgress();
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
-  const Status status = co_await read_blocks(blocks_);
+  const Status status = co_await ReadSourceBlocks(blocks_);
   if (status) dependencies_.stalls.RecordReceivedBytes(missing_bytes);
   Finish(status);
+}
+
+// On congested links and hosts that are short of CPU, a report of progress is often still in
+// transit, and all hosts of a subtree time out. Each engine then reads only single blocks, which
+// keep its own waiters from timing out, until a report could have crossed the tree.
+Task<> UpstreamFetch::WaitForDelayedProgress() {
+  Clock& clock = dependencies_.clock;
+  const int tree_height = std::bit_width(dependencies_.routing.router().host_count());
+  const TimePoint start_time = clock.Now();
+  const auto is_report_expected = [&](const Attempt& attempt) {
+    return attempt.request &&
+           clock.Now() < std::min(start_time + (tree_height * attempt.request->status_delay()),
+                                  attempt.request->GetStallStartTime() + kMinFailoverDelay);
+  };
+  is_probing_source_ = true;
+  const boost::scope::defer_guard on_exit([&] { is_probing_source_ = false; });
+  do {
+    if (dependencies_.source.TryStartProbe()) {
+      const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
+      if (!co_await ReadSourceBlocks(ToBlockMask({block, block + 1}))) co_return;
+    }
+    co_await clock.Sleep(dependencies_.stalls.GetMaxStatusDelay());
+  } while (GetMissingBlocks() != 0 && std::ranges::any_of(attempts_, is_report_expected));
 }
 
 void UpstreamFetch::SendRequest(Attempt& attempt) {

@@ -61,6 +61,8 @@ class UpstreamFetch {
 
   Task<> ReadFlash();
   Task<> ReadSource();
+  Task<Status> ReadSourceBlocks(BlockMask blocks);
+  Task<> WaitForDelayedProgress();
   void SendRequest(Attempt& attempt);
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
@@ -85,6 +87,7 @@ class UpstreamFetch {
   TimePoint progress_time_ = kNever;
   const TimePoint* source_silence_start_ = nullptr;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
+  bool is_probing_source_ = false;
   bool is_reading_flash_ = false;
   bool is_finished_ = false;
   Status status_;

@@ -40,6 +40,9 @@ class FlowControl {
     return queues_.at(std::to_underlying(queue)).used_cost();
   }
 
+  // Returns how many requests of peers may wait for one queue. A node declines further ones,
+  // because the windows of its requesters add up to a bound that grows with the cluster.
+  [[nodiscard]] size_t GetMaxPeerRequestCount() const { return max_job_bytes_ / kMinRequestCost; }
   [[nodiscard]] uint64_t buffer_limit() const { return buffer_limit_; }
 
   // The largest window of a job.

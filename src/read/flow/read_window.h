@@ -10,6 +10,10 @@
 
 namespace tidepool {
 
+// A waiting request takes 12 to 20 KiB of heap whatever its size. Queues charge it at least this
+// much, so that their bounds in bytes also bound the number of requests.
+inline constexpr uint64_t kMinRequestCost = 64 << 10;
+
 // Limits the bytes that local reads fetch concurrently. Each job has a window of its own, so one
 // that waits for a saturated source does not delay the hits of another.
 //

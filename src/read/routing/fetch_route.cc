@@ -28,6 +28,13 @@ wire::FetchMode GetFetchMode(HopKind kind) {
 
 }  // namespace
 
+FetchRoute::FetchRoute(Routing& routing, const Chunk& chunk, BlockMask blocks, int max_level)
+    : routing_(routing),
+      chunk_(chunk),
+      blocks_(blocks),
+      max_level_(max_level),
+      running_fetch_(routing.grid_.TrackFetch()) {}
+
 std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
   if (stage_ == Stage::kBeforeHostNode) {
     stage_ = Stage::kUnplanned;
@@ -47,7 +54,6 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
     routing_.discovery_.SampleChunk(chunk_, CountMaskBytes(blocks_), /*is_shared=*/false);
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
-  routing_.grid_.RecordFetch();
   if (max_level_ >= kFirstTreeLevel && !relay_plan_.uses_tree) {
     routing_.grid_.InsertForwardingHop(hops_, chunk_, CountMaskBytes(blocks_));
   }

@@ -6,6 +6,7 @@
 #include "read/protocol.h"
 #include "read/routing/router.h"
 #include "read/routing/tree_edges.h"
+#include "read/scoped_count.h"
 
 namespace tidepool {
 
@@ -15,8 +16,7 @@ class Routing;
 class FetchRoute {
  public:
   // See Routing::PlanRoute.
-  FetchRoute(Routing& routing, const Chunk& chunk, BlockMask blocks, int max_level)
-      : routing_(routing), chunk_(chunk), blocks_(blocks), max_level_(max_level) {}
+  FetchRoute(Routing& routing, const Chunk& chunk, BlockMask blocks, int max_level);
 
   // Removes and returns the next node, or nothing if only the source remains. `download_backlog`
   // is the size of the engine's unfinished requests to nodes.
@@ -55,6 +55,7 @@ class FetchRoute {
   const Chunk& chunk_;
   BlockMask blocks_;
   int max_level_;
+  ScopedCount running_fetch_;
   Stage stage_ = Stage::kBeforeHostNode;
   RelayPlan relay_plan_;
   std::vector<Hop> hops_;  // The next one is last.

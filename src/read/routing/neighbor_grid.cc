@@ -9,7 +9,7 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kTreeProbeInterval = 3s;
-// Handshakes are spaced, and wait until the node has started no fetch for kIdleDelay.
+// Handshakes are spaced, and wait until the node has no fetch and has started none for kIdleDelay.
 constexpr Duration kConnectInterval = 25ms;
 constexpr Duration kIdleDelay = 300ms;
 // A host that fetches from each other one in this time connects to it, and forwards nothing.
@@ -27,10 +27,11 @@ NeighborGrid::NeighborGrid(Clock& clock, RpcClient& rpc, HintSender& hints, cons
   probes_.Spawn(ProbeTreeNeighbors());
 }
 
-void NeighborGrid::RecordFetch() {
+ScopedCount NeighborGrid::TrackFetch() {
   idle_time_ = clock_.Now() + kIdleDelay;
   if (router_.node_role() == NodeRole::kHost && connector_.empty())
     connector_.Spawn(ConnectToNeighbors());
+  return {running_fetch_count_, 1};
 }
 
 void NeighborGrid::InsertForwardingHop(std::vector<Hop>& hops, const Chunk& chunk,
@@ -74,7 +75,7 @@ Task<> NeighborGrid::ConnectToNeighbors() {
   const PlacementPtr placement = router_.placement();  // Owns the neighbors.
   const std::vector<const Member*> neighbors = router_.GetGridNeighbors();
   for (const Member* host : neighbors) {
-    while (clock_.Now() < idle_time_) co_await clock_.SleepUntil(idle_time_);
+    while (clock_.Now() < idle_time_ || running_fetch_count_ > 0) co_await clock_.Sleep(kIdleDelay);
     if (!host->is_available || rpc_.GetProgress(GetAddress(*host)).is_connected) continue;
     hints_.SendHint(GetAddress(*host), kProbeMethod, {});
     co_await clock_.Sleep(kConnectInterval);

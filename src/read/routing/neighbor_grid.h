@@ -4,6 +4,7 @@
 
 #include "read/hint_sender.h"
 #include "read/routing/router.h"
+#include "read/scoped_count.h"
 
 namespace tidepool {
 
@@ -18,8 +19,9 @@ class NeighborGrid {
   NeighborGrid(Clock& clock, RpcClient& rpc, HintSender& hints, const Router& router,
                size_t shard_index);
 
-  // A node that fetches connects to its neighbors in the pauses of its job.
-  void RecordFetch();
+  // A node that fetches connects to its neighbors in the pauses of its job. The fetch counts as
+  // running until the result is destroyed.
+  [[nodiscard]] ScopedCount TrackFetch();
 
   // Adds a hop through a connected neighbor to `hops`, unless their owner is connected itself. A
   // small fetch tries it first, and a large one if the owner does not answer.
@@ -43,6 +45,7 @@ class NeighborGrid {
   TimePoint interval_end_time_;
   size_t small_fetch_count_ = 0;
   TimePoint idle_time_;
+  uint64_t running_fetch_count_ = 0;
   TaskGroup probes_;
   TaskGroup connector_;
 };

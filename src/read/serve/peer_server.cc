@@ -32,6 +32,12 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
                                Subscription& subscription) {
   ChunkTransfer& transfer = *subscription.transfer();
   const int level = request.fields.level;
+  LoadQueue* queue = SelectQueue(request, subscription);
+  if (queue != nullptr && queue->request_count >= flow_.GetMaxPeerRequestCount() &&
+      request.fields.mode != wire::FetchMode::Warm) {
+    call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Declined))}, kNoDeadline);
+    co_return Status{};
+  }
   if (routing_.IsOwnerRequest(request)) {
     if (request.fields.mode == wire::FetchMode::Warm) transfer.cache_handle()->MakeSpaceForWarm();
     transfer.RecordOwnerRead(subscription.blocks());
@@ -49,10 +55,11 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   const ScopedCount upload = routing_.TrackUpload(requested_bytes);
   const boost::scope::defer_guard on_exit([&] { FinishRetainedFetch(request, subscription); });
 
-  LoadQueue* queue = SelectQueue(request, subscription);
+  std::optional<ScopedCount> queued_request;
   StatusReporter::Registration registration(queue != nullptr ? queue->status : unqueued_status_,
                                             call, subscription);
   if (queue != nullptr) {
+    queued_request.emplace(queue->request_count, 1);
     registration.ReportWaiting();
     registration.HoldPermit(co_await flow_.AcquirePermit(
         queue->window, subscription.urgency(), requested_bytes, &subscription.demanded()));

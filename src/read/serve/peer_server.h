@@ -22,6 +22,7 @@ class PeerServer {
   struct LoadQueue {
     FlowQueue window;
     StatusReporter status;
+    uint64_t request_count = 0;  // Waiting or running.
   };
 
   // Completes the miss of a requester that has left, if this owner retains the blocks.

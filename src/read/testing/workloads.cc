@@ -71,4 +71,12 @@ Task<> PauseNode(ReadCluster& cluster, ClusterMachine& machine, Duration delay, 
   process.SetPaused(false);
 }
 
+Task<> StarveNode(ReadCluster& cluster, ClusterMachine& machine) {
+  const auto draw_slice = [&] { return (cluster.simulator().random()() % 200) * 1ms; };
+  while (true) {
+    const Duration run_time = draw_slice();
+    co_await PauseNode(cluster, machine, run_time, draw_slice());
+  }
+}
+
 }  // namespace tidepool

@@ -36,5 +36,8 @@ Task<Status> WarmChunks(ReadCluster& cluster, std::span<const ChunkPtr> chunks);
 
 // After `delay`, pauses the node of `machine` for `duration`.
 Task<> PauseNode(ReadCluster& cluster, ClusterMachine& machine, Duration delay, Duration duration);
+// Runs the node of `machine` for half of the time, in slices of up to 200 ms, as on a host that is
+// short of CPU. It never returns.
+Task<> StarveNode(ReadCluster& cluster, ClusterMachine& machine);
 
 }  // namespace tidepool
