@@ -5,6 +5,7 @@ operation applied to the previous state, in an order that agrees with real time.
 TIDEPOOL_SERIAL_ORDER_SEEDS sets the number of histories for each mix of operations.
 """
 
+import collections
 import dataclasses
 import itertools
 import math
@@ -84,6 +85,11 @@ def run_operation(operation, commit_delay_s):
         sys.exit(RETRYABLE)
 
 
+def send_signal(process, signal_number):
+    if process.is_alive():
+        os.kill(process.pid, signal_number)
+
+
 class History:
     def __init__(self, cluster, generator):
         self.calls = []
@@ -121,7 +127,7 @@ class History:
         self._end_service_fault = node.start if is_killed else node.resume
         time.sleep(self._generator.uniform(0, 0.2))
         for process in list(self._running)[1:]:
-            os.kill(process.pid, signal.SIGSTOP)
+            send_signal(process, signal.SIGSTOP)
             self._paused[process] = self._running.pop(process)
 
     def end_service_fault(self):
@@ -130,7 +136,7 @@ class History:
 
     def resume_or_kill_writers(self):
         for index, process in enumerate(self._paused):
-            os.kill(process.pid, signal.SIGCONT if index % 2 == 0 else signal.SIGKILL)
+            send_signal(process, signal.SIGCONT if index % 2 == 0 else signal.SIGKILL)
         self._running |= self._paused
         self._paused = {}
 
@@ -175,6 +181,7 @@ def test_history_has_a_serial_order(
     versions = [read_state(client, info.path) for info in client.list_versions(dataset)]
     states = [state for state, _ in itertools.groupby(versions)]
     exit_codes = [call.exit_code for call in calls]
+    print(f"{len(states) - 1} changes of state; exit codes: {collections.Counter(exit_codes)}")
     assert set(exit_codes) <= {0, NOT_FOUND, CONFLICT, RETRYABLE, -signal.SIGKILL}
     assert find_serial_order(calls, states) is not None, f"states: {states}\ncalls: {calls}"
     assert exit_codes.count(0) >= OPERATION_COUNT // 5, "refusing everything is not a solution"
