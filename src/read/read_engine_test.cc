@@ -237,17 +237,18 @@ TEST_P(ReadEngineTest, LimitsPeerBandwidth) {
 }
 
 TEST_P(ReadEngineTest, RegionalNodeDeclinesABurstBeyondItsRequestBound) {
-  StartCluster(16 * kMiB, {.regional_size = 8 * kMiB, .source_limits = {.read_rate = 4 * kMiB}});
-  size_t max_call_count = 0;
+  StartCluster(16 * kMiB, {.regional_size = 32 * kMiB, .source_limits = {.read_rate = 4 * kMiB}});
+  int64_t max_waiting_count = 0;
   const size_t block_count = chunks_.size() * kBlocksPerChunk;
   ExpectSuccess(ForEachConcurrently(block_count, block_count, [&](size_t index) -> Task<Status> {
     const Status status =
         co_await cluster_->Read(cluster_->hosts()[index % 8], chunks_[index / kBlocksPerChunk],
                                 index % kBlocksPerChunk * kBlockSize, kBlockSize);
-    max_call_count = std::max(max_call_count, cluster_->regional().node->server.call_count());
+    max_waiting_count = std::max(
+        max_waiting_count, cluster_->regional().node->source->statistics().pending_count.value());
     co_return status;
   }));
-  EXPECT_LE(max_call_count, (8 * kMiB / 4 / kMinRequestCost) + 8);
+  EXPECT_EQ(max_waiting_count, 32 * kMiB / 4 / kMinRequestCost);
 }
 
 TEST_P(ReadEngineTest, SaturatedSourceCausesNoDuplicateReads) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "format/stripe.h"
 #include "read/flow/read_window.h"
 #include "read/read_config.h"
 
@@ -42,7 +43,9 @@ class FlowControl {
 
   // Returns how many requests of peers may wait for one queue. A node declines further ones,
   // because the windows of its requesters add up to a bound that grows with the cluster.
-  [[nodiscard]] size_t GetMaxPeerRequestCount() const { return max_job_bytes_ / kMinRequestCost; }
+  [[nodiscard]] size_t GetMaxPeerRequestCount() const {
+    return std::max<uint64_t>(max_job_bytes_, kMaxStripeSize) / kMinRequestCost;
+  }
   [[nodiscard]] uint64_t buffer_limit() const { return buffer_limit_; }
 
   // The largest window of a job.

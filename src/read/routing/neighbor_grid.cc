@@ -75,7 +75,9 @@ Task<> NeighborGrid::ConnectToNeighbors() {
   const PlacementPtr placement = router_.placement();  // Owns the neighbors.
   const std::vector<const Member*> neighbors = router_.GetGridNeighbors();
   for (const Member* host : neighbors) {
-    while (clock_.Now() < idle_time_ || running_fetch_count_ > 0) co_await clock_.Sleep(kIdleDelay);
+    while (clock_.Now() < idle_time_ || running_fetch_count_ > 0) {
+      co_await clock_.SleepUntil(std::max(idle_time_, clock_.Now() + kConnectInterval));
+    }
     if (!host->is_available || rpc_.GetProgress(GetAddress(*host)).is_connected) continue;
     hints_.SendHint(GetAddress(*host), kProbeMethod, {});
     co_await clock_.Sleep(kConnectInterval);
