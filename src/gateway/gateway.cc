@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "gateway/gateway_handler.h"
+#include "http/http_server.h"
 #include "http/monitoring.h"
 #include "http/server_threads.h"
 
@@ -54,8 +55,11 @@ Status RunGateway(const GatewayConfig& config) {
                        .security = {.tls = security.tls, .insecure = config.insecure},
                        .write_metrics = std::bind_front(WriteMetrics, std::cref(state))});
   if (!status) return status;
-  const auto server = StartServerThreads(config.listen, security, config.thread_count,
-                                         std::bind_front(ServeGateway, std::ref(state)));
+  // The HTTP server's timeout, not the kernel's, ends a download whose client has paused.
+  const Duration peer_timeout = HttpServerOptions().idle_timeout + kDefaultPeerTimeout;
+  const auto server =
+      StartServerThreads(config.listen, security, config.thread_count,
+                         std::bind_front(ServeGateway, std::ref(state)), peer_timeout);
   if (!server) return std::unexpected(server.error());
   tasks.Spawn(ExpireIdleVersions(*loop, state, config.pin_timeout));
   LogInfo("gateway started",

@@ -80,9 +80,10 @@ Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request) {
 Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
   Clock& clock = runtime_.clock();
   Network& network = runtime_.network();
-  auto connect = options_.proxy ? ConnectThroughProxy(network, *options_.proxy, options_.address,
-                                                      options_.security)
-                                : network.Connect(options_.address, options_.security);
+  auto connect =
+      options_.proxy
+          ? ConnectThroughProxy(network, *options_.proxy, options_.address, options_.security)
+          : network.ConnectWithRotation(options_.address, options_.security, connect_count_++);
   auto stream = co_await WithTimeout(clock, options_.connect_timeout, std::move(connect));
   if (!stream) co_return std::unexpected(stream.error());
   ++opened_connection_count_;

@@ -82,6 +82,8 @@ class HttpClient {
   Runtime& runtime_;
   HttpClientOptions options_;
   TimePoint last_receive_time_;
+  // Each attempt starts with the server's next address, so a hung one gets only its share.
+  size_t connect_count_ = 0;
   uint64_t opened_connection_count_ = 0;
   std::vector<std::unique_ptr<HttpConnection>> idle_connections_;  // Oldest first.
   TaskGroup expiry_task_;

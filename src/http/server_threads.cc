@@ -24,7 +24,8 @@ void ServeUntilStopped(const std::stop_token& stop_token, std::unique_ptr<EventL
 }  // namespace
 
 Result<ServerThreads> StartServerThreads(const Address& address, const Security& security,
-                                         size_t thread_count, const ServeFunction& serve) {
+                                         size_t thread_count, const ServeFunction& serve,
+                                         Duration peer_timeout) {
   if (thread_count == 0) {
     thread_count = std::clamp(ReadResourceLimits().core_count, 1U, kMaxDefaultThreadCount);
   }
@@ -39,8 +40,8 @@ Result<ServerThreads> StartServerThreads(const Address& address, const Security&
   ServerThreads server{.address = *bound_address};
   while (server.threads.size() < thread_count) {
     auto loop = EventLoop::Create({.worker_count = kWorkerCount});
-    auto listener =
-        loop->network().Listen(server.address, {.security = security, .reuse_port = true});
+    auto listener = loop->network().Listen(
+        server.address, {.security = security, .reuse_port = true, .peer_timeout = peer_timeout});
     if (!listener) return std::unexpected(listener.error());
     server.threads.emplace_back(ServeUntilStopped, std::move(loop), std::move(*listener), serve);
   }

@@ -19,8 +19,9 @@ struct ServerThreads {
 // Serves one listener until it is cancelled. It is called on each thread.
 using ServeFunction = std::function<Task<>(EventLoop&, std::unique_ptr<Listener>)>;
 
-// A `thread_count` of 0 starts one thread per core, up to 8.
+// A `thread_count` of 0 starts one thread per core, up to 8. See ListenOptions::peer_timeout.
 Result<ServerThreads> StartServerThreads(const Address& address, const Security& security,
-                                         size_t thread_count, const ServeFunction& serve);
+                                         size_t thread_count, const ServeFunction& serve,
+                                         Duration peer_timeout = kDefaultPeerTimeout);
 
 }  // namespace tidepool

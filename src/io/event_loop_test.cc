@@ -17,6 +17,7 @@
 #include "io/close_on_fork.h"
 #include "io/record_buffer_pool.h"
 #include "io/serve.h"
+#include "io/tls.h"
 
 namespace tidepool {
 namespace {
@@ -145,6 +146,40 @@ TEST_F(EventLoopTest, MutualTlsAuthenticatesBothEnds) {
   }
   const Address reader_address = StartEchoServer("127.0.0.1:0", {.security = reader});
   EXPECT_EQ(ExchangeBytes(reader_address, node).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(EventLoopTest, TlsUpdatesItsKeysOrClosesTheConnection) {
+  IssueCredentials("ca", "node", "serverAuth");
+  const auto context = std::make_shared<TlsContext>(/*checks_host_name=*/false, 1 << 20);
+  SSL_CTX* library_context = context->get();
+  SSL_CTX_use_certificate_chain_file(library_context, (directory_ + "/crt").c_str());
+  SSL_CTX_use_PrivateKey_file(library_context, (directory_ + "/key").c_str(), SSL_FILETYPE_PEM);
+  std::array<int, 2> update_counts{};  // Received by the client, and by the server.
+  SSL_CTX_set_msg_callback_arg(library_context, &update_counts);
+  SSL_CTX_set_msg_callback(library_context, [](int is_sent, int, int type, const void* message,
+                                               size_t, SSL* ssl, void* counts) {
+    if (is_sent == 0 && type == SSL3_RT_HANDSHAKE &&
+        *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE) {
+      ++static_cast<std::array<int, 2>*>(counts)->at(SSL_is_server(ssl));
+    }
+  });
+  const Security security{context};
+  EXPECT_TRUE(ExchangeBytes(StartEchoServer("127.0.0.1:0", {.security = security}), security));
+  EXPECT_THAT(update_counts, testing::Each(testing::Ge(8)));
+  servers_.CancelAll();
+
+  SSL_CTX_set_max_proto_version(library_context, TLS1_2_VERSION);
+  const Address address = StartEchoServer("127.0.0.1:0", {.security = security});
+  const auto stream = loop_->Run(loop_->network().Connect(address, security)).value();
+  TaskGroup receiver;
+  const Buffer bytes = Buffer::FromString(std::string(2 << 20, 'x'));
+  receiver.Spawn([&]() -> Task<> {
+    const Buffer echo = Buffer::Allocate(bytes.size());
+    std::ignore = co_await stream->ReadExactly(echo.span());
+  });
+  EXPECT_THAT(loop_->Run(stream->Write(bytes.span())).error().message,
+              testing::HasSubstr("cannot update the TLS key"));
+  servers_.CancelAll();
 }
 
 TEST_F(EventLoopTest, PublicTlsChecksTheHostName) {

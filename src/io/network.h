@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -92,6 +93,8 @@ class Listener {
   [[nodiscard]] virtual const Address& address() const = 0;
 };
 
+inline constexpr Duration kDefaultPeerTimeout = 30s;
+
 struct ListenOptions {
   Security security;
   // Lets the listeners of several threads share one TCP port.
@@ -100,6 +103,9 @@ struct ListenOptions {
   uint32_t socket_mode = 0660;
   // Unix sockets only: passed to each client once it is authenticated.
   std::shared_ptr<const FileDescriptor> shared_descriptor;
+  // A TCP connection is reset once its peer has acknowledged nothing for this long, which includes
+  // a peer that only does not read.
+  Duration peer_timeout = kDefaultPeerTimeout;
 };
 
 // Above this Network::GetConnectionLoad(), pools close their idle connections.
@@ -112,6 +118,12 @@ class Network {
 
   // Resolves `address`, connects and performs the handshake, with no timeout of its own.
   virtual Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) = 0;
+  // Like Connect(), but first tries the host's address with index `rotation` modulo their count.
+  virtual Task<Result<std::unique_ptr<Stream>>> ConnectWithRotation(Address address,
+                                                                    Security security,
+                                                                    size_t /*rotation*/) {
+    return Connect(std::move(address), std::move(security));
+  }
   // Refuses an address other than loopback unless `options.security` has TLS or is insecure.
   virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
                                                    ListenOptions options) = 0;

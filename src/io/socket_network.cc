@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "io/connection_race.h"
 #include "io/socket_stream.h"
 #include "io/worker_pool.h"
 
@@ -45,6 +46,11 @@ void ReplaceBbr(int descriptor) {
   }
 }
 
+void SetPeerTimeout(int descriptor, Duration timeout) {
+  const auto timeout_ms = static_cast<unsigned>(timeout / 1ms);
+  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+}
+
 // Accepted sockets inherit these options from their listener.
 void ConfigureTcp(int descriptor) {
   auto set_option = [descriptor](int level, int name, int value) {
@@ -59,7 +65,7 @@ void ConfigureTcp(int descriptor) {
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 20);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
+  SetPeerTimeout(descriptor, kDefaultPeerTimeout);
 }
 
 CloseOnForkDescriptor OpenSocket(const Endpoint& endpoint) {
@@ -163,9 +169,14 @@ class SocketNetwork final : public Network {
   SocketNetwork(Reactor& reactor, Clock& clock) : reactor_(reactor), clock_(clock) {}
 
   Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
+    return ConnectWithRotation(std::move(address), std::move(security), 0);
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> ConnectWithRotation(Address address, Security security,
+                                                            size_t rotation) override {
     ConnectionSlot slot = TryAcquireConnectionSlot();
     for (; !slot; slot = TryAcquireConnectionSlot()) co_await clock_.Sleep(kRetryDelay);
-    auto socket = co_await ConnectAddress(address);
+    auto socket = co_await ConnectAddress(address, rotation);
     if (!socket) co_return std::unexpected(socket.error());
     (*socket)->HoldSlot(std::move(slot));
     auto stream =
@@ -190,18 +201,24 @@ class SocketNetwork final : public Network {
   [[nodiscard]] double GetConnectionLoad() const override { return GetConnectionSlotUsage(); }
 
  private:
-  Task<Result<SocketPtr>> ConnectAddress(const Address& address) {
+  Task<Result<SocketPtr>> ConnectAddress(const Address& address, size_t rotation) {
     if (address.starts_with(kUnixAddressPrefix)) {
       const auto resolved = ResolveUnixAddress(address);
       if (!resolved) co_return std::unexpected(resolved.error());
       co_return co_await ConnectEndpoint(resolved->endpoint, address);
     }
-    const auto endpoints = co_await ResolveAddress(address);
+    auto endpoints = co_await ResolveAddress(address);
     if (!endpoints) co_return std::unexpected(endpoints.error());
-    for (size_t index = 0;; ++index) {
-      auto socket = co_await ConnectEndpoint((*endpoints)[index], address);
-      if (socket || index + 1 == endpoints->size()) co_return socket;
-    }
+    if (endpoints->size() == 1) co_return co_await ConnectEndpoint(endpoints->front(), address);
+    // IPv6 remains the fallback.
+    const std::span preferred =
+        std::span(*endpoints)
+            .first(std::ranges::count(*endpoints, endpoints->front().protocol(),
+                                      &TcpEndpoint::protocol));
+    std::ranges::rotate(preferred, preferred.subspan(rotation % preferred.size()).begin());
+    co_return co_await RaceConnections(clock_, endpoints->size(), [&](size_t index) {
+      return ConnectEndpoint((*endpoints)[index], address);
+    });
   }
 
   Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const Address& address) {
@@ -270,6 +287,7 @@ class SocketNetwork final : public Network {
     }
     CloseOnForkDescriptor descriptor = OpenSocket(endpoint);
     if (!descriptor) return MakeSystemError(errno, "socket");
+    SetPeerTimeout(descriptor.get(), options.peer_timeout);
     const int enabled = 1;
     setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     if (options.reuse_port) {

@@ -22,6 +22,7 @@ constexpr size_t kMaxEncryptedRecordSize = kRecordSize + SSL3_RT_MAX_ENCRYPTED_O
 constexpr size_t kUnpooledRecordSize = 8 << 10;
 // Consecutive parts share a record if they fit in this size.
 constexpr size_t kGatherSize = 4096;
+constexpr size_t kCipherBlockSize = 16;
 // A fatal protocol_version alert. OpenSSL sends no alert to a client that does not use TLS.
 constexpr std::string_view kProtocolAlert("\x15\x03\x03\x00\x02\x02\x46", 7);
 
@@ -58,8 +59,10 @@ void ReadSubject(const X509& certificate, PeerIdentity& peer) {
 
 }  // namespace
 
-TlsContext::TlsContext(bool checks_host_name)
-    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), checks_host_name_(checks_host_name) {
+TlsContext::TlsContext(bool checks_host_name, uint64_t max_bytes_per_key)
+    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free),
+      checks_host_name_(checks_host_name),
+      max_bytes_per_key_(max_bytes_per_key) {
   SSL_CTX_set_min_proto_version(get(), TLS1_2_VERSION);
   SSL_CTX_set_ciphersuites(get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   // Every protocol above TLS delimits its messages, so a missing close_notify hides no truncation.
@@ -104,7 +107,10 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
 
 TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers,
                        bool is_server, const Address& peer_address)
-    : socket_(socket), buffers_(buffers), ssl_(SSL_new(context.get()), SSL_free) {
+    : socket_(socket),
+      buffers_(buffers),
+      max_bytes_per_key_(context.max_bytes_per_key()),
+      ssl_(SSL_new(context.get()), SSL_free) {
   BIO* bio = BIO_new(GetBioMethod());
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
@@ -217,12 +223,28 @@ Status TlsSession::EncryptBatch(std::span<ByteView>& parts, size_t record_size,
   ERR_clear_error();
   do {
     const ByteView bytes = TakeRecordBytes(parts, record_size, scratch);
+    if (Status status = ReserveKeyUsage(bytes.size()); !status) return status;
     size_t size = 0;
     if (!bytes.empty() && SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &size) != 1) {
       return MakeTlsError(SSL_get_error(ssl_.get(), 0));
     }
   } while (!parts.empty() &&
            pending_records_.size() + kMaxEncryptedRecordSize <= pending_records_.capacity());
+  return {};
+}
+
+Status TlsSession::ReserveKeyUsage(size_t size) {
+  if (size == 0) return {};
+  // A record encrypts its content type, the padding of its last block and one block for its tag.
+  const size_t usage = size + (2 * kCipherBlockSize);
+  key_usage_bytes_ += usage;
+  if (key_usage_bytes_ <= max_bytes_per_key_) return {};
+  if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+    // TLS 1.2 has no key update, so the transfer must continue on a new connection.
+    return MakeError(ErrorCode::kUnavailable, "cannot update the TLS key for {} after {} bytes: {}",
+                     socket_.address(), max_bytes_per_key_, TakeTlsErrorReason());
+  }
+  key_usage_bytes_ = usage;
   return {};
 }
 

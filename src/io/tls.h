@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <string>
@@ -16,14 +17,19 @@ class Socket;
 // An immutable OpenSSL context. Internal to src/io.
 class TlsContext {
  public:
-  explicit TlsContext(bool checks_host_name);
+  // RFC 8446, section 5.5, limits an AES-GCM key to about 360 GiB.
+  static constexpr uint64_t kMaxBytesPerKey = uint64_t{256} << 30;
+
+  explicit TlsContext(bool checks_host_name, uint64_t max_bytes_per_key = kMaxBytesPerKey);
 
   [[nodiscard]] SSL_CTX* get() const { return context_.get(); }
   [[nodiscard]] bool checks_host_name() const { return checks_host_name_; }
+  [[nodiscard]] uint64_t max_bytes_per_key() const { return max_bytes_per_key_; }
 
  private:
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_;
   bool checks_host_name_;
+  uint64_t max_bytes_per_key_;
 };
 
 // Returns the reason for the calling thread's oldest OpenSSL error, and clears its error queue.
@@ -50,11 +56,15 @@ class TlsSession {
   // Moves bytes from `parts` into records in `batch`: one record, and more while its capacity
   // lasts.
   Status EncryptBatch(std::span<ByteView>& parts, size_t record_size, std::string& batch);
+  // Updates the sending key if it cannot encrypt `size` further bytes.
+  Status ReserveKeyUsage(size_t size);
   Task<Status> SendRecords(const std::string& records);
   std::unexpected<Error> MakeTlsError(int ssl_error);
 
   Socket& socket_;
   RecordBufferPool& buffers_;
+  uint64_t max_bytes_per_key_;
+  uint64_t key_usage_bytes_ = 0;
   bool is_established_ = false;
   RecordBufferPool::Lease received_records_;
   ByteView unread_records_;         // The part of `received_records_` that OpenSSL has not read.

@@ -36,8 +36,17 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kUnavailable, 400, "TokenRefreshRequired"},
     {ErrorCode::kPermissionDenied, 400, "InvalidToken"},
     {ErrorCode::kUnavailable, 408, "RequestTimeout"},
+    {ErrorCode::kUnavailable, 408, "RequestTimeoutException"},
     {ErrorCode::kUnavailable, 409, "ConditionalRequestConflict"},
 });
+
+// The codes that the standard retry mode of the AWS SDKs treats as throttling, with any status.
+constexpr auto kThrottlingCodes = std::to_array<std::string_view>(
+    {"BandwidthLimitExceeded", "EC2ThrottledException", "LimitExceededException",
+     "PriorRequestNotComplete", "ProvisionedThroughputExceededException", "RequestLimitExceeded",
+     "RequestThrottled", "RequestThrottledException", "SlowDown", "ThrottledException",
+     "Throttling", "ThrottlingException", "TooManyRequestsException",
+     "TransactionInProgressException"});
 
 // How AWS and MinIO reject a body that differs from its declared checksum.
 constexpr auto kChecksumErrorCodes =
@@ -83,6 +92,7 @@ Error S3Error::ToError() const {
               std::format("HTTP status {}", status)};
   if (mapping != kErrorMappings.end()) error.code = mapping->error_code;
   if (std::ranges::contains(kChecksumErrorCodes, code)) error.code = ErrorCode::kChecksumMismatch;
+  if (std::ranges::contains(kThrottlingCodes, code)) error.code = ErrorCode::kOverloaded;
   if (!code.empty()) {
     error.message += std::format(" ({}): {}", code, message);
   } else if (mapping != kErrorMappings.end()) {  // The response to HEAD has no body.

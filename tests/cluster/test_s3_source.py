@@ -3,16 +3,20 @@
 import contextlib
 import itertools
 import json
+import os
 import re
+import secrets
 import select
 import socket
 import socketserver
+import subprocess
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import boto3
 import pytest
+from botocore.retries.standard import ThrottledRetryableChecker
 
 from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, fetch_response
 from tests.support.minio import ACCESS_KEY, REGION, SECRET_KEY, run_minio
@@ -191,3 +195,56 @@ def test_virtual_hosted_bucket_through_a_proxy(start_cluster, tmp_path):
         cluster.publish("model", {"weights": CONTENT})
         assert cluster.run("cat", "model/weights").stdout == CONTENT
         assert proxy.targets == {("pool.s3.test:443", "Basic dXNlcjpwYXNzd29yZA==")}
+
+
+def test_every_throttling_code_of_botocore_is_retried(start_cluster, minio):
+    pending_codes = []
+
+    def throttle_request(request):
+        is_blob_read = request.command == "GET" and "/datasets/" in request.path
+        with contextlib.suppress(IndexError):
+            return (400, pending_codes.pop()) if is_blob_read else None
+        return None
+
+    with run_s3_proxy(minio, throttle_request) as environment:
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": b"text"})
+        pending_codes += ThrottledRetryableChecker._THROTTLED_ERROR_CODES
+        assert cluster.run("cat", "model/weights").stdout == b"text"
+        assert not pending_codes
+
+
+@pytest.mark.parametrize("drops_connections", [True, False])
+def test_an_unresponsive_address_does_not_block_reads(
+    start_cluster, minio, tmp_path, drops_connections
+):
+    """The first address drops SYN packets, or accepts connections and never responds."""
+    unshare = ["unshare", "--mount", "--map-root-user"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("requires mount namespaces")
+    source = f"s3://{minio.create_bucket()}"
+    cluster = start_cluster("--source", source, host_count=0, environment=minio.environment)
+    cluster.publish("model", {"weights": b"text"})
+    host, port = minio.address.split(":")
+    # The resolver sorts this address first, because it shares the longest prefix with 127.0.0.1.
+    unresponsive_host = f"127.0.{secrets.randbelow(256)}.{2 + secrets.randbelow(250)}"
+    unresponsive_address = (unresponsive_host, int(port))
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text(
+        f"127.0.0.1 localhost\n{unresponsive_host} store.test\n{host} store.test\n"
+    )
+    environment = os.environ | cluster.environment
+    config_path = Path(environment["TIDEPOOL_CONFIG"])
+    location = f'source.url = "{source}"\nsource.s3.endpoint = "http://store.test:{port}"\n'
+    config_path.write_text(location + config_path.read_text())
+    script = f"mount --bind {hosts_path} /etc/hosts && exec tidepool verify model --json"
+    with contextlib.ExitStack() as stack:
+        backlog = 0 if drops_connections else 16
+        listener = stack.enter_context(socket.create_server(unresponsive_address, backlog=backlog))
+        if drops_connections:
+            stack.enter_context(socket.create_connection(unresponsive_address))  # Fills the queue.
+        command = [*unshare, "sh", "-c", script]
+        report = json.loads(subprocess.check_output(command, env=environment, timeout=60))
+        assert report["damaged_count"] == 0
+        assert select.select([listener], [], [], 0)[0], "the address was not tried"

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import itertools
+import time
 
 import pytest
 from botocore.exceptions import ClientError
@@ -210,6 +211,17 @@ def test_a_range_of_a_changed_object_requires_if_match_after_head(cluster, datas
         assert server.send_request("GET", path, rest).status == 412
         assert server.send_request("GET", path, rest | {"If-Match": etag}).body == b"-new"
         assert server.send_request("GET", f"/{dataset}/latest/unchanged", rest).body == b"e"
+
+
+def test_a_download_continues_after_a_pause(gateway, cluster, dataset):
+    """The pause exceeds the TCP user timeout of other connections, but not the documented 60 s."""
+    content = make_bytes(48 * MIB)
+    cluster.publish(dataset, {"key": content})
+    with contextlib.closing(http.client.HTTPConnection(gateway.address)) as connection:
+        connection.request("GET", f"/{dataset}/1/key")
+        response = connection.getresponse()
+        time.sleep(40)
+        assert response.read() == content
 
 
 def test_corruption_ends_the_response_before_a_wrong_byte(gateway, cluster, dataset):
