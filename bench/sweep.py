@@ -81,7 +81,7 @@ def load_modified_scenario(path: Path, harness_arguments: list[str]) -> Scenario
 
 
 def run_scenario(path: Path, harness_arguments: list[str]) -> tuple[list[Result], str]:
-    """Returns the result of each run that ended, and the end of the output after a failure."""
+    """Returns the result of each run that ended, and the reasons for any failure."""
     result_path = path.with_suffix(".json")
     result_path.unlink(missing_ok=True)
     command = [sys.executable, "-m", "bench", str(path), f"--json={result_path}"]
@@ -89,8 +89,12 @@ def run_scenario(path: Path, harness_arguments: list[str]) -> tuple[list[Result]
         [*command, *harness_arguments], capture_output=True, text=True, check=False
     )
     document = json.loads(result_path.read_text()) if result_path.exists() else []
-    error = (process.stderr + process.stdout)[-400:] if process.returncode else ""
-    return document if isinstance(document, list) else [document], error
+    results = document if isinstance(document, list) else [document]
+    errors = [failure for result in results for failure in result["failures"]]
+    errors += ["the job exceeded timeout_s" for result in results if result["timed_out"]]
+    if process.returncode and not errors:
+        errors.append((process.stderr + process.stdout)[-400:])
+    return results, "\n".join(errors)
 
 
 def run_seed(

@@ -26,7 +26,7 @@ _HEADER = [
 
 def format_sweep_line(record: Result) -> str:
     outcomes = (f"{run['label']} {_format_misses(run)}" for run in record["runs"])
-    return f"{record['scenario']}: {'; '.join(outcomes)} {record['error']}".rstrip()
+    return f"{record['scenario']}: {'; '.join(outcomes)}\n{record['error']}".rstrip()
 
 
 def format_sweep_summary(records: list[Result]) -> str:
@@ -45,6 +45,8 @@ def format_sweep_summary(records: list[Result]) -> str:
 
 
 def _format_misses(run: Result) -> str:
+    if "run" in run["misses"]:
+        return "FAILED"
     return ",".join(name.rsplit("_", 1)[0] for name in run["misses"]) or "ok"
 
 
@@ -76,15 +78,19 @@ def _build_row(record: Result, run: Result) -> list[str]:
 
 
 def _format_totals(label: str, runs: list[tuple[Result, Result]]) -> str:
-    passed_count = sum(not run["misses"] for _, run in runs)
-    severe_count = sum(
-        run["measured"]["stall_fraction"] > _SEVERE_STALL_FRACTION for _, run in runs
-    )
-    ratios = [run["measured"]["wall_s"] / record["lower_bound"]["wall_s"] for record, run in runs]
-    miss_counts = Counter(name for _, run in runs for name in run["misses"])
-    misses = ", ".join(f"{name} {count}" for name, count in miss_counts.most_common())
-    return (
-        f"{label}: {passed_count} of {len(runs)} runs met every limit; {severe_count} stalled over "
-        f"{_SEVERE_STALL_FRACTION:.0%}; wall / bound median {statistics.median(ratios):.3f}, "
-        f"worst {max(ratios):.3f}; missed: {misses or 'none'}"
-    )
+    """A failed run may have ended early, so its figures are left out."""
+    finished = [(record, run["measured"]) for record, run in runs if "run" not in run["misses"]]
+    severe_count = sum(values["stall_fraction"] > _SEVERE_STALL_FRACTION for _, values in finished)
+    ratios = [values["wall_s"] / record["lower_bound"]["wall_s"] for record, values in finished]
+    miss_counts = Counter(name for _, run in runs for name in run["misses"] if name != "run")
+    parts = [
+        f"{label}: {sum(not run['misses'] for _, run in runs)} of {len(runs)} runs met every limit",
+        f"{len(runs) - len(finished)} failed",
+        f"{severe_count} others stalled over {_SEVERE_STALL_FRACTION:.0%}",
+    ]
+    if ratios:
+        parts.append(
+            f"wall / bound median {statistics.median(ratios):.3f}, worst {max(ratios):.3f}"
+        )
+    parts += [f"{count} missed {name}" for name, count in miss_counts.most_common()]
+    return "; ".join(parts)
