@@ -34,10 +34,28 @@ class ActivityMerger {
       cluster_.source_queue_length += activity->source_queue_length;
       cluster_.source_queue_age =
           std::max(cluster_.source_queue_age, Duration(activity->source_queue_age_ns));
+      AddRates(host, *activity);
     }
     if (!activity->slowest_read || activity->slowest_read->tier >= kTiers.size()) return false;
     AddReads(hosts_.try_emplace(host, host).first->second, *activity, age);
     return true;
+  }
+
+  // A reader cannot tell that a cache loaded its bytes for it just before. So the source gets what
+  // it has really sent, and the caches divide the rest of the throughput by what each has served.
+  void AttributeBytesToTiers() {
+    static_assert(kTiers.back() == Tier::kSource);
+    const auto caches = cluster_.tiers | std::views::take(kTiers.size() - 1);
+    double served_rate = 0;
+    for (TierActivity& cache : caches) {
+      cache.bytes_per_second = std::max(cache.bytes_per_second, 0.0);
+      served_rate += cache.bytes_per_second;
+    }
+    const double cached_rate = std::max(cluster_.bytes_per_second - source_bytes_per_second_, 0.0);
+    if (served_rate > cached_rate) {
+      for (TierActivity& cache : caches) cache.bytes_per_second *= cached_rate / served_rate;
+    }
+    cluster_.tiers.back().bytes_per_second = source_bytes_per_second_;
   }
 
   void RankHostsAndPeers() {
@@ -64,14 +82,23 @@ class ActivityMerger {
                                                 std::views::enumerate) {
       host.latency.Record(LatencyHistogram::GetUpperBound(index), sample_count);
     }
-    if (age > kMaxCurrentReportAge) return;
+  }
+
+  void AddRates(const std::string& host, const wire::ActivityT& activity) {
     for (auto [tier, rate, waiting_reads] : std::views::zip(
              cluster_.tiers, activity.tier_bytes_per_second, activity.tier_waiting_reads)) {
       tier.bytes_per_second += rate;
       tier.waiting_reads += waiting_reads;
-      host.bytes_per_second += rate;
+      if (rate > 0) hosts_.try_emplace(host, host).first->second.bytes_per_second += rate;
       cluster_.bytes_per_second += rate;
     }
+    // The job reads these bytes from memory, but they came from `tier`.
+    for (auto [tier, rate] :
+         std::views::zip(cluster_.tiers, activity.prefetched_bytes_per_second)) {
+      tier.bytes_per_second += rate;
+      cluster_.tiers[std::to_underlying(Tier::kMemory)].bytes_per_second -= rate;
+    }
+    source_bytes_per_second_ += activity.source_bytes_per_second;
   }
 
   void AddStall(const std::string& reporter, const wire::DelayT& stall, Duration report_age) {
@@ -92,6 +119,7 @@ class ActivityMerger {
   }
 
   ClusterActivity& cluster_;
+  double source_bytes_per_second_ = 0;
   std::map<std::string, HostActivity> hosts_;
   std::map<std::string, StalledPeer> peers_;
 };
@@ -135,6 +163,7 @@ ClusterActivity SummarizeActivity(const ClusterStatus& status) {
     const bool has_reads = merger.AddReport(client.host, client.activity, client.report_age);
     if (has_reads && client.has_node) cluster.bypassed_nodes.insert(client.host);
   }
+  merger.AttributeBytesToTiers();
   merger.RankHostsAndPeers();
   return cluster;
 }
@@ -162,7 +191,7 @@ std::vector<std::string> DiagnoseDelays(const ClusterActivity& activity) {
   if (!activity.silent_nodes.empty()) {
     findings.push_back(std::format("No heartbeat from {}.", FormatNodes(activity.silent_nodes)));
   }
-  if (!activity.hosts.empty()) {
+  if (!activity.hosts.empty() && activity.hosts.front().slowest_duration > 0s) {
     const HostActivity& host = activity.hosts.front();
     findings.push_back(std::format(
         "The slowest read took {} on {}, from the {} tier{}, {} ago.",

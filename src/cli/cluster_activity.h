@@ -16,8 +16,8 @@
 namespace tidepool {
 
 struct TierActivity {
-  double bytes_per_second = 0;
-  double waiting_reads = 0;  // The mean number of demand reads in progress.
+  double bytes_per_second = 0;  // That originate in the tier, also if they were prefetched.
+  double waiting_reads = 0;     // The mean number of demand reads in progress.
 };
 
 // A host that read in the last minute, and its slowest read.
@@ -44,7 +44,7 @@ struct StalledPeer {
 };
 
 struct ClusterActivity {
-  double bytes_per_second = 0;
+  double bytes_per_second = 0;  // That jobs read.
   std::array<TierActivity, kTiers.size()> tiers;
   LatencyHistogram latency;
   uint64_t source_queue_length = 0;

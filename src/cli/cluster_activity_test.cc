@@ -45,6 +45,38 @@ TEST(ClusterActivityTest, NamesEachCauseOfDelay) {
           "ago."));
 }
 
+// Returns the rates of the tiers, for reports that cover 5 s.
+std::vector<double> GetTierRates(ActivityRecorder& reader, ActivityRecorder& owner) {
+  const ClusterActivity activity =
+      SummarizeActivity({.nodes = {MakeNode("reader", reader.Serialize(kStart)),
+                                   MakeNode("owner", owner.Serialize(kStart))}});
+  std::vector<double> rates;
+  rates.reserve(activity.tiers.size());
+  for (const TierActivity& tier : activity.tiers) rates.push_back(tier.bytes_per_second);
+  return rates;
+}
+
+TEST(ClusterActivityTest, AttributesPrefetchedBytesToTheTierThatHeldThem) {
+  ActivityRecorder reader;
+  ActivityRecorder owner;
+  reader.RecordPrefetch(kStart, Tier::kFlash, 100);
+  reader.RecordPrefetch(kStart, Tier::kPeer, 300);
+  reader.RecordLocalHits(kStart, 1000);
+  EXPECT_THAT(GetTierRates(reader, owner), testing::ElementsAre(120, 20, 60, 0, 0));
+}
+
+TEST(ClusterActivityTest, AttributesBytesThatAnOwnerLoadedInAdvanceToTheSource) {
+  Counter source_bytes;
+  ActivityRecorder reader;
+  ActivityRecorder owner(&source_bytes);
+  source_bytes.Add(250);
+  reader.RecordPrefetch(kStart, Tier::kPeer, 1000);
+  reader.RecordLocalHits(kStart, 1000);
+  EXPECT_THAT(GetTierRates(reader, owner), testing::ElementsAre(0, 0, 150, 0, 50));
+  source_bytes.Add(1750);
+  EXPECT_THAT(GetTierRates(reader, owner), testing::ElementsAre(0, 0, 0, 0, 400));
+}
+
 TEST(ClusterActivityTest, RemembersTheWaitOfACancelledSourceRead) {
   ActivityRecorder recorder;
   auto source_read = recorder.TrackSourceRead(kStart);

@@ -73,8 +73,10 @@ void PrintTotals(const ClusterActivity& activity) {
 
 void PrintTiers(const ClusterActivity& activity) {
   Table table = {{"TIER", "THROUGHPUT", "SHARE", "WAITING READS"}};
+  double total_rate = 0;
+  for (const TierActivity& totals : activity.tiers) total_rate += totals.bytes_per_second;
   for (const auto& [tier, totals] : std::views::zip(kTiers, activity.tiers)) {
-    const double share = totals.bytes_per_second / std::max(activity.bytes_per_second, 1.0);
+    const double share = totals.bytes_per_second / std::max(total_rate, 1.0);
     table.push_back({std::string(GetTierName(tier)), FormatRate(totals.bytes_per_second),
                      std::format("{:.0f}%", 100 * share),
                      std::format("{:.2f}", totals.waiting_reads)});

@@ -5,12 +5,13 @@
 namespace tidepool {
 
 ActivityReporter::ActivityReporter(Runtime& runtime, RpcClient& rpc, const ClientConfig& config,
-                                   std::string host)
+                                   std::string host, const Counter& source_bytes)
     : runtime_(runtime),
       node_(config.GetNodeAddress()),
       report_{.id = runtime.random()(),
               .host = std::move(host),
               .has_node = !config.node_socket.empty() && !config.bypasses_caches},
+      recorder_(&source_bytes),
       sender_(rpc, config.metadata) {
   tasks_.Spawn(ReportPeriodically());
 }

@@ -13,7 +13,8 @@ namespace tidepool {
 // and its own stalls. A client whose node serves every read sends nothing. Not thread-safe.
 class ActivityReporter {
  public:
-  ActivityReporter(Runtime& runtime, RpcClient& rpc, const ClientConfig& config, std::string host);
+  ActivityReporter(Runtime& runtime, RpcClient& rpc, const ClientConfig& config, std::string host,
+                   const Counter& source_bytes);
 
   ActivityRecorder& recorder() { return recorder_; }
   void set_host(std::string host) { report_.host = std::move(host); }

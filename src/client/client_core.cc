@@ -48,7 +48,8 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
              .process = environment_.process,
              .processes = environment_.processes,
              .retry_timeout = config_.metadata_timeout}),
-      activity_(runtime, rpc_, config_, GetHostName(config_, environment_)),
+      activity_(runtime, rpc_, config_, GetHostName(config_, environment_),
+                stats_.source_received_bytes),
       host_cache_(runtime, rpc_, stats_, config_, environment_.post) {}
 
 Task<Status> ClientCore::WaitUntilReachable(Duration timeout) {

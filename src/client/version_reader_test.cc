@@ -58,7 +58,7 @@ class VersionReaderTest : public testing::Test {
   ReadStats stats_;
   RpcClient rpc_{process_, {}};
   MetaClient meta_{process_, rpc_, {}};
-  ActivityReporter activity_{process_, rpc_, config_, "host"};
+  ActivityReporter activity_{process_, rpc_, config_, "host", stats_.source_received_bytes};
   std::unique_ptr<SourceStore> source_ =
       Unwrap(OpenSourceStore(process_, {.directory = "/source"}));
   ReadEngine engine_{process_, config_.read, {.rpc = rpc_, .source = *source_, .stats = stats_}};

@@ -21,7 +21,7 @@ struct NodeContext {
   std::shared_ptr<Arena> arena;
   std::shared_ptr<FlashDevice> flash_device = std::make_shared<FlashDevice>();
   ReadStats read_stats;
-  ActivityRecorder activity;
+  ActivityRecorder activity{&read_stats.source_received_bytes};
 };
 
 // The cache, read engine and listeners for the chunks that GetShardIndex assigns to one shard. Not

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/serialization.h"
 #include "read/activity_generated.h"
@@ -33,6 +34,12 @@ void ActivityRecorder::RecordLocalHits(TimePoint now, uint64_t byte_count) {
   AdvanceIntervals(now).tier_bytes[std::to_underlying(Tier::kMemory)] += byte_count;
 }
 
+void ActivityRecorder::RecordPrefetch(TimePoint now, Tier tier, uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  AdvanceIntervals(now).prefetched_bytes[std::to_underlying(tier)] += byte_count;
+  change_count_.Add();
+}
+
 void ActivityRecorder::RecordStall(TimePoint now, std::string_view peer, Duration duration) {
   const std::scoped_lock lock(mutex_);
   MergeStall(AdvanceIntervals(now).stalls, {Tier::kPeer, std::string(peer), duration, now});
@@ -57,6 +64,10 @@ bool ActivityRecorder::HasSourceReads() {
 std::string ActivityRecorder::Serialize(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   Interval& current = AdvanceIntervals(now);
+  if (source_bytes_ != nullptr) {
+    const uint64_t total_bytes = source_bytes_->value();
+    current.source_bytes += total_bytes - std::exchange(recorded_source_bytes_, total_bytes);
+  }
   const TimePoint rate_start = current.start_time - kIntervalLength;
   const double rate_seconds = ToSeconds(now - rate_start);
 
@@ -70,6 +81,7 @@ std::string ActivityRecorder::Serialize(TimePoint now) {
   }
   activity.tier_bytes_per_second.resize(kTiers.size());
   activity.tier_waiting_reads.resize(kTiers.size());
+  activity.prefetched_bytes_per_second.resize(kTiers.size());
   Interval total;
   for (const Interval& interval : intervals_) {
     total.latency.Merge(interval.latency);
@@ -77,7 +89,9 @@ std::string ActivityRecorder::Serialize(TimePoint now) {
         std::ranges::max(total.slowest_read, interval.slowest_read, {}, &Delay::duration);
     for (const Delay& stall : interval.stalls) MergeStall(total.stalls, stall);
     if (interval.start_time < rate_start) continue;
+    activity.source_bytes_per_second += interval.source_bytes / rate_seconds;
     for (size_t tier = 0; tier < kTiers.size(); ++tier) {
+      activity.prefetched_bytes_per_second[tier] += interval.prefetched_bytes[tier] / rate_seconds;
       activity.tier_bytes_per_second[tier] += interval.tier_bytes[tier] / rate_seconds;
       activity.tier_waiting_reads[tier] += ToSeconds(interval.tier_wait[tier]) / rate_seconds;
     }

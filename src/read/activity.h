@@ -22,12 +22,18 @@ inline constexpr Duration kClientReportInterval = 3s;
 // of a node share one instance.
 class ActivityRecorder {
  public:
+  // `source_bytes` counts what the process receives from the source, and must outlive this object.
+  explicit ActivityRecorder(const Counter* source_bytes = nullptr) : source_bytes_(source_bytes) {}
+
   // Records a finished demand read. `server` is the next hop's member name, or empty.
   void RecordRead(TimePoint now, Tier tier, std::string_view server, uint64_t byte_count,
                   Duration latency);
 
   // Records bytes that clients copied from shared memory, without waiting for the node.
   void RecordLocalHits(TimePoint now, uint64_t byte_count);
+
+  // Records bytes that were loaded from `tier` into the host's memory before a read needed them.
+  void RecordPrefetch(TimePoint now, Tier tier, uint64_t byte_count);
 
   // Records that `peer` has made no progress for `duration`.
   void RecordStall(TimePoint now, std::string_view peer, Duration duration);
@@ -36,7 +42,7 @@ class ActivityRecorder {
   // destruction.
   [[nodiscard]] std::shared_ptr<void> TrackSourceRead(TimePoint now);
 
-  // Increases with each recorded read or stall, and with the end of each source read.
+  // Increases with each recorded read, prefetch or stall, and with the end of each source read.
   [[nodiscard]] uint64_t GetChangeCount() const { return change_count_.value(); }
   [[nodiscard]] bool HasSourceReads();
 
@@ -54,6 +60,8 @@ class ActivityRecorder {
   struct Interval {
     TimePoint start_time;
     std::array<uint64_t, kTiers.size()> tier_bytes{};
+    std::array<uint64_t, kTiers.size()> prefetched_bytes{};
+    uint64_t source_bytes = 0;
     std::array<Duration, kTiers.size()> tier_wait{};
     LatencyHistogram latency;
     Delay slowest_read;
@@ -66,8 +74,10 @@ class ActivityRecorder {
   // Drops expired intervals and returns the one that contains `now`. Requires `mutex_`.
   Interval& AdvanceIntervals(TimePoint now);
 
+  const Counter* source_bytes_;
   Counter change_count_;
   std::mutex mutex_;
+  uint64_t recorded_source_bytes_ = 0;
   std::list<Interval> intervals_;            // Oldest first.
   std::list<TimePoint> source_read_starts_;  // Oldest first.
 };

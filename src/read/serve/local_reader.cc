@@ -92,6 +92,11 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
   Subscription subscription = fetcher_.Subscribe(std::move(chunk), blocks, kReaderLevel, urgency);
   reservation.pin = subscription.transfer();
   const Status status = co_await FetchWithinWindow(subscription);
+  if (status && ShouldRecordActivity(subscription) &&
+      subscription.chunk().kind == ChunkKind::kData) {
+    activity_->RecordPrefetch(clock_.Now(), subscription.GetSlowestTier(),
+                              CountMaskBytes(reservation.unread_blocks));
+  }
   co_return status.transform([&] { return subscription.GetSlowestTier(); });
 }
 
@@ -158,12 +163,17 @@ void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begi
   stats_.demand_latency.Record(clock_.Now() - start_time);
 }
 
+bool LocalReader::ShouldRecordActivity(const Subscription& subscription) const {
+  // The host's node records the reads that it serves.
+  return activity_ != nullptr &&
+         (!routing_.router().has_host_node() ||
+          subscription.transfer()->server_name() != routing_.router().node_name());
+}
+
 void LocalReader::RecordActivity(const Subscription& subscription, TimePoint start_time) {
-  if (activity_ == nullptr) return;
+  if (!ShouldRecordActivity(subscription)) return;
   const Chunk& chunk = subscription.chunk();
   const std::string& server = subscription.transfer()->server_name();
-  // The host's node records the reads that it serves.
-  if (server == routing_.router().node_name() && routing_.router().has_host_node()) return;
   const TimePoint now = clock_.Now();
   activity_->RecordRead(now, subscription.GetSlowestTier(), server,
                         chunk.kind == ChunkKind::kData ? CountMaskBytes(subscription.blocks()) : 0,

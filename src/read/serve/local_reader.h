@@ -39,6 +39,7 @@ class LocalReader {
   Task<> PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot, TaskGroup& tasks);
   void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
                       TimePoint start_time);
+  [[nodiscard]] bool ShouldRecordActivity(const Subscription& subscription) const;
   void RecordActivity(const Subscription& subscription, TimePoint start_time);
   // Returns false if a block is no longer in the shared memory of the host's node.
   Task<bool> CopyBlocks(const Subscription& subscription, uint32_t offset,
