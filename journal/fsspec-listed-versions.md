@@ -31,3 +31,9 @@ its pin for spawned workers.
 `filecache::` is a cached instance that keeps one Tidepool instance forever, so `check_files=True`
 compared the old version with itself. `ukey` is the only call that shows the intent, and now resolves
 `latest` again. `simplecache::` makes no such call.
+
+## Numbered names broke prefixes
+
+`unstrip_protocol` and a glob of `@latest` also inserted the number. `rsync` and `DirFileSystem` strip the
+listed directory from each name, so `rsync` matched no file, and with `delete_missing` tried to remove them
+all. Both now keep the spelling. Only `"tidepool://" + path`, which `datasets` uses, inserts the number.

@@ -23,9 +23,6 @@ from tidepool.files import DiscardableFile
 from tidepool.fsspec._read_set import Content, FileId, ReadSet, get_content
 from tidepool.version import Version
 
-# Beyond this, a commit expects the common prefix of its read keys, to bound the request's size.
-_MAX_EXPECTED_KEY_COUNT = 200
-
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
 # By dataset, the file of this process's last transaction, if that changed only one.
@@ -113,11 +110,7 @@ class PendingCommit:
         file_ids = [file_id for file_id in list(self.read_set) if file_id[1] == draft.dataset]
         for file_id in file_ids:
             self._require_unchanged(file_id, self.read_set)
-        keys = [key for _, _, key in file_ids if key not in self._changed_keys]
-        if len(keys) > _MAX_EXPECTED_KEY_COUNT:
-            draft.expect_unchanged(prefixes=[os.path.commonprefix(keys)])
-        elif keys:
-            draft.expect_unchanged(keys)
+        draft.expect_unchanged(key for _, _, key in file_ids if key not in self._changed_keys)
 
     def _is_repeated_save(self, draft: Draft) -> bool:
         """Return whether this transaction only stores the last one's file again, under any key.

@@ -152,15 +152,18 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             raise IsADirectoryError(errno.EISDIR, "a file's path cannot end in '/'", path)
         if mode == "rb" or "b" not in mode:  # Text mode calls this method again.
             return super().open(path, mode, block_size, cache_options, compression, **options)
+        # fsspec would wrap the file in a compressor whose `close` does not close the file.
+        path = self._strip_protocol(path)
+        return self._open(path, mode, compression=get_compression(path, compression), **options)
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
+        if mode == "rb":
+            return super()._open(path)
         if mode not in ("wb", "xb", "ab"):
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
-        if not options.get("autocommit", True) and not self._get_pending_commit():
-            raise InvalidArgumentError("autocommit=False requires a transaction")
-        path = self._strip_protocol(path)
-        return self._create_file(path, mode, get_compression(path, compression))
-
-    def _create_file(self, path: str, mode: str, compression: str | None) -> WritableFile:
         shared = self._get_pending_commit()
+        if not (shared or options.get("autocommit", True)):
+            raise InvalidArgumentError("autocommit=False requires a transaction")
         pending = shared or PendingCommit(
             self.client, "write", is_partial=True, overwrite=mode != "xb"
         )
@@ -178,7 +181,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             writer = cleanup.enter_context(draft.open(key))
             if exists:
                 shutil.copyfileobj(preview.open(key), writer, _COPY_BUFFER_SIZE)
-            file = WritableFile(path, writer, compression, commit_scope)
+            file = WritableFile(path, writer, options.get("compression"), commit_scope)
             if shared:
                 shared.files.append(file)  # An unclosed file makes the commit fail.
             cleanup.pop_all()
