@@ -1,0 +1,92 @@
+# Failed and concurrent fsspec writes
+
+This replaces the backup directory and the commit after an exception in [fsspec-writes.md](fsspec-writes.md).
+
+## Problem
+
+With default settings and no error:
+
+- An exception in `with fsspec.open(...)` replaced a good file with a prefix.
+- A gzip file's `close` succeeded although its commit failed, since the commit ran in a finalizer.
+- An open zarr array rewrote a chunk from its old view, and erased another process's elements.
+- A write by URL survived the rollback of the surrounding transaction.
+- A dead job's delayed shard commit mixed two checkpoints. The backup directory did not help.
+
+Only the chosen options below were built. The others were rejected by reading the libraries' source.
+
+## Which close commits
+
+`OpenFile.__exit__`, `TextIOWrapper.__exit__` and pandas all drop the exception and call `close`.
+
+| Option | Result |
+|---|---|
+| Patch fsspec's `OpenFile` | Misses pandas, and changes other file systems |
+| Discard if `sys.exception()` is set | Loses a crash report that an `except` block writes |
+| Discard silently if it differs from the one at `open` | `except Error: file.close()` returns, and the file is lost |
+| **Discard, and raise that exception again with a note** | Chosen. In `with` and `finally` nothing else changes. In `except`, `close` fails visibly |
+
+The price is the case that had been the reason against it: a log that stays open during a crash is
+discarded. A finalizer cannot tell `torch.save(state, fs.open(...))` from its failure, and cannot raise, so
+it now discards and warns. That warning appears on a program's first run; a truncated file appeared rarely
+and silently. A text wrapper's finalizer calls `close`, which matters when `open_files` stops closing at
+the first exception. CPython announces it through `_dealloc_warn`.
+
+`simplecache::` opens the remote file only after the exception, which looks like a crash report. Unsolved.
+
+## What a write expects
+
+The service checks a key from the draft's beginning. The read is earlier.
+
+| Option | Result |
+|---|---|
+| Resolve `latest` for each read | Narrows the window, and costs a round trip for each chunk |
+| Expect the instance's pinned version | The view moves with each write of the process, and zarr writes chunks in parallel. Also misses `read_csv(URL)` and `to_csv(URL)`, which use two instances |
+| One read set for the process | A second thread's read hides the first one's stale read |
+| **A read set for the instance, one for its creator's context and one for the caller's** | Chosen. zarr's threads inherit the context. pyarrow's do not, but use an instance that the caller created |
+| Bound the sets by eviction | A forgotten read is a lost update. Not bounded: they grow with the distinct files read from `latest` |
+
+Old and new alternately, three runs each, at a load average of 37 to 46 on 32 cores, 1,000-byte files:
+
+| Client CPU time | Before | After |
+|---|---|---|
+| One version a file | 1.9 to 2.1 ms | 2.3 to 2.5 ms |
+| A file in a transaction of 10,000 | 0.09 to 0.28 ms | 0.09 to 0.20 ms |
+| Cached `cat_file` | 11 to 17 µs | 18 to 27 µs |
+| Memory for each distinct file read from `latest` | 0 | 403 bytes |
+
+A transaction is a context variable for the same reason. Lightning's own transaction nests in it.
+
+## Distributed checkpoints
+
+Ranks share no identifier of a save, so a save by URL cannot be one commit. It now refuses to replace a
+shard that has metadata. Refusing every shard beside metadata was the first idea, but a file-by-file copy
+writes `.metadata` first, and `rsync` ignores errors. Refusing every replacement would stop a restarted job
+at the leftovers of its killed save.
+
+The service compares content, so a delayed shard still applies if the restarted job wrote equal bytes. The
+replacement of a shard therefore also expects the metadata to stay absent, and the metadata's rename
+expects its shards. Two live jobs that save to one new directory can still interleave; `CheckpointWriter`
+is exact.
+
+With a new directory for each save, 40 of 40 saves beside a concurrent mirror loaded correctly, and
+shard commits that a paused metadata node delayed changed nothing.
+
+## Lightning
+
+With `save_last`, a step is a transaction, a removal and another transaction, so `--keep 3` kept two steps.
+Treating `last.ckpt` as partial by name fails when a monitored metric does not improve and it is the only
+save. Counting only transactions that add a key leaves overwritten data unprotected. From the second save
+on, both files have the same bytes, so a transaction that repeats the previous one's only file is partial.
+
+`CSVLogger` requires `isdir` after `makedirs`, on another instance. A stored marker would cost a version for
+each call, so the process remembers its directories. fsspec's suites now run in their mode for file systems
+with empty directories.
+
+The sharded strategies convert the URL to a `Path` before any of our code sees it. Refusing that needs a
+callback that an entry point injects into every `Trainer` of the environment. An example strategy saves
+through `CheckpointWriter` instead.
+
+## Size
+
+The adapter grew from 953 to about 1,180 lines. Removing the backup and the numbered globs saved less than
+the read sets, transactions by URL, directories and listing refresh added.
