@@ -71,6 +71,10 @@ is exact.
 With a new directory for each save, 40 of 40 saves beside a concurrent mirror loaded correctly, and
 shard commits that a paused metadata node delayed changed nothing.
 
+A transaction and `mv` still declare a version complete. Inheriting the flag would leave every Lightning
+save partial after the first log line. A job that removes its only checkpoint before the next save therefore
+loses it to retention if it is killed and an unrelated transaction follows.
+
 ## Lightning
 
 With `save_last`, a step is a transaction, a removal and another transaction, so `--keep 3` kept two steps.
