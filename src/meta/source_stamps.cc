@@ -68,11 +68,14 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
 }
 
 Task<Status> SourceStamps::CheckState(const State& state) {
-  const Status status = co_await CheckSourceIdentity(source_, config_, state.identity);
+  co_return RecordCheck(co_await CheckSourceIdentity(source_, config_, state.identity));
+}
+
+Status SourceStamps::RecordCheck(const Status& status) {
   const bool is_answered = status || !status.error().IsRetryable();
   if (is_answered) last_check_ = status;
   availability_ = is_answered ? Status() : status;
-  co_return MakeMismatchRetryable(status);
+  return MakeMismatchRetryable(status);
 }
 
 // The first stamp after the call may have been written earlier by another node. Its successor was
@@ -101,13 +104,18 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
   next.stamp = std::format("{}/{}-{:016x}", catalog_.epoch().id, FormatSequenceNumber(sequence),
                            runtime_.random()());
   const size_t endpoint_count = config_.CountEndpoints();
-  Status status = co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
-    return source_.Put(GetEndpointKey(index, next.stamp), {},
-                       {.urgency = {.priority = Priority::kDemand}});
-  });
-  // In this order, the checks fail if another disk was attached at any one time since the write.
-  if (status) status = co_await CheckState(state);
-  if (status) status = co_await CheckState({.identity = next});
+  bool has_failed_write = false;
+  const auto stamp_endpoint = [&](size_t index) -> Task<Status> {
+    Status status = co_await source_.Put(GetEndpointKey(index, next.stamp), {},
+                                         {.urgency = {.priority = Priority::kDemand}});
+    has_failed_write |= !status;
+    // In this order, the checks fail if another disk was attached at any one time since the write.
+    if (status) status = co_await CheckEndpointIdentity(source_, config_, state.identity, index);
+    if (status) status = co_await CheckEndpointIdentity(source_, config_, next, index);
+    co_return status;
+  };
+  Status status = co_await ForEachConcurrently(endpoint_count, endpoint_count, stamp_endpoint);
+  if (!has_failed_write) status = RecordCheck(status);
   if (!status) co_return status;
   const Result<CatalogReply> reply =
       co_await catalog_.Execute({.conditions = {{kSourceIdentityKey, state.revision}},

@@ -47,6 +47,8 @@ class SourceStamps {
 
   Task<Result<State>> ReadState();
   Task<Status> CheckState(const State& state);
+  // Returns the error to report for the result of a check of all endpoints.
+  Status RecordCheck(const Status& status);
   Task<Status> AdvanceUntilConfirmed();
   Task<Status> WriteNextStamp(const State& state);
   Task<Status> AdoptSource(const SourceIdentity& identity);
