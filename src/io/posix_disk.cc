@@ -9,7 +9,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 #include "io/file_descriptor.h"
@@ -61,6 +63,39 @@ Status RenameFile(const std::string& from, const std::string& to, RenameMode mod
   return CheckSystemCall(link(from.c_str(), to.c_str()), "create", to).and_then([&] {
     return CheckSystemCall(unlink(from.c_str()), "remove", from);
   });
+}
+
+// Returns the mode of `path` if it is a directory that a group shares: setgid and group-writable.
+std::optional<mode_t> FindSharedMode(const std::filesystem::path& path) {
+  constexpr mode_t kSharedBits = S_ISGID | S_IWGRP;
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & kSharedBits) != kSharedBits)
+    return std::nullopt;
+  return status.st_mode & ALLPERMS;
+}
+
+// The directory gets its name last, so no other user sees it with the mode that the umask left.
+Status CreateSharedDirectory(const std::filesystem::path& path, mode_t mode) {
+  std::string temporary_path = path.parent_path() / ".directory-XXXXXX";
+  if (mkdtemp(temporary_path.data()) == nullptr) return CheckSystemCall(-1, "create", path);
+  Status status = CheckSystemCall(chmod(temporary_path.c_str(), mode), "set the mode of", path);
+  if (status) status = RenameFile(temporary_path, path, RenameMode::kReplace);
+  if (status) return {};
+  rmdir(temporary_path.c_str());
+  std::error_code ignored;
+  return std::filesystem::is_directory(path, ignored) ? Status() : status;
+}
+
+Status CreateDirectoryTree(const std::filesystem::path& path) {
+  std::error_code error;
+  if (path.empty() || std::filesystem::is_directory(path, error)) return {};
+  if (Status status = CreateDirectoryTree(path.parent_path()); !status || !path.has_filename())
+    return status;
+  if (const std::optional<mode_t> mode = FindSharedMode(path.parent_path()))
+    return CreateSharedDirectory(path, *mode);
+  std::filesystem::create_directory(path, error);
+  if (!error) return {};
+  return MakeSystemError(error.value(), std::format("cannot create '{}'", path.string()));
 }
 
 // The blocking operations on one file. Workers share it, so that the descriptor stays open until
@@ -146,6 +181,8 @@ Result<OpenFile> OpenPath(const std::string& path, const FileOptions& options) {
   const std::string target = options.allowed_roots.empty() ? path : GetDescriptorPath(*resolved);
   FileDescriptor descriptor(open(target.c_str(), flags, options.mode));
   Status status = CheckSystemCall(descriptor.get(), "open", path);
+  if (status && options.exclusive && FindSharedMode(std::filesystem::path(path).parent_path()))
+    status = CheckSystemCall(fchmod(descriptor.get(), options.mode), "set the mode of", path);
   if (status && options.lock && flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     status = errno == EWOULDBLOCK
                  ? MakeError(ErrorCode::kConflict, "'{}' is locked by another process", path)
@@ -219,12 +256,7 @@ class PosixDisk final : public Disk {
   }
 
   Task<Status> CreateDirectories(std::string path) override {
-    return runtime_.RunBlocking([path = std::move(path)]() -> Status {
-      std::error_code error;
-      std::filesystem::create_directories(path, error);
-      if (error) return MakeSystemError(error.value(), std::format("cannot create '{}'", path));
-      return {};
-    });
+    return runtime_.RunBlocking([path = std::move(path)] { return CreateDirectoryTree(path); });
   }
 
   Task<Status> Rename(std::string from, std::string to, RenameMode mode) override {

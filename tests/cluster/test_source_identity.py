@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import stat
 import subprocess
 
 import pytest
@@ -41,6 +42,19 @@ def test_publish_to_another_directory_is_refused(
     assert expected_message in result.stderr
     cluster.run("gc")
     assert cluster.run("cat", "model/weights").stdout == CONTENT
+
+
+def test_umask_of_a_publisher_does_not_apply_in_a_shared_directory(start_cluster, tmp_path):
+    source = tmp_path / "source"
+    source.mkdir()
+    source.chmod(0o2770)
+    cluster = start_cluster("--source", source, host_count=0)
+
+    cluster.publish("model", {"weights": CONTENT}, umask=0o077)
+
+    assert list(source.glob("datasets/model/*"))
+    modes = {(path.is_dir(), stat.S_IMODE(path.stat().st_mode)) for path in source.rglob("*")}
+    assert modes == {(True, 0o2770), (False, 0o660)}
 
 
 def start_behind_proxy(start_cluster, minio, environment, *arguments):
