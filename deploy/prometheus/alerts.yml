@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: >-
             {{ $labels.role }} {{ $labels.instance }} is unreachable.
+      - alert: TidepoolCertificateExpiring
+        expr: min by (role) (tidepool_certificate_expiration_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            A {{ $labels.role }} certificate expires within 30 days. Renew it and restart the role.
       - alert: TidepoolManyNodesAbsent
         expr: |
           max(sum by (instance) (tidepool_meta_members{state="unavailable"})

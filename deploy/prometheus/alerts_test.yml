@@ -11,6 +11,7 @@ tests:
       - {series: tidepool_meta_needs_recovery, values: 0+0x20 1+0x35}
       - {series: tidepool_meta_catalog_used_bytes, values: 10+0x20 70+0x35}
       - {series: tidepool_meta_catalog_quota_bytes, values: 100+0x56}
+      - {series: tidepool_certificate_expiration_timestamp_seconds, values: 2593230+0x56}
       - {series: tidepool_meta_awaited_hosts, values: 0+0x20 1+0x35}
       - {series: 'tidepool_meta_members{state="available"}', values: 99+0x20 90+0x35}
       - {series: 'tidepool_meta_members{state="unavailable"}', values: 1+0x20 10+0x35}
@@ -32,6 +33,7 @@ tests:
           - {labels: '{alertname="TidepoolCatalogNeedsRecovery"}', value: 1}
           - {labels: '{alertname="TidepoolCatalogNearQuota"}', value: 1}
           - {labels: '{alertname="TidepoolServerDown"}', value: 1}
+          - {labels: '{alertname="TidepoolCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TidepoolManyNodesAbsent"}', value: 1}
           - {labels: '{alertname="TidepoolReadTailSlow"}', value: 1}
           - {labels: '{alertname="TidepoolSourceRetries"}', value: 1}

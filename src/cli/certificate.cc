@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ctime>
 #include <memory>
 
 #include "cli/output_file.h"
@@ -145,34 +144,6 @@ Status IssueCertificate(const CertificateRequest& request, const CertificateFile
     extensions.emplace_back(NID_subject_alt_name, FormatAlternativeNames(request.server_names));
   return LoadAuthority(authority).and_then(
       [&](const Identity& issuer) { return CreateIdentity(request, extensions, &issuer, output); });
-}
-
-Result<CertificateSummary> VerifyCertificate(const SecurityConfig& security) {
-  const Result<Security> loaded = LoadSecurity(security);
-  if (!loaded) return std::unexpected(loaded.error());
-  SSL_CTX* tls = loaded->tls->get();
-  X509* certificate = SSL_CTX_get0_certificate(tls);
-  STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(tls, static_cast<void*>(&intermediates));
-  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
-  if (X509_STORE_CTX_init(context.get(), SSL_CTX_get_cert_store(tls), certificate, intermediates) !=
-          1 ||
-      X509_verify_cert(context.get()) != 1) {
-    return MakeError(ErrorCode::kPermissionDenied, "cannot verify {} with {}: {}",
-                     security.certificate_file, security.ca_file,
-                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
-  }
-  std::array<char, 256> subject{};
-  X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
-  // A certificate may last beyond the range of WallTime.
-  std::time_t expiration = std::chrono::system_clock::to_time_t(WallTime::max());
-  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    std::tm time{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &time);
-    expiration = std::min(expiration, timegm(&time));
-  }
-  return CertificateSummary{subject.data(), std::chrono::system_clock::from_time_t(expiration)};
 }
 
 }  // namespace tidepool

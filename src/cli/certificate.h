@@ -30,12 +30,4 @@ Status CreateAuthority(const CertificateRequest& request, const CertificateFiles
 Status IssueCertificate(const CertificateRequest& request, const CertificateFiles& authority,
                         const CertificateFiles& output);
 
-struct CertificateSummary {
-  std::string subject;
-  WallTime expiration_time;  // The earliest of the certificate and its authorities.
-};
-
-// Verifies `security.certificate_file` against `security.ca_file` at the current time.
-Result<CertificateSummary> VerifyCertificate(const SecurityConfig& security);
-
 }  // namespace tidepool

@@ -185,8 +185,13 @@ Result<Findings> RunChecks(const DoctorArguments& arguments) {
   const Result<std::filesystem::path> path = FindClientConfig(arguments.config_path);
   const auto config = ParseConfig(path.and_then(ConfigTable::LoadFile), ParseClientConfig);
   if (!config) return std::unexpected(config.error());
+  std::vector<CertificateSummary> server_certificates;
+  CertificateObserver observer = [&](CertificateSummary certificate) {
+    server_certificates.push_back(std::move(certificate));
+  };
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   const Result<Security> security = LoadSecurity(config->security);
+  if (security) ObservePeerCertificates(*security, observer);
   Findings findings = {
       {"certificate", security ? CheckCertificate(config->security, loop->clock().GetWallTime())
                                : Finding{Severity::kFailure, security.error().message}}};
@@ -194,6 +199,12 @@ Result<Findings> RunChecks(const DoctorArguments& arguments) {
     co_return co_await Examination(*loop, arguments, *config, *security, findings).Run();
   };
   const bool is_usable = security && loop->Run(examine_cluster());
+  if (!server_certificates.empty()) {
+    const auto first_to_expire =
+        std::ranges::min(server_certificates, {}, &CertificateSummary::expiration_time);
+    findings.emplace_back("server_certificates",
+                          CheckExpiration(first_to_expire, loop->clock().GetWallTime()));
+  }
   findings.emplace_back("flash", CheckFlash(*loop, arguments.node_config_path, *path));
   if (is_usable) ProbeDatasets(arguments, findings);
   return findings;

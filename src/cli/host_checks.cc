@@ -8,7 +8,6 @@
 
 #include "base/random.h"
 #include "base/units.h"
-#include "cli/certificate.h"
 #include "cli/output.h"
 #include "source/credentials.h"
 
@@ -53,15 +52,21 @@ Task<Status> ProbeDirectIo(Runtime& runtime, std::string directory) {
 
 }  // namespace
 
+Finding CheckExpiration(const CertificateSummary& certificate, WallTime now) {
+  const bool expires_soon = certificate.expiration_time < now + kMinCertificateValidity;
+  return MakeFinding(expires_soon ? Severity::kWarning : Severity::kOk, "{} {} {}",
+                     certificate.subject,
+                     expires_soon ? "must be renewed before" : "is valid until",
+                     FormatTimestamp(certificate.expiration_time));
+}
+
 Finding CheckCertificate(const SecurityConfig& security, WallTime now) {
   if (security.certificate_file.empty())
     return MakeFinding(Severity::kSkipped, "the configuration has no [security] credentials");
-  const Result<CertificateSummary> summary = VerifyCertificate(security);
-  if (!summary) return {Severity::kFailure, summary.error().message};
-  const bool expires_soon = summary->expiration_time < now + kMinCertificateValidity;
-  return MakeFinding(expires_soon ? Severity::kWarning : Severity::kOk, "{} {} {}",
-                     summary->subject, expires_soon ? "must be renewed before" : "is valid until",
-                     FormatTimestamp(summary->expiration_time));
+  const Result<CertificateSummary> summary = LoadSecurity(security).and_then(VerifyOwnCertificate);
+  if (summary) return CheckExpiration(*summary, now);
+  return MakeFinding(Severity::kFailure, "cannot verify {} with {}: {}", security.certificate_file,
+                     security.ca_file, summary.error().message);
 }
 
 Finding CheckS3Credentials(const SourceConfig& source, WallTime now) {

@@ -6,10 +6,13 @@
 
 #include "cache/cache_config.h"
 #include "cli/finding.h"
+#include "io/certificate_summary.h"
 #include "io/runtime.h"
 #include "source/source_config.h"
 
 namespace tidepool {
+
+Finding CheckExpiration(const CertificateSummary& certificate, WallTime now);
 
 // Checks the validity period of the first certificate in `security.certificate_file`, and of the
 // authorities that it is verified with.

@@ -1,6 +1,7 @@
 #include "http/monitoring.h"
 
 #include "http/http_server.h"
+#include "io/certificate_summary.h"
 #include "io/serve.h"
 
 namespace tidepool {
@@ -43,12 +44,25 @@ HttpResponse MakeResponse(const MonitoringOptions& options, std::string_view tar
   return MakeTextResponse(404, "expected /metrics, /healthz or /readyz\n");
 }
 
+// Credentials are read only at start, so the value is constant.
+std::function<void(MetricsWriter&)> AddExpirationMetric(const MonitoringOptions& options) {
+  const WallTime time =
+      VerifyOwnCertificate(options.security).value_or(CertificateSummary()).expiration_time;
+  return [time, write_metrics = options.write_metrics](MetricsWriter& writer) {
+    write_metrics(writer);
+    writer.AddGauge("tidepool_certificate_expiration_timestamp_seconds",
+                    "When this server's certificate or its authority expires. 0 if it is invalid.",
+                    time.time_since_epoch() / 1s);
+  };
+}
+
 }  // namespace
 
 Status StartMonitoring(Runtime& runtime, TaskGroup& tasks, MonitoringOptions options) {
   if (options.listen.empty()) return {};
   auto listener = runtime.network().Listen(options.listen, {.security = options.security});
   if (!listener) return AddContext(listener.error(), "metrics_listen");
+  if (options.security.tls) options.write_metrics = AddExpirationMetric(options);
   auto handler = [options = std::move(options)](HttpExchange& exchange) {
     return exchange.Respond(MakeResponse(options, exchange.request().target));
   };

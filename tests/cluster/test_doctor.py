@@ -4,6 +4,8 @@ import json
 import re
 import resource
 import shutil
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -66,6 +68,25 @@ def test_certificate_that_expires_soon_is_a_warning(secure_cluster, dataset, tmp
 
     assert re.match(f"warning.*CN={dataset} must be renewed before", findings["certificate"])
     run_doctor(secure_cluster, "-c", config, "--strict", exit_code=FAILED)
+
+
+@pytest.mark.parametrize(("process_name", "identity"), [("source", "source"), ("meta-1", "meta")])
+def test_server_certificate_that_expires_soon_is_reported(start_cluster, process_name, identity):
+    cluster = start_cluster("--secure", host_count=1)
+    assert run_doctor(cluster)["server_certificates"].startswith("ok")
+    command = (
+        f"openssl x509 -in {identity}.crt -CA ca.crt -CAkey ca.key -days 3 -out {identity}.new"
+    )
+    subprocess.run(command.split(), cwd=cluster.credentials, check=True)
+    (cluster.credentials / f"{identity}.new").replace(cluster.credentials / f"{identity}.crt")
+    server = cluster.processes[process_name]
+    server.restart()
+
+    findings = run_doctor(cluster, "--strict", exit_code=FAILED)
+
+    assert re.match(f"warning.*{identity}.* must be renewed", findings["server_certificates"])
+    expiration_s = server.get_metric("tidepool_certificate_expiration_timestamp_seconds")
+    assert expiration_s - time.time() == pytest.approx(3 * 86400, abs=3600)
 
 
 @pytest.mark.parametrize(
