@@ -88,18 +88,26 @@ class Examination {
     co_return finding.severity == Severity::kOk;
   }
 
-  // CheckNode reports a node that has not joined, so a retryable error is ignored.
-  Task<Status> CompareNodeCluster(std::string cluster_id) {
+  // Fails if the node is in another cluster. Without `node_name` in the configuration, `cluster`
+  // then describes the node under the name that it reports. CheckNode reports a node that has not
+  // joined, so a retryable error is ignored.
+  Task<Status> IdentifyNode(wire::ClusterDescriptionT& cluster) {
     MetaChannel channel(runtime_, rpc_, {config_.GetNodeAddress()}, 0s,
                         /*resolves_cluster_id=*/false);
     const Result<wire::ClusterIdentityT> identity = co_await WithTimeout(
         runtime_.clock(), kNodeConnectTimeout, channel.Call(kIdentifyCluster, {}));
     if (!identity && identity.error().IsRetryable()) co_return {};
     if (!identity) co_return std::unexpected(identity.error());
-    co_return CheckNodeCluster(config_.GetNodeAddress(), identity->cluster_id, cluster_id);
+    if (config_.node_name.empty() && identity->node_name != node_name_) {
+      node_name_ = identity->node_name;
+      const MetadataFindings metadata =
+          co_await CheckMetadata(runtime_, rpc_, config_.metadata, node_name_);
+      if (metadata.cluster) cluster = *metadata.cluster;
+    }
+    co_return CheckNodeCluster(config_.GetNodeAddress(), identity->cluster_id, cluster.cluster_id);
   }
 
-  Task<> ExamineNode(const wire::ClusterDescriptionT& cluster, uint64_t address_count) {
+  Task<> ExamineNode(wire::ClusterDescriptionT cluster, uint64_t address_count) {
     if (config_.node_socket.empty()) {
       findings_.emplace_back("node", Finding{Severity::kSkipped, "node_socket is not set"});
       co_return;
@@ -107,7 +115,7 @@ class Examination {
     const Result<PeerIdentity> node = co_await WithTimeout(runtime_.clock(), kNodeConnectTimeout,
                                                            rpc_.Connect(config_.GetNodeAddress()));
     Status comparison;
-    if (node) comparison = co_await CompareNodeCluster(cluster.cluster_id);
+    if (node) comparison = co_await IdentifyNode(cluster);
     if (!comparison) {
       findings_.emplace_back("node", Finding{Severity::kFailure, comparison.error().message});
       co_return;

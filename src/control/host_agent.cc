@@ -101,7 +101,8 @@ class HostAgentImpl final : public HostAgent {
       if (!reply) co_return AddContext(reply.error(), std::format("node {}", options_.member.name));
     }
     co_return wire::ClusterIdentityT{.cluster_id = service_.cluster_id(),
-                                     .metadata = options_.metadata};
+                                     .metadata = options_.metadata,
+                                     .node_name = options_.member.name};
   }
 
   Task<Status> SavePins() {

@@ -48,6 +48,11 @@ def test_healthy_host_passes_and_nothing_is_published(secure_cluster, dataset):
     assert not list(node_config.parent.glob("flash/probe-*"))
 
 
+def test_node_is_found_by_its_socket_alone(cluster, tmp_path):
+    config = write_client_config(cluster, tmp_path, "node_name", "# node_name")
+    assert run_doctor(cluster, "-c", config)["node"].startswith("ok: host-0 is alive")
+
+
 def test_missing_permission_and_dataset_fail(secure_cluster, dataset, tmp_path):
     config = write_identity_config(secure_cluster, tmp_path, secure_cluster.credentials / "reader")
 
