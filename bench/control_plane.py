@@ -24,6 +24,7 @@ import psutil
 
 from tests.support.cluster import Cluster
 from tests.support.etcd import find_leader, get_revision
+from tests.support.servers import run_server
 
 DATASET = "tokens"
 CHECKPOINT_OBJECT_COUNT = 10_000_000
@@ -57,7 +58,8 @@ class Benchmark:
         workers = (
             self.workers[:1] if command in ("open-one", "release-one", "commit") else self.workers
         )
-        time.sleep(SETTLE_TIME_S)
+        # The first opens follow the joins at once, as when a job starts with its nodes.
+        time.sleep(0 if command == "connect" else SETTLE_TIME_S)
         counters = {} if killed_pids else self.get_counters()
         start_ns = time.monotonic_ns() + int(START_DELAY_S * 1e9)
         for worker in workers:
@@ -124,8 +126,33 @@ class Benchmark:
         time.sleep(SETTLE_TIME_S)
         revision = get_revision(self.cluster)
         self.run_command("crash and restart", "join")
+        initial_cpu_s = self.get_counters()["meta_cpu_s"]
         time.sleep(STEADY_STATE_S)
+        cpu_s = self.get_counters()["meta_cpu_s"] - initial_cpu_s
+        print(f"idle for {STEADY_STATE_S} s: meta_cpu_s={cpu_s:.4g}")
         return int(get_revision(self.cluster) - revision)
+
+
+def get_files(cluster: Cluster, identity: str) -> list[tuple[str, Path]]:
+    """Returns the keys and values of the [security] table for `identity`."""
+    names = {"ca": "ca.crt", "certificate": f"{identity}.crt", "key": f"{identity}.key"}
+    return [(f"{key}_file", cluster.credentials / name) for key, name in names.items()]
+
+
+def start_endpoints(stack: contextlib.ExitStack, cluster: Cluster, count: int) -> list[str]:
+    """Starts source servers with the latency of a disk, and returns their addresses."""
+    addresses = []
+    for index in range(count):
+        directory = cluster.directory / f"endpoint-{index}"
+        directory.mkdir()
+        lines = [f'directory = "{directory}"', "thread_count = 1"]
+        lines += ['limits.latency_median = "20ms"', 'limits.latency_p99 = "100ms"']
+        if cluster.credentials.exists():
+            lines += [f'security.{key} = "{path}"' for key, path in get_files(cluster, "source")]
+        config = directory.with_suffix(".toml")
+        config.write_text("\n".join(lines))
+        addresses.append(stack.enter_context(run_server("source", config)).address)
+    return addresses
 
 
 def start_workers(
@@ -136,6 +163,8 @@ def start_workers(
     command = ["control_plane_hosts", f"--directory={directory}", f"--dataset={DATASET}"]
     command += [f"--metadata={meta.address}" for meta in cluster.get_processes("meta")]
     command.append(f"--objects-per-host={math.ceil(CHECKPOINT_OBJECT_COUNT / host_count)}")
+    if cluster.credentials.exists():
+        command += [f"--{key.replace('_', '-')}={path}" for key, path in get_files(cluster, "node")]
     workers = []
     for index in range(process_count):
         first, end = (host_count * bound // process_count for bound in (index, index + 1))
@@ -158,13 +187,25 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=24)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--publish", action="store_true", help="measure commits instead of opens")
+    parser.add_argument("--source-endpoints", type=int, default=0, help="replace the source")
+    parser.add_argument("--secure", action="store_true", help="use TLS; not with --publish")
     arguments = parser.parse_args()
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
 
     with contextlib.ExitStack() as stack:
         cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())))
-        cluster.start("--hosts", 1, "--memory", "64MiB", "--set", "meta.gc_interval=0s")
+        settings = ["--set=meta.gc_interval=0s"]
+        if arguments.secure:
+            settings.append("--secure")
+        if arguments.source_endpoints:
+            # This creates the credentials, and no cluster yet.
+            cluster.start("--only", "source", *settings)
+            cluster.stop()
+            endpoints = json.dumps(start_endpoints(stack, cluster, arguments.source_endpoints))
+            roles = ("meta", "host", "regional")
+            settings += [f"--set={role}.source.endpoints={endpoints}" for role in roles]
+        cluster.start("--hosts", 1, "--memory", "64MiB", *settings)
         stack.callback(cluster.stop)
         cluster.publish(DATASET, {f"shard-{index}": b"tokens" for index in range(1000)})
         workers = start_workers(stack, cluster, arguments.hosts, arguments.processes)

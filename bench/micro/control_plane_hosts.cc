@@ -31,6 +31,7 @@ struct Options {
   size_t host_count = 0;
   size_t total_host_count = 0;
   size_t objects_per_host = 0;
+  Security security;  // Of the connections to the metadata service and the source.
 };
 
 template <typename T>
@@ -82,7 +83,7 @@ class BenchmarkHost {
   Task<> Join() {
     server_.reset();
     agent_.reset();
-    node_rpc_ = std::make_unique<RpcClient>(runtime_, Security{});
+    node_rpc_ = std::make_unique<RpcClient>(runtime_, options_.security);
     const HostAgentOptions options{.metadata = options_.metadata,
                                    .member = {.name = name_, .addresses = {socket_}},
                                    .state_directory = options_.directory + "/" + name_,
@@ -135,8 +136,8 @@ class BenchmarkHost {
     MetaClient client(runtime_, *node_rpc_, {.metadata = options_.metadata});
     draft_ = GetValueOrExit(co_await client.BeginDraft(
         {.dataset = "checkpoint", .name = "step", .token = "after " + draft_.attempt}));
-    const auto source = GetValueOrExit(
-        OpenSourceStore(runtime_, GetValueOrExit(ApplySourceLocation({}, draft_.source))));
+    const auto source = GetValueOrExit(OpenSourceStore(
+        runtime_, GetValueOrExit(ApplySourceLocation({}, draft_.source)), options_.security));
     BlobUploader uploader(MakeBlobSink(*source),
                           GenerateBlobPrefix(draft_.dataset, draft_.attempt, runtime_.random()));
     FragmentWriter writer(uploader);
@@ -237,7 +238,12 @@ int main(int argc, char** argv) {
   app.add_option("--host-count", options.host_count)->required();
   app.add_option("--total-host-count", options.total_host_count)->required();
   app.add_option("--objects-per-host", options.objects_per_host)->required();
+  tidepool::SecurityConfig security;
+  app.add_option("--ca-file", security.ca_file);
+  app.add_option("--certificate-file", security.certificate_file);
+  app.add_option("--key-file", security.key_file);
   CLI11_PARSE(app, argc, argv);
+  options.security = tidepool::GetValueOrExit(tidepool::LoadSecurity(security));
   const auto loop = tidepool::EventLoop::Create({.worker_count = 3});
   loop->Run(tidepool::RunCommands(*loop, options));
 }

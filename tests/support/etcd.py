@@ -1,4 +1,4 @@
-"""Inspects and administers the etcd members of a plaintext `tidepool up` cluster."""
+"""Inspects and administers the etcd members of a `tidepool up` cluster."""
 
 import json
 import subprocess
@@ -10,6 +10,10 @@ def run_etcdctl(members, *arguments, check=True):
     """Returns the command's standard output."""
     endpoints = ",".join(member.address for member in members)
     command = ["etcdctl", f"--endpoints={endpoints}", "--command-timeout=30s", *map(str, arguments)]
+    credentials = members[0].directory.parent / "credentials"
+    if credentials.exists():
+        files = {"cacert": "etcd-ca.crt", "cert": "etcd-client.crt", "key": "etcd-client.key"}
+        command += [f"--{option}={credentials / name}" for option, name in files.items()]
     return subprocess.run(command, capture_output=True, check=check, timeout=60).stdout
 
 
