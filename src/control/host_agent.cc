@@ -272,11 +272,9 @@ class HostAgentImpl final : public HostAgent {
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
         co_await ReleaseUnheldPins(*direct_groups);
-        boot_file_.StartSave();
         pin_file_.StartSave();
       }
-      const bool is_settled = direct_groups && !pins_.has_undecided_boots();
-      const Duration delay = is_settled ? kPinSynchronizationInterval : kHeartbeatInterval;
+      const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
       co_await WaitUntil(clock_, clock_.Now() + delay, round_changed_);
     }
   }

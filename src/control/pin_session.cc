@@ -6,8 +6,6 @@
 #include <set>
 #include <utility>
 
-#include "base/log.h"
-
 namespace tidepool {
 namespace {
 
@@ -169,11 +167,6 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
   Result<wire::HostPinsT> catalog = co_await ExchangePins();
   if (!catalog) co_return std::unexpected(catalog.error());
 
-  has_undecided_boots_ = options_.boot_ids.size() > 1 && !catalog->is_complete;
-  for (const std::string& boot_id : catalog->boot_ids) {
-    if (boot_id != options_.boot_ids.back() && std::erase(options_.boot_ids, boot_id) != 0)
-      LogWarning("state_directory was copied from a running machine", {{"boot_id", boot_id}});
-  }
   ConfirmPins(earlier_ids, catalog->groups);
   std::vector<wire::PinGroupT> direct_groups;
   std::vector<std::string> adopted_ids;
@@ -241,8 +234,7 @@ void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_
     }
     adopted_session_ids_ = std::move(state.adopted_session_ids);
     settled_groups_ = SettledGroups(std::move(state.settled_groups));
-    // The state may be a copy from a running machine, so only Synchronize() yields the pins of
-    // another boot.
+    // The holders of an earlier boot have exited. Synchronize() yields their pins for the release.
     for (wire::PinGroupT& group : state.groups) {
       if (std::ranges::contains(group.holders, options_.boot_ids.back(), &wire::HolderT::boot_id))
         std::swap(groups_[group.id], group);

@@ -67,8 +67,6 @@ class PinSession {
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
   [[nodiscard]] const std::string& id() const { return id_; }
   [[nodiscard]] uint64_t round_id() const { return round_id_; }
-  // Whether the last Synchronize() omitted the pins of an earlier boot that may still be running.
-  [[nodiscard]] bool has_undecided_boots() const { return has_undecided_boots_; }
 
  private:
   struct PendingOpen {
@@ -100,7 +98,6 @@ class PinSession {
   std::string id_prefix_;  // Of the groups that this object creates.
   uint64_t group_count_ = 0;
   uint64_t round_id_ = 0;
-  bool has_undecided_boots_ = false;
   std::map<std::string, wire::PinGroupT> groups_;
   std::map<std::string, PendingOpen> pending_opens_;  // By group id.
   std::vector<std::string> adopted_session_ids_;      // Oldest first.

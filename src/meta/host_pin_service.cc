@@ -40,8 +40,7 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
   if (!reply.adopted_session_ids.empty()) {
     if (co_await rounds_.CheckRound() != reply.round_id) reply.adopted_session_ids.clear();
   }
-  const std::set<std::string> boot_ids = SelectOwnBoots(request, reply);
-  for (const std::string& boot_id : boot_ids) {
+  for (const std::string& boot_id : std::set(std::from_range, request.boot_ids)) {
     for (const wire::SessionT* session : context_.roster.FindSessionsOfBoot(boot_id)) {
       if (context_.roster.current().IsAwaited(*session)) reply.awaited_sessions.push_back(*session);
     }
@@ -51,20 +50,6 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
     }
   }
   co_return reply;
-}
-
-std::set<std::string> HostPinService::SelectOwnBoots(const wire::HostPinsT& request,
-                                                     wire::HostPinsT& reply) const {
-  std::set<std::string> boot_ids = {request.boot_ids.back()};
-  reply.is_complete = true;
-  for (const std::string& boot_id : request.boot_ids) {
-    if (boot_ids.contains(boot_id)) continue;
-    const BootStatus status = membership_.GetBootStatus(boot_id, request.boot_ids.back());
-    if (status == BootStatus::kEnded) boot_ids.insert(boot_id);
-    if (status == BootStatus::kConcurrent) reply.boot_ids.push_back(boot_id);
-    if (status == BootStatus::kUnknown) reply.is_complete = false;
-  }
-  return boot_ids;
 }
 
 std::vector<std::string> HostPinService::FindSessionsToAdopt(const wire::HostPinsT& request) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <utility>
 #include <variant>
@@ -32,10 +31,6 @@ class HostPinService {
   };
 
   Task<Status> RefreshIndex();
-  // Returns the boots whose pins and sessions the caller may end: its current one, and the earlier
-  // ones that have ended. Sets `boot_ids` and `is_complete` of `reply`.
-  std::set<std::string> SelectOwnBoots(const wire::HostPinsT& request,
-                                       wire::HostPinsT& reply) const;
   // Returns the earlier sessions of the calling node, which has lost their state, if the catalog is
   // known to hold all their pins.
   [[nodiscard]] std::vector<std::string> FindSessionsToAdopt(const wire::HostPinsT& request) const;

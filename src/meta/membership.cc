@@ -121,7 +121,7 @@ Task<> Membership::MaintainList() {
     while (has_more) has_more = (co_await WriteChanges()).value_or(false);
     if (std::exchange(announced_number_, head_.number) != head_.number) list_changed_.NotifyAll();
     std::erase_if(heartbeat_times_by_boot_id_,
-                  [&](const auto& entry) { return !IsRecent(entry.second.last); });
+                  [&](const auto& entry) { return !IsRecent(entry.second); });
     const Duration interval = std::clamp<Duration>(kUpdateIntervalPerMember * nodes_.size(),
                                                    kMinUpdateInterval, kMaxUpdateInterval);
     co_await clock.Sleep(interval);
@@ -194,12 +194,9 @@ Result<bool> Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT 
   if (observed_time_ - last_heartbeat_time_ > 2 * kHeartbeatInterval) {
     // A partition of this metadata node has ended, and the other nodes need time to reconnect.
     for (Node& node : nodes_ | std::views::values) node.evidence_time = observed_time_;
-    reconnection_time_ = observed_time_;
   }
   Node& node = is_unchanged ? known->second : nodes_[member.name];
-  HeartbeatTimes& times =
-      heartbeat_times_by_boot_id_.try_emplace(heartbeat.boot_id, observed_time_).first->second;
-  times.last = last_heartbeat_time_ = observed_time_;
+  heartbeat_times_by_boot_id_[heartbeat.boot_id] = last_heartbeat_time_ = observed_time_;
   if (!node.claims.RecordHeartbeat(
           {heartbeat.start_time_ms, member.addresses.front(), !member.is_available}, observed_time_,
           observed_time_ - context_.config.absence_timeout)) {
@@ -286,23 +283,6 @@ bool Membership::IsStale(const wire::PinGroupT& group) const {
   const auto node = nodes_.find(group.host);
   return node == nodes_.end() || node->second.heartbeat.boot_id != boot_id ||
          !IsRecent(node->second.heartbeat_time.value_or(Duration::zero()));
-}
-
-BootStatus Membership::GetBootStatus(const std::string& earlier_boot_id,
-                                     const std::string& current_boot_id) const {
-  const auto current = heartbeat_times_by_boot_id_.find(current_boot_id);
-  if (current == heartbeat_times_by_boot_id_.end()) return BootStatus::kUnknown;
-  const auto earlier = heartbeat_times_by_boot_id_.find(earlier_boot_id);
-  if (earlier == heartbeat_times_by_boot_id_.end()) {
-    // Only time in which this metadata node received heartbeats counts as silence.
-    return last_heartbeat_time_ - reconnection_time_ > context_.config.absence_timeout
-               ? BootStatus::kEnded
-               : BootStatus::kUnknown;
-  }
-  // The last heartbeat before a reboot may arrive late.
-  return earlier->second.last - current->second.first > 2 * kHeartbeatInterval
-             ? BootStatus::kConcurrent
-             : BootStatus::kUnknown;
 }
 
 bool Membership::HasLostSession(const std::string& name, const std::string& session_id) const {

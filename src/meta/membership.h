@@ -15,13 +15,6 @@ namespace tidepool {
 // Returns the member head of a new epoch, whose list numbers exceed those of all earlier epochs.
 MemberHead MakeInitialMemberHead(uint64_t epoch_number);
 
-// What heartbeats show about a boot that a node's state lists as an earlier one of its machine.
-enum class BootStatus : uint8_t {
-  kUnknown,
-  kEnded,       // No node of that boot was heard for `absence_timeout`.
-  kConcurrent,  // It runs on another machine, from which the state was copied.
-};
-
 // Turns heartbeats into the numbered member list. Heartbeats stay in memory: the catalog is written
 // only when a member joins, changes, becomes unavailable or is removed. Nodes send heartbeats to
 // every metadata node, and each of those may write the list. An outdated list is harmless, so it
@@ -50,8 +43,6 @@ class Membership {
   [[nodiscard]] wire::ClusterDescriptionT DescribeNode(const std::string& name) const;
   // Returns whether no running node can observe the processes that hold `group`.
   [[nodiscard]] bool IsStale(const wire::PinGroupT& group) const;
-  [[nodiscard]] BootStatus GetBootStatus(const std::string& earlier_boot_id,
-                                         const std::string& current_boot_id) const;
   // Returns whether the node `name` is unavailable, or has a pin session other than `session_id`.
   [[nodiscard]] bool HasLostSession(const std::string& name, const std::string& session_id) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
@@ -73,12 +64,6 @@ class Membership {
     NameClaims claims;
   };
 
-  // Values of `observed_time_`, in a period without a gap of `absence_timeout`.
-  struct HeartbeatTimes {
-    Duration first{};
-    Duration last{};
-  };
-
   Task<Status> ReadChanges();
   Status ApplyEntries(const MemberHead& head, const std::vector<CatalogEntry>& entries,
                       bool is_whole_list);
@@ -92,7 +77,7 @@ class Membership {
 
   ServiceContext& context_;
   std::map<std::string, Node> nodes_;
-  std::unordered_map<std::string, HeartbeatTimes> heartbeat_times_by_boot_id_;
+  std::unordered_map<std::string, Duration> heartbeat_times_by_boot_id_;
   std::map<uint64_t, Buffer> updates_by_base_;
   MemberHead head_;
   uint64_t announced_number_ = 0;  // In heartbeat replies. It changes once per update interval.
@@ -102,7 +87,6 @@ class Membership {
   // Elapsed time without the pauses of this process, during which it receives no heartbeats.
   Duration observed_time_{};
   Duration last_heartbeat_time_{};
-  Duration reconnection_time_{};  // When heartbeats last resumed after a gap.
   Signal list_changed_;
 };
 

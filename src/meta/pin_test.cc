@@ -103,7 +103,7 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   host.RemoveStateFile("pins");
   host.processes.boot_id = "rebooted";
   StartNode(host);
-  simulator.RunFor(config.absence_timeout + 2 * kHeartbeatInterval);
+  simulator.RunFor(1s);
   EXPECT_THAT(ListPins(), IsEmpty());
 
   Require(AddReader(host, 200).Open({kDataset}));
@@ -114,35 +114,6 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   StartNode(host);
   simulator.RunFor(1min);
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::is_stale, true)));
-}
-
-TEST_F(PinTest, CopyOfTheStateDirectoryOnAnotherMachineReleasesNoPin) {
-  const ReadPlan plan = Require(reader.Open({kDataset}));
-  Delete(1);
-  // The second agent loads the same files under another boot id, and then overwrites them.
-  FakeProcessTable processes;
-  processes.boot_id = "clone";
-  const auto start_clone = [&] {
-    return Require(HostAgent::Start(host.process, host.rpc,
-                                    {.metadata = addresses,
-                                     .member = {.name = "host", .addresses = {"clone:7000"}},
-                                     .state_directory = "/state",
-                                     .processes = &processes}));
-  };
-  std::unique_ptr<HostAgent> clone = start_clone();
-  simulator.RunFor(5s);
-  EXPECT_EQ(Collect().version_count, 0);
-
-  // The original's reader outlives its node, and the clone remembers across a restart whose it is.
-  host.StopNode();
-  clone.reset();
-  clone = start_clone();
-  simulator.RunFor(1min);
-  EXPECT_EQ(Collect().version_count, 0);
-  Require(client.Recover());
-  simulator.RunFor(1min);
-  EXPECT_EQ(Collect().version_count, 0);
-  EXPECT_TRUE(IsIntact(plan.manifest_root));
 }
 
 TEST_F(PinTest, ReleaseOfALostHostKeepsThePinsOfItsReplacement) {

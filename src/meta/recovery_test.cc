@@ -95,7 +95,7 @@ TEST_F(RecoveryTest, SecondRecoveryWaitsForAHostThatReportedToTheFirstUntilItReb
   host.process.machine().file_system().LosePower(simulator.random());
   host.processes.boot_id = "rebooted";
   StartNode(host);
-  simulator.RunFor(config.absence_timeout + 2 * kHeartbeatInterval);
+  simulator.RunFor(5s);
   EXPECT_EQ(Collect().version_count, 1);
 }
 
