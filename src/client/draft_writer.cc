@@ -190,20 +190,20 @@ Task<Status> DraftWriter::WaitUntilWritable() {
   co_return (co_await uploader_.WaitForCapacity()).and_then([&] { return CheckWritable(); });
 }
 
-Task<Status> DraftWriter::CheckSourceOnce() {
-  const Permit permit = co_await source_check_mutex_.Acquire();
-  if (is_source_checked_) co_return {};
+Task<Status> DraftWriter::CheckEndpointOnce(const std::string& blob_name) {
   const Result<SourceConfig> config = ApplySourceLocation(context_.config.source, info_.source);
   if (!config) co_return std::unexpected(config.error());
-  Status status = co_await CheckSourceIdentity(context_.source, *config, config->identity);
-  is_source_checked_ = status.has_value();
+  const size_t index = GetEndpointIndex(blob_name, config->CountEndpoints());
+  if (checked_endpoints_.contains(index)) co_return {};
+  const Status status =
+      co_await CheckEndpointIdentity(context_.source, *config, config->identity, index);
+  if (status) checked_endpoints_.insert(index);
   // The draft stays usable once the right disk is attached.
-  if (GetErrorCode(status) == ErrorCode::kConflict) status.error().code = ErrorCode::kUnavailable;
-  co_return status;
+  co_return MakeMismatchRetryable(status);
 }
 
 Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind kind) {
-  if (Status status = co_await CheckSourceOnce(); !status) co_return status;
+  if (Status status = co_await CheckEndpointOnce(name); !status) co_return status;
   const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_}};
   Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
   if (!status || !info_.is_checkpoint || kind != ChunkKind::kData) co_return status;

@@ -64,8 +64,8 @@ class DraftWriter {
   [[nodiscard]] Status CheckWritable() const;
   // Applies backpressure. On success the writer is writable until the caller next suspends.
   Task<Status> WaitUntilWritable();
-  // Proves once that this process writes to the cluster's current source.
-  Task<Status> CheckSourceOnce();
+  // Proves once for each endpoint that this process writes to the cluster's current disk.
+  Task<Status> CheckEndpointOnce(const std::string& blob_name);
   Task<Status> StoreBlob(std::string name, Buffer bytes, ChunkKind kind);
   Task<Status> FillCache(std::string blob_name, Buffer blob, size_t chunk_index);
 
@@ -82,8 +82,7 @@ class DraftWriter {
   std::optional<ManifestRoot> finished_fragment_;
   bool is_finish_recorded_ = false;
   Semaphore finish_mutex_{1};
-  bool is_source_checked_ = false;
-  Semaphore source_check_mutex_{1};
+  std::set<size_t> checked_endpoints_;
   BlobUploader uploader_;
   FragmentWriter fragment_;
 };
