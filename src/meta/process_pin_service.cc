@@ -235,11 +235,12 @@ Task<Status> ProcessPinService::RestoreGroups(std::string session_id,
                                               std::vector<wire::PinGroupT> groups,
                                               std::string boot_id, const PeerIdentity& peer) {
   if (groups.empty()) co_return {};
+  if (Status valid = ValidateLabel("session id", session_id); !valid) co_return valid;
   for (wire::PinGroupT& group : groups) {
     if (Status valid = AuthorizeGroup(group, peer); !valid) co_return valid;
   }
   wire::SessionT session = DescribeSession(groups.front());
-  if (ValidateLabel("session id", session_id)) session.id = std::move(session_id);
+  session.id = std::move(session_id);
   session.boot_id = std::move(boot_id);
   co_return co_await sessions_.RunWhileActive(std::move(session), [&] {
     return ForEachConcurrently(groups.size(), kMaxPinsPerRequest,
