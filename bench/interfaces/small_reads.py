@@ -39,6 +39,7 @@ def create_loops(version: tidepool.Version, seed: int) -> dict[str, Callable[[],
             version,
             SAMPLE_SIZE // 2,
             header_size=HEADER_SIZE,
+            shuffle="full",
             prefetch_count=prefetch_count,
             seed=2 * seed + (prefetch_count > 0),  # Neither order repeats the other.
         )

@@ -24,7 +24,7 @@ REPEAT_COUNT = 5
 
 def create_loops(version: tidepool.Version) -> dict[str, Callable[[], Iterable[object]]]:
     """Returns functions whose results each yield all windows, in a random order."""
-    dataset = TokenWindowDataset(version, WINDOW_LENGTH)
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH, shuffle="full")
     indexes = np.random.default_rng(0).permutation(WINDOW_COUNT).tolist()
     batches = list(itertools.batched(map(dataset.locate_sample, indexes), BATCH_SIZE))
 
@@ -34,7 +34,9 @@ def create_loops(version: tidepool.Version) -> dict[str, Callable[[], Iterable[o
                 version.prefetch(batch)
             yield version.read_many(batch)
 
-    unannounced_dataset = TokenWindowDataset(version, WINDOW_LENGTH, prefetch_count=0)
+    unannounced_dataset = TokenWindowDataset(
+        version, WINDOW_LENGTH, shuffle="full", prefetch_count=0
+    )
     return {
         "read_many": lambda: read_batches(False),
         "read_many with prefetch": lambda: read_batches(True),

@@ -121,7 +121,13 @@ class BatchReader(Dataset[Any]):
                 "that is not prepared, which allows any"
             )
         progress = self.loader_sampler.acquire_progress(is_replaced=True)
-        self._pass_start = progress.order, cursor = progress.order.parse_state(state)
+        order, cursor = progress.order.parse_state(state)
+        if not order.create_state(cursor).items() <= state.items():
+            raise InvalidArgumentError(
+                "a prepared loader cannot resume with other weights: load the state into a "
+                "tidepool.torch.DataLoader that is not prepared"
+            )
+        self._pass_start, progress.order = (order, cursor), order
         progress.move_cursor(cursor, is_exact=False)
 
     def _get_layout(self) -> dict[str, int]:

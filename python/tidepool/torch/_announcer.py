@@ -1,70 +1,128 @@
-"""Announces the samples of a rank ahead of its reads, by time."""
+"""Announces the reads of a rank ahead of time, with deadlines from its measured step rate."""
 
 import time
 from collections import deque
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
-from tidepool.torch._order import Order, convert_range
+from tidepool.torch._order import BlockQuery, Order, convert_range
 from tidepool.torch._schedule import Cursor, Schedule
 from tidepool.torch.resumable import OrderedDataset
 
 _HORIZON_SECONDS = 45.0
+# Samples are announced later than their blocks, or each would be a source request of its own.
+_BLOCK_TO_SAMPLE_LOOKAHEAD_RATIO = 4
 # The samples of one announcement share a deadline, and are needed within about this time.
 _ANNOUNCEMENT_SECONDS = 0.5
 # Bounds the memory that the client needs for the announcements of one loader.
-_MAX_SAMPLE_COUNT = 1 << 16
+_MAX_SAMPLE_COUNT = 1 << 15
+_MAX_BLOCK_COUNT = 1 << 14
 # The lookahead grows by this many batches a step, so a short pass announces little.
-_GROWTH_BATCH_COUNT = 8
+_GROWTH_BATCH_COUNT = 16
 _RATE_STEP_COUNT = 256
+_INITIAL_STEP_SECONDS = 0.1
+# A block is read from for many steps, so it is worth loading even if its first read has begun.
+_MIN_BLOCK_LEAD_SECONDS = 1.0
+
+
+class _Batches(NamedTuple):
+    schedule: Schedule
+    first_index: int
+    batch_count: int
+    distance: int  # The number of steps until the first of them.
+
+
+class _Lookahead:
+    """Counts the batches that are announced and not yet requested."""
+
+    def __init__(self) -> None:
+        self._batch_count = 0
+
+    def extend_batches(
+        self, schedule: Schedule, batch_index: int, target_count: int, step_seconds: float
+    ) -> Iterator[_Batches]:
+        """Yield the batches to announce before the step `batch_index`, in at most two epochs."""
+        next_epoch = schedule._replace(start=Cursor(schedule.start.epoch + 1))
+        target_count = min(target_count, next_epoch.count_batches())
+        group_size = max(1, min(int(_ANNOUNCEMENT_SECONDS / step_seconds), target_count // 4))
+        while self._batch_count + group_size <= target_count:
+            source, first_index = schedule, batch_index + self._batch_count
+            if first_index >= schedule.count_batches():
+                source, first_index = next_epoch, first_index - schedule.count_batches()
+            batch_count = min(group_size, source.count_batches() - first_index)
+            yield _Batches(source, first_index, batch_count, self._batch_count)
+            self._batch_count += batch_count
+        self._batch_count = max(0, self._batch_count - 1)
 
 
 class Announcer:
-    """Announces each sample once. Consecutive passes of a loader share the lookahead."""
+    """Announces each sample and block once. Consecutive passes of a loader share the lookahead."""
 
-    def __init__(self, dataset: OrderedDataset[Any], max_sample_count: int | None) -> None:
+    def __init__(
+        self, dataset: OrderedDataset[Any], max_sample_count: int | None, queued_batch_count: int
+    ) -> None:
+        """Workers request `queued_batch_count` batches at once when a pass starts."""
         self._dataset = dataset
+        self._queued_batch_count = queued_batch_count
         self._max_sample_count = _MAX_SAMPLE_COUNT if max_sample_count is None else max_sample_count
-        self._expected: tuple[Order, Schedule] | None = None
-        self._step_times: deque[float] = deque(maxlen=_RATE_STEP_COUNT)
+        self._expected_pass: tuple[Order, Schedule] | None = None
+        self._step_durations: deque[float] = deque(maxlen=_RATE_STEP_COUNT)
         self._step_count = 0
-        self._lookahead_count = 0  # Announced batches that have not been requested.
+        self._is_first_query = True
+        self._samples, self._blocks = _Lookahead(), _Lookahead()
 
     def announce_pass(self, order: Order, schedule: Schedule) -> Iterator[int]:
         """Yield the batch indexes of `schedule`, and announce later batches before each."""
-        if self._expected != (order, schedule):
-            self._step_count = self._lookahead_count = 0
-        self._step_times.clear()
-        next_epoch = schedule._replace(start=Cursor(schedule.start.epoch + 1))
+        if self._expected_pass != (order, schedule):
+            self._step_count, self._is_first_query = 0, True
+            self._samples, self._blocks = _Lookahead(), _Lookahead()
+        self._expected_pass = None
         batch_count = schedule.count_batches()
-        job_positions = schedule.iterate_job_positions()
         for batch_index in range(batch_count):
-            self._step_times.append(time.monotonic())
-            self._step_count += 1
-            self._announce_batches(order, schedule, next_epoch, batch_index)
-            self._lookahead_count = max(0, self._lookahead_count - 1)
-            cursor = Cursor(schedule.start.epoch, next(job_positions))
-            is_last = batch_index + 1 == batch_count
-            self._expected = order, next_epoch if is_last else schedule._replace(start=cursor)
+            start_time = time.monotonic()
+            is_step = batch_index >= self._queued_batch_count
+            self._step_count += is_step
+            if self._max_sample_count:
+                self._announce_step(order, schedule, batch_index)
+            if batch_index + 1 == batch_count:
+                next_start = Cursor(schedule.start.epoch + 1)
+                self._expected_pass = order, schedule._replace(start=next_start)
             yield batch_index
+            if is_step:
+                self._step_durations.append(time.monotonic() - start_time)
 
-    def _announce_batches(
-        self, order: Order, schedule: Schedule, next_epoch: Schedule, batch_index: int
-    ) -> None:
-        elapsed = self._step_times[-1] - self._step_times[0]
-        step_seconds = max(elapsed / max(1, len(self._step_times) - 1), 1e-6)
+    def _announce_step(self, order: Order, schedule: Schedule, batch_index: int) -> None:
+        durations = self._step_durations or [_INITIAL_STEP_SECONDS]
+        step_seconds = max(sum(durations) / len(durations), 1e-6)
         target_count = min(
-            int(_HORIZON_SECONDS / step_seconds) + 1,
-            _GROWTH_BATCH_COUNT * self._step_count,
-            -(-self._max_sample_count // schedule.batch_size),
-            next_epoch.count_batches(),
+            int(_HORIZON_SECONDS / step_seconds) + 1, _GROWTH_BATCH_COUNT * (self._step_count + 1)
         )
-        group_size = max(1, min(int(_ANNOUNCEMENT_SECONDS / step_seconds), target_count // 4))
-        while self._lookahead_count + group_size <= target_count:
-            source, first_index = schedule, batch_index + self._lookahead_count
-            if first_index >= schedule.count_batches():
-                source, first_index = next_epoch, first_index - schedule.count_batches()
-            positions = convert_range(source.get_batch_positions(first_index, group_size))
+        if order.block_length:
+            max_count = -(-_MAX_BLOCK_COUNT * order.block_length // schedule.batch_size)
+            epoch_batch_count = schedule._replace(start=Cursor(0)).count_batches()
+            target_count = min(target_count, max_count, epoch_batch_count)
+            for batches in self._blocks.extend_batches(
+                schedule, batch_index, target_count, step_seconds
+            ):
+                if blocks := order.list_blocks(_create_block_query(batches, self._is_first_query)):
+                    needed_in = max(batches.distance * step_seconds, _MIN_BLOCK_LEAD_SECONDS)
+                    self._dataset.announce_blocks(blocks, needed_in)
+                self._is_first_query = False
+            target_count = -(-target_count // _BLOCK_TO_SAMPLE_LOOKAHEAD_RATIO)
+        target_count = min(target_count, -(-self._max_sample_count // schedule.batch_size))
+        for source, first_index, batch_count, distance in self._samples.extend_batches(
+            schedule, batch_index, target_count, step_seconds
+        ):
+            positions = convert_range(source.get_batch_positions(first_index, batch_count))
             indexes = order.map_positions(source.start.epoch, positions)
-            self._dataset.announce_samples(indexes, self._lookahead_count * step_seconds)
-            self._lookahead_count += min(group_size, source.count_batches() - first_index)
+            self._dataset.announce_samples(indexes, distance * step_seconds)
+
+
+def _create_block_query(batches: _Batches, includes_started: bool) -> BlockQuery:
+    schedule = batches.schedule
+    stride = schedule.batch_size * schedule.world_size
+    start = schedule.start.position + batches.first_index * stride
+    positions = range(start, min(start + batches.batch_count * stride, schedule.sample_count))
+    return BlockQuery(
+        schedule.start.epoch, positions, includes_started, schedule.rank, schedule.world_size
+    )

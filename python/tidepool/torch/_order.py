@@ -1,8 +1,9 @@
 """The order of each epoch, as an immutable function that no rank or world size enters."""
 
 import dataclasses
+import re
 from collections.abc import Mapping
-from typing import Any, Protocol, Self
+from typing import Any, NamedTuple, Protocol, Self
 
 import numpy as np
 
@@ -10,6 +11,24 @@ from tidepool._validation import require_at_least
 from tidepool.errors import InvalidArgumentError
 from tidepool.torch._permutation import Indexes, Permutation
 from tidepool.torch._schedule import Cursor
+
+# A block that spans two stripes or objects needs two requests, which still average over a MiB.
+_BLOCK_SIZE = 2 << 20
+# The caches must hold the current group and the next. See journal/block-shuffle.md.
+_MIN_GROUP_SIZE = 64 << 20
+_MAX_GROUP_SIZE = 1 << 30
+_MIN_GROUP_COUNT = 16
+_BLOCK_SHUFFLE_PATTERN = re.compile(r"block_length=([1-9]\d*) group_length=([1-9]\d*)")
+
+
+class BlockQuery(NamedTuple):
+    """Selects one rank's share of the blocks that the job starts to read at `positions`."""
+
+    epoch: int
+    positions: range
+    includes_started: bool  # Also the blocks that are partly read at the first position.
+    rank: int
+    world_size: int
 
 
 def convert_range(positions: range) -> Indexes:
@@ -27,8 +46,15 @@ class Order(Protocol):
     def sample_count(self) -> int:
         """The length of an epoch."""
 
+    @property
+    def block_length(self) -> int:
+        """The samples in a block, or 0 if the order has no blocks."""
+
     def map_positions(self, epoch: int, positions: Indexes) -> Indexes:
         """Return the index of the sample at each of `positions`."""
+
+    def list_blocks(self, query: BlockQuery) -> list[range]:
+        """Return runs of sample indexes that are worth loading in one request."""
 
     def create_state(self, cursor: Cursor) -> dict[str, Any]: ...
 
@@ -38,33 +64,110 @@ class Order(Protocol):
 
 @dataclasses.dataclass(frozen=True)
 class DatasetOrder:
-    """The order of one dataset.
+    """The order of one dataset: unshuffled, fully shuffled, or shuffled in blocks.
 
-    A state keeps its five keys, because `torch.distributed.checkpoint` refuses to load a
-    checkpoint that lacks a key of the current state.
+    A block is `block_length` consecutive samples. The block shuffle permutes the blocks, cuts the
+    result into groups of `group_length` samples, and permutes the samples of each group. The job
+    thus reads from one group at a time, and each block needs one request to the source.
+
+    Saved states depend on the output, so the algorithm must not change. A state also keeps its five
+    keys, because `torch.distributed.checkpoint` refuses a checkpoint that lacks a current key.
     """
 
     sample_count: int
     fingerprint: str
     seed: int
     shuffle: bool
+    block_length: int = 0  # 0 selects the full shuffle.
+    group_length: int = 0
 
     def map_positions(self, epoch: int, positions: Indexes) -> Indexes:
         if not self.shuffle:
             return positions
-        return Permutation(self.sample_count, self.seed, epoch).map_positions(positions)
+        if not self.block_length or self.group_length >= self.sample_count:
+            return Permutation(self.sample_count, self.seed, epoch).map_positions(positions)
+        groups, offsets = np.divmod(positions, np.uint64(self.group_length))
+        for group in np.unique(groups).tolist():
+            size = min(self.group_length, self.sample_count - group * self.group_length)
+            permutation = Permutation(size, f"{self.seed}/{group}", epoch)
+            is_in_group = groups == group
+            offsets[is_in_group] = permutation.map_positions(offsets[is_in_group])
+        rotated = groups * self.group_length + offsets + self._get_rotation(epoch)
+        slots, offsets = np.divmod(rotated % self.sample_count, np.uint64(self.block_length))
+        return self._map_slots(epoch, slots) * self.block_length + offsets
+
+    def list_blocks(self, query: BlockQuery) -> list[range]:
+        if not self.block_length:
+            return []
+        group_length = self.group_length if self.shuffle else self.block_length
+        start = _round_to_multiple(query.positions.start, group_length, not query.includes_started)
+        stop = min(_round_to_multiple(query.positions.stop, group_length, True), self.sample_count)
+        if start >= stop:
+            return []
+        rotation, length = self._get_rotation(query.epoch), self.block_length
+        slots: list[int] = []
+        for shift in (rotation, rotation - self.sample_count):  # The rotation wraps around.
+            first, end = max(0, start + shift), min(stop + shift, self.sample_count)
+            if first < end:
+                first_slot = _round_to_multiple(first, length, not query.includes_started) // length
+                first_slot += (query.rank - first_slot) % query.world_size
+                slots += range(first_slot, -(-end // length), query.world_size)
+        blocks = self._map_slots(query.epoch, np.array(slots, dtype=np.uint64)).tolist()
+        samples = range(self.sample_count)
+        return [samples[block * length : (block + 1) * length] for block in blocks]
 
     def create_state(self, cursor: Cursor) -> dict[str, Any]:
-        order = {"seed": self.seed, "shuffle": self.shuffle, "fingerprint": self.fingerprint}
+        shuffle: bool | str = self.shuffle
+        if self.shuffle and self.block_length:
+            shuffle = f"block_length={self.block_length} group_length={self.group_length}"
+        order = {"seed": self.seed, "shuffle": shuffle, "fingerprint": self.fingerprint}
         return cursor._asdict() | order
 
     def parse_state(self, state: Mapping[str, Any]) -> tuple[Self, Cursor]:
-        expected = self.create_state(Cursor(0))
-        require_keys(state, expected)
+        """A shuffled run keeps the kind of shuffle with which it started."""
+        require_keys(state, self.create_state(Cursor(0)))
+        order = self
+        if self.shuffle:
+            match = _BLOCK_SHUFFLE_PATTERN.fullmatch(str(state["shuffle"]))
+            block_length, group_length = map(int, match.groups()) if match else (0, 0)
+            order = dataclasses.replace(self, block_length=block_length, group_length=group_length)
+        expected = order.create_state(Cursor(0))
         for name in ("seed", "shuffle", "fingerprint"):
             if state[name] != expected[name]:
                 raise InvalidArgumentError(
                     f"state belongs to another sample order: its {name} is {state[name]!r}, but "
                     f"that of this dataset is {expected[name]!r}"
                 )
-        return self, Cursor(state["epoch"], state["position"])
+        return order, Cursor(state["epoch"], state["position"])
+
+    def _get_rotation(self, epoch: int) -> int:
+        """Return the shift that gives the partial last block a random position in the epoch."""
+        if not self.shuffle or self.group_length >= self.sample_count:
+            return 0
+        permutation = Permutation(-(-self.sample_count // self.block_length), self.seed, epoch)
+        return int(permutation.map_positions(np.zeros(1, np.uint64))[0]) * self.block_length
+
+    def _map_slots(self, epoch: int, slots: Indexes) -> Indexes:
+        """Return the block in each of `slots`. The partial last block stays in the last slot."""
+        if not self.shuffle:
+            return slots
+        whole_count = self.sample_count // self.block_length
+        permutation = Permutation(whole_count, f"{self.seed}/blocks", epoch)
+        blocks, is_whole = slots.copy(), slots < whole_count
+        blocks[is_whole] = permutation.map_positions(slots[is_whole])
+        return blocks
+
+
+def _round_to_multiple(value: int, unit: int, is_rounded_up: bool) -> int:
+    return value + -value % unit if is_rounded_up else value - value % unit
+
+
+def choose_block_lengths(sample_count: int, sample_size: int) -> tuple[int, int]:
+    """Return `block_length` and `group_length` for samples that start every `sample_size` bytes."""
+    block_length = -(-_BLOCK_SIZE // sample_size)
+    if block_length == 1:
+        return 0, 0
+    group_size = sample_count * sample_size // _MIN_GROUP_COUNT
+    group_size = min(max(group_size, _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
+    group_count = max(1, sample_count * sample_size // group_size)
+    return block_length, -(-sample_count // group_count)

@@ -15,7 +15,7 @@ _ROUND_COUNT = 8
 _MIN_HALF_BIT_COUNT = 3
 
 
-def _mix_bits(values: Indexes) -> Indexes:
+def mix_bits(values: Indexes) -> Indexes:
     """Apply the SplitMix64 finalizer."""
     values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
@@ -28,7 +28,7 @@ class Permutation:
     Saved dataset states depend on its output, so the algorithm must not change.
     """
 
-    def __init__(self, size: int, seed: int, epoch: int) -> None:
+    def __init__(self, size: int, seed: int | str, epoch: int) -> None:
         self._size = size
         self._half_bit_count = np.uint64(
             max(_MIN_HALF_BIT_COUNT, ((size - 1).bit_length() + 1) // 2)
@@ -46,5 +46,5 @@ class Permutation:
         mask = np.uint64((1 << int(self._half_bit_count)) - 1)
         left, right = values >> self._half_bit_count, values & mask
         for round_key in self._round_keys:
-            left, right = right, left ^ (_mix_bits(right + round_key) & mask)
+            left, right = right, left ^ (mix_bits(right + round_key) & mask)
         return (left << self._half_bit_count) | right

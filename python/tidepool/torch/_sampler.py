@@ -20,14 +20,19 @@ class Sampler:
     """Chooses the batches of one rank. It takes a position from its dataset when first moved."""
 
     def __init__(
-        self, dataset: OrderedDataset[Any], batch_size: int, drop_last: bool, worker_count: int
+        self,
+        dataset: OrderedDataset[Any],
+        batch_size: int,
+        drop_last: bool,
+        worker_count: int,
+        prefetch_factor: int,
     ) -> None:
         self.dataset = dataset
         self.batch_size = batch_size
         self.drop_last = drop_last
         self.framework_ranks: Ranks | None = None
         limit = dataset.prefetch_count and dataset.prefetch_count * max(1, worker_count)
-        self.announcer = Announcer(dataset, limit)
+        self.announcer = Announcer(dataset, limit, worker_count * prefetch_factor)
         self._progress: Progress | None = None
         self._cursor_at_creation = self.get_progress().cursor
 

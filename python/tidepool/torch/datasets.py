@@ -130,11 +130,13 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         self._verify_objects(is_listed=keys is None)
         window_counts = map(self._count_windows, range(len(self._objects.sizes)))
         self._first_windows = array("Q", accumulate(window_counts, initial=0))
+        has_stored_order = type(self).locate_sample is TokenWindowDataset.locate_sample
         layout = f"dtype={self._dtype} {window_length=} {stride=} {header_size=}"
         super().__init__(
             self._objects.version,
             sample_count=self._first_windows[-1],
             fingerprint=f"content={self._objects.content_digest} {layout}",
+            sample_size=self._stride_size if has_stored_order else None,
             concurrency=concurrency,
             prefetch_count=prefetch_count,
             **options,

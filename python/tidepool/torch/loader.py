@@ -81,7 +81,8 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         if options.get("num_workers") and not options.get("in_order", True):
             raise InvalidArgumentError("in_order must be True for the position to be resumable")
         batch_size, drop_last = options.get("batch_size", 1), options.get("drop_last", False)
-        self._sampler = Sampler(dataset, batch_size or 1, drop_last, options.get("num_workers", 0))
+        worker_settings = options.get("num_workers", 0), options.get("prefetch_factor") or 2
+        self._sampler = Sampler(dataset, batch_size or 1, drop_last, *worker_settings)
         self._sampler.framework_ranks = framework_ranks
         if original:
             self._sampler.share_progress(original)

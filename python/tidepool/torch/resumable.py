@@ -5,7 +5,7 @@ import copy
 import itertools
 import operator
 from collections.abc import Mapping, Sequence
-from typing import Any, NoReturn, Self, TypedDict
+from typing import Any, Literal, NoReturn, Self, TypedDict
 
 import numpy as np
 from torch.utils.data import Dataset
@@ -13,7 +13,7 @@ from torch.utils.data import Dataset
 from tidepool._validation import require_at_least
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.records import Range
-from tidepool.torch._order import DatasetOrder, Order
+from tidepool.torch._order import DatasetOrder, Order, choose_block_lengths
 from tidepool.torch._permutation import Indexes
 from tidepool.torch._progress import Progress, ProgressGroup
 from tidepool.torch._ranks import Ranks, VersionCheck, get_default_ranks
@@ -30,7 +30,7 @@ class SplitOptions(TypedDict, total=False):
 class OrderOptions(SplitOptions, total=False):
     """The keyword arguments that every dataset forwards to `ResumableDataset`."""
 
-    shuffle: bool
+    shuffle: bool | Literal["full"]
     seed: int
 
 
@@ -41,7 +41,7 @@ class Samples[Sample](Dataset[Sample]):
         self._dataset = dataset
 
     def __len__(self) -> int:
-        return self._dataset.count_stored_samples()
+        return self._dataset.sample_count
 
     def __getitem__(self, index: int) -> Sample:
         return self.__getitems__([index])[0]
@@ -94,11 +94,12 @@ class OrderedDataset[Sample](Dataset[Sample], abc.ABC):
     def announce_samples(self, indexes: Indexes, needed_in: float) -> None: ...
 
     @abc.abstractmethod
+    def announce_blocks(self, blocks: list[range], needed_in: float) -> None:
+        """Announce runs of consecutive samples, which all ranks will read from."""
+
+    @abc.abstractmethod
     def verify_versions(self) -> None:
         """Raise `ConflictError` if the ranks of the job have different versions."""
-
-    def count_stored_samples(self) -> int:
-        return self.sample_count
 
     def get_samples(self) -> Samples[Sample]:
         """Return the samples as a map-style dataset, for any loader and any sampler."""
@@ -165,6 +166,8 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         fingerprint: Identifies the samples. A state with another fingerprint is refused.
         concurrency: Limits the samples of a batch that are read at a time.
         prefetch_count: Limits the samples that are announced ahead, for each worker.
+        sample_size: The mean distance in bytes between consecutive samples, if they are stored in
+            order. It enables the block shuffle.
     """
 
     def __init__(
@@ -175,7 +178,8 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         fingerprint: str,
         concurrency: int | None = None,
         prefetch_count: int | None = None,
-        shuffle: bool = True,
+        sample_size: int | None = None,
+        shuffle: bool | Literal["full"] = True,
         seed: int = 0,
         drop_last: bool = True,
         rank: int | None = None,
@@ -183,10 +187,15 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
     ) -> None:
         if concurrency is not None:
             require_at_least(1, concurrency=concurrency)
+        if shuffle not in (True, False, "full"):
+            raise InvalidArgumentError(f"shuffle must be True, False or 'full', got {shuffle!r}")
+        block_lengths = (0, 0)
+        if sample_size and shuffle != "full":
+            block_lengths = choose_block_lengths(sample_count, sample_size)
         self.version = version
         self._concurrency = concurrency
         super().__init__(
-            DatasetOrder(sample_count, fingerprint, seed, shuffle),
+            DatasetOrder(sample_count, fingerprint, seed, bool(shuffle), *block_lengths),
             prefetch_count=prefetch_count,
             drop_last=drop_last,
             rank=rank,
@@ -211,12 +220,32 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
     def announce_samples(self, indexes: Indexes, needed_in: float) -> None:
         self.version.prefetch(self._locate_samples(indexes), needed_in=needed_in)
 
+    def announce_blocks(self, blocks: list[range], needed_in: float) -> None:
+        ranges = itertools.chain.from_iterable(map(self._locate_block, blocks))
+        self.version.prefetch(ranges, needed_in=needed_in)
+
     def verify_versions(self) -> None:
         if self._version_check:
             self._version_check.verify_version()
+
+    def _locate_block(self, block: range) -> list[Range]:
+        """Return one range for each object that `block` has samples in."""
+        first, last = self.locate_sample(block[0]), self.locate_sample(block[-1])
+        if first.key != last.key or last.offset < first.offset:
+            middle = len(block) // 2
+            left, right = self._locate_block(block[:middle]), self._locate_block(block[middle:])
+            if left[-1].key == right[0].key and left[-1].offset <= right[0].offset:
+                right[0] = _join_ranges(left.pop(), right[0])
+            return left + right
+        return [_join_ranges(first, last)]
 
     def _locate_samples(self, indexes: Indexes) -> list[Range]:
         return list(map(self.locate_sample, indexes.tolist()))
 
     def _decode_samples(self, ranges: list[Range], contents: list[bytes]) -> list[Sample]:
         return list(map(self.decode_sample, ranges, contents))
+
+
+def _join_ranges(first: Range, last: Range) -> Range:
+    length = None if last.length is None else last.offset + last.length - first.offset
+    return Range(first.key, first.offset, length)

@@ -1,0 +1,89 @@
+"""One rank of bench.interfaces.pretraining. It prints a line of JSON after each step."""
+
+import argparse
+import json
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+import torch
+import torch.distributed as dist
+
+from tidepool.torch import DataLoader, TokenWindowDataset
+
+STRIDE = 4096
+WINDOW_LENGTH = STRIDE + 1
+SHARD_WINDOW_COUNT = 8192
+DATASET = "tokens"
+
+
+def create_windows(indexes: npt.NDArray[np.int64]) -> npt.NDArray[np.uint16]:
+    """Returns the first STRIDE tokens of each window. The first two tokens hold its index."""
+    windows = indexes.astype(np.uint16)[:, None] + np.arange(STRIDE, dtype=np.uint16) * 40503
+    windows[:, 1] = indexes >> 16
+    return windows
+
+
+class LocalWindows(torch.utils.data.Dataset[torch.Tensor]):
+    """The same windows from memory-mapped files."""
+
+    def __init__(self, directory: Path) -> None:
+        self._shards = [np.memmap(path, np.uint16, "r") for path in sorted(directory.iterdir())]
+
+    def __len__(self) -> int:
+        return len(self._shards) * SHARD_WINDOW_COUNT
+
+    def __getitem__(self, index: int) -> torch.Tensor:
+        shard_index, window_index = divmod(index, SHARD_WINDOW_COUNT)
+        tokens = self._shards[shard_index][window_index * STRIDE :][:WINDOW_LENGTH]
+        return torch.from_numpy(tokens.astype(np.int64))
+
+
+def iterate_batches(arguments: argparse.Namespace) -> Iterator[tuple[int, torch.Tensor]]:
+    """Yields the epoch and the batch of each step."""
+    options = {"batch_size": arguments.batch_size, "num_workers": arguments.worker_count}
+    loader: Any
+    if arguments.system == "local":
+        windows = LocalWindows(Path(arguments.shard_directory))
+        sampler = torch.utils.data.DistributedSampler[int](windows)
+        loader = torch.utils.data.DataLoader(windows, sampler=sampler, **options)
+        set_epoch = sampler.set_epoch
+    else:
+        order: Any = {"shuffle": "full"} if arguments.system == "tidepool-full" else {}
+        dataset = TokenWindowDataset(DATASET, WINDOW_LENGTH, stride=STRIDE, **order)
+        loader = DataLoader(dataset, **options)
+        set_epoch = loader.set_epoch
+    for epoch in range(arguments.step_count):
+        set_epoch(epoch)
+        yield from ((epoch, batch) for batch in loader)
+
+
+def main() -> None:
+    arguments = argparse.Namespace(**json.loads(input()))
+    torch.set_num_threads(1)
+    dist.init_process_group(
+        "gloo", arguments.store_url, rank=arguments.rank, world_size=arguments.rank_count
+    )
+    batches = iterate_batches(arguments)
+    dist.barrier()
+    for _ in range(arguments.step_count):
+        start_time = time.monotonic()
+        epoch, batch = next(batches)
+        arrival_time = time.monotonic()
+        tokens = batch.numpy()
+        indexes = tokens[:, 0] + (tokens[:, 1] << 16)
+        is_correct = np.array_equal(tokens[:, :STRIDE], create_windows(indexes))
+        del batch, tokens
+        time.sleep(max(0, arrival_time + arguments.step_seconds - time.monotonic()))
+        dist.barrier()
+        step = {"epoch": epoch, "indexes": indexes.tolist(), "is_correct": is_correct}
+        times = {"wait_s": arrival_time - start_time, "end_time": time.monotonic()}
+        print(json.dumps(step | times), flush=True)
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main()

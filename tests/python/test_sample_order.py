@@ -1,0 +1,194 @@
+"""The block shuffle and the announcements."""
+
+import itertools
+from collections import Counter
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+import tidepool
+from tidepool.torch import DataLoader, MixtureDataset, TokenWindowDataset, _announcer, _order
+from tidepool.torch._order import BlockQuery, DatasetOrder
+
+WINDOW_LENGTH = 4
+BLOCK_LENGTH = 8
+SHARD_WINDOW_COUNTS = [500, 2, 522]
+WINDOW_COUNT = sum(SHARD_WINDOW_COUNTS)
+
+seeded = settings(max_examples=200, derandomize=True, database=None, deadline=None)
+orders = st.builds(
+    DatasetOrder,
+    sample_count=st.integers(1, 300),
+    fingerprint=st.just(""),
+    seed=st.integers(0, 5),
+    shuffle=st.booleans(),
+    block_length=st.integers(2, 9),
+    group_length=st.integers(9, 80),
+)
+
+
+def list_indexes(order, epoch):
+    return order.map_positions(epoch, np.arange(order.sample_count, dtype=np.uint64)).tolist()
+
+
+@seeded
+@given(order=orders, epoch=st.integers(0, 2))
+def test_block_shuffle_is_a_bijection_whose_groups_span_few_blocks(order, epoch):
+    indexes = list_indexes(order, epoch)
+    assert sorted(indexes) == list(range(order.sample_count))
+    for group in itertools.batched(indexes, order.group_length):
+        blocks = {index // order.block_length for index in group}
+        assert len(blocks) <= order.group_length // order.block_length + 3
+
+
+@seeded
+@given(order=orders, world_size=st.integers(1, 4), stride=st.integers(1, 50), data=st.data())
+def test_ranks_list_each_block_before_its_first_sample(order, world_size, stride, data):
+    indexes = list_indexes(order, 1)
+    start = data.draw(st.just(0) | st.integers(0, order.sample_count - 1))
+    listed = Counter()
+    for position in range(start, order.sample_count, stride):
+        positions = range(position, min(position + stride, order.sample_count))
+        for rank in range(world_size):
+            query = BlockQuery(1, positions, position == start, rank, world_size)
+            listed.update(itertools.chain(*order.list_blocks(query)))
+        assert listed.keys() >= set(indexes[position : position + stride])
+    assert set(listed.values()) == {1}
+
+
+def test_block_order_is_stable():
+    """Saved states depend on it."""
+    order = DatasetOrder(40_000_000_000, "", 7, True, block_length=128, group_length=65_537)
+    positions = np.array([0, 1, 39_999_999_999], np.uint64)
+    assert order.map_positions(3, positions).tolist() == [31339294863, 5269531267, 4105054789]
+
+
+@pytest.fixture
+def version(publish_objects, monkeypatch):
+    """Its windows start with multiples of WINDOW_LENGTH, and form 16 groups of 8 blocks."""
+    monkeypatch.setattr(_order, "_BLOCK_SIZE", 2 * WINDOW_LENGTH * BLOCK_LENGTH)
+    monkeypatch.setattr(_order, "_MIN_GROUP_SIZE", 1)
+    tokens = np.arange(WINDOW_COUNT * WINDOW_LENGTH, dtype=np.uint16)
+    shards = np.split(tokens, np.cumsum(SHARD_WINDOW_COUNTS[:-1]) * WINDOW_LENGTH)
+    return publish_objects({str(index): shard for index, shard in enumerate(shards)})
+
+
+def read_indexes(dataset, batch_size=4, batch_count=None):
+    batches = itertools.islice(DataLoader(dataset, batch_size), batch_count)
+    return [int(window[0]) // WINDOW_LENGTH for batch in batches for window in batch]
+
+
+def test_default_order_has_blocks_and_ignores_the_world_size(version):
+    expected = read_indexes(TokenWindowDataset(version, WINDOW_LENGTH))
+    assert sorted(expected) == list(range(WINDOW_COUNT))
+    assert len({index // BLOCK_LENGTH for index in expected[:64]}) == 8
+    full = read_indexes(TokenWindowDataset(version, WINDOW_LENGTH, shuffle="full"))
+    assert len({index // BLOCK_LENGTH for index in full[:64]}) > 40
+    for rank in range(4):
+        dataset = TokenWindowDataset(version, WINDOW_LENGTH, rank=rank, world_size=4)
+        assert read_indexes(dataset, 3) == expected[rank::4]
+
+
+@pytest.mark.parametrize(("old_shuffle", "new_shuffle"), [("full", True), (True, True)])
+def test_resumed_run_keeps_its_shuffle(version, monkeypatch, old_shuffle, new_shuffle):
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH, shuffle=old_shuffle)
+    read_indexes(dataset, batch_count=30)
+    monkeypatch.setattr(_order, "_MIN_GROUP_COUNT", 3)
+    resumed = TokenWindowDataset(version, WINDOW_LENGTH, shuffle=new_shuffle)
+    resumed.load_state_dict(dataset.state_dict())
+    for _ in range(2):
+        assert read_indexes(resumed) == read_indexes(dataset)
+
+
+class AnnouncementLog:
+    """Records announcements with a clock that advances by `step_seconds` a step."""
+
+    def __init__(self, monkeypatch, step_seconds):
+        self.now, self.entries, self.read_times = 0.0, [], {}
+        self._step_seconds = step_seconds
+        prefetch = tidepool.Version.prefetch
+
+        def record_ranges(version, ranges, *, needed_in):
+            ranges = list(ranges)
+            self.entries += [(*item, self.now, self.now + needed_in) for item in ranges]
+            prefetch(version, ranges, needed_in=needed_in)
+
+        monkeypatch.setattr(tidepool.Version, "prefetch", record_ranges)
+        monkeypatch.setattr(_announcer, "time", self)
+
+    def monotonic(self):
+        return self.now
+
+    def run_steps(self, loader, step_count):
+        for batch in itertools.islice(itertools.chain(*[loader] * 3), step_count):
+            for window in batch:
+                self.read_times.setdefault(int(window[0]) // WINDOW_LENGTH, []).append(self.now)
+            self.now += self._step_seconds
+
+    def list_announcements(self, is_block):
+        """Returns the index, announcement time and deadline of each window."""
+        result, size = [], 2 * WINDOW_LENGTH
+        for key, offset, length, *times in self.entries:
+            first = sum(SHARD_WINDOW_COUNTS[: int(key)]) + offset // size
+            if (length > size) == is_block:
+                result += [(index, *times) for index in range(first, first + length // size)]
+        return result
+
+
+@pytest.mark.parametrize("step_seconds", [0.25, 2])
+def test_samples_are_announced_once_by_time_across_epochs(version, monkeypatch, step_seconds):
+    log = AnnouncementLog(monkeypatch, step_seconds)
+    loader = DataLoader(TokenWindowDataset(version, WINDOW_LENGTH, shuffle="full"), 4)
+    log.run_steps(loader, 2 * len(loader))
+    announcements = log.list_announcements(is_block=False)
+    assert not log.list_announcements(is_block=True)
+    second_epoch = announcements[WINDOW_COUNT : 2 * WINDOW_COUNT]
+    assert sorted(index for index, _, _ in second_epoch) == list(range(WINDOW_COUNT))
+    for index, announcement_time, deadline in second_epoch:
+        assert 40 <= log.read_times[index][1] - announcement_time <= 46
+        assert 0 <= log.read_times[index][1] - deadline <= 0.5
+
+
+@pytest.mark.parametrize("is_mixture", [False, True])
+def test_blocks_are_announced_once_and_before_their_samples(version, monkeypatch, is_mixture):
+    log = AnnouncementLog(monkeypatch, 1)
+    for rank in range(2):
+        log.now = 0.0
+        options = {"rank": rank, "world_size": 2}
+        dataset = TokenWindowDataset(version, WINDOW_LENGTH, keys=["0", "2"], **options)
+        if is_mixture:
+            parts = {key: TokenWindowDataset(version, WINDOW_LENGTH, keys=[key]) for key in "02"}
+            dataset = MixtureDataset(parts, {"0": 1, "2": 2}, **options)
+        log.run_steps(DataLoader(dataset, 2), 100)
+    blocks = log.list_announcements(is_block=True)
+    block_times = {index: announcement_time for index, announcement_time, _ in blocks}
+    assert len(block_times) == len(blocks)
+    for index, announcement_time, _ in log.list_announcements(is_block=False):
+        assert announcement_time - block_times[index] >= (30 if announcement_time > 40 else 0)
+
+
+def test_prefetch_count_limits_announcements(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 0.01)
+    log.run_steps(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH, prefetch_count=0), 4), 20)
+    assert not log.entries
+    log.run_steps(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH, prefetch_count=8), 4), 20)
+    assert 80 <= len(log.list_announcements(is_block=False)) <= 88
+
+
+def test_loader_reports_the_wait_for_each_batch(version, monkeypatch):
+    clock = AnnouncementLog(monkeypatch, 0)
+    monkeypatch.setattr(tidepool.torch.loader, "time", clock)
+    delays = iter([3, 0, 5])
+
+    def collate_slowly(samples):
+        clock.now += next(delays)
+        return samples
+
+    loader = DataLoader(TokenWindowDataset(version, WINDOW_LENGTH), 4, collate_fn=collate_slowly)
+    waits = []
+    for _ in itertools.islice(loader, 3):
+        waits.append(loader.wait_seconds)
+        clock.now += 100
+    assert (waits, loader.total_wait_seconds) == ([3, 0, 5], 8)
