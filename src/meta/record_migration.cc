@@ -26,7 +26,7 @@ Task<Result<bool>> IsComplete(const RecordMigration& migration) {
 
 Task<Status> CreateRecord(SourceStore& source, std::string key, Buffer content) {
   const Status status =
-      co_await source.Put(std::move(key), std::vector(1, std::move(content)),
+      co_await source.Put(std::move(key), std::vector(1, content),
                           {.if_absent = true, .urgency = {.priority = Priority::kDemand}});
   co_return GetErrorCode(status) == ErrorCode::kAlreadyExists ? Status() : status;
 }
