@@ -1,3 +1,4 @@
+#include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -153,6 +154,51 @@ TEST(ConflictTest, WriterThatFinishesAtAnyStepIsCommittedOrRefused) {
                   .object_count,
               2 * kObjectsPerDraft);
   }
+}
+
+TEST_F(RebaseTest, FastCommitsOnAnotherNodeDoNotStarveASlowOne) {
+  Publish("first");
+  const DraftInfo slow_draft = PrepareDraft("slow", kLatestVersion);
+  std::vector<DraftInfo> drafts(100);
+  for (size_t index = 0; index < drafts.size(); ++index)
+    drafts[index] = PrepareChange(*this, kLatestVersion, std::to_string(index), 1);
+  const auto slow_commit = Start(Commit(first, slow_draft));
+  for (const DraftInfo& draft : drafts) {
+    // The interval has room for a catalog transaction of the slow commit, but not for its merge.
+    const auto commit = Start(Commit(second, draft));
+    for (int step_count = 0; step_count < 10 || !commit->has_value(); ++step_count) {
+      metas[0].breakpoint.Arm(0);  // Delays each step of the slow commit.
+      simulator.RunFor(5ms);
+      metas[0].breakpoint.Resume();
+    }
+  }
+  EXPECT_LT(Await(slow_commit).value().number, drafts.size());
+}
+
+TEST(ConflictTest, PausedCommitNeverBlocksOthersWithItsReservation) {
+  size_t reservation_count = 0;
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("first");
+    const DraftInfo draft = cluster.PrepareDraft("paused", kLatestVersion);
+    Breakpoint& breakpoint = cluster.metas[0].breakpoint;
+    breakpoint.Arm(16);  // Within the merge.
+    const auto result = cluster.Start(Commit(cluster.first, draft));
+    while (!breakpoint.is_hit()) cluster.simulator.RunFor(1ms);
+    cluster.Publish("winner", kLatestVersion);
+    breakpoint.Resume();
+    breakpoint.Arm(step_count);
+    while (!breakpoint.is_hit() && !result->has_value()) cluster.simulator.RunFor(1ms);
+    if (result->has_value()) break;
+    const std::string& head = cluster.etcd.data.entries.at(GetDatasetHeadKey(kDataset)).value;
+    reservation_count += head.contains(draft.attempt) ? 1 : 0;
+    cluster.Publish("waiter", kLatestVersion);
+    breakpoint.Resume();
+    ASSERT_THAT(cluster.Await(result), IsOk()) << step_count;
+    EXPECT_EQ(cluster.Require(cluster.second.ListVersions(kDataset)).back().object_count,
+              4 * kObjectsPerDraft);
+  }
+  EXPECT_GT(reservation_count, 0);
 }
 
 TEST_F(RebaseTest, ExpectationOfACollectedVersionConflicts) {

@@ -15,6 +15,11 @@ namespace tidepool {
 // a dataset's attempts began, and a collector can tell which ones are newer than its snapshot.
 std::string FormatAttemptPrefix(uint64_t epoch_number, uint64_t attempt_number);
 
+Result<const DraftRecord*> FindOpenDraft(const DatasetState& state, const std::string& attempt);
+const VersionRecord* FindVersionOfAttempt(const DatasetState& state, const std::string& attempt);
+// Returns "" for null.
+ManifestRoot GetManifestRoot(const VersionRecord* version);
+Result<ManifestTotals> GetFragmentTotals(std::string_view fragment);
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason);
 
 // Drafts, from their first writer to their commit. See MetaClient for the operations.
@@ -34,10 +39,13 @@ class DraftService {
   // Merges the fragments, and checks that the source which readers use holds all their blobs.
   Task<Result<MergedManifest>> BuildManifest(const std::string& dataset, const DraftRecord& draft,
                                              const CommitInputs& inputs);
+  // Repeats TryCreateVersion, and waits while another commit has a reservation.
+  Task<Status> CreateVersion(const wire::CommitRequestT& request, const Permissions& permissions);
   // Makes the manifest durable, and then assigns the version number if the draft is still open, or
-  // aborts it after a conflict. It changes nothing if its inputs have changed meanwhile.
-  Task<Status> TryCreateVersion(const wire::CommitRequestT& request,
-                                const Permissions& permissions);
+  // aborts it after a conflict. Returns false if `state` or the writers have changed meanwhile.
+  Task<Result<bool>> TryCreateVersion(const DatasetState& state,
+                                      const wire::CommitRequestT& request,
+                                      const Permissions& permissions);
 
   ServiceContext& context_;
   // By dataset. They keep this node's commits from invalidating each other's merges.

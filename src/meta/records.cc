@@ -38,9 +38,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, nam
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
                                    release_request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetentionRecord, sequence, retain_count, request_id, is_pending)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitReservation, attempt, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
                                                 release_count, erase_count, history_hash, retention,
-                                                creator)
+                                                creator, reservation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id, unlogged_revision_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)

@@ -122,6 +122,15 @@ struct RetentionRecord {
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(sequence); }
 };
 
+// Lets a commit that lost a race merge again without losing to shorter commits for ever. Other
+// commits wait for it, but at most for `duration_ms`, so its metadata node may fail.
+struct CommitReservation {
+  std::string attempt;
+  int64_t duration_ms = 0;
+
+  bool operator==(const CommitReservation&) const = default;
+};
+
 // Rewritten with every change to a dataset's records, so its revision is the dataset's revision.
 struct DatasetHead {
   uint64_t last_version = 0;
@@ -132,6 +141,7 @@ struct DatasetHead {
   uint64_t history_hash = 0;
   RetentionRecord retention;
   std::string creator;  // The owner of the draft that became version 1, if it is known.
+  CommitReservation reservation;
 };
 
 // An epoch is the lifetime of one catalog, from initialization or a recovery to the next recovery.
