@@ -1,31 +1,24 @@
 #include "source/fair_queue.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <utility>
 
 #include "base/task_group.h"
 
 namespace tidepool {
-namespace {
-
-// Indexed by Priority.
-constexpr std::array<Duration, 3> kDeadlineOffsets = {0s, 1s, 5s};
-
-}  // namespace
 
 // A waiting Acquire(). It stays in the queue until it is granted or destroyed.
 class FairQueue::Request {
  public:
-  Request(FairQueue& queue, const Urgency& urgency, TimePoint deadline, size_t cost)
+  Request(FairQueue& queue, const Urgency& urgency, size_t cost)
       : queue_(queue),
         job_(queue.jobs_.try_emplace(urgency.job_id).first),
         cost_(cost),
-        batch_id_(urgency.batch_id) {
+        urgency_(urgency) {
     Job& job = job_->second;
     if (job.requests.empty()) job.finish_tag = queue_.virtual_time_ + cost;
-    entry_ = job.requests.emplace(deadline, this);
+    entry_ = job.requests.emplace(urgency.GetDeadline(queue.clock_.Now()), this);
     ++queue_.waiting_count_;
   }
   Request(Request&&) = delete;
@@ -37,8 +30,10 @@ class FairQueue::Request {
     queue_.GrantRequests();
   }
 
-  void AdvanceDeadline(TimePoint deadline) {
+  void RaiseToDemand() {
+    const TimePoint deadline = queue_.clock_.Now();
     if (is_granted_ || entry_->first <= deadline) return;
+    urgency_.RaiseToDemand(deadline);
     job_->second.requests.erase(entry_);
     entry_ = job_->second.requests.emplace(deadline, this);
     queue_.GrantRequests();
@@ -47,7 +42,7 @@ class FairQueue::Request {
   void Grant() {
     Dequeue();
     is_granted_ = true;
-    permit_ = queue_.Grant(job_->first, cost_, batch_id_);
+    permit_ = queue_.Grant(job_->first, cost_, urgency_.batch_id);
     waiter_.Wake();
   }
 
@@ -56,7 +51,7 @@ class FairQueue::Request {
     co_return std::move(permit_);
   }
 
-  [[nodiscard]] uint64_t batch_id() const { return batch_id_; }
+  [[nodiscard]] const Urgency& urgency() const { return urgency_; }
   [[nodiscard]] size_t cost() const { return cost_; }
 
  private:
@@ -69,7 +64,7 @@ class FairQueue::Request {
   std::map<uint64_t, Job>::iterator job_;
   RequestsByDeadline::iterator entry_;
   size_t cost_;
-  uint64_t batch_id_;
+  Urgency urgency_;
   bool is_granted_ = false;
   Permit permit_;
   Waiter waiter_;
@@ -88,16 +83,14 @@ Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Event* 
   if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id)) {
     co_return Grant(urgency.job_id, cost, urgency.batch_id);
   }
-  const TimePoint now = clock_.Now();
-  const TimePoint deadline = std::clamp<TimePoint>(urgency.needed_at, now, now + kMaxLeadTime) +
-                             kDeadlineOffsets.at(std::to_underlying(urgency.priority));
-  Request request(*this, urgency, deadline, cost);
+  if (demanded != nullptr && demanded->is_set()) urgency.RaiseToDemand(clock_.Now());
+  Request request(*this, urgency, cost);
   GrantRequests();
   TaskGroup promotion;
-  if (demanded != nullptr) {
+  if (demanded != nullptr && !demanded->is_set()) {
     promotion.Spawn([&]() -> Task<> {
       co_await demanded->Wait();
-      request.AdvanceDeadline(clock_.Now());
+      request.RaiseToDemand();
     });
   }
   co_return co_await request.WaitForGrant();
@@ -128,14 +121,19 @@ FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_
 }
 
 void FairQueue::GrantRequests() {
-  const auto get_rank = [](const auto& entry) {
+  if (waiting_count_ == 0) return;
+  const auto get_rank = [now = clock_.Now()](const auto& entry) {
     const Job& job = entry.second;
-    return std::tuple(job.requests.empty(), job.held_cost, job.finish_tag);
+    // The deadline of a request that has waited for kMaxLeadTime makes it due.
+    const auto head = job.requests.begin();
+    const bool is_early = !job.requests.empty() && head->second->urgency().IsEarly(now) &&
+                          head->first > now + kDueLeadTime;
+    return std::tuple(job.requests.empty(), is_early, job.held_cost, job.finish_tag);
   };
   while (waiting_count_ > 0) {
     auto& [job_id, job] = *std::ranges::min_element(jobs_, {}, get_rank);
     Request& request = *job.requests.begin()->second;
-    if (!CanGrant(job_id, request.cost(), request.batch_id())) return;
+    if (!CanGrant(job_id, request.cost(), request.urgency().batch_id)) return;
     virtual_time_ = std::max(virtual_time_, job.finish_tag);
     request.Grant();
     if (!job.requests.empty())

@@ -15,8 +15,7 @@ namespace tidepool {
 // A counting semaphore that grants by urgency. The waiting job that holds the least cost goes
 // first, so a job whose requests are slow does not set the pace of the others. Jobs that hold the
 // same cost receive equal shares (self-clocked fair queuing). Within a job the earliest deadline
-// goes first, where prefetches and publishes count as due a fixed time later: they yield to demand
-// reads, but never starve.
+// goes first. An early request also yields to the due requests of other jobs.
 //
 // Not thread-safe. It must outlive its permits and waiting tasks.
 class FairQueue {

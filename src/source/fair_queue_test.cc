@@ -44,6 +44,21 @@ TEST_F(FairQueueTest, OrdersByPriorityAndDeadline) {
   EXPECT_EQ(DrainQueue(), "abcd");
 }
 
+TEST_F(FairQueueTest, OrdersPastDeadlinesByTheirTime) {
+  simulator_.RunFor(10s);
+  AddRequest('c', {});
+  AddRequest('b', {.needed_at = simulator_.clock().Now() - 1s});
+  AddRequest('a', {Priority::kPrefetch, 0, simulator_.clock().Now() - 1100ms});
+  EXPECT_EQ(DrainQueue(), "abc");
+}
+
+TEST_F(FairQueueTest, AnEarlyRequestYieldsToTheDueRequestsOfOtherJobs) {
+  AddRequest('c', {Priority::kPrefetch, 1, simulator_.clock().Now() + 20s});
+  AddRequest('a', {.job_id = 2});
+  AddRequest('b', {.job_id = 2});
+  EXPECT_EQ(DrainQueue(), "abc");
+}
+
 TEST_F(FairQueueTest, AnOldPublishPrecedesNewDemandReads) {
   AddRequest('a', {Priority::kPublish});
   simulator_.RunFor(10s);

@@ -66,6 +66,25 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
   }
 }
 
+Task<std::optional<Status>> RequestScheduler::RunUntilDue(RequestPolicy policy, Attempt attempt) {
+  Semaphore attempt_lock(1);
+  const auto run_attempts = [&]() -> Task<std::optional<Status>> {
+    co_return co_await RunWithRetries(policy, [&]() -> Task<Status> {
+      const Permit permit = co_await attempt_lock.Acquire();
+      co_return co_await attempt();
+    });
+  };
+  const auto wait_until_due = [&]() -> Task<std::optional<Status>> {
+    Clock& clock = runtime_.clock();
+    const TimePoint due_time = policy.urgency.GetDeadline(clock.Now()) - kDueLeadTime;
+    Event never_demanded;
+    co_await WaitUntil(clock, due_time, policy.demanded ? *policy.demanded : never_demanded);
+    const Permit permit = co_await attempt_lock.Acquire();
+    co_return std::nullopt;
+  };
+  co_return co_await WhenAny(run_attempts(), wait_until_due());
+}
+
 void RequestScheduler::SetConcurrencyLimit(double limit) {
   concurrency_limit_ = std::clamp(limit, 1.0, max_concurrency_);
   for (JobQueue& job : job_queues_ | std::views::values) job.queue.SetCapacity(GetSlotCount());

@@ -37,6 +37,9 @@ class RequestScheduler {
 
   // Runs `attempt` until it succeeds, fails with an error that is not retryable, or times out.
   Task<Status> RunWithRetries(RequestPolicy policy, Attempt attempt);
+  // Like RunWithRetries, but returns nullopt once the request is no longer early, or is demanded,
+  // and has no attempt in flight.
+  Task<std::optional<Status>> RunUntilDue(RequestPolicy policy, Attempt attempt);
 
   [[nodiscard]] const std::string& name() const { return name_; }
 

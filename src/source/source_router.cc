@@ -16,6 +16,7 @@ SourceEndpoint::SourceEndpoint(Runtime& runtime, std::unique_ptr<SourceBackend> 
                                SourceStatistics& statistics)
     : backend(std::move(backend)),
       reads(runtime, name, max_concurrency, statistics),
+      early_reads(runtime, name, max_concurrency, statistics),
       writes(runtime, name, max_concurrency, statistics) {}
 
 SourceEndpoint& StoreRoute::SelectEndpoint(const std::string& key) const {

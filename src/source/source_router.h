@@ -10,14 +10,15 @@
 
 namespace tidepool {
 
-// A backend and its queues. Writes have a queue of their own, so that refused publishes and a full
-// disk do not reduce the concurrency of reads.
+// A backend and its queues. Writes and early reads have queues of their own, so that they never
+// hold the slots of due reads, and their refusals do not reduce the concurrency of those.
 struct SourceEndpoint {
   SourceEndpoint(Runtime& runtime, std::unique_ptr<SourceBackend> backend, const std::string& name,
                  size_t max_concurrency, SourceStatistics& statistics);
 
   std::unique_ptr<SourceBackend> backend;
   RequestScheduler reads;
+  RequestScheduler early_reads;
   RequestScheduler writes;
 };
 

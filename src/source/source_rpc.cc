@@ -12,18 +12,24 @@ constexpr Duration kMaxLateness = 24h;
 }  // namespace
 
 std::unique_ptr<wire::SourceScheduleT> EncodeSchedule(const Urgency& urgency, TimePoint now) {
-  const TimePoint needed_at = urgency.needed_at == TimePoint() ? now : urgency.needed_at;
-  return std::make_unique<wire::SourceScheduleT>(wire::SourceScheduleT{
-      .priority = std::to_underlying(urgency.priority),
-      .job_id = urgency.job_id,
-      .needed_in_us = (std::clamp(needed_at, now - kMaxLateness, now + kMaxLeadTime) - now) / 1us});
+  auto schedule = std::make_unique<wire::SourceScheduleT>();
+  schedule->priority = std::to_underlying(urgency.priority);
+  schedule->job_id = urgency.job_id;
+  if (urgency.needed_at != TimePoint()) {
+    schedule->needed_in_us = (std::max(urgency.GetDeadline(now), now - kMaxLateness) - now) / 1us;
+  }
+  return schedule;
 }
 
 Urgency DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now) {
-  return {.priority = std::min(static_cast<Priority>(schedule.priority), Priority::kPublish),
-          .job_id = schedule.job_id,
-          .needed_at = now + (1us * std::clamp<int64_t>(schedule.needed_in_us, -kMaxLateness / 1us,
-                                                        kMaxLeadTime / 1us))};
+  Urgency urgency{
+      .priority = std::min(static_cast<Priority>(schedule.priority), Priority::kPublish),
+      .job_id = schedule.job_id};
+  if (schedule.needed_in_us) {
+    urgency.needed_at = now + (1us * std::clamp<int64_t>(*schedule.needed_in_us,
+                                                         -kMaxLateness / 1us, kMaxLeadTime / 1us));
+  }
+  return urgency;
 }
 
 wire::SourceObjectInfoT EncodeObject(SourceObject object) {

@@ -205,6 +205,10 @@ class RetryingSourceStore final : public SourceStore {
     if (offset > INT64_MAX - GetTotalSize(destinations)) {
       co_return MakeError(ErrorCode::kOutOfRange, "offset {} exceeds every object's size", offset);
     }
+    // A retry keeps the position of the first attempt in every queue.
+    if (policy.urgency.priority == Priority::kDemand && policy.urgency.needed_at == TimePoint()) {
+      policy.urgency.needed_at = clock_.Now();
+    }
     size_t filled_size = 0;
     const auto attempt = [&]() -> Task<Status> {
       const size_t start = filled_size;
@@ -212,7 +216,8 @@ class RetryingSourceStore final : public SourceStore {
       BackendRead read{target->key, blob.version, offset + start, DropPrefix(destinations, start),
                        policy.urgency};
       if (policy.demanded != nullptr && policy.demanded->is_set()) {
-        read.urgency = {.job_id = policy.urgency.job_id};
+        policy.urgency.RaiseToDemand(clock_.Now());
+        read.urgency = policy.urgency;
       }
       read.demanded = policy.demanded;
       read.silence_start = silence_start;
@@ -227,8 +232,12 @@ class RetryingSourceStore final : public SourceStore {
       };
       co_return co_await target->backend().Read(std::move(read));
     };
-    co_return target->Annotate(co_await target->endpoint->reads.RunWithRetries(policy, attempt),
-                               "read");
+    std::optional<Status> status;
+    if (policy.urgency.IsEarly(clock_.Now())) {
+      status = co_await target->endpoint->early_reads.RunUntilDue(policy, attempt);
+    }
+    if (!status) status = co_await target->endpoint->reads.RunWithRetries(policy, attempt);
+    co_return target->Annotate(*status, "read");
   }
 
   // Returns the first page of the union of the endpoints' keys.

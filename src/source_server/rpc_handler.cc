@@ -92,7 +92,7 @@ Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& 
   service_.limiter().counters().read_request_count.Add();
   ReadReplier replier(call, message.part_sizes);
   const auto send_bytes = [&](Buffer bytes) {
-    return replier.SendBytes(std::move(bytes), request.urgency().needed_at);
+    return replier.SendBytes(std::move(bytes), request.urgency().GetDeadline(clock_.Now()));
   };
   co_return co_await service_.SendObject(request, {.key = AddBucket(message.key),
                                                    .version = std::move(message.version),

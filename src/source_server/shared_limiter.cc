@@ -20,10 +20,10 @@ void SharedLimiter::SetLimits(const SourceLimits& limits) {
               TokenBucket(limits.shared_rate, kBurst), TokenBucket(limits.request_rate, kBurst)};
 }
 
-Status SharedLimiter::AdmitRequest(const Urgency& urgency, Random& random) {
+Status SharedLimiter::AdmitRequest(const Urgency& urgency, TimePoint now, Random& random) {
   const std::scoped_lock lock(mutex_);
   counters_.request_count.Add();
-  const bool has_capacity = HasCapacityFor(urgency);
+  const bool has_capacity = HasCapacityFor(urgency, now);
   if (!has_capacity || std::bernoulli_distribution(limits_.error_fraction)(random)) {
     counters_.refused_count.Add();
     return MakeError(ErrorCode::kOverloaded, "refused by limits.{} with {} requests pending",
@@ -42,9 +42,10 @@ void SharedLimiter::FinishRequest(const Urgency& urgency) {
 }
 
 // Above half of the limit, a job may hold only as many requests as there are free slots. Jobs that
-// flood the server therefore leave slots for the others.
-bool SharedLimiter::HasCapacityFor(const Urgency& urgency) const {
+// flood the server therefore leave slots for the others, and early reads leave slots for due ones.
+bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now) const {
   const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
+  if (urgency.IsEarly(now)) return 4 * pending_count < limits_.max_pending_requests;
   if (pending_count < limits_.max_pending_requests / 2) return true;
   if (urgency.priority == Priority::kPublish) return false;
   const auto job = pending_count_by_job_.find(urgency.job_id);

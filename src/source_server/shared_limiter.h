@@ -36,7 +36,7 @@ class SharedLimiter {
   void SetLimits(const SourceLimits& limits);
 
   // Fails with kOverloaded. A successful call must be paired with FinishRequest().
-  Status AdmitRequest(const Urgency& urgency, Random& random);
+  Status AdmitRequest(const Urgency& urgency, TimePoint now, Random& random);
   void FinishRequest(const Urgency& urgency);
 
   Duration SampleLatency(Random& random) const;
@@ -51,7 +51,7 @@ class SharedLimiter {
   SourceServerCounters& counters() { return counters_; }
 
  private:
-  [[nodiscard]] bool HasCapacityFor(const Urgency& urgency) const;
+  [[nodiscard]] bool HasCapacityFor(const Urgency& urgency, TimePoint now) const;
 
   SourceServerCounters counters_;
   mutable std::mutex mutex_;  // Guards the members below.

@@ -1,7 +1,5 @@
 #include "source_server/throttled_request.h"
 
-#include <algorithm>
-
 namespace tidepool {
 
 ThrottledRequest::~ThrottledRequest() {
@@ -9,7 +7,8 @@ ThrottledRequest::~ThrottledRequest() {
 }
 
 Task<Status> ThrottledRequest::WaitForAdmission() {
-  if (Status status = limiter_.AdmitRequest(urgency_, runtime_.random()); !status) co_return status;
+  const Status status = limiter_.AdmitRequest(urgency_, runtime_.clock().Now(), runtime_.random());
+  if (!status) co_return status;
   is_admitted_ = true;
   co_await wait_for_rate_(RateKind::kRequest, urgency_, 1, demanded_);
   const Duration latency = limiter_.SampleLatency(runtime_.random());
@@ -23,8 +22,7 @@ Task<> ThrottledRequest::WaitForBytes(RateKind direction, uint64_t byte_count) {
 }
 
 void ThrottledRequest::RaiseToDemand() {
-  urgency_.priority = Priority::kDemand;
-  urgency_.needed_at = std::min(urgency_.needed_at, runtime_.clock().Now());
+  urgency_.RaiseToDemand(runtime_.clock().Now());
   demanded_.Set();
 }
 
