@@ -45,7 +45,13 @@ def build_result(scenario: Scenario, reports: list[dict[str, Any]]) -> Result:
         **_convert_to_mib(
             counters, ("delivered", "source_read", "source_written", "hedged", "network"), "_mib"
         ),
-        "source_request_count": counters["source_request_count"],
+        **{
+            f"source_{name}_count": counters[f"source_{name}_count"]
+            for name in ("request", "connection", "handshake", "failed_handshake")
+        },
+        "node_connection_count": counters["tidepool_accepted_connections_total"],
+        "node_handshake_count": counters["tidepool_handshakes_total"],
+        "node_failed_handshake_count": counters["tidepool_failed_handshakes_total"],
         "tier_mib": _convert_to_mib(counters, TIERS),
         "read_count": read_count,
         "network_to_delivered_ratio": _divide(

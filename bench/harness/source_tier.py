@@ -9,6 +9,7 @@ from bench.harness.settings import format_toml, select_section
 from bench.harness.testbed import Testbed, send_http_request
 
 _MIN_RATE_FACTOR = 1e-3  # To the server, a rate of 0 means unlimited.
+_CONNECTION_COUNTERS = ("connection_count", "handshake_count", "failed_handshake_count")
 
 
 class SourceTier:
@@ -63,8 +64,8 @@ class SourceTier:
         counters: Counter[str] = Counter()
         for endpoint in self._endpoints:
             stats = json.loads(await self._send_request(endpoint, "GET", "/_admin/stats"))
-            for name in ("read_bytes", "written_bytes", "request_count"):
-                counters[f"source_{name}"] += stats[name]
+            for name in ("read_bytes", "written_bytes", "request_count", *_CONNECTION_COUNTERS):
+                counters[f"source_{name}"] += stats.get(name, 0)  # --other-build may lack it.
         return counters
 
     async def sample_read_bytes(self, samples: list[int]) -> None:

@@ -26,6 +26,14 @@ def format_summary(result: Result) -> str:
             f"{result['source_request_count']:,} requests",
         ),
         (
+            "connections",
+            "; ".join(
+                f"{result[f'{role}_connection_count']:,} to {role}s, with "
+                f"{result[f'{role}_failed_handshake_count']:,} failed handshakes"
+                for role in ("source", "node")
+            ),
+        ),
+        (
             "network",
             f"{format_number(result['network_mib'])} MiB received "
             f"({result['network_to_delivered_ratio']:.2f} x delivered), "

@@ -1,0 +1,214 @@
+// The read rate of a TLS source server on one core, when new hosts request ten times its peak rate.
+//
+// The peak is the best rate of a few connected hosts in closed loops. The burst begins with every
+// host's first contact, and its rate is measured over a window that includes the handshakes. With a
+// nonzero `timeout_ms`, the hosts cancel each read that takes longer.
+//
+// TIDEPOOL_CREDENTIALS must name a directory made by `tidepool init`. The limit on open files must
+// exceed the number of hosts.
+
+#include <benchmark/benchmark.h>
+#include <sched.h>
+
+#include <atomic>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/units.h"
+#include "child_process.h"
+#include "http/http_client.h"
+#include "peer_setup.h"
+#include "source_server/source_server.h"
+
+namespace tidepool {
+namespace {
+
+constexpr size_t kReadSize = 16 * kKiB;
+constexpr size_t kBlockCount = 1024;
+constexpr size_t kClientThreadCount = 8;
+constexpr Duration kPeakWindow = 2s;
+constexpr Duration kBurstWindow = 10s;
+constexpr double kBurstFactor = 10;
+// Without timeouts, the backlog of this period outlasts kBurstWindow.
+constexpr Duration kBacklogPeriod = 2s;
+
+// Restricts the calling thread to the last of its cores, or to all the others.
+void SelectCores(bool selects_last) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof(cores), &cores);
+  int last_core = CPU_SETSIZE - 1;
+  while (!CPU_ISSET(last_core, &cores)) --last_core;
+  if (selects_last) {
+    CPU_ZERO(&cores);
+    CPU_SET(last_core, &cores);
+  } else {
+    CPU_CLR(last_core, &cores);
+  }
+  sched_setaffinity(0, sizeof(cores), &cores);
+}
+
+std::string MakeBlock(size_t index) {
+  std::string block;
+  while (block.size() < kReadSize) block += std::format("{:16}", index);
+  return block;
+}
+
+struct Load {
+  size_t host_count = 0;
+  Duration window{};
+  size_t concurrency = 0;  // Of each host's closed loop.
+  double rate = 0;         // Of the open loop, over all hosts.
+  Duration timeout{};
+};
+
+class SourceBenchmark {
+ public:
+  explicit SourceBenchmark(const PeerConfigs& configs)
+      : security_(LoadSecurity(configs.reader.security).value()),
+        address_(EventLoop::Create()->network().Listen("127.0.0.1:0", {}).value()->address()),
+        server_([&] {
+          SelectCores(/*selects_last=*/true);
+          std::ignore = RunSourceServer({.listen = address_,
+                                         .directory = directory_,
+                                         .thread_count = 1,
+                                         .security = configs.node.security});
+        }) {
+    std::string content;
+    for (size_t index = 0; index < kBlockCount; ++index) content += MakeBlock(index);
+    content_ = Buffer::FromString(std::move(content));
+    const auto loop = EventLoop::Create();
+    loop->Run(OpenStore(*loop)->Put("blob", {content_}, {})).value();
+  }
+  SourceBenchmark(SourceBenchmark&&) = delete;
+  ~SourceBenchmark() { std::filesystem::remove_all(directory_); }
+
+  struct Rates {
+    double per_second = 0;
+    double per_cpu_second = 0;  // Of the server.
+  };
+
+  // Counts the reads that return the right bytes within `load.window`.
+  Rates MeasureRates(const Load& load) {
+    completed_count_ = 0;
+    const Duration initial_cpu_time = server_.GetCpuTime();
+    std::vector<std::jthread> threads(kClientThreadCount);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&](const std::stop_token& stop_token) { RunHosts(load, stop_token); });
+    }
+    std::this_thread::sleep_for(load.window);
+    const auto count = static_cast<double>(completed_count_);
+    const Duration cpu_time = server_.GetCpuTime() - initial_cpu_time;
+    for (std::jthread& thread : threads) thread.request_stop();
+    return {count / ToSeconds(load.window), count / ToSeconds(cpu_time)};
+  }
+
+  // Returns an empty object if the server does not answer.
+  nlohmann::json FetchStats() {
+    const auto loop = EventLoop::Create();
+    HttpClient client(*loop, {.address = address_, .security = security_});
+    const auto response = loop->Run(client.Send({"GET", "/_admin/stats"}));
+    return nlohmann::json::parse(response ? response->body : "{}");
+  }
+
+  [[nodiscard]] const ChildProcess& server() const { return server_; }
+
+ private:
+  std::unique_ptr<SourceStore> OpenStore(EventLoop& loop) {
+    return OpenSourceStore(loop, {.endpoints = {address_}}, security_).value();
+  }
+
+  Task<> ReadBlock(EventLoop& loop, SourceStore& store, Duration timeout) {
+    const size_t offset = (loop.random()() % kBlockCount) * kReadSize;
+    Buffer buffer;
+    const auto get_buffer = [&] {
+      if (buffer.empty()) buffer = Buffer::Allocate(kReadSize);
+      return buffer;
+    };
+    Task<Status> read = store.ReadScattered(
+        {.key = "blob"}, offset, std::vector(1, ReadDestination{kReadSize, get_buffer}), {});
+    if (timeout > 0s) read = WithTimeout(loop.clock(), timeout, std::move(read));
+    const Status status = co_await read;
+    if (GetErrorCode(status) == ErrorCode::kDeadlineExceeded) co_return;
+    status.value();
+    if (AsString(buffer.span()) != AsString(content_.span().subspan(offset, kReadSize))) {
+      throw std::runtime_error("a read returned wrong bytes");
+    }
+    ++completed_count_;
+  }
+
+  void RunHosts(const Load& load, const std::stop_token& stop_token) {
+    SelectCores(/*selects_last=*/false);
+    const auto loop = EventLoop::Create();
+    std::vector<std::unique_ptr<SourceStore>> stores(load.host_count / kClientThreadCount);
+    for (auto& store : stores) store = OpenStore(*loop);
+    TaskGroup reads;
+    for (size_t index = 0; index < stores.size() * load.concurrency; ++index) {
+      reads.Spawn([&, index]() -> Task<> {
+        while (true) co_await ReadBlock(*loop, *stores[index % stores.size()], {});
+      });
+    }
+    Clock& clock = loop->clock();
+    const TimePoint start_time = clock.Now();
+    const Duration period = load.timeout > 0s ? load.window : kBacklogPeriod;
+    for (size_t issued_count = 0; !stop_token.stop_requested(); loop->Run(clock.Sleep(1ms))) {
+      const auto due_count = static_cast<size_t>(
+          load.rate / kClientThreadCount * ToSeconds(std::min(clock.Now() - start_time, period)));
+      for (; issued_count < due_count; ++issued_count) {
+        reads.Spawn(ReadBlock(*loop, *stores[issued_count % stores.size()], load.timeout));
+      }
+    }
+  }
+
+  std::filesystem::path directory_ =
+      std::filesystem::temp_directory_path() / std::format("tidepool-source-overload-{}", getpid());
+  Security security_;
+  Address address_;
+  ChildProcess server_;
+  Buffer content_;
+  std::atomic<uint64_t> completed_count_ = 0;
+};
+
+void MeasureBurst(benchmark::State& state) {
+  const auto configs = MakePeerConfigs(1, 0, /*uses_tls=*/true);
+  if (!configs) {
+    state.SkipWithMessage(configs.error().message);
+    return;
+  }
+  SourceBenchmark source(*configs);
+  SourceBenchmark::Rates peak;
+  for (const size_t concurrency : {1, 4, 16, 64}) {
+    const auto rates = source.MeasureRates({kClientThreadCount, kPeakWindow, concurrency});
+    peak = {std::max(peak.per_second, rates.per_second),
+            std::max(peak.per_cpu_second, rates.per_cpu_second)};
+  }
+  const nlohmann::json initial_stats = source.FetchStats();
+  SourceBenchmark::Rates burst;
+  for ([[maybe_unused]] auto iteration : state) {
+    burst = source.MeasureRates({.host_count = static_cast<size_t>(state.range(0)),
+                                 .window = kBurstWindow,
+                                 .rate = kBurstFactor * peak.per_second,
+                                 .timeout = state.range(1) * 1ms});
+  }
+  state.counters["peak_reads_s"] = peak.per_second;
+  state.counters["burst_reads_s"] = burst.per_second;
+  state.counters["burst_to_peak"] = burst.per_second / peak.per_second;
+  // This ratio holds also if other processes share the server's core.
+  state.counters["burst_to_peak_by_cpu"] = burst.per_cpu_second / peak.per_cpu_second;
+  state.counters["resident_mib"] = source.server().GetResidentKib() / kKiB;
+  const nlohmann::json stats = source.FetchStats();
+  for (const char* name : {"connection_count", "failed_handshake_count", "refused_count"}) {
+    if (stats.contains(name))
+      state.counters[name] = stats.value(name, 0.0) - initial_stats.value(name, 0.0);
+  }
+}
+
+BENCHMARK(MeasureBurst)
+    ->ArgNames({"hosts", "timeout_ms"})
+    ->ArgsProduct({{32, 896, 4096}, {0, 1000}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+}  // namespace
+}  // namespace tidepool
+
+BENCHMARK_MAIN();
