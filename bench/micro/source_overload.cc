@@ -1,8 +1,11 @@
 // The read rate of a TLS source server on one core, when new hosts request ten times its peak rate.
 //
-// The peak is the best rate of a few connected hosts in closed loops. The burst begins with every
-// host's first contact, and its rate is measured over a window that includes the handshakes. With a
-// nonzero `timeout_ms`, the hosts cancel each read that takes longer.
+// The peak is the best rate of the same number of connected hosts in closed loops. Eight hosts
+// reach a higher one, because their requests and replies share system calls. The burst begins with
+// every host's first contact, and its rate is measured over a window that includes the handshakes.
+//
+// With a nonzero `timeout_ms`, the hosts cancel each read that takes longer, which is nearly all of
+// them. Eight hosts of another job then show how much of the server's capacity that leaves.
 //
 // TIDEPOOL_CREDENTIALS must name a directory made by `tidepool init`. The limit on open files must
 // exceed the number of hosts.
@@ -53,12 +56,17 @@ std::string MakeBlock(size_t index) {
   return block;
 }
 
+// The hosts of one job.
 struct Load {
-  size_t host_count = 0;
-  Duration window{};
+  size_t host_count = kClientThreadCount;
   size_t concurrency = 0;  // Of each host's closed loop.
   double rate = 0;         // Of the open loop, over all hosts.
   Duration timeout{};
+};
+
+struct Rates {
+  double per_second = 0;
+  double per_cpu_second = 0;  // Of the server.
 };
 
 class SourceBenchmark {
@@ -82,24 +90,39 @@ class SourceBenchmark {
   SourceBenchmark(SourceBenchmark&&) = delete;
   ~SourceBenchmark() { std::filesystem::remove_all(directory_); }
 
-  struct Rates {
-    double per_second = 0;
-    double per_cpu_second = 0;  // Of the server.
-  };
+  // Each load runs until its threads are destroyed.
+  std::vector<std::jthread> StartLoad(const Load& load) {
+    std::vector<std::jthread> threads(kClientThreadCount);
+    const uint64_t job_id = ++job_count_;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread(
+          [=, this](const std::stop_token& stop_token) { RunHosts(load, job_id, stop_token); });
+    }
+    return threads;
+  }
 
-  // Counts the reads that return the right bytes within `load.window`.
-  Rates MeasureRates(const Load& load) {
+  // Counts the reads that return the right bytes.
+  Rates MeasureRates(Duration window) {
     completed_count_ = 0;
     const Duration initial_cpu_time = server_.GetCpuTime();
-    std::vector<std::jthread> threads(kClientThreadCount);
-    for (std::jthread& thread : threads) {
-      thread = std::jthread([&](const std::stop_token& stop_token) { RunHosts(load, stop_token); });
-    }
-    std::this_thread::sleep_for(load.window);
+    std::this_thread::sleep_for(window);
     const auto count = static_cast<double>(completed_count_);
-    const Duration cpu_time = server_.GetCpuTime() - initial_cpu_time;
-    for (std::jthread& thread : threads) thread.request_stop();
-    return {count / ToSeconds(load.window), count / ToSeconds(cpu_time)};
+    return {count / ToSeconds(window), count / ToSeconds(server_.GetCpuTime() - initial_cpu_time)};
+  }
+
+  Rates MeasurePeak(size_t host_count) {
+    Rates peak;
+    for (const size_t concurrency : {1, 4, 16, 64}) {
+      if (concurrency > 1 && host_count * concurrency > SourceLimits().max_pending_requests / 2)
+        break;
+      started_loop_count_ = 0;
+      const auto threads = StartLoad({host_count, concurrency});
+      while (started_loop_count_ < host_count * concurrency) std::this_thread::sleep_for(10ms);
+      const Rates rates = MeasureRates(kPeakWindow);
+      peak = {std::max(peak.per_second, rates.per_second),
+              std::max(peak.per_cpu_second, rates.per_cpu_second)};
+    }
+    return peak;
   }
 
   // Returns an empty object if the server does not answer.
@@ -117,15 +140,16 @@ class SourceBenchmark {
     return OpenSourceStore(loop, {.endpoints = {address_}}, security_).value();
   }
 
-  Task<> ReadBlock(EventLoop& loop, SourceStore& store, Duration timeout) {
+  Task<> ReadBlock(EventLoop& loop, SourceStore& store, uint64_t job_id, Duration timeout) {
     const size_t offset = (loop.random()() % kBlockCount) * kReadSize;
     Buffer buffer;
     const auto get_buffer = [&] {
       if (buffer.empty()) buffer = Buffer::Allocate(kReadSize);
       return buffer;
     };
-    Task<Status> read = store.ReadScattered(
-        {.key = "blob"}, offset, std::vector(1, ReadDestination{kReadSize, get_buffer}), {});
+    Task<Status> read = store.ReadScattered({.key = "blob"}, offset,
+                                            std::vector(1, ReadDestination{kReadSize, get_buffer}),
+                                            {{.job_id = job_id}});
     if (timeout > 0s) read = WithTimeout(loop.clock(), timeout, std::move(read));
     const Status status = co_await read;
     if (GetErrorCode(status) == ErrorCode::kDeadlineExceeded) co_return;
@@ -136,25 +160,27 @@ class SourceBenchmark {
     ++completed_count_;
   }
 
-  void RunHosts(const Load& load, const std::stop_token& stop_token) {
+  void RunHosts(const Load& load, uint64_t job_id, const std::stop_token& stop_token) {
     SelectCores(/*selects_last=*/false);
     const auto loop = EventLoop::Create();
     std::vector<std::unique_ptr<SourceStore>> stores(load.host_count / kClientThreadCount);
     for (auto& store : stores) store = OpenStore(*loop);
     TaskGroup reads;
     for (size_t index = 0; index < stores.size() * load.concurrency; ++index) {
-      reads.Spawn([&, index]() -> Task<> {
-        while (true) co_await ReadBlock(*loop, *stores[index % stores.size()], {});
+      reads.Spawn([&, &store = *stores[index % stores.size()]]() -> Task<> {
+        co_await ReadBlock(*loop, store, job_id, {});
+        ++started_loop_count_;
+        while (true) co_await ReadBlock(*loop, store, job_id, {});
       });
     }
     Clock& clock = loop->clock();
     const TimePoint start_time = clock.Now();
-    const Duration period = load.timeout > 0s ? load.window : kBacklogPeriod;
+    const Duration period = load.timeout > 0s ? kBurstWindow : kBacklogPeriod;
     for (size_t issued_count = 0; !stop_token.stop_requested(); loop->Run(clock.Sleep(1ms))) {
       const auto due_count = static_cast<size_t>(
           load.rate / kClientThreadCount * ToSeconds(std::min(clock.Now() - start_time, period)));
       for (; issued_count < due_count; ++issued_count) {
-        reads.Spawn(ReadBlock(*loop, *stores[issued_count % stores.size()], load.timeout));
+        reads.Spawn(ReadBlock(*loop, *stores[issued_count % stores.size()], job_id, load.timeout));
       }
     }
   }
@@ -165,6 +191,8 @@ class SourceBenchmark {
   Address address_;
   ChildProcess server_;
   Buffer content_;
+  uint64_t job_count_ = 0;
+  std::atomic<size_t> started_loop_count_ = 0;
   std::atomic<uint64_t> completed_count_ = 0;
 };
 
@@ -175,19 +203,17 @@ void MeasureBurst(benchmark::State& state) {
     return;
   }
   SourceBenchmark source(*configs);
-  SourceBenchmark::Rates peak;
-  for (const size_t concurrency : {1, 4, 16, 64}) {
-    const auto rates = source.MeasureRates({kClientThreadCount, kPeakWindow, concurrency});
-    peak = {std::max(peak.per_second, rates.per_second),
-            std::max(peak.per_cpu_second, rates.per_cpu_second)};
-  }
+  const auto host_count = static_cast<size_t>(state.range(0));
+  const Duration timeout = state.range(1) * 1ms;
+  state.counters["peak_of_8_hosts"] = source.MeasurePeak(kClientThreadCount).per_second;
+  const Rates peak = source.MeasurePeak(host_count);
   const nlohmann::json initial_stats = source.FetchStats();
-  SourceBenchmark::Rates burst;
+  Rates burst;
   for ([[maybe_unused]] auto iteration : state) {
-    burst = source.MeasureRates({.host_count = static_cast<size_t>(state.range(0)),
-                                 .window = kBurstWindow,
-                                 .rate = kBurstFactor * peak.per_second,
-                                 .timeout = state.range(1) * 1ms});
+    const auto other_job = source.StartLoad({.concurrency = timeout > 0s ? 64U : 0U});
+    const auto hosts = source.StartLoad(
+        {.host_count = host_count, .rate = kBurstFactor * peak.per_second, .timeout = timeout});
+    burst = source.MeasureRates(kBurstWindow);
   }
   state.counters["peak_reads_s"] = peak.per_second;
   state.counters["burst_reads_s"] = burst.per_second;

@@ -57,6 +57,9 @@ struct FileOptions {
   // If not empty, the path must resolve to an existing regular file below one of these directories.
   // A symbolic link that leads elsewhere is kPermissionDenied.
   std::vector<std::string> allowed_roots;
+  // Opens a file for reading without a worker thread if the kernel has cached its path. On a
+  // network file system, that can block the event loop.
+  bool tries_cached_path = false;
 };
 
 enum class RenameMode : uint8_t { kReplace, kFailIfExists };

@@ -1,8 +1,10 @@
 #include "io/posix_disk.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -22,6 +24,8 @@ namespace {
 
 // A copy of this size takes less time than a switch to a worker thread and back.
 constexpr size_t kMaxInlineReadSize = 256 << 10;
+// RESOLVE_CACHED, which the headers of the oldest supported kernel lack.
+constexpr uint64_t kResolveCached = 0x20;
 
 Status CheckSystemCall(int result, std::string_view operation, const std::string& path) {
   if (result >= 0) return {};
@@ -191,6 +195,13 @@ Result<OpenFile> OpenPath(const std::string& path, const FileOptions& options) {
   return status.transform([&] { return OpenFile{std::move(descriptor), path, options.direct}; });
 }
 
+// Fails if the lookup needs the disk, and before Linux 5.12.
+FileDescriptor OpenCachedPath(const std::string& path) {
+  const open_how how{.flags = O_RDONLY | O_CLOEXEC, .resolve = kResolveCached};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(Runtime& runtime, UringReader& uring, OpenFile file)
@@ -241,6 +252,12 @@ class PosixDisk final : public Disk {
   PosixDisk(Runtime& runtime, UringReader& uring) : runtime_(runtime), uring_(uring) {}
 
   Task<Result<std::unique_ptr<File>>> Open(std::string path, FileOptions options) override {
+    if (options.tries_cached_path && options.allowed_roots.empty()) {
+      if (FileDescriptor descriptor = OpenCachedPath(path)) {
+        co_return std::make_unique<PosixFile>(runtime_, uring_,
+                                              OpenFile{std::move(descriptor), std::move(path)});
+      }
+    }
     auto open_path = [path = std::move(path), options] { return OpenPath(path, options); };
     auto file = co_await runtime_.RunBlocking(std::move(open_path));
     if (!file) co_return std::unexpected(file.error());

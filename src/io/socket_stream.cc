@@ -1,5 +1,6 @@
 #include "io/socket_stream.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -63,6 +64,11 @@ class SocketStream final : public Stream {
 
   Task<Status> Handshake() override {
     if (tls_) {
+      // A client that gave up while it waited in the listen backlog costs no signature.
+      if (pollfd closed{socket_->descriptor(), POLLRDHUP};
+          options_.is_server && poll(&closed, 1, 0) > 0) {
+        co_return MakeClosedError();
+      }
       if (Status status = co_await tls_->Handshake(peer_); !status) co_return status;
     }
     if (!IsUnix()) co_return Status{};

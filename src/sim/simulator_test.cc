@@ -63,5 +63,26 @@ TEST(SimulatorTest, ConnectionsShareALinkEqually) {
               ::testing::Each(::testing::DoubleNear(2, 0.02)));
 }
 
+TEST(SimulatorTest, AServerRunsAcceptedConnectionsBeforeItAcceptsMore) {
+  constexpr int kClientCount = 50;
+  Simulator simulator;
+  SimProcess& server = simulator.AddMachine("server").AddProcess();
+  SimProcess& client = simulator.AddMachine("client").AddProcess();
+  auto listener = server.network().Listen("server:1", {}).value();
+  std::vector<std::unique_ptr<Stream>> streams(kClientCount);
+  for (auto& stream : streams)
+    stream = simulator.Run(client.network().Connect("server:1", {})).value();
+  const Counter& accepted_count = GetConnectionCounters().accepted_count;
+  const uint64_t initial_count = accepted_count.value();
+  uint64_t served_count = 0;
+  TaskGroup tasks;
+  tasks.Spawn(ServeConnections(server.clock(), std::move(listener), 1024, [&](Stream&) -> Task<> {
+    EXPECT_EQ(accepted_count.value() - initial_count, ++served_count);
+    co_await Waiter();
+  }));
+  simulator.RunFor(1ms);
+  EXPECT_EQ(served_count, kClientCount);
+}
+
 }  // namespace
 }  // namespace tidepool

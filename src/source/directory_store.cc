@@ -138,7 +138,7 @@ DirectoryStore::DirectoryStore(Runtime& runtime, std::string root,
 }
 
 Task<Status> DirectoryStore::Read(BackendRead read) {
-  const auto file = co_await OpenForReading(read.key);
+  const auto file = co_await OpenForReading(read.key, read_options_);
   if (!file) co_return std::unexpected(file.error());
   size_t filled_size = 0;
   for (const ReadDestination& part : read.destinations) {
@@ -203,13 +203,13 @@ Task<Result<DeleteOutcome>> DirectoryStore::Delete(std::string key) {
   co_return synced.transform([] { return DeleteOutcome::kFreed; });
 }
 
-Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_view key) {
+Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_view key,
+                                                                   FileOptions options) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
-  auto file = co_await runtime_.disk().Open(*path, read_options_);
+  auto file = co_await runtime_.disk().Open(*path, options);
   if (GetErrorCode(file) == ErrorCode::kNotFound) {
-    if (co_await RevalidateAncestors(key))
-      file = co_await runtime_.disk().Open(*path, read_options_);
+    if (co_await RevalidateAncestors(key)) file = co_await runtime_.disk().Open(*path, options);
   }
   co_return file;
 }
@@ -225,7 +225,9 @@ Task<bool> DirectoryStore::RevalidateAncestors(std::string_view key) {
 }
 
 Task<Result<DirectoryStore::OpenedObject>> DirectoryStore::OpenObject(std::string key) {
-  auto file = co_await OpenForReading(key);
+  FileOptions options = read_options_;
+  options.tries_cached_path = true;
+  auto file = co_await OpenForReading(key, std::move(options));
   if (!file) co_return std::unexpected((co_await Stat(std::move(key))).error_or(file.error()));
   const auto info = co_await (*file)->GetInitialInfo();
   co_return DescribeObject(std::move(key), info).transform([&](SourceObject object) {

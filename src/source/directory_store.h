@@ -54,7 +54,8 @@ class DirectoryStore final : public SourceBackend {
     SourceObject object;
     std::unique_ptr<File> file;
   };
-  // Like Stat(), but also opens the object for reading.
+  // Like Stat(), but also opens the object for reading. It is for a local disk, since it opens a
+  // file on the calling thread if the path is cached.
   Task<Result<OpenedObject>> OpenObject(std::string key);
 
   // Fails with kStorageFull if `key` is a blob and only the space for records is left.
@@ -65,7 +66,7 @@ class DirectoryStore final : public SourceBackend {
 
  private:
   [[nodiscard]] Result<std::string> GetPath(std::string_view key) const;
-  Task<Result<std::unique_ptr<File>>> OpenForReading(std::string_view key);
+  Task<Result<std::unique_ptr<File>>> OpenForReading(std::string_view key, FileOptions options);
   // Returns the directories from the one that contains `key` up to the root.
   [[nodiscard]] std::vector<std::string> GetAncestors(std::string_view key) const;
   // Returns whether the directory of `key` exists.

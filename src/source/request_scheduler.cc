@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/scope/defer.hpp>
+#include <boost/scope/scope_exit.hpp>
 #include <ranges>
 #include <utility>
 
@@ -15,17 +16,22 @@ constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kWarningInterval = 30s;
 constexpr Duration kWarningDelay = 3s;
+// Thousands of hosts can begin at once, and the source must refuse what exceeds its queue.
+constexpr double kInitialConcurrency = 16;
 constexpr double kIncreasePerSuccess = 0.5;
 constexpr double kDecreaseFactor = 0.7;
 
 }  // namespace
+
+RequestScheduler::JobQueue::JobQueue(Clock& clock, size_t capacity)
+    : queue(clock, capacity), cancellation_backoff(kInitialBackoff, kMaxBackoff) {}
 
 RequestScheduler::RequestScheduler(Runtime& runtime, std::string name, size_t max_concurrency,
                                    SourceStatistics& statistics)
     : runtime_(runtime),
       name_(std::move(name)),
       max_concurrency_(static_cast<double>(max_concurrency)),
-      concurrency_limit_(max_concurrency_),
+      concurrency_limit_(std::min(kInitialConcurrency, max_concurrency_)),
       statistics_(statistics),
       backoff_(kInitialBackoff, kMaxBackoff),
       shared_queue_(runtime.clock(), max_concurrency) {}
@@ -44,16 +50,19 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
   TimePoint deadline = kNoDeadline;
   while (true) {
     const auto job_permit = co_await job.queue.Acquire(policy.urgency, 1, policy.demanded);
+    while (job.resume_time > clock.Now()) co_await clock.SleepUntil(job.resume_time);
     const auto shared_permit = co_await shared_queue_.Acquire(policy.urgency, 1, policy.demanded);
     const TimePoint start_time = clock.Now();
     statistics_.request_count.Add();
-    const Status status = co_await attempt();
+    const Status status = co_await RunAttempt(job, attempt);
     if (status || !status.error().IsRetryable()) {
-      SetConcurrencyLimit(concurrency_limit_ + kIncreasePerSuccess);
+      SetConcurrencyLimit(concurrency_limit_ + (is_in_slow_start_ ? 1 : kIncreasePerSuccess));
       backoff_ = Backoff(kInitialBackoff, kMaxBackoff);
       co_return status;
     }
     DecreaseConcurrency(start_time);
+    // After a burst, the limit is then the number of requests that the source has admitted.
+    if (status.error().code == ErrorCode::kOverloaded) RemoveSlot();
     if (policy.retry_timeout) deadline = std::min(deadline, clock.Now() + *policy.retry_timeout);
     if (clock.Now() >= deadline) co_return status;
     if (clock.Now() >= std::max(warning_time, next_warning_time_)) {
@@ -62,8 +71,27 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
                  {{"source", name_}, {"error", status.error().message}});
     }
     statistics_.retry_count.Add();
+    // A request above the limit waits in the queue instead, so that it blocks no slot.
+    if (job.queue.used_cost() > GetSlotCount()) continue;
     co_await clock.Sleep(backoff_.GetNextDelay(runtime_.random()));
   }
+}
+
+Task<Status> RequestScheduler::RunAttempt(JobQueue& job, const Attempt& attempt) {
+  boost::scope::scope_exit on_cancellation([&] {
+    if (static_cast<double>(job.cancellation_count) < max_concurrency_) {
+      ++job.cancellation_count;
+      return;
+    }
+    RemoveSlot();
+    job.resume_time =
+        runtime_.clock().Now() + job.cancellation_backoff.GetNextDelay(runtime_.random());
+  });
+  Status status = co_await attempt();
+  on_cancellation.set_active(false);
+  if (status && job.cancellation_count > 0) --job.cancellation_count;
+  if (job.cancellation_count == 0) job.cancellation_backoff = Backoff(kInitialBackoff, kMaxBackoff);
+  co_return status;
 }
 
 Task<std::optional<Status>> RequestScheduler::RunUntilDue(RequestPolicy policy, Attempt attempt) {
@@ -86,6 +114,7 @@ Task<std::optional<Status>> RequestScheduler::RunUntilDue(RequestPolicy policy, 
 }
 
 void RequestScheduler::SetConcurrencyLimit(double limit) {
+  if (limit < concurrency_limit_) is_in_slow_start_ = false;
   concurrency_limit_ = std::clamp(limit, 1.0, max_concurrency_);
   for (JobQueue& job : job_queues_ | std::views::values) job.queue.SetCapacity(GetSlotCount());
 }

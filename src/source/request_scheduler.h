@@ -24,6 +24,7 @@ struct RequestPolicy {
 // Applies backpressure to the requests for one source endpoint. The concurrency limit decreases
 // multiplicatively on retryable errors and increases additively on successes. A request holds its
 // slot while it backs off, so the retry rate is bounded by the limit and not by the queue length.
+// Likewise, a job that cancels more requests in flight than it completes is made to back off.
 //
 // The limit applies to each job separately, so the requests of a job that floods the source cannot
 // occupy the few slots that its refusals leave. `max_concurrency` bounds all jobs together.
@@ -41,17 +42,25 @@ class RequestScheduler {
   // and has no attempt in flight.
   Task<std::optional<Status>> RunUntilDue(RequestPolicy policy, Attempt attempt);
 
+  // Lowers the limit by one, which outweighs the increase for a success.
+  void RemoveSlot() { SetConcurrencyLimit(concurrency_limit_ - 1); }
+
   [[nodiscard]] const std::string& name() const { return name_; }
 
  private:
   struct JobQueue {
-    JobQueue(Clock& clock, size_t capacity) : queue(clock, capacity) {}
+    JobQueue(Clock& clock, size_t capacity);
 
     FairQueue queue;
     size_t request_count = 0;
+    // Cancelled attempts less completed ones, from 0 to `max_concurrency`.
+    size_t cancellation_count = 0;
+    Backoff cancellation_backoff;
+    TimePoint resume_time = TimePoint::min();
   };
 
   [[nodiscard]] size_t GetSlotCount() const { return static_cast<size_t>(concurrency_limit_); }
+  Task<Status> RunAttempt(JobQueue& job, const Attempt& attempt);
   void SetConcurrencyLimit(double limit);
   void DecreaseConcurrency(TimePoint attempt_start_time);
 
@@ -59,6 +68,7 @@ class RequestScheduler {
   std::string name_;
   double max_concurrency_;
   double concurrency_limit_;
+  bool is_in_slow_start_ = true;  // The limit doubles with each round trip until it first falls.
   SourceStatistics& statistics_;
   Backoff backoff_;  // Shared by all requests, and reset by any success.
 

@@ -88,6 +88,7 @@ class SourceServerBackend final : public SourceBackend {
       if (!*reply || filled_size > cursor.taken_size()) {
         co_return MakeError(ErrorCode::kMalformedData, "the replies differ from the request");
       }
+      if (!(*reply)->header.empty()) read.on_congestion();
       read.on_progress(filled_size);
     }
     co_return {};

@@ -39,9 +39,10 @@ struct BackendRead {
   std::vector<ReadDestination> destinations;  // Filled in order. None is empty.
   Urgency urgency;
   std::function<void(size_t)> on_progress;
-  std::function<void()> on_reissue;    // Called if the attempt sends a second request.
-  Event* demanded = nullptr;           // See SourceReadOptions.
-  TimePoint* silence_start = nullptr;  // See SourceReadOptions.
+  std::function<void()> on_reissue;     // Called if the attempt sends a second request.
+  std::function<void()> on_congestion;  // Called if the store reports a long queue.
+  Event* demanded = nullptr;            // See SourceReadOptions.
+  TimePoint* silence_start = nullptr;   // See SourceReadOptions.
 };
 
 // Makes single attempts of SourceStore's operations on one directory, bucket or server.

@@ -10,7 +10,8 @@
 
 namespace tidepool {
 
-// SourceReadRequest, answered by payloads in order. Any update makes the request due.
+// SourceReadRequest, answered by payloads in order. Any update makes the request due. A last reply
+// with a nonempty header asks the client to keep fewer requests in flight.
 inline constexpr Method kSourceReadMethod{kSourceMethodBase + 0};
 // SourcePutRequest, answered by a stream of SourcePutCredit. The client sends payloads up to each.
 inline constexpr Method kSourcePutMethod{kSourceMethodBase + 1};

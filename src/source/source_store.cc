@@ -209,6 +209,7 @@ class RetryingSourceStore final : public SourceStore {
     if (policy.urgency.priority == Priority::kDemand && policy.urgency.needed_at == TimePoint()) {
       policy.urgency.needed_at = clock_.Now();
     }
+    RequestScheduler* scheduler = &target->endpoint->early_reads;
     size_t filled_size = 0;
     const auto attempt = [&]() -> Task<Status> {
       const size_t start = filled_size;
@@ -225,6 +226,7 @@ class RetryingSourceStore final : public SourceStore {
         router_->statistics().request_count.Add();
         router_->statistics().retry_count.Add();
       };
+      read.on_congestion = [&] { scheduler->RemoveSlot(); };
       read.on_progress = [&](size_t count) {
         router_->statistics().read_bytes.Add(start + count - filled_size);
         filled_size = start + count;
@@ -234,9 +236,10 @@ class RetryingSourceStore final : public SourceStore {
     };
     std::optional<Status> status;
     if (policy.urgency.IsEarly(clock_.Now())) {
-      status = co_await target->endpoint->early_reads.RunUntilDue(policy, attempt);
+      status = co_await scheduler->RunUntilDue(policy, attempt);
     }
-    if (!status) status = co_await target->endpoint->reads.RunWithRetries(policy, attempt);
+    scheduler = &target->endpoint->reads;
+    if (!status) status = co_await scheduler->RunWithRetries(policy, attempt);
     co_return target->Annotate(*status, "read");
   }
 

@@ -115,12 +115,13 @@ TEST_F(BackpressureTest, AFloodingJobDoesNotSlowAnotherOfTheSameNode) {
   EXPECT_LT(std::ranges::max(light_reader.latencies), 400ms);
 }
 
-TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
+TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndAdmitsPublishes) {
   limiter().SetLimits({.read_rate = 8 * kReadSize, .max_pending_requests = 32});
+  const TimePoint start_time = simulator_.clock().Now();
   for (int index = 0; index < 8; ++index) StartOpenLoop(AddReader(index % 2), 1200, 100ms);
   simulator_.RunFor(10s);
-  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "overloaded");
-  simulator_.RunFor(80s);
+  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "ok");
+  simulator_.RunFor(start_time + 120s - simulator_.clock().Now());
   EXPECT_LE(limiter().counters().pending_count.value(), 32);
   // An equal share of the 120 s is 120 reads.
   for (const Reader& reader : readers_) EXPECT_GT(reader.latencies.size(), 60);
@@ -130,6 +131,38 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
   for (const Reader& reader : readers_) EXPECT_EQ(reader.latencies.size(), 1200);
   EXPECT_EQ(limiter().counters().read_bytes.value(), 8 * 1200 * kReadSize);
   EXPECT_TRUE(PutObject("checkpoint", content_));
+}
+
+TEST_F(BackpressureTest, AFullQueueRefusesPublishes) {
+  limiter().SetLimits({.read_rate = 8 * kReadSize, .max_pending_requests = 32});
+  for (int index = 0; index < 64; ++index) StartClosedLoop(AddReader(index % 2), 4);
+  simulator_.RunFor(10s);
+  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "overloaded");
+}
+
+TEST_F(BackpressureTest, ClientsSlowDownBeforeTheyAreRefused) {
+  limiter().SetLimits({.request_rate = 2000, .max_pending_requests = 512});
+  for (int index = 0; index < 32; ++index) StartClosedLoop(AddReader(1), 100);
+  simulator_.RunFor(2s);
+  const uint64_t initial_refused_count = limiter().counters().refused_count.value();
+  const uint64_t initial_read_count = limiter().counters().read_request_count.value();
+  simulator_.RunFor(3s);
+  EXPECT_NEAR(limiter().counters().read_request_count.value() - initial_read_count, 6000, 100);
+  EXPECT_LT(limiter().counters().refused_count.value() - initial_refused_count, 60);
+}
+
+TEST_F(BackpressureTest, ReadsThatTimeOutDoNotReachTheSourceAtTheirOwnRate) {
+  limiter().SetLimits({.request_rate = 100});
+  Reader& reader = AddReader(1);
+  const Buffer buffer = Buffer::Allocate(kReadSize);
+  for (int index = 0; index < 20'000; ++index) {
+    tasks_.Spawn([&]() -> Task<> {
+      std::ignore = co_await WithTimeout(simulator_.clock(), 1s,
+                                         reader.store->Read({.key = "blob"}, 0, buffer, {}));
+    });
+    simulator_.RunFor(1ms);
+  }
+  EXPECT_LT(limiter().counters().request_count.value(), 2000);
 }
 
 TEST_F(BackpressureTest, UploadsToAFullDiskLeaveTheSharedRateToReads) {

@@ -26,13 +26,15 @@ class ReadReplier {
       : call_(call), part_sizes_(part_sizes) {}
 
   // The replies are queued together, so that they share a system call.
-  Task<Status> SendBytes(Buffer bytes, TimePoint deadline) {
+  Task<Status> SendBytes(Buffer bytes, TimePoint deadline, bool is_congested) {
     TaskGroup sends;
     while (!bytes.empty()) {
       const size_t size = std::min<size_t>(bytes.size(), part_sizes_.front());
       if ((part_sizes_.front() -= size) == 0) part_sizes_ = part_sizes_.subspan(1);
-      sends.Spawn(SendReply({.payload = bytes.Slice(0, size)}, deadline, part_sizes_.empty()));
+      Message reply{.payload = bytes.Slice(0, size)};
+      if (is_congested && part_sizes_.empty()) reply.header = Buffer::FromString("!");
       bytes = bytes.Slice(size);
+      sends.Spawn(SendReply(std::move(reply), deadline, part_sizes_.empty()));
     }
     co_await sends.Join();
     co_return {};
@@ -92,7 +94,9 @@ Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& 
   service_.limiter().counters().read_request_count.Add();
   ReadReplier replier(call, message.part_sizes);
   const auto send_bytes = [&](Buffer bytes) {
-    return replier.SendBytes(std::move(bytes), request.urgency().GetDeadline(clock_.Now()));
+    const TimePoint now = clock_.Now();
+    return replier.SendBytes(std::move(bytes), request.urgency().GetDeadline(now),
+                             service_.limiter().IsCongested(request.urgency(), now));
   };
   co_return co_await service_.SendObject(request, {.key = AddBucket(message.key),
                                                    .version = std::move(message.version),

@@ -23,7 +23,7 @@ void SharedLimiter::SetLimits(const SourceLimits& limits) {
 Status SharedLimiter::AdmitRequest(const Urgency& urgency, TimePoint now, Random& random) {
   const std::scoped_lock lock(mutex_);
   counters_.request_count.Add();
-  const bool has_capacity = HasCapacityFor(urgency, now);
+  const bool has_capacity = HasCapacityFor(urgency, now, limits_.max_pending_requests);
   if (!has_capacity || std::bernoulli_distribution(limits_.error_fraction)(random)) {
     counters_.refused_count.Add();
     return MakeError(ErrorCode::kOverloaded, "refused by limits.{} with {} requests pending",
@@ -43,14 +43,20 @@ void SharedLimiter::FinishRequest(const Urgency& urgency) {
 
 // Above half of the limit, a job may hold only as many requests as there are free slots. Jobs that
 // flood the server therefore leave slots for the others, and early reads leave slots for due ones.
-bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now) const {
+bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
+                                   size_t max_pending_count) const {
   const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
-  if (urgency.IsEarly(now)) return 4 * pending_count < limits_.max_pending_requests;
-  if (pending_count < limits_.max_pending_requests / 2) return true;
+  if (urgency.IsEarly(now)) return 4 * pending_count < max_pending_count;
+  if (pending_count < max_pending_count / 2) return true;
   if (urgency.priority == Priority::kPublish) return false;
   const auto job = pending_count_by_job_.find(urgency.job_id);
   const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
-  return pending_count + job_pending_count < limits_.max_pending_requests;
+  return pending_count + job_pending_count < max_pending_count;
+}
+
+bool SharedLimiter::IsCongested(const Urgency& urgency, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return !HasCapacityFor(urgency, now, limits_.max_pending_requests / 2);
 }
 
 Duration SharedLimiter::SampleLatency(Random& random) const {

@@ -39,6 +39,10 @@ class SharedLimiter {
   Status AdmitRequest(const Urgency& urgency, TimePoint now, Random& random);
   void FinishRequest(const Urgency& urgency);
 
+  // Returns whether the request would be refused under half the limit. Clients that then slow down
+  // avoid refusals, which cost the server almost as much CPU time as small reads.
+  [[nodiscard]] bool IsCongested(const Urgency& urgency, TimePoint now) const;
+
   Duration SampleLatency(Random& random) const;
   [[nodiscard]] bool IsLimited(RateKind kind) const;
   [[nodiscard]] bool LimitsReadBytes() const {
@@ -51,7 +55,8 @@ class SharedLimiter {
   SourceServerCounters& counters() { return counters_; }
 
  private:
-  [[nodiscard]] bool HasCapacityFor(const Urgency& urgency, TimePoint now) const;
+  [[nodiscard]] bool HasCapacityFor(const Urgency& urgency, TimePoint now,
+                                    size_t max_pending_count) const;
 
   SourceServerCounters counters_;
   mutable std::mutex mutex_;  // Guards the members below.

@@ -1,5 +1,8 @@
 """Reads and publishes of a real cluster while its source refuses requests or is stopped."""
 
+import contextlib
+import socket
+
 import pytest
 
 from tests.support.cluster import wait_until
@@ -34,6 +37,31 @@ def test_a_read_waits_for_a_stopped_source(start_cluster, interrupt, restore):
     assert any(b"retrying source requests" in line for line in reader.stderr)
     getattr(source, restore)()
     assert reader.communicate()[0] == CONTENT
+
+
+def test_a_reader_keeps_its_handshake_with_a_paused_source(start_cluster):
+    cluster = start_cluster("--secure")
+    cluster.publish("tokens", {"shard": CONTENT})
+    source = cluster.processes["source"]
+    source.pause()
+    reader = cluster.spawn("cat", "tokens/shard")
+    # The reader's requests have now timed out once.
+    assert any(b"retrying source requests" in line for line in reader.stderr)
+    source.resume()
+    assert reader.communicate()[0] == CONTENT
+    assert source.get_metric("tidepool_failed_handshakes_total") == 0
+
+
+def test_silent_connections_do_not_block_other_handshakes(start_cluster):
+    cluster = start_cluster("--secure")
+    source = cluster.processes["source"]
+    host, port = source.address.rsplit(":", 1)
+    with contextlib.ExitStack() as connections:
+        for _ in range(500):
+            connections.enter_context(socket.create_connection((host, port)))
+        cluster.publish("tokens", {"shard": CONTENT})
+        assert cluster.run("cat", "tokens/shard").stdout == CONTENT
+        assert source.get_metric("tidepool_open_connections") > 500
 
 
 def test_s3_credentials_are_reloaded_after_a_refusal(start_cluster, minio, tmp_path):

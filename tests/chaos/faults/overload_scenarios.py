@@ -15,6 +15,7 @@ from tests.chaos.faults.steps import (
     create_dataset_name,
     fill_disk,
     keep_source_stopped,
+    limit_source_cpu,
     start_paused_worker,
 )
 from tests.support.trees import KIB, MIB
@@ -121,4 +122,13 @@ async def overload_full_source(cluster):
     await _overload_source(cluster, limits, fill_disk(cluster, cluster.source))
 
 
-SCENARIOS = [overload_refusing_source, overload_stopped_source, overload_full_source]
+async def overload_cpu_starved_source(cluster):
+    await _overload_source(cluster, limit_source_cpu(cluster))
+
+
+SCENARIOS = [
+    overload_refusing_source,
+    overload_stopped_source,
+    overload_full_source,
+    overload_cpu_starved_source,
+]

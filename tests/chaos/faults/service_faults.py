@@ -6,6 +6,7 @@ from tests.chaos.faults.steps import (
     fill_disk,
     hold_fault,
     keep_source_stopped,
+    limit_source_cpu,
 )
 
 
@@ -42,6 +43,11 @@ async def saturate_source(cluster):
         await hold_fault(cluster)
 
 
+async def starve_source_of_cpu(cluster):
+    async with limit_source_cpu(cluster):
+        await hold_fault(cluster)
+
+
 async def fill_source(cluster):
     async with fill_disk(cluster, cluster.source):
         await hold_fault(cluster)
@@ -53,5 +59,6 @@ FAULTS = [
     jump_clocks,
     stop_source,
     saturate_source,
+    starve_source_of_cpu,
     fill_source,
 ]

@@ -44,6 +44,28 @@ async def keep_source_stopped(cluster):
 
 
 @contextlib.asynccontextmanager
+async def limit_source_cpu(cluster):
+    """Lets the source run for about 2 ms in every 100 ms, as a small CPU quota does."""
+    (program,) = cluster.select_programs([cluster.source], "source")
+
+    async def apply_quota():
+        try:
+            while True:
+                program.send_signal(signal.SIGSTOP)
+                await asyncio.sleep(0.098)
+                program.send_signal(signal.SIGCONT)
+                await asyncio.sleep(0.002)
+        finally:
+            program.send_signal(signal.SIGCONT)
+
+    with cluster.record_outage(cluster.hosts):
+        async with asyncio.TaskGroup() as tasks:
+            quota = tasks.create_task(apply_quota())
+            yield
+            quota.cancel()
+
+
+@contextlib.asynccontextmanager
 async def fill_disk(cluster, endpoint):
     """Shrinks the endpoint's file system to its used size."""
     directory = cluster.get_directory(endpoint)
