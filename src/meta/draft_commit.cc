@@ -55,6 +55,55 @@ Result<CommitInputs> SelectWriters(const std::map<std::string, wire::WriterReque
   return inputs;
 }
 
+// What a commit takes from the versions of one state of the dataset.
+struct CommitVersions {
+  const VersionRecord* newest = nullptr;
+  const VersionRecord* expected = nullptr;
+  bool is_independent = false;  // The commit uses neither of them.
+  bool is_parent_partial = false;
+};
+
+// Also adds the manifests and the options to `inputs`.
+CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draft,
+                              const wire::CommitRequestT& request, CommitInputs& inputs) {
+  inputs.is_rebased = request.should_rebase || draft.is_base_latest;
+  inputs.allows_overwrite = request.allows_overwrite;
+  const VersionRecord* newest = FindNewestVersion(state);
+  const VersionRecord* expected = FindExpectedVersion(state, draft);
+  const VersionRecord* parent = inputs.is_rebased ? newest : state.FindVersion(draft.base_version);
+  if (inputs.is_rebased || parent != nullptr) inputs.parent = GetManifestRoot(parent);
+  inputs.newest = GetManifestRoot(newest);
+  inputs.expected = GetManifestRoot(expected);
+  // A commit on a numbered base would revert every version that the draft has not seen.
+  if (!inputs.is_rebased && parent != nullptr && newest != nullptr &&
+      newest->number > draft.expected_version) {
+    inputs.unchanged_patterns = {""};
+  }
+  return {.newest = newest,
+          .expected = expected,
+          .is_independent = !inputs.parent && inputs.unchanged_patterns.empty(),
+          .is_parent_partial = parent != nullptr && parent->is_partial};
+}
+
+// Nothing pins `versions`, but no collector has touched one that `state` still has in its role.
+bool IsStale(const CommitVersions& versions, const DatasetState& state, const DraftRecord& draft) {
+  return !versions.is_independent &&
+         (GetAttempt(FindNewestVersion(state)) != GetAttempt(versions.newest) ||
+          GetAttempt(FindExpectedVersion(state, draft)) != GetAttempt(versions.expected));
+}
+
+// A collected version counts as empty, which protects the keys that a commit changes but cannot
+// prove that its patterns are unchanged.
+Status CheckExpectedVersionExists(const DraftRecord& draft, const CommitVersions& versions,
+                                  const CommitInputs& inputs) {
+  if (versions.expected != nullptr || draft.expected_version == 0 ||
+      inputs.unchanged_patterns.empty()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "version {}, which it expects, was collected",
+                   draft.expected_version);
+}
+
 // A writer's content cannot change, so the sorted names identify the content of a commit.
 std::string ComputeWritersDigest(const std::vector<std::string>& writers) {
   std::string names;
@@ -193,21 +242,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
   Result<CommitInputs> inputs = SelectWriters(*writers, request.writers);
   if (!inputs) co_return std::unexpected(inputs.error());
 
-  inputs->is_rebased = request.should_rebase || (*draft)->is_base_latest;
-  inputs->allows_overwrite = request.allows_overwrite;
-  const VersionRecord* newest = FindNewestVersion(state);
-  const VersionRecord* expected = FindExpectedVersion(state, **draft);
-  const VersionRecord* parent =
-      inputs->is_rebased ? newest : state.FindVersion((*draft)->base_version);
-  if (inputs->is_rebased || parent != nullptr) inputs->parent = GetManifestRoot(parent);
-  inputs->newest = GetManifestRoot(newest);
-  inputs->expected = GetManifestRoot(expected);
-  // A commit on a numbered base would revert every version that the draft has not seen.
-  if (!inputs->is_rebased && parent != nullptr && newest != nullptr &&
-      newest->number > (*draft)->expected_version) {
-    inputs->unchanged_patterns = {""};
-  }
-  const bool depends_on_newest = inputs->parent || !inputs->unchanged_patterns.empty();
+  const CommitVersions versions = SelectVersions(state, **draft, request, *inputs);
 
   const Result<MergedManifest> manifest = co_await BuildManifest(request.dataset, **draft, *inputs);
   Status valid = DiscardValue(manifest);
@@ -215,17 +250,13 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
     inputs->merged = manifest->root;
     valid = co_await ValidateCommit(context_.MakeBoundedPageLoader(), *inputs);
   }
-  if (valid && expected == nullptr && (*draft)->expected_version != 0 &&
-      !inputs->unchanged_patterns.empty()) {
-    valid = MakeError(ErrorCode::kConflict, "version {}, which it expects, was collected",
-                      (*draft)->expected_version);
-  }
+  if (valid) valid = CheckExpectedVersionExists(**draft, versions, *inputs);
 
   const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.
     const auto open_draft = FindOpenDraft(transaction.state(), request.attempt);
     if (!open_draft) return std::unexpected(open_draft.error());
-    // The dataset may have gained a creator since the request was authorized.
+    // Checked here, because a concurrent commit can give the dataset its creator.
     if (Status allowed = permissions.CheckPublish(transaction.state()); !allowed)
       return std::unexpected(allowed.error());
     const DatasetState& current = transaction.state();
@@ -234,10 +265,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
         !writers->contains(transaction.GetValue(GetLastWriterKey(request.attempt)))) {
       return false;
     }
-    // Nothing pins these versions, but no collector has touched one that is still found.
-    if (depends_on_newest &&
-        (GetAttempt(FindNewestVersion(current)) != GetAttempt(newest) ||
-         GetAttempt(FindExpectedVersion(current, **draft)) != GetAttempt(expected))) {
+    if (IsStale(versions, current, **draft)) {
       const Duration elapsed = context_.runtime.clock().Now() - start;
       transaction.MutateHead().reservation = {request.attempt,
                                               std::min(2 * elapsed, kMaxReservation) / 1ms};
@@ -261,19 +289,19 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
     transaction.MutateHead().reservation = {};
     if (transaction.state().head.last_version == 0)
       transaction.MutateHead().creator = (*draft)->owner;
-    transaction.PutRecord(VersionRecord{
-        .number = ++transaction.MutateHead().last_version,
-        .attempt = request.attempt,
-        .draft = (*draft)->name,
-        .writers_digest = ComputeWritersDigest(request.writers),
-        .manifest_root_base64 = EncodeBase64(manifest->root),
-        .object_count = manifest->totals.object_count,
-        .total_bytes = manifest->totals.byte_count,
-        .is_checkpoint = (*draft)->is_checkpoint,
-        .published_at_ms = transaction.now_ms(),
-        .round_id = context_.round_id(),
-        .is_partial = request.is_partial.value_or(parent != nullptr && parent->is_partial),
-        .creator = transaction.state().head.creator});
+    transaction.PutRecord(
+        VersionRecord{.number = ++transaction.MutateHead().last_version,
+                      .attempt = request.attempt,
+                      .draft = (*draft)->name,
+                      .writers_digest = ComputeWritersDigest(request.writers),
+                      .manifest_root_base64 = EncodeBase64(manifest->root),
+                      .object_count = manifest->totals.object_count,
+                      .total_bytes = manifest->totals.byte_count,
+                      .is_checkpoint = (*draft)->is_checkpoint,
+                      .published_at_ms = transaction.now_ms(),
+                      .round_id = context_.round_id(),
+                      .is_partial = request.is_partial.value_or(versions.is_parent_partial),
+                      .creator = transaction.state().head.creator});
     return true;
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number,

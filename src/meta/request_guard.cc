@@ -79,7 +79,7 @@ RequestGuard::Description RequestGuard::DescribeRequest(const wire::WriterReques
 }
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::CommitRequestT& request) {
-  return {.access = Access::kCommit,
+  return {.access = Access::kDraft,
           .dataset = request.dataset,
           .target = "attempt " + request.attempt,
           .is_audited = true,
@@ -127,12 +127,7 @@ Status RequestGuard::CheckState(const DatasetState& state) const {
   if (request_.access == Access::kPublish) return permissions_.CheckPublish(state);
   // Attempts have random ids, so one that is absent now is not open when the request runs.
   const auto* draft = state.FindRecord<DraftRecord>(request_.attempt);
-  if (draft == nullptr) return {};
-  if (Status allowed = permissions_.CheckDraft(state, *draft); !allowed) return allowed;
-  // The retry of a commit that has taken effect must not be refused.
-  const bool creates_version =
-      request_.access == Access::kCommit && draft->state == DraftState::kOpen;
-  return creates_version ? permissions_.CheckPublish(state) : Status();
+  return draft == nullptr ? Status() : permissions_.CheckDraft(state, *draft);
 }
 
 void RequestGuard::InspectReply(wire::DatasetListT& reply) const {

@@ -30,7 +30,7 @@ class RequestGuard {
   }
 
  private:
-  enum class Access : uint8_t { kNone, kPinOwner, kRead, kPublish, kDraft, kCommit, kAdminister };
+  enum class Access : uint8_t { kNone, kPinOwner, kRead, kPublish, kDraft, kAdminister };
 
   struct Description {
     Access access = Access::kNone;

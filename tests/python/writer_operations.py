@@ -31,7 +31,9 @@ def read_state(client, path):
         if key.endswith(".metadata"):
             tensors = {name: torch.zeros(8, dtype=torch.int64) for name in TENSOR_NAMES}
             with warnings.catch_warnings(action="ignore"):
-                dcp.load(tensors, checkpoint_id=f"tidepool://{path}/{os.path.dirname(key)}")
+                dcp.load(
+                    tensors, checkpoint_id=f"tidepool://{path}/{key.removesuffix('.metadata')}"
+                )
             state[key] = {int(value) for tensor in tensors.values() for value in tensor}
     return state
 
