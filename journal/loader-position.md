@@ -27,7 +27,8 @@ second is what released programs got, so it stays, and its ambiguous mid-epoch c
 while live loaders disagree. Garbage collection thus decides only between an error and the released result.
 
 **Lightning supplies the rank.** Our sampler used to be a `DistributedSampler`, which turned off Lightning's own. Now Lightning wraps it and
-rebuilds the loader, and the wrapper's `rank` and `num_replicas` are the data-parallel ones.
+rebuilds the loader, and the wrapper's `rank` and `num_replicas` are the data-parallel ones. The rebuilt loader must share the
+original's position, and inside a hook Lightning passes on no object of ours except the batch size, so that is an `int` subclass with a reference.
 
 **Lightning's batch count needs an adapter.** It ends an epoch when its restored count reaches `len(loader)`. The first idea was a longer
 `len` after a restore, but Lightning fixes its limit before it loads the state. A loader without `len` is read one batch ahead, which breaks the
@@ -43,7 +44,7 @@ sends it back through a pipe. That replaces the shared file and its locks.
 
 **Objects that are not tokens are refused, not skipped.** Skipping would change a released program's samples silently, and any list of
 known names is incomplete, so a listing must have one file extension. Some corpora name raw arrays `.npy`, so the magic bytes decide.
-Reading every header would take a request for each of millions of objects: 32 are inspected at the start, and the others when their first window is read.
+Reading every header would take a request for each of millions of objects: 32 are inspected at the start, and the others when a window within their first 128 bytes is read.
 
 ## Verification
 

@@ -89,6 +89,25 @@ def run_accelerate(loader, checkpoint_path, pause_step):
     accelerator.end_training()
 
 
+def run_fabric(loader, *_):
+    from lightning.fabric import Fabric
+    from lightning.fabric.plugins.environments import TorchElasticEnvironment
+
+    def run_steps(fabric):
+        original = DataLoader(loader.dataset, BATCH_SIZE)
+        rebuilt = fabric.setup_dataloaders(original)
+        original.set_epoch(2)
+        batches = iter(rebuilt)
+        report_batch(1, next(batches), 0)
+        state = original.state_dict()
+        report_batch(2, next(batches), 0)
+        original.load_state_dict(state)
+        report_batch(2, next(iter(rebuilt)), 0)
+
+    fabric = Fabric(accelerator="cpu", strategy="ddp", devices=2, plugins=TorchElasticEnvironment())
+    fabric.launch(run_steps)
+
+
 def main(framework, version, output_directory, worker_count, pause_step=0):
     os.environ.update(LOCAL_RANK=os.environ["RANK"], LOCAL_WORLD_SIZE="2", GROUP_RANK="0")
     # Both frameworks create the process group after this.
@@ -97,6 +116,7 @@ def main(framework, version, output_directory, worker_count, pause_step=0):
         "lightning": run_lightning,
         "tensor_parallel": functools.partial(run_lightning, is_tensor_parallel=True),
         "accelerate": run_accelerate,
+        "fabric": run_fabric,
     }[framework]
     run_job(loader, Path(output_directory, "checkpoint"), int(pause_step))
 

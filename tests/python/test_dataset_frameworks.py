@@ -219,6 +219,15 @@ def test_lightning_predicts_each_sample_once(version, tmp_path):
     assert take_batches(predictions) == read_reference_batches(version, 8)[:4]
 
 
+def test_loader_that_fabric_rebuilt_shares_the_position(version, start_ranks, tmp_path):
+    ranks = start_ranks(2, JOB_SCRIPT, "fabric", version.info.path, tmp_path, 0)
+    for rank, process in enumerate(ranks):
+        first, second = read_reference_batches(version, 4, rank=rank, world_size=2)[8:10]
+        steps = [json.loads(line) for line in process.stdout if line.startswith("{")]
+        assert [step["tokens"] for step in steps] == [first, second, second]
+        assert process.wait() == 0
+
+
 def prepare_loader(dataset, rank, world_size, worker_count=0, loader_class=DataLoader, **options):
     loader = loader_class(dataset, 4, num_workers=worker_count)
     return prepare_data_loader(loader, num_processes=world_size, process_index=rank, **options)

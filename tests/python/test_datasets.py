@@ -201,6 +201,8 @@ def test_npy_header_among_many_raw_objects_is_refused_when_read(publish_objects)
     version = publish_objects(objects | {"001.npy": encode_npy(SHARDS[0])})
     with pytest.raises(tidepool.InvalidArgumentError, match=r"001\.npy.*header_size=128"):
         list(DataLoader(TokenWindowDataset(version, 100), batch_size=50))
+    with pytest.raises(tidepool.InvalidArgumentError, match="header_size=128"):
+        TokenWindowDataset(version, 1).get_samples()[len(SHARDS[0]) + 63]
 
 
 def test_state_of_other_content_or_seed_is_refused(version, publish_objects):

@@ -3,7 +3,9 @@ import json
 
 import numpy as np
 import pytest
+import torch
 import torch.distributed.checkpoint as dcp
+from accelerate.data_loader import prepare_data_loader
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -143,6 +145,23 @@ def test_distributed_checkpoint_loads_into_other_sources(version, tmp_path):
     mixture = create_mixture(version, {"web": 1, "math": 1})
     dcp.load({"data": mixture}, checkpoint_id=tmp_path)
     tokens += select_tokens(read_tokens(mixture, 4, 5), "web")
+    assert tokens == read_tokens(create_source(version, "web"), 1, len(tokens))
+
+
+def test_state_of_a_prepared_loader_takes_other_weights_only_unprepared(version):
+    def prepare_loader(weights):
+        loader = DataLoader(create_mixture(version, weights), 4)
+        return prepare_data_loader(loader, None, 1, 0, use_stateful_dataloader=True)
+
+    loader, new_weights = prepare_loader(WEIGHTS), {"web": 1, "code": 0}
+    tokens = torch.cat(list(itertools.islice(loader, 5))).flatten().tolist()
+    resumed = prepare_loader(new_weights)
+    resumed.load_state_dict(loader.state_dict())
+    with pytest.raises(tidepool.InvalidArgumentError, match="other weights"):
+        next(iter(resumed))
+    mixture = create_mixture(version, new_weights)
+    mixture.load_state_dict(loader.state_dict())
+    tokens = select_tokens(tokens, "web") + read_tokens(mixture, 4, 5)
     assert tokens == read_tokens(create_source(version, "web"), 1, len(tokens))
 
 

@@ -135,19 +135,23 @@ class BatchReader(Dataset[Any]):
         return {"world_size": schedule.world_size, "batch_size": schedule.batch_size}
 
 
+class TaggedBatchSize(int):
+    """A batch size that names its loader. No other value survives when Lightning rebuilds one."""
+
+    loader_sampler: Sampler
+    is_batched: bool
+
+
 class JobBatchSampler:
     """The batches of all ranks, interleaved.
 
     Lightning calls this constructor with its own sampler as `source`, to rebuild the loader.
     """
 
-    is_batched = True
-
-    def __init__(self, source: Any, batch_size: int, drop_last: bool) -> None:
+    def __init__(self, source: Any, batch_size: TaggedBatchSize, drop_last: bool) -> None:
         self.source = source
         self.batch_size = batch_size
         self.drop_last = drop_last
-        self.collates_samples = self.is_batched
 
     def __len__(self) -> int:
         schedules = _list_schedules(self.source.loader_sampler.create_schedule())
@@ -178,12 +182,6 @@ class JobBatchSampler:
         order, schedule = sampler.start_pass()
         sampler.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1), is_exact=False)
         return order, schedule
-
-
-class JobSampleSampler(JobBatchSampler):
-    """The same for `batch_size=None`. Lightning keeps only the class and the three arguments."""
-
-    is_batched = False
 
 
 def _list_schedules(schedule: Schedule) -> list[Schedule]:

@@ -30,6 +30,8 @@ class Sampler:
         self.dataset = dataset
         self.batch_size = batch_size
         self.drop_last = drop_last
+        # A loader that a framework has rebuilt shares the position of the user's loader.
+        self.original: Sampler | None = None
         self.framework_ranks: Ranks | None = None
         limit = dataset.prefetch_count and dataset.prefetch_count * max(1, worker_count)
         self.announcer = Announcer(dataset, limit, worker_count * prefetch_factor)
@@ -39,27 +41,24 @@ class Sampler:
     def create_schedule(self) -> Schedule:
         return self.dataset.create_schedule(self.batch_size, self.drop_last, self.framework_ranks)
 
-    def share_progress(self, original: "Sampler") -> None:
-        """Continue a sampler whose loader a framework has replaced."""
-        self._progress = original._progress
-
     def has_progress(self) -> bool:
-        return self._progress is not None
+        return self._progress is not None or bool(self.original and self.original.has_progress())
 
     def get_progress(self) -> Progress:
         """Return the position, for reading only."""
+        if self.original:
+            return self.original.get_progress()
         return self._progress or self.dataset.progress_group.latest
 
     def acquire_progress(self, *, is_replaced: bool = False) -> Progress:
         """Return the position to move. `is_replaced` says that the caller sets all of it."""
+        if self.original:
+            return self.original.acquire_progress(is_replaced=is_replaced)
         if not self._progress:
             latest = self.get_progress()
             is_moved = latest.cursor != self._cursor_at_creation and not latest.is_restored
-            if (
-                is_moved
-                and 0 < latest.cursor.position < self.dataset.sample_count
-                and not is_replaced
-            ):
+            is_mid_epoch = 0 < latest.cursor.position < self.dataset.sample_count
+            if is_moved and is_mid_epoch and not is_replaced:
                 raise ConflictError(
                     f"another loader has moved this dataset from {self._cursor_at_creation} to "
                     f"{latest.cursor} since this loader was created: to continue there, create "
@@ -70,7 +69,9 @@ class Sampler:
         return self._progress
 
     def state_dict(self) -> dict[str, Any]:
-        return self._progress.create_state() if self._progress else self.dataset.state_dict()
+        if self.has_progress():
+            return self.get_progress().create_state()
+        return self.dataset.state_dict()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self.acquire_progress(is_replaced=True).load_state(state)

@@ -11,6 +11,7 @@ from tidepool.errors import InvalidArgumentError
 from tidepool.version import Version
 
 NPY_MAGIC = b"\x93NUMPY"
+NPY_HEADER_SIZE = 128  # What NumPy writes for an integer array of a few dimensions.
 _EXTENSION_PATTERN = re.compile(r"\.[A-Za-z]+\Z")
 
 

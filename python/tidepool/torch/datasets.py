@@ -16,7 +16,12 @@ from tidepool.errors import InvalidArgumentError
 from tidepool.records import Range
 from tidepool.torch._permutation import Indexes
 from tidepool.torch._ranks import open_common_version
-from tidepool.torch._token_files import NPY_MAGIC, require_npy_layout, require_one_file_type
+from tidepool.torch._token_files import (
+    NPY_HEADER_SIZE,
+    NPY_MAGIC,
+    require_npy_layout,
+    require_one_file_type,
+)
 from tidepool.torch.resumable import OrderOptions, ResumableDataset
 from tidepool.version import Version
 
@@ -179,9 +184,13 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         return list(map(Range._make, zip(keys, offsets.tolist(), repeat(self._window_size))))
 
     def _decode_samples(self, ranges: list[Range], contents: list[bytes]) -> list[torch.Tensor]:
-        for (key, offset, _), data in zip(ranges, contents, strict=True):
-            if offset == 0 and data.startswith(NPY_MAGIC):  # An object that was not inspected.
-                require_npy_layout(self.version, [key], self._dtype, self._header_size)
+        # Only some objects were inspected, so inspect those whose header a window could include.
+        keys = {
+            key
+            for (key, offset, _), data in zip(ranges, contents, strict=True)
+            if offset < NPY_HEADER_SIZE and (offset or NPY_MAGIC.startswith(data[: len(NPY_MAGIC)]))
+        }
+        require_npy_layout(self.version, sorted(keys), self._dtype, self._header_size)
         if (
             type(self).locate_sample is not TokenWindowDataset.locate_sample
             or type(self).decode_sample is not TokenWindowDataset.decode_sample

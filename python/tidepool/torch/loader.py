@@ -13,7 +13,7 @@ import torch.utils.data
 from torch.utils.data import DistributedSampler
 
 from tidepool.errors import InvalidArgumentError
-from tidepool.torch._accelerate import BatchReader, JobBatchSampler, JobSampleSampler
+from tidepool.torch._accelerate import BatchReader, JobBatchSampler, TaggedBatchSize
 from tidepool.torch._lightning import TrainerSampler
 from tidepool.torch._ranks import Ranks
 from tidepool.torch._sampler import Sampler
@@ -65,14 +65,14 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         self._sampler: Sampler | None = None
         self._workers: torch.utils.data.DataLoader[Any] | None = None
         self._pass_batches = _PassBatches()
-        original = dataset.loader_sampler if isinstance(dataset, BatchReader) else None
-        dataset = original.dataset if original else dataset
+        if isinstance(dataset, BatchReader):
+            dataset = dataset.loader_sampler.dataset
         if getattr(type(dataset), "__iter__", None) is not OrderedDataset.__iter__:
             super().__init__(dataset, *args, **options)
             return
 
         options = dict(zip(_POSITIONAL_OPTIONS, args, strict=False)) | options
-        framework_ranks = _extract_lightning_options(options)
+        original, framework_ranks = _extract_lightning_options(options)
         if options.get("shuffle") or options.get("sampler") or options.get("batch_sampler"):
             raise InvalidArgumentError(
                 "shuffle, sampler and batch_sampler must be unset, because the dataset defines the "
@@ -83,18 +83,17 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         batch_size, drop_last = options.get("batch_size", 1), options.get("drop_last", False)
         worker_settings = options.get("num_workers", 0), options.get("prefetch_factor") or 2
         self._sampler = Sampler(dataset, batch_size or 1, drop_last, *worker_settings)
-        self._sampler.framework_ranks = framework_ranks
-        if original:
-            self._sampler.share_progress(original)
+        self._sampler.original, self._sampler.framework_ranks = original, framework_ranks
         self._trainer_sampler = TrainerSampler(self._sampler)
         self._reader = BatchReader(self._sampler)
         options["sampler"] = self._trainer_sampler
         super().__init__(self._reader, **options)
         if batch_size is None and not isinstance(self.collate_fn, _SampleConverter):
             self.collate_fn = _SampleConverter(self.collate_fn)
-        sampler_class = JobSampleSampler if batch_size is None else JobBatchSampler
+        size = TaggedBatchSize(batch_size or 1)
+        size.loader_sampler, size.is_batched = self._sampler, batch_size is not None
         # The base class accepts no `batch_sampler` together with `sampler` and `batch_size`.
-        vars(self)["batch_sampler"] = sampler_class(self._reader, batch_size or 1, drop_last)
+        vars(self)["batch_sampler"] = JobBatchSampler(self._reader, size, drop_last)
 
     def set_epoch(self, epoch: int) -> None:
         """Move to the start of `epoch`. The position is kept if it is the current epoch."""
@@ -147,19 +146,20 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
             request_time = time.monotonic()
 
 
-def _extract_lightning_options(options: dict[str, Any]) -> Ranks | None:
-    """Undo Lightning's changes to `options`, and return its data-parallel rank if it has one.
+def _extract_lightning_options(options: dict[str, Any]) -> tuple[Sampler | None, Ranks | None]:
+    """Undo Lightning's changes to `options`. Return the original and the data-parallel rank.
 
     Lightning rebuilds a loader with a batch sampler of the same class around its own sampler.
     """
     batch_sampler: Any = options.get("batch_sampler")
-    if not hasattr(batch_sampler, "collates_samples"):
-        return None
+    size = getattr(batch_sampler, "batch_size", None)
+    if not isinstance(size, TaggedBatchSize):
+        return None, None
     options.update(
         batch_sampler=None,
-        batch_size=batch_sampler.batch_size if batch_sampler.collates_samples else None,
+        batch_size=int(size) if size.is_batched else None,
         drop_last=batch_sampler.drop_last,
     )
-    source = batch_sampler.source
-    is_distributed = isinstance(source, DistributedSampler)
-    return Ranks(source.rank, source.num_replicas) if is_distributed else None
+    if isinstance(source := batch_sampler.source, DistributedSampler):
+        return size.loader_sampler, Ranks(source.rank, source.num_replicas)
+    return size.loader_sampler, None
