@@ -190,7 +190,8 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
             for (key, offset, _), data in zip(ranges, contents, strict=True)
             if offset < NPY_HEADER_SIZE and (offset or NPY_MAGIC.startswith(data[: len(NPY_MAGIC)]))
         }
-        require_npy_layout(self.version, sorted(keys), self._dtype, self._header_size)
+        if keys:
+            require_npy_layout(self.version, sorted(keys), self._dtype, self._header_size)
         if (
             type(self).locate_sample is not TokenWindowDataset.locate_sample
             or type(self).decode_sample is not TokenWindowDataset.decode_sample
