@@ -31,7 +31,13 @@ it now discards and warns. That warning appears on a program's first run; a trun
 and silently. A text wrapper's finalizer calls `close`, which matters when `open_files` stops closing at
 the first exception. CPython announces it through `_dealloc_warn`.
 
-`simplecache::` opens the remote file only after the exception, which looks like a crash report. Unsolved.
+`simplecache::` opens the remote file only after the exception, which looks like a crash report.
+
+| Option | Result |
+|---|---|
+| Document it | The first attempt. The prefix still replaced the good file |
+| Refuse `put` during any exception | Refuses crash reports, and the layer still appends to and rewrites stale copies |
+| **Refuse a `put` that the caching layer calls, and delete its local copy** | Chosen. The layer has no hook and passes no argument of its own, so only the call stack identifies it. Left in place, the copy would be served to the next read |
 
 ## What a write expects
 
@@ -43,7 +49,10 @@ The service checks a key from the draft's beginning. The read is earlier.
 | Expect the instance's pinned version | The view moves with each write of the process, and zarr writes chunks in parallel. Also misses `read_csv(URL)` and `to_csv(URL)`, which use two instances |
 | One read set for the process | A second thread's read hides the first one's stale read |
 | **A read set for the instance, one for its creator's context and one for the caller's** | Chosen. zarr's threads inherit the context. pyarrow's do not, but use an instance that the caller created |
-| Bound the sets by eviction | A forgotten read is a lost update. Not bounded: they grow with the distinct files read from `latest` |
+| Bound the sets by plain eviction | A forgotten read is a lost update |
+| No bound | The first attempt: 403 bytes for each distinct file, or 13 GB for a version of 32 million |
+| Keep the oldest version that was read, pinned | A thread would hold a version until it exits, and a change that is later reverted hides a stale read |
+| **Evict, and keep the number of the evicted reads' version** | Chosen. A later write compares the file in that version. With several versions, or a deleted one, it conflicts until the file is read again. Reading 20,000 and 200,000 files peaked at 10.4 and 12.6 MB |
 
 Old and new alternately, three runs each, at a load average of 37 to 46 on 32 cores, 1,000-byte files:
 
@@ -52,28 +61,36 @@ Old and new alternately, three runs each, at a load average of 37 to 46 on 32 co
 | One version a file | 1.9 to 2.1 ms | 2.3 to 2.5 ms |
 | A file in a transaction of 10,000 | 0.09 to 0.28 ms | 0.09 to 0.20 ms |
 | Cached `cat_file` | 11 to 17 µs | 18 to 27 µs |
-| Memory for each distinct file read from `latest` | 0 | 403 bytes |
+| Memory for each remembered read | 0 | 403 bytes |
 
 A transaction is a context variable for the same reason. Lightning's own transaction nests in it.
 
 ## Distributed checkpoints
 
-Ranks share no identifier of a save, so a save by URL cannot be one commit. It now refuses to replace a
-shard that has metadata. Refusing every shard beside metadata was the first idea, but a file-by-file copy
-writes `.metadata` first, and `rsync` ignores errors. Refusing every replacement would stop a restarted job
-at the leftovers of its killed save.
+Ranks share no identifier of a save, so a save by URL cannot be one commit.
 
-The service compares content, so a delayed shard still applies if the restarted job wrote equal bytes. The
-replacement of a shard therefore also expects the metadata to stay absent, and the metadata's rename
-expects its shards. Two live jobs that save to one new directory can still interleave; `CheckpointWriter`
-is exact.
+| Option | Result |
+|---|---|
+| Refuse every shard beside metadata | A file-by-file copy writes `.metadata` first, and `rsync` ignores errors |
+| Refuse to replace a shard that has metadata | The first attempt, which let a restarted job overwrite the leftovers of its killed save. Two live jobs interleaved their shards |
+| **Never replace a shard** | Chosen, and shorter. A save reaches its rename only if it created every shard. A restarted job must remove the leftovers, or use another name |
+
+Three details remained. PyTorch removes a shard whose write raised, which may by then be another job's, so
+opening a shard counts as reading its absence. With `use_collectives=False`, two jobs can each win some
+ranks, so that mode is refused. The metadata's rename expects its shards to be unchanged. One order is still
+undetected: the directory is removed under a live coordinator, which then creates its own shard first and adds
+its metadata to another job's shards. Detecting it needs a stored marker for each save.
 
 With a new directory for each save, 40 of 40 saves beside a concurrent mirror loaded correctly, and
 shard commits that a paused metadata node delayed changed nothing.
 
-A transaction and `mv` still declare a version complete. Inheriting the flag would leave every Lightning
-save partial after the first log line. A job that removes its only checkpoint before the next save therefore
-loses it to retention if it is killed and an unrelated transaction follows.
+Which commit makes a version complete:
+
+| Option | Result |
+|---|---|
+| Every transaction and `mv` | The first attempt. A job removed its only checkpoint and was killed, and an unrelated transaction then expired the last version that had it |
+| None: inherit the flag | Every Lightning save is partial after the first log line |
+| **Those that store a `*.ckpt` or `.metadata`. Removing one is partial, and the rest inherit** | Chosen. The price: other formats no longer mark an end by a rename |
 
 ## Lightning
 
@@ -86,11 +103,18 @@ on, both files have the same bytes, so a transaction that repeats the previous o
 each call, so the process remembers its directories. fsspec's suites now run in their mode for file systems
 with empty directories.
 
-The sharded strategies convert the URL to a `Path` before any of our code sees it. Refusing that needs a
-callback that an entry point injects into every `Trainer` of the environment. An example strategy saves
-through `CheckpointWriter` instead.
+The sharded strategies convert the URL to a `Path` before any of our code sees it. An example strategy
+saves through `CheckpointWriter` instead. To refuse the stock strategies:
+
+| Option | Result |
+|---|---|
+| A callback from the `callbacks_factory` entry point | Every `Trainer` of the environment imports Tidepool, logs a line and gains a callback |
+| The same, only if the file system is already imported | Misses `default_root_dir=URL`, which is resolved later |
+| **When `ModelCheckpoint.setup` creates our file system, read its `trainer` argument from the stack** | Chosen. Programs without a `tidepool://` URL run none of it. It depends on that hook's name and signature, which a test checks |
+
+A direct `trainer.save_checkpoint(URL)` calls neither a file system nor a callback that sees the path.
 
 ## Size
 
-The adapter grew from 953 to about 1,180 lines. Removing the backup and the numbered globs saved less than
-the read sets, transactions by URL, directories and listing refresh added.
+The adapter grew from 953 to about 1,280 lines. Removing the backup and the numbered globs saved less than
+the read sets, transactions by URL, directories, listing refresh and refusals added.

@@ -28,7 +28,7 @@ for command in commands:
     elif action == "save":
         dcp.save(state, checkpoint_id=url)
     elif action == "refuse":
-        with pytest.raises(dcp.CheckpointException, match="finished checkpoint"):
+        with pytest.raises(dcp.CheckpointException, match="save to a new directory"):
             dcp.save(state, checkpoint_id=url)
     else:
         with mock.patch.object(dcp.FileSystemWriter, "finish"):

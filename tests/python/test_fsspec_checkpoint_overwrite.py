@@ -1,11 +1,15 @@
 """`torch.distributed.checkpoint` saves by URL that overwrite a directory."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint._fsspec_filesystem import FsspecWriter
 
 import tidepool
+from tidepool.fsspec import TidepoolFileSystem
 
 pytestmark = [
     pytest.mark.filterwarnings("ignore:torch.distributed is"),
@@ -30,11 +34,10 @@ def get_overwrite_refusal():
     )
 
 
-@pytest.mark.parametrize("use_collectives", [True, False])
 @pytest.mark.parametrize("directory", ["", "/last"])
-def test_overwrite_is_refused(file_system, client, dataset, directory, use_collectives):
+def test_overwrite_is_refused(file_system, client, dataset, directory):
     url = f"tidepool://{dataset}{directory}"
-    save_checkpoint(url, 1, use_collectives=use_collectives)
+    save_checkpoint(url, 1)
     version_count = len(client.list_versions(dataset))
     with get_overwrite_refusal():
         save_checkpoint(url, 2)
@@ -68,12 +71,93 @@ def test_copy_may_write_the_metadata_first(file_system, dataset, tmp_path):
     assert load_values(f"tidepool://{dataset}/last") == {1}
 
 
+def test_save_without_collectives_needs_a_draft(client, dataset):
+    with pytest.raises((dcp.CheckpointException, ValueError), match="use_collectives=True"):
+        save_checkpoint(f"tidepool://{dataset}/refused", 1, use_collectives=False)
+    with client.publish(dataset, draft="step-2"):
+        save_checkpoint(f"tidepool://{dataset}@step-2/last", 2, use_collectives=False)
+    assert load_values(f"tidepool://{dataset}/last") == {2}
+
+
+def run_before_shard(monkeypatch, name, action):
+    """Run `action` once, in another thread, just before a save opens the shard `name`."""
+    open_file, actions = TidepoolFileSystem.open, [action]
+
+    def open_after_action(self, path, *arguments, **options):
+        if path.endswith(name) and actions:
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(actions.pop()).result()
+        return open_file(self, path, *arguments, **options)
+
+    monkeypatch.setattr(TidepoolFileSystem, "open", open_after_action)
+
+
+def test_second_live_job_is_refused(dataset, monkeypatch):
+    url = f"tidepool://{dataset}/last"
+
+    def run_second_job():
+        with get_overwrite_refusal():
+            save_checkpoint(url, 2)
+
+    run_before_shard(monkeypatch, "__0_1.distcp", run_second_job)
+    save_checkpoint(url, 1)
+    assert load_values(url) == {1}
+
+
+@pytest.mark.parametrize("shard", ["__0_0.distcp", "__0_1.distcp"])
+def test_delayed_rank_cannot_mix_shards(file_system, dataset, monkeypatch, shard):
+    url = f"tidepool://{dataset}/last"
+
+    def run_delayed_rank():
+        with contextlib.suppress(FileExistsError):
+            file_system.pipe(f"{url}/{shard}", b"the shard of a dead job")
+
+    run_before_shard(monkeypatch, "__0_1.distcp", run_delayed_rank)
+    if shard == "__0_0.distcp":
+        save_checkpoint(url, 1)
+        assert load_values(url) == {1}
+    else:
+        with get_overwrite_refusal():
+            save_checkpoint(url, 1)
+        assert not file_system.exists(f"{url}/.metadata")
+
+
+def test_failed_rank_keeps_the_shard_of_another_job(dataset):
+    url = f"tidepool://{dataset}/last"
+    storage = FsspecWriter(url).fs
+    with pytest.raises(MemoryError), storage.create_stream(f"{url}/__0_0.distcp", "wb"):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(save_checkpoint, url, 1).result()
+        raise MemoryError
+    assert load_values(url) == {1}
+
+
+@pytest.mark.parametrize("is_removal_atomic", [False, True])
+def test_unrelated_changes_keep_the_last_checkpoint(
+    file_system, client, dataset, is_removal_atomic
+):
+    save_checkpoint(f"tidepool://{dataset}/step-1", 1)
+    client.set_retention(dataset, 1)
+    with file_system.transaction if is_removal_atomic else contextlib.nullcontext():
+        file_system.rm(f"{dataset}/step-1", recursive=True)
+    file_system.pipe(f"{dataset}/step-2/__0_0.distcp", b"the only shard of a killed save")
+    with file_system.transaction:
+        file_system.pipe(f"{dataset}/log.tmp", b"1.5")
+    file_system.mv(f"{dataset}/log.tmp", f"{dataset}/log")
+    assert load_values(f"tidepool://{client.list_versions(dataset)[0].path}/step-1") == {1}
+    save_checkpoint(f"tidepool://{dataset}/step-3", 3)
+    assert [info.is_partial for info in client.list_versions(dataset)] == [False]
+
+
 @pytest.mark.parametrize("leftover_value", [None, 1, 3])
 def test_delayed_shard_commit_conflicts(file_system, dataset, leftover_value):
     url = f"tidepool://{dataset}/last"
     if leftover_value:
         save_checkpoint(url, leftover_value)
         file_system.rm(f"{url}/.metadata")
+        with get_overwrite_refusal():
+            save_checkpoint(url, 2)
+        file_system.rm(url, recursive=True)
     delayed_shard = file_system.open(f"{url}/__0_0.distcp", "wb")
     delayed_shard.write(b"the shard of a dead job")
     save_checkpoint(url, 3)
@@ -94,13 +178,12 @@ def test_delayed_metadata_rename_conflicts(file_system, client, dataset):
 
 
 @pytest.mark.parametrize("use_collectives", [True, False])
-@pytest.mark.parametrize("next_use_collectives", [True, False])
-def test_stored_backup_loads_until_the_next_save(
-    file_system, dataset, use_collectives, next_use_collectives
-):
+def test_stored_backup_loads_until_the_next_save(file_system, dataset, use_collectives, tmp_path):
     url = f"tidepool://{dataset}/last"
-    save_checkpoint(f"{url}/.tidepool-backup", 1, use_collectives=use_collectives)
+    save_checkpoint(str(tmp_path), 1, use_collectives=use_collectives)
+    file_system.put(f"{tmp_path}/", f"{url}/.tidepool-backup", recursive=True)
     file_system.pipe(f"{url}/__0_0.distcp", b"the first shard of a killed overwrite")
     assert load_values(url) == {1}
-    save_checkpoint(url, 2, use_collectives=next_use_collectives)
+    file_system.rm(f"{url}/__0_0.distcp")
+    save_checkpoint(url, 2)
     assert load_values(url) == {2}

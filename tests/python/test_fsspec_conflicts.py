@@ -9,6 +9,7 @@ import pytest
 import zarr
 
 import tidepool
+from tidepool.fsspec import _read_set
 
 
 @pytest.fixture
@@ -112,3 +113,66 @@ def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(increment_counter, range(20)))
     assert file_system.cat(path) == b"20"
+
+
+@pytest.fixture
+def read_many_files(file_system, dataset, monkeypatch):
+    """A function that reads ten times as many files as a read set holds."""
+    monkeypatch.setattr(_read_set, "MAX_FILE_COUNT", 4)
+    paths = [f"{dataset}/{index}" for index in range(40)]
+    file_system.pipe(dict.fromkeys(paths, b"old"))
+    return lambda: [file_system.cat_file(path) for path in paths]
+
+
+def test_evicted_reads_still_conflict(file_system, dataset, write_elsewhere, read_many_files):
+    read_many_files()
+    assert len(_read_set.get_context_read_set().reads) <= 4
+    write_elsewhere("0", b"concurrent")
+    with pytest.raises(tidepool.ConflictError, match="read it again"):
+        file_system.pipe(f"{dataset}/0", b"derived")
+    file_system.pipe(f"{dataset}/1", b"derived")
+    file_system.pipe(f"{dataset}/0", file_system.cat(f"{dataset}/0") + b", derived")
+    assert file_system.cat(f"{dataset}/0") == b"concurrent, derived"
+
+
+def test_evicted_reads_of_several_versions(file_system, dataset, write_elsewhere, read_many_files):
+    read_many_files()
+    write_elsewhere("0", b"reverted below")
+    file_system.pipe(f"{dataset}/log", b"first")
+    read_many_files()
+    write_elsewhere("0", b"old")
+    with pytest.raises(tidepool.ConflictError):
+        file_system.pipe(f"{dataset}/0", b"derived")
+    file_system.pipe({f"{dataset}/log": b"second", f"{dataset}/new": b""})
+    assert file_system.cat(f"{dataset}/log") == b"second"
+
+
+@pytest.mark.parametrize("is_changed_first", [False, True])
+def test_transaction_expects_evicted_reads(
+    file_system, dataset, write_elsewhere, read_many_files, is_changed_first
+):
+    with pytest.raises(tidepool.ConflictError), file_system.transaction:
+        read_many_files()
+        if not is_changed_first:
+            file_system.pipe(f"{dataset}/started", b"")
+        write_elsewhere("0", b"new")
+        file_system.pipe(f"{dataset}/output", b"derived")
+    with file_system.transaction:
+        file_system.pipe(f"{dataset}/output", read_many_files()[0])
+    assert file_system.cat(f"{dataset}/output") == b"new"
+
+
+@pytest.mark.parametrize("layer", ["simplecache", "filecache"])
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_write_through_a_cache_is_refused(file_system, dataset, layer, is_failing, tmp_path):
+    file_system.pipe(f"{dataset}/a", b"old")
+    url, options = f"{layer}::tidepool://{dataset}/a", {layer: {"cache_storage": str(tmp_path)}}
+    with (
+        pytest.raises(tidepool.InvalidArgumentError, match="without that prefix"),
+        fsspec.open(url, "wb", **options) as file,
+    ):
+        file.write(b"prefix")
+        if is_failing:
+            raise MemoryError
+    with fsspec.open(url, **options) as file:
+        assert file.read() == file_system.cat(f"{dataset}/a") == b"old"

@@ -87,9 +87,12 @@ def test_killed_distributed_save_keeps_the_finished_checkpoint(
     with file_system.transaction:
         file_system.pipe(f"{dataset}/README", b"restarted")
     client.collect_garbage()
-    assert len(client.list_versions(dataset)) == 1
+    assert [info.is_partial for info in client.list_versions(dataset)] == [False, True]
     run_job("first", "load:1")
-    run_job("second", "interrupt:4", "save:5", "load:5")
+    run_job("second", "refuse:4")
+    file_system.rm(f"{dataset}/second", recursive=True)
+    run_job("second", "save:5", "load:5")
+    assert len(client.list_versions(dataset)) == 1
 
 
 def test_lightning_resumes_after_a_kill(file_system, client, dataset, start_process):

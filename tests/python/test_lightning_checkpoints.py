@@ -1,5 +1,7 @@
 """Lightning's logs and checkpoints at `tidepool://` URLs."""
 
+import subprocess
+import sys
 from pathlib import Path
 
 import lightning
@@ -52,6 +54,32 @@ def test_retention_counts_steps_beside_a_csv_log(file_system, client, dataset, s
     log_url = f"{url}/lightning_logs/version_0"
     assert pd.read_csv(f"{log_url}/metrics.csv")["step"].tolist() == list(range(6))
     assert file_system.cat(f"{log_url}/hparams.yaml") == b"learning_rate: 0.1\n"
+
+
+@pytest.mark.parametrize("is_root_directory", [False, True])
+def test_stock_sharded_strategy_is_refused(client, dataset, is_root_directory, tmp_path):
+    script = f"""
+import lightning
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.demos.boring_classes import BoringModel
+from lightning.pytorch.strategies import ModelParallelStrategy
+
+class ShardedModel(BoringModel):
+    def configure_model(self):
+        pass
+
+url = "tidepool://{dataset}"
+options = dict({"default_root_dir=url" if is_root_directory else "callbacks=ModelCheckpoint(url)"})
+strategy = ModelParallelStrategy(data_parallel_size=1, tensor_parallel_size=1)
+lightning.Trainer(
+    accelerator="cpu", strategy=strategy, max_steps=1, logger=False, **options
+).fit(ShardedModel())
+"""
+    result = subprocess.run(
+        [sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True, check=False
+    )
+    assert "InvalidArgumentError: ModelParallelStrategy.save_checkpoint would" in result.stderr
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_sharded_strategy_saves_and_resumes(client, dataset, start_ranks, tmp_path, monkeypatch):

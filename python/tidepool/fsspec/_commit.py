@@ -20,13 +20,14 @@ from tidepool.errors import (
     TidepoolError,
 )
 from tidepool.files import DiscardableFile
+from tidepool.fsspec._distributed_checkpoint import is_whole_checkpoint
 from tidepool.fsspec._read_set import Content, FileId, ReadSet, get_content
 from tidepool.version import Version
 
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
-# By dataset, the file of this process's last transaction, if that changed only one.
-_last_transaction_contents: dict[str, Content] = {}
+# By dataset, the checkpoints that this process has stored last.
+_last_checkpoints: dict[str, set[Content]] = {}
 
 
 def get_write_stamp(dataset: str) -> int:
@@ -42,18 +43,19 @@ class PendingCommit:
     """Changes that become one version on top of the latest. The first change begins the draft.
 
     The service checks for conflicts from the draft's beginning, and this class for those since
-    earlier reads. `operation` prefixes the draft's name. `options` are those of `Draft.commit`.
+    earlier reads. `operation` prefixes the draft's name. `overwrite` is as in `Draft.commit`.
     """
 
-    def __init__(self, client: Client, operation: str, **options: bool) -> None:
+    def __init__(self, client: Client, operation: str, *, overwrite: bool = True) -> None:
         self.operation = operation
         self.draft: Draft | None = None
         self.base: Version | None = None  # The latest version when the draft began.
-        self.read_set: ReadSet = {}  # Reads that every change may depend on.
+        self.read_set = ReadSet()  # Reads that every change may depend on.
         self.files: list[DiscardableFile] = []
         self.is_rolled_back = False  # Set by a nested transaction.
         self._client = client
-        self._options = options
+        self._overwrite = overwrite
+        self._read_versions: dict[int, Version] = {}
         self._changed_keys: dict[str, list[ReadSet]] = {}
         self._process_id: int | None = os.getpid()  # None after the commit or abort.
         self._lock = threading.Lock()
@@ -92,36 +94,57 @@ class PendingCommit:
         """Register a write or removal. If `is_derived`, it requires the file to be as last read."""
         for read_set in read_sets if is_derived else ():
             self._require_unchanged(file_id, read_set)
-        self._changed_keys.setdefault(file_id[2], []).extend(read_sets)
+        self._changed_keys.setdefault(file_id[1], []).extend(read_sets)
+
+    def _open_read_version(self, dataset: str, number: int) -> Version | None:
+        """Return the version of evicted reads, unless they had several or it has been deleted."""
+        if number and number not in self._read_versions:
+            with contextlib.suppress(NotFoundError):
+                self._read_versions[number] = self._client.open(f"{dataset}@{number}")
+        return self._read_versions.get(number)
 
     def _require_unchanged(self, file_id: FileId, read_set: ReadSet) -> None:
-        if self.base is None or file_id not in read_set:
+        (_, dataset), key = file_id
+        read, number = read_set.reads.get(file_id), read_set.get_evicted_version(file_id)
+        if self.base is None or (read is None and number is None):
             return
-        _, dataset, key = file_id
         content = get_content(self.base, key)
-        if read_set.get(file_id, content) != content:
+        if read:
+            expected = read[0]
+        else:  # Without that version, only the creation of a file is safe.
+            version = self._open_read_version(dataset, number or 0) if content else None
+            expected = get_content(version, key) if version else None
+        if content != expected:
             advance_write_stamp(dataset)
             raise ConflictError(
-                f"{key!r} of dataset {dataset!r} has changed since it was read: read it again, "
-                "and repeat the change"
+                f"{key!r} of dataset {dataset!r} may have changed since it was read: read it "
+                "again, and repeat the change"
             )
 
     def _expect_reads(self, draft: Draft) -> None:
-        file_ids = [file_id for file_id in list(self.read_set) if file_id[1] == draft.dataset]
-        for file_id in file_ids:
-            self._require_unchanged(file_id, self.read_set)
-        draft.expect_unchanged(key for _, _, key in file_ids if key not in self._changed_keys)
+        dataset_id = self._client.config_path, draft.dataset
+        keys = [key for read_id, key in list(self.read_set.reads) if read_id == dataset_id]
+        for key in keys:
+            self._require_unchanged((dataset_id, key), self.read_set)
+        draft.expect_unchanged(key for key in keys if key not in self._changed_keys)
+        if self.base and (number := self.read_set.evicted_versions.get(dataset_id)) is not None:
+            version = self._open_read_version(draft.dataset, number)
+            if version is None or any(version.diff(self.base)):
+                raise ConflictError(f"{draft.dataset!r} has changed: repeat the transaction")
+            draft.expect_unchanged(prefixes=[""])
 
-    def _is_repeated_save(self, draft: Draft) -> bool:
-        """Return whether this transaction only stores the last one's file again, under any key.
-
-        Lightning saves a step under its own name and as `last.ckpt`. Retention counts it once.
-        """
-        key, *other_keys = self._changed_keys
-        content = None if other_keys else get_content(draft.preview(), key)
-        previous = _last_transaction_contents.get(draft.dataset)
-        _last_transaction_contents[draft.dataset] = content
-        return content is not None and content == previous
+    def _commit_draft(self, draft: Draft) -> None:
+        """Only a new checkpoint makes a version complete. Other atomic changes inherit the flag."""
+        is_partial = None if self.operation in ("transaction", "mv") else True
+        contents: set[Content] = set()
+        if not is_partial and (keys := list(filter(is_whole_checkpoint, self._changed_keys))):
+            preview = draft.preview()
+            contents = {get_content(preview, key) for key in keys} - {None}
+            # Lightning saves a step under its own name and as `last.ckpt`, which counts once.
+            is_partial = not contents or contents == _last_checkpoints.get(draft.dataset)
+        draft.commit((), rebase=True, overwrite=self._overwrite, is_partial=is_partial)
+        if contents:
+            _last_checkpoints[draft.dataset] = contents
 
     def commit(self) -> None:
         try:
@@ -131,12 +154,10 @@ class PendingCommit:
                 raise ConflictError("nothing was committed: a nested transaction was rolled back")
             if (draft := self.draft) and self._changed_keys:
                 self._expect_reads(draft)
-                if self.operation == "transaction":
-                    self._options["is_partial"] = self._is_repeated_save(draft)
-                draft.commit((), rebase=True, **self._options)
+                self._commit_draft(draft)
                 for key, read_sets in self._changed_keys.items():
                     for read_set in read_sets:
-                        read_set.pop((self._client.config_path, draft.dataset, key), None)
+                        read_set.add_write(((self._client.config_path, draft.dataset), key))
         finally:
             self.end()
 
@@ -146,7 +167,7 @@ class PendingCommit:
             draft, self.draft, self.base, self._process_id = self.draft, None, None, None
         while self.files:
             self.files.pop().discard()
-        self._changed_keys, self.read_set = {}, {}
+        self._changed_keys, self._read_versions, self.read_set = {}, {}, ReadSet()
         if draft:
             # The collector removes an abandoned draft, so the original exception takes priority.
             with contextlib.suppress(TidepoolError):

@@ -7,17 +7,10 @@ from tidepool.errors import NotFoundError
 from tidepool.version import Version
 
 type Content = tuple[int, int] | None  # A size and a checksum, or None for an absent key.
-type FileId = tuple[Path, str, str]  # A client's configuration, a dataset and a key.
-type ReadSet = dict[FileId, Content]
+type DatasetId = tuple[Path, str]  # A client's configuration and a dataset.
+type FileId = tuple[DatasetId, str]
 
-_context_read_set: ContextVar[ReadSet] = ContextVar("tidepool_read_set")
-
-
-def get_context_read_set() -> ReadSet:
-    """Return the read set of the calling thread or task, which spans file system instances."""
-    if (read_set := _context_read_set.get(None)) is None:
-        _context_read_set.set(read_set := {})
-    return read_set
+MAX_FILE_COUNT = 1 << 14  # A few MiB for each read set.
 
 
 def get_content(version: Version, key: str) -> Content:
@@ -26,3 +19,43 @@ def get_content(version: Version, key: str) -> Content:
     except NotFoundError:
         return None
     return entry.size, entry.checksum
+
+
+class ReadSet:
+    """Remembers the recent reads one by one, and of the evicted ones only their version."""
+
+    def __init__(self) -> None:
+        self.reads: dict[FileId, tuple[Content, int]] = {}  # With the version's number.
+        self.evicted_versions: dict[DatasetId, int] = {}  # 0 stands for several versions.
+        self._written_files: set[FileId] = set()  # Not read since, so no read is outdated.
+
+    def add_read(self, file_id: FileId, version: Version | None) -> None:
+        if len(self.reads) >= MAX_FILE_COUNT:
+            for old_id, (_, number) in list(self.reads.copy().items())[: MAX_FILE_COUNT // 2]:
+                if self.evicted_versions.setdefault(old_id[0], number) != number:
+                    self.evicted_versions[old_id[0]] = 0
+                self.reads.pop(old_id, None)
+        self.reads[file_id] = (
+            (get_content(version, file_id[1]), version.number) if version else (None, 0)
+        )
+        self._written_files.discard(file_id)
+
+    def add_write(self, file_id: FileId) -> None:
+        if len(self._written_files) >= MAX_FILE_COUNT:
+            self._written_files.clear()
+        self._written_files.add(file_id)
+        self.reads.pop(file_id, None)
+
+    def get_evicted_version(self, file_id: FileId) -> int | None:
+        """Return the version in which an evicted read may have seen the file, if there is one."""
+        return None if file_id in self._written_files else self.evicted_versions.get(file_id[0])
+
+
+_context_read_set: ContextVar[ReadSet] = ContextVar("tidepool_read_set")
+
+
+def get_context_read_set() -> ReadSet:
+    """Return the read set of the calling thread or task, which spans file system instances."""
+    if (read_set := _context_read_set.get(None)) is None:
+        _context_read_set.set(read_set := ReadSet())
+    return read_set

@@ -22,7 +22,7 @@ from tidepool.files import ObjectReader
 from tidepool.fsspec._commit import get_write_stamp
 from tidepool.fsspec._distributed_checkpoint import find_stored_key
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
-from tidepool.fsspec._read_set import Content, ReadSet, get_content, get_context_read_set
+from tidepool.fsspec._read_set import ReadSet, get_context_read_set
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
@@ -112,7 +112,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._pin = pin
         self._views: dict[str, _View] = {}  # By `Location.root`.
         # Libraries create an instance for a URL in the caller's thread, and use it in their own.
-        self._read_sets: list[ReadSet] = [{}, get_context_read_set()]
+        self._read_sets = [ReadSet(), get_context_read_set()]
         self._is_checked_for_changes = False
 
     def _parse_path(self, path: str) -> Location:
@@ -169,13 +169,13 @@ class ReadOnlyFileSystem(AbstractFileSystem):
     def _list_read_sets(self) -> list[ReadSet]:
         return [*self._read_sets, get_context_read_set()]
 
-    def _record_read(self, location: Location, content: Content) -> None:
-        file_id = self.client.config_path, location.dataset, location.key
+    def _record_read(self, location: Location, version: Version | None) -> None:
+        """Record what a later write expects. Without `version`, the file is absent."""
+        file_id = (self.client.config_path, location.dataset), location.key
         for read_set in self._list_read_sets():
-            read_set[file_id] = content
+            read_set.add_read(file_id, version)
 
     def _resolve_read(self, path: str) -> tuple[Version, str]:
-        """Return the version and key of `path`, and record what a later write of it expects."""
         location = self._parse_path(path)
         try:
             version = self._get_version(location)
@@ -184,7 +184,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
                 self._record_read(location, None)
             raise
         if location.version == "latest":
-            self._record_read(location, get_content(version, location.key))
+            self._record_read(location, version)
         return version, location.key
 
     def _resolve_range(

@@ -25,16 +25,18 @@ from tidepool.fsspec._commit import (
 )
 from tidepool.fsspec._distributed_checkpoint import (
     expect_unchanged_shards,
-    require_unfinished_checkpoint,
+    is_shard,
+    require_exclusive_save,
 )
-from tidepool.fsspec._read_set import Content, get_content
 from tidepool.fsspec._reader import (
     Location,
     ReadOnlyFileSystem,
     created_directories,
     is_normalized_path,
 )
+from tidepool.fsspec._unsafe_callers import refuse_cache_upload, refuse_local_lightning_strategy
 from tidepool.fsspec._writable_file import WritableFile
+from tidepool.version import Version
 
 _COPY_BUFFER_SIZE = 8 << 20
 
@@ -55,6 +57,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     transaction_type = VersionTransaction
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
+        refuse_local_lightning_strategy()
         super().__init__(*arguments, **options)
         # A transaction that this instance was created in or has started, or its one operation.
         self._pending = context_transaction.get()
@@ -68,13 +71,15 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         candidates = filter(None, (context_transaction.get(), self._pending))
         return next((item for item in candidates if item.accepts_changes(self.client)), None)
 
-    def _record_read(self, location: Location, content: Content) -> None:
+    def _record_read(self, location: Location, version: Version | None) -> None:
         if pending := self._get_pending_commit():
-            if self._find_draft(location) and pending.base:
-                content = get_content(pending.base, location.key)
-            file_id = self.client.config_path, location.dataset, location.key
-            pending.read_set.setdefault(file_id, content)
-        super()._record_read(location, content)
+            file_id = (self.client.config_path, location.dataset), location.key
+            if draft := self._find_draft(location):
+                draft.expect_unchanged([location.key])
+                version = pending.base or version
+            elif file_id not in pending.read_set.reads:
+                pending.read_set.add_read(file_id, version)
+        super()._record_read(location, version)
 
     def _find_draft(self, location: Location) -> Draft | None:
         pending = self._get_pending_commit()
@@ -118,14 +123,12 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         if draft is pending.draft:
             read_sets = self._list_read_sets()
             for key in keys:
-                file_id = self.client.config_path, draft.dataset, key
+                file_id = (self.client.config_path, draft.dataset), key
                 pending.add_change(file_id, read_sets, is_derived=is_derived)
         return draft
 
     @contextlib.contextmanager
-    def _start_operation(
-        self, name: str, *, is_partial: bool = True
-    ) -> Iterator[tuple[Self, PendingCommit]]:
+    def _start_operation(self, name: str) -> Iterator[tuple[Self, PendingCommit]]:
         """Yield an instance whose changes are one commit, or part of the current transaction."""
         if pending := self._get_pending_commit():
             yield self, pending
@@ -136,7 +139,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             root: view for root, view in self._views.copy().items() if "@latest" not in root
         }
         scope._read_sets = self._read_sets
-        with PendingCommit(self.client, name, is_partial=is_partial) as scope._pending:
+        with PendingCommit(self.client, name) as scope._pending:
             yield scope, scope._pending
 
     def open(
@@ -164,9 +167,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         shared = self._get_pending_commit()
         if not (shared or options.get("autocommit", True)):
             raise InvalidArgumentError("autocommit=False requires a transaction")
-        pending = shared or PendingCommit(
-            self.client, "write", is_partial=True, overwrite=mode != "xb"
-        )
+        pending = shared or PendingCommit(self.client, "write", overwrite=mode != "xb")
         commit_scope = contextlib.nullcontext() if shared else pending
         with contextlib.ExitStack() as cleanup:
             cleanup.enter_context(commit_scope)
@@ -174,7 +175,9 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             draft = self._change_keys(path, [key], pending, is_derived=mode != "xb")
             # Each rank has its own transaction. A `put` or a named draft has the whole checkpoint.
             if draft is pending.draft and pending.operation in ("write", "transaction"):
-                require_unfinished_checkpoint(draft, key)
+                require_exclusive_save(draft, key)
+                if is_shard(key):  # PyTorch removes it after an error, even if it is another job's.
+                    super()._record_read(self._parse_path(path), None)
             exists = mode != "wb" and key in (preview := draft.preview())
             if exists and mode == "xb":
                 raise AlreadyExistsError(f"{path!r} already exists")
@@ -199,6 +202,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             self.pipe_file(path, value, **options)
 
     def put(self, lpath: Paths, rpath: Paths, *arguments: Any, **options: Any) -> None:
+        refuse_cache_upload(lpath)
         with self._start_operation("put") as (scope, _):
             AbstractFileSystem.put(scope, lpath, rpath, *arguments, **options)
 
@@ -285,8 +289,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         (root,) = roots
         if sources == targets:
             return
-        # Renaming into place is how a writer such as torch.distributed.checkpoint completes a save.
-        with self._start_operation("mv", is_partial=False) as (scope, pending):
+        with self._start_operation("mv") as (scope, pending):
             draft = scope._get_draft(root, pending)
             is_directory = isinstance(path1, str) and scope.isdir(path1)
             recursive = recursive or is_directory
