@@ -116,5 +116,5 @@ A direct `trainer.save_checkpoint(URL)` calls neither a file system nor a callba
 
 ## Size
 
-The adapter grew from 953 to about 1,280 lines. Removing the backup and the numbered globs saved less than
+The adapter grew from 953 to about 1,265 lines. Removing the backup and the numbered globs saved less than
 the read sets, transactions by URL, directories, listing refresh and refusals added.

@@ -89,10 +89,9 @@ def _check_path_components(root: str, key: str) -> bool:
 
     Listing any other key would let a recursive download write outside its output directory.
     """
-    if not is_normalized_path(key):
+    if not (is_valid := is_normalized_path(key)):
         warnings.warn(f"{root}: {key!r} is not listed: it is not a valid path", stacklevel=2)
-        return False
-    return True
+    return is_valid
 
 
 class ReadOnlyFileSystem(AbstractFileSystem):
@@ -162,9 +161,8 @@ class ReadOnlyFileSystem(AbstractFileSystem):
 
     def _resolve_path(self, path: str) -> tuple[str, Version, str]:
         """Return the `DATASET[@VERSION]` of `path` as it is spelled, its version and its key."""
-        location = self._parse_path(path)
-        root = self._strip_protocol(path).partition("/")[0]
-        return root, self._get_version(location), location.key
+        root, _, key = self._strip_protocol(path).partition("/")
+        return root, self._get_version(self._parse_path(path)), key
 
     def _list_read_sets(self) -> list[ReadSet]:
         return [*self._read_sets, get_context_read_set()]

@@ -294,14 +294,19 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             is_directory = isinstance(path1, str) and scope.isdir(path1)
             recursive = recursive or is_directory
             plan = scope._plan_copies(path1, path2, recursive, maxdepth, on_error="raise")
-            scope._check_targets_differ(plan)
-            scope._copy_objects(plan, pending, root)
-            source_keys = {self._parse_path(source).key for source, _ in plan}
-            target_keys = {self._parse_path(target).key for _, target in plan}
-            scope._change_keys(root, source_keys - target_keys, pending, is_derived=False)
-            for key in source_keys - target_keys:
+            moves: dict[str, str] = {}  # By target key.
+            for source, target in plan:
+                key = self._parse_path(source).key
+                if (first := moves.setdefault(self._parse_target_key(target), key)) != key:
+                    raise AlreadyExistsError(
+                        f"cannot move both {first!r} and {key!r} to {target!r}"
+                    )
+            scope._change_keys(root, moves, pending).copy(moves)
+            removed_keys = set(moves.values()) - moves.keys()
+            scope._change_keys(root, removed_keys, pending, is_derived=False)
+            for key in removed_keys:
                 draft.remove(key)
-            for key in target_keys:
+            for key in moves:
                 expect_unchanged_shards(draft, key)
             if is_directory:
                 draft.expect_unchanged(prefixes=[f"{sources[0].key}/".removeprefix("/")])
@@ -312,17 +317,6 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         plan: list[tuple[str, str]] = []
         AbstractFileSystem.copy(self, *arguments, plan=plan, **options)
         return plan
-
-    def _check_targets_differ(self, plan: list[tuple[str, str]]) -> None:
-        """Refuse a move of two files to one key, which would lose the first."""
-        sources: dict[Location, Location] = {}
-        for source, target in plan:
-            location = self._parse_path(source)
-            first = sources.setdefault(self._parse_path(target), location)
-            if first != location:
-                raise AlreadyExistsError(
-                    f"cannot move both {first.key!r} and {location.key!r} to {target!r}"
-                )
 
     def _copy_objects(
         self, plan: list[tuple[str, str]], pending: PendingCommit, base_root: str
