@@ -30,10 +30,10 @@ constexpr size_t kReadSize = 16 * kKiB;
 constexpr size_t kBlockCount = 1024;
 constexpr size_t kClientThreadCount = 8;
 constexpr Duration kPeakWindow = 2s;
-constexpr Duration kBurstWindow = 10s;
+constexpr Duration kBurstWindow = 5s;  // The burst lasts for two of them.
 constexpr double kBurstFactor = 10;
-// Without timeouts, the backlog of this period outlasts kBurstWindow.
-constexpr Duration kBacklogPeriod = 2s;
+// Of a thread. A longer backlog changes nothing for the server, and slows down the hosts.
+constexpr size_t kMaxPendingReadCount = 16384;
 
 // Restricts the calling thread to the last of its cores, or to all the others.
 void SelectCores(bool selects_last) {
@@ -175,11 +175,10 @@ class SourceBenchmark {
     }
     Clock& clock = loop->clock();
     const TimePoint start_time = clock.Now();
-    const Duration period = load.timeout > 0s ? kBurstWindow : kBacklogPeriod;
     for (size_t issued_count = 0; !stop_token.stop_requested(); loop->Run(clock.Sleep(1ms))) {
-      const auto due_count = static_cast<size_t>(
-          load.rate / kClientThreadCount * ToSeconds(std::min(clock.Now() - start_time, period)));
-      for (; issued_count < due_count; ++issued_count) {
+      const auto due_count =
+          static_cast<size_t>(load.rate / kClientThreadCount * ToSeconds(clock.Now() - start_time));
+      for (; issued_count < due_count && reads.size() < kMaxPendingReadCount; ++issued_count) {
         reads.Spawn(ReadBlock(*loop, *stores[issued_count % stores.size()], job_id, load.timeout));
       }
     }
@@ -208,16 +207,21 @@ void MeasureBurst(benchmark::State& state) {
   state.counters["peak_of_8_hosts"] = source.MeasurePeak(kClientThreadCount).per_second;
   const Rates peak = source.MeasurePeak(host_count);
   const nlohmann::json initial_stats = source.FetchStats();
-  Rates burst;
+  Rates first;
+  Rates second;
   for ([[maybe_unused]] auto iteration : state) {
     const auto other_job = source.StartLoad({.concurrency = timeout > 0s ? 64U : 0U});
     const auto hosts = source.StartLoad(
         {.host_count = host_count, .rate = kBurstFactor * peak.per_second, .timeout = timeout});
-    burst = source.MeasureRates(kBurstWindow);
+    first = source.MeasureRates(kBurstWindow);
+    second = source.MeasureRates(kBurstWindow);
   }
+  const Rates burst{(first.per_second + second.per_second) / 2,
+                    (first.per_cpu_second + second.per_cpu_second) / 2};
   state.counters["peak_reads_s"] = peak.per_second;
   state.counters["burst_reads_s"] = burst.per_second;
   state.counters["burst_to_peak"] = burst.per_second / peak.per_second;
+  state.counters["second_half_to_peak"] = second.per_second / peak.per_second;
   // This ratio holds also if other processes share the server's core.
   state.counters["burst_to_peak_by_cpu"] = burst.per_cpu_second / peak.per_cpu_second;
   state.counters["resident_mib"] = source.server().GetResidentKib() / kKiB;

@@ -180,29 +180,34 @@ Task<Error> ServerConnection::ReceiveFrames() {
     if (!frame) co_return frame.error();
     const FramePrefix prefix = frame->prefix;
     const auto call = calls_.find(prefix.call_id);
+    Status status;
     if (prefix.type == FrameType::kAcknowledgement) {
       sender_.HandleAcknowledgement(prefix.call_id);
     } else if (prefix.type == FrameType::kCancel) {
       if (call != calls_.end()) calls_.erase(call);
     } else if (prefix.type == FrameType::kUpdate && prefix.payload_size > 0) {
-      if (Status status = co_await ReceiveCallPayload(reader, prefix); !status) {
-        co_return status.error();
-      }
+      status = co_await ReceiveCallPayload(reader, prefix);
     } else if (prefix.type == FrameType::kUpdate && prefix.header_size <= kMaxUpdateSize) {
       if (call != calls_.end()) call->second->DeliverUpdate(std::move(frame->message.header));
     } else if (prefix.type == FrameType::kRequest && call == calls_.end()) {
-      frame->message.payload = Buffer::Allocate(prefix.payload_size);
-      const Status received = co_await reader.ReadPayload(frame->message.payload.span());
-      if (!received) co_return received.error();
-      if (const Status started = StartCall(std::move(*frame)); !started) {
-        // Waiting here stops a client that sends requests without reading the refusals.
-        co_await writer_.Send(MakeErrorFrame(prefix.call_id, started.error()),
-                              FrameWriter::kUrgent);
-      }
+      status = co_await ReceiveRequest(reader, std::move(*frame));
     } else {
       co_return Error{ErrorCode::kMalformedData, "unexpected frame from " + stream_.peer().address};
     }
+    if (!status) co_return status.error();
   }
+}
+
+Task<Status> ServerConnection::ReceiveRequest(FrameReader& reader, Frame request) {
+  const uint64_t call_id = request.prefix.call_id;
+  request.message.payload = Buffer::Allocate(request.prefix.payload_size);
+  const Status received = co_await reader.ReadPayload(request.message.payload.span());
+  if (!received) co_return received;
+  if (const Status started = StartCall(std::move(request)); !started) {
+    // Waiting here stops a client that sends requests without reading the refusals.
+    co_await writer_.Send(MakeErrorFrame(call_id, started.error()), FrameWriter::kUrgent);
+  }
+  co_return {};
 }
 
 Task<Status> ServerConnection::ReceiveCallPayload(FrameReader& reader, FramePrefix prefix) {

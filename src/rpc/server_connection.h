@@ -26,6 +26,7 @@ class ServerConnection {
   class Call;
 
   Task<Error> ReceiveFrames();
+  Task<Status> ReceiveRequest(FrameReader& reader, Frame request);
   Task<Status> ReceiveCallPayload(FrameReader& reader, FramePrefix prefix);
   Status StartCall(Frame request);
 

@@ -79,13 +79,14 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
 
 Task<Status> RequestScheduler::RunAttempt(JobQueue& job, const Attempt& attempt) {
   boost::scope::scope_exit on_cancellation([&] {
-    if (static_cast<double>(job.cancellation_count) < max_concurrency_) {
+    if (job.cancellation_count < GetSlotCount()) {
       ++job.cancellation_count;
       return;
     }
     RemoveSlot();
-    job.resume_time =
-        runtime_.clock().Now() + job.cancellation_backoff.GetNextDelay(runtime_.random());
+    const TimePoint now = runtime_.clock().Now();
+    if (job.resume_time > now) return;  // Attempts that are cancelled together back off once.
+    job.resume_time = now + job.cancellation_backoff.GetNextDelay(runtime_.random());
   });
   Status status = co_await attempt();
   on_cancellation.set_active(false);

@@ -53,7 +53,7 @@ class RequestScheduler {
 
     FairQueue queue;
     size_t request_count = 0;
-    // Cancelled attempts less completed ones, from 0 to `max_concurrency`.
+    // Cancelled attempts less completed ones, from 0 to the concurrency limit.
     size_t cancellation_count = 0;
     Backoff cancellation_backoff;
     TimePoint resume_time = TimePoint::min();

@@ -165,6 +165,19 @@ TEST_F(BackpressureTest, ReadsThatTimeOutDoNotReachTheSourceAtTheirOwnRate) {
   EXPECT_LT(limiter().counters().request_count.value(), 2000);
 }
 
+TEST_F(BackpressureTest, CancellingEveryReadOnceDoesNotDelayTheNext) {
+  limiter().SetLimits({.latency_median = 100ms});
+  Reader& reader = AddReader(1);
+  StartClosedLoop(reader, 200);
+  simulator_.RunFor(2s);
+  TaskGroup next_read;
+  next_read.Spawn(ReadBlob(reader));
+  simulator_.RunFor(1us);
+  tasks_.CancelAll();
+  simulator_.Run(next_read.Join());
+  EXPECT_LT(reader.latencies.back(), 130ms);
+}
+
 TEST_F(BackpressureTest, UploadsToAFullDiskLeaveTheSharedRateToReads) {
   limiter().SetLimits({.shared_rate = 100 * kReadSize});
   storage_.file_system().conditions().free_space = kMiB;

@@ -30,7 +30,8 @@ class ReadReplier {
     TaskGroup sends;
     while (!bytes.empty()) {
       const size_t size = std::min<size_t>(bytes.size(), part_sizes_.front());
-      if ((part_sizes_.front() -= size) == 0) part_sizes_ = part_sizes_.subspan(1);
+      part_sizes_.front() -= size;
+      if (part_sizes_.front() == 0) part_sizes_ = part_sizes_.subspan(1);
       Message reply{.payload = bytes.Slice(0, size)};
       if (is_congested && part_sizes_.empty()) reply.header = Buffer::FromString("!");
       bytes = bytes.Slice(size);
