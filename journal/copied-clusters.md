@@ -1,8 +1,22 @@
 # Copies of a cluster
 
+**Decision: two running copies of one etcd or one state directory are outside the fault model**, as they are for
+etcd itself. Only `up`'s refusal of a copied data directory remains, because it is exact and costs nothing.
+The three other detectors below were built and then removed, in "Remove the detectors for a second running copy
+of etcd" and "Remove the detector for a copied state directory":
+
+| Detector | Missed | Cost |
+|---|---|---|
+| Heartbeats of the earlier boot | A copy that starts while the original is stopped | Every real reboot released its pins later. Every host rewrote a durable file with each synchronization |
+| A takeover request when etcd has moved | Equal endpoints, a paused original, a full source | 4 s at every move of etcd, and a second kind of refusal |
+| No report in a foreign round | The copy's commits and deletions, which still reached the source | A condition in every activation and report |
+
+A protection that usually works invites the copies that it cannot make safe. The rest of this entry describes
+what was built.
+
 An independent check copied parts of a local cluster, as an operator does for staging or from a machine image.
 
-| Copy | Result before | Now |
+| Copy | Result before | With the detectors |
 |---|---|---|
 | The data directory of `tidepool up` | Its configuration files name absolute paths, so `delete` and `gc` in the copy erased the original | `up` refuses it |
 | One etcd disk, with a new metadata node on the same source | The copy freed a version that a reader of the original had pinned | The original refuses the copy |

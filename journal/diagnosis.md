@@ -47,3 +47,19 @@ synchronization of pins completes the release anyway. So it warns and succeeds.
 `status` returns up to 4 KiB for each node, so 4,096 prologs that each asked for it would transfer up to 64
 GiB. `doctor` has a request of its own with a constant size. It compares the clock with the interval between
 request and reply, so a slow metadata node cannot cause a false warning.
+
+## Certificates of servers
+
+`doctor` checked only the client's own certificate, so a source server's expiry came as permanent read failures.
+Sending each server's expiration time through the metadata service would need three protocols. `doctor` already
+connects to every metadata node, every source endpoint and its host's node, so it observes the chains that
+those handshakes verify. Each server also exports its own time for an alert. Neither covers etcd's certificates.
+`status` can stay healthy after an expiry, because established connections are not verified again.
+
+## The umask in a shared directory
+
+A publisher with umask 022 created directories in which nobody else could publish or collect. Changing the umask
+would affect the whole training process. `mkdir` and then `chmod` leaves a wrong mode for ever after a crash
+between the two, and refuses a concurrent writer. A directory is therefore created under a temporary name, given
+its parent's mode, and renamed. This applies only below a setgid, group-writable directory, which is how a group
+declares one shared.

@@ -54,6 +54,8 @@ so a write counts only once a listing shows its effect.
 Two detectors stay because they answer other questions. A decreasing revision invalidates caches. A new
 Raft log tells a restored snapshot from its original, which may still be running.
 
+[Background work](background-work.md) records what the roster cost with 62 source endpoints, and the changes.
+
 ## Two clusters
 
 | Option | Why not |

@@ -22,9 +22,9 @@ endpoint, and then names it in the catalog. One HEAD request then proves the clu
 endpoint's index and that the disk is current, and it needs no permission to list. Metadata nodes that race
 need at most two attempts, because the successor of another node's stamp was written after their own call.
 
-A reader checks only when a blob is missing. It waits for 30 s, since a wrong disk is an outage
+A reader checks only when a blob is missing, and only that blob's endpoint. It waits for 30 s, since a wrong disk is an outage
 that an operator ends. Nodes check at a random time in an interval of 50 ms for each member: of 4,096 that
-start together, about 200 check in the first 10 s.
+start together, about 200 check in the first 10 s. Each checks one endpoint; see [background work](background-work.md).
 
 ## Wrong guesses
 
@@ -40,12 +40,41 @@ start together, about 200 check in the first 10 s.
 - The reader's wait was first `retry_timeout`, which is documented not to apply to reads. A chaos client that sets it to
   1 s failed a read while the disk was swapped.
 
-## Still failing
+## Stamps that expired
 
-Simulation seeds 1026, 1108, 4903 and 7739 replace the disk within 20 ms of a commit's acknowledgement. Reads of that version
-then fail as if its blobs were gone, where they should wait. No byte is wrong, and the version is whole once the disk returns.
-From the code, an open carries the stamp that its metadata node last saw, which can precede another node's commit. Storing
-the stamp in the version's record would close that without another catalog read for each open. It is not built.
+The first design deleted a stamp after 1,024 later ones, on the guess that a process checks one that is seconds
+old. A draft keeps the stamp of its start, so after 1,300 commits of another job it could never upload and
+reported an old disk. A reader that old reported real damage as retryable.
+
+| Option | Why not |
+|---|---|
+| Delete no stamp | Two files on every endpoint for each commit, for ever: 128 with 64 endpoints |
+| Keep the stamps that a version or an open draft names | Each cleanup reads the whole catalog and lists a stamp for each version on each endpoint. A client holds one stamp for all its versions, so it would depend on a version that it has closed |
+| Ask the metadata service for a new stamp after a failed check | A pinned reader must work without that service |
+| Accept any later stamp | Readers may not list, and a failed attempt leaves a later stamp on an old disk |
+| One record that each cleanup overwrites | A delayed write lowers it to a deleted stamp |
+| **A successor record for each 256 stamps** | Chosen |
+
+These were compared on paper. Every 256th stamp is permanent. Before the stamps of an interval are deleted,
+a record under the interval's number names a later permanent one. A check that misses its stamp reads that
+record and looks for the named stamp: four requests instead of one. The record alone would prove nothing,
+because it too can be written to an old disk; the stamp that it names was confirmed by the catalog. Nobody
+has to know who depends on a stamp. An endpoint keeps two objects for 256 stamps, and at most 512 recent ones.
+
+## The stamp of a version
+
+Simulation seeds 1026, 1108, 4903 and 7739 replace the disk within 20 ms of a commit's acknowledgement. Reads of
+that version failed as if its blobs were gone, where they should wait: an open carried the stamp that its
+metadata node had last seen, which can precede another node's commit. The transaction that makes a version
+visible now stores the stamp in its record, and a read plan carries the later of the two. A client keeps the
+latest of its plans' stamps; before, the last open won. The four seeds had 14 violations together, and have none.
+
+## Waiting for the slowest endpoint
+
+A new stamp was written to all endpoints, then the previous one was found on all, then the new one. The order
+matters only on each disk, so each endpoint now takes its three steps alone. With 62 endpoints of 20 ms (p99
+100 ms), the slowest of 900 opens that create a named pin fell from 0.95 s to 0.60 s, in one simulated run each.
+Three other runs of the new order gave 0.54 to 0.80 s.
 
 ## The audit of a commit
 

@@ -31,7 +31,7 @@ struct Options {
   size_t host_count = 0;
   size_t total_host_count = 0;
   size_t objects_per_host = 0;
-  Security security;  // Of the connections to the metadata service and the source.
+  Security security;
 };
 
 template <typename T>
@@ -91,7 +91,7 @@ class BenchmarkHost {
     agent_ = GetValueOrExit(co_await HostAgent::Start(runtime_, *node_rpc_, options));
     server_ = std::make_unique<RpcServer>(runtime_);
     agent_->RegisterMethods(*server_);
-    GetValueOrExit(server_->Listen(socket_, {}));
+    GetValueOrExit(server_->Listen(socket_, {.security = options_.security}));
     co_await agent_->WaitUntilJoined();
     while (agent_->GetMembers()->members.size() < options_.total_host_count + kOtherMemberCount ||
            !std::ranges::all_of(agent_->GetMembers()->members, &Member::is_available)) {
@@ -166,7 +166,7 @@ class BenchmarkHost {
   std::unique_ptr<RpcClient> node_rpc_;
   std::unique_ptr<HostAgent> agent_;
   std::unique_ptr<RpcServer> server_;
-  RpcClient client_rpc_{runtime_, {}};
+  RpcClient client_rpc_{runtime_, options_.security};
   MetaClient client_{
       runtime_,
       client_rpc_,
