@@ -56,7 +56,9 @@ slowest operation, and include the 0.3 s over which the operations arrive. The h
 | The same, while a metadata node and the etcd leader are killed | 8.8, 6.1, 9.5 s | 1.4, 1.7, 2.6 s |
 
 The third row needs no source in either build, and shows the machine's noise. In the quietest run of the new build,
-the first three rows were 0.37, 0.32 and 0.36 s.
+the first three rows were 0.37, 0.32 and 0.36 s. Three later runs, with TLS also between clients and nodes and a load
+average of 90 to 150, gave 3.99, 0.56 and 0.40 s in the first row, and 2.82, 0.41 and 0.41 s in the third. Separate machines
+have not been measured.
 
 ## Decisions
 

@@ -7,7 +7,7 @@ of etcd" and "Remove the detector for a copied state directory":
 
 | Detector | Missed | Cost |
 |---|---|---|
-| Heartbeats of the earlier boot | A copy that starts while the original is stopped | Every real reboot released its pins later. Every host rewrote a durable file with each synchronization |
+| Heartbeats of the earlier boot | A copy that starts while the original is stopped | Every real reboot released its pins later |
 | A takeover request when etcd has moved | Equal endpoints, a paused original, a full source | 4 s at every move of etcd, and a second kind of refusal |
 | No report in a foreign round | The copy's commits and deletions, which still reached the source | A condition in every activation and report |
 
