@@ -3,6 +3,7 @@
 //
 //   simulate_reads herd --hosts 4096 --read 'relay = "redirect"'
 //   simulate_reads pause --hosts 4096 --read 'hedging = "none"'
+//   simulate_reads slow-links --hosts 40 --steps 100 --source-mib-s 150 --link-mib-s 1 5
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
@@ -162,6 +163,41 @@ Status SimulatePause(const Arguments& arguments) {
   return {};
 }
 
+// The job of bench/scenarios/slow_links.toml, whose reads have one step to arrive.
+Status SimulateSlowLinks(Arguments arguments) {
+  constexpr Duration kStepTime = 300ms;
+  ReadClusterOptions& options = arguments.cluster;
+  options.link_rates = {150 * kMiB};
+  options.regional_count = 0;
+  options.source_limits = {
+      .read_rate = arguments.source_mib_s * kMiB, .latency_median = 20ms, .latency_p99 = 120ms};
+  ReadCluster cluster(options);
+  const std::vector<ChunkPtr> chunks = AddOverlappingChunks(cluster, 32 * options.host_count);
+  if (Status status = cluster.simulator().Run(WarmChunks(cluster, chunks)); !status) return status;
+  const uint64_t warm_bytes = cluster.GetSourceBytes();
+
+  constexpr size_t kFaultStep = 10;
+  const size_t step_count = arguments.steps.step_count;
+  Duration stall{};
+  for (size_t step = 0; step < step_count; ++step) {
+    for (auto [host, rate] : std::views::zip(cluster.hosts(), arguments.link_mib_s)) {
+      if (step == kFaultStep) host.machine.link().uplink.set_rate(rate * kMiB);
+    }
+    const auto latencies = cluster.simulator().Run(RunSteps(
+        cluster, chunks,
+        {.step_count = 1, .compute_time = 0s, .reads_per_step = 3, .read_size = kChunkSize}));
+    if (!latencies) return std::unexpected(latencies.error());
+    stall += std::max(latencies->back() - kStepTime, Duration::zero());
+    cluster.simulator().RunFor(std::max(kStepTime - latencies->back(), Duration::zero()));
+  }
+  const double delivered_mib = ToMiB(step_count * options.host_count * 3 * kChunkSize);
+  std::println("stall={:.2f}% source={:.2f}% hedged={:.2f}%",
+               100 * ToSeconds(stall) / ToSeconds(stall + (step_count * kStepTime)),
+               100 * ToMiB(cluster.GetSourceBytes() - warm_bytes) / delivered_mib,
+               100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) / delivered_mib);
+  return {};
+}
+
 void AddMillisecondsOption(CLI::App& app, const std::string& name, Duration& value,
                            const std::string& description) {
   app.add_option_function<double>(
@@ -215,7 +251,7 @@ int RunMain(int argument_count, char** argument_values) {
   uint64_t memory_mib = 64;
   CLI::App app("Simulates the restart herd or a paused peer.");
   app.option_defaults()->always_capture_default();
-  app.add_option("workload", workload)->required()->check(CLI::IsMember({"herd", "pause"}));
+  app.add_option("workload", workload)->required()->check(CLI::IsMember({"herd", "pause", "slow-links"}));
   app.add_option("--hosts", arguments.cluster.host_count)->check(CLI::PositiveNumber);
   app.add_option("--seed", arguments.cluster.seed);
   app.add_option("--data-mib", arguments.data_mib)->check(CLI::PositiveNumber);
@@ -236,6 +272,7 @@ int RunMain(int argument_count, char** argument_values) {
       ParseConfig(ConfigTable::ParseText(read_table, "--read"), ParseReadEngineConfig)
           .and_then([&](const ReadEngineConfig& config) {
             arguments.cluster.engine = config;
+            if (workload == "slow-links") return SimulateSlowLinks(arguments);
             return workload == "herd" ? SimulateHerd(arguments) : SimulatePause(arguments);
           });
   if (!status) std::println(stderr, "error: {}", status.error().message);

@@ -212,6 +212,9 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   wire::FetchRequestT request =
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   route_.PrepareRequest(hop, request, attempt.edge);
+  if (route_.AcceptsLateDecline()) {
+    request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
+  }
   if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {
     request.mode = wire::FetchMode::ReadShared;
   }

@@ -49,6 +49,11 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
     call.SetLastReply({Serialize(*admission.refusal)}, kNoDeadline);
     co_return Status{};
   }
+  if (request.fields.mode != wire::FetchMode::Warm &&
+      uploads_.ShouldDecline(request, queued_bytes_, clock_.Now())) {
+    call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Declined))}, kNoDeadline);
+    co_return Status{};
+  }
   if (admission.expects_local_read) local_reader_.ReserveRelayedBlocks(subscription);
 
   const uint64_t requested_bytes = CountMaskBytes(subscription.blocks());
@@ -96,6 +101,9 @@ PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
 Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
                                       Subscription& subscription,
                                       StatusReporter::Registration& registration) {
+  UploadMonitor::Sample sample{.connection = &call.peer()};
+  const boost::scope::defer_guard on_exit(
+      [&] { uploads_.RecordSample(request, sample, clock_.Now()); });
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const TimePoint now = clock_.Now();
     if (routing_.ShouldMoveToTree(request)) {
@@ -117,7 +125,15 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
+    const uint64_t byte_count = run.bytes.size();
+    const ScopedCount queued(queued_bytes_, byte_count + CountMaskBytes(available));
+    const boost::scope::defer_guard on_sent([&, start_time = clock_.Now(), start = sent_bytes_] {
+      sample.send_time += clock_.Now() - start_time;
+      sample.sent_bytes += sent_bytes_ - start;
+    });
     co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency());
+    sent_bytes_ += byte_count;
+    sample.is_complete = unsent == 0;
   }
   co_return Status{};
 }

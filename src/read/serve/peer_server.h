@@ -5,6 +5,7 @@
 #include "base/token_bucket.h"
 #include "read/serve/local_reader.h"
 #include "read/serve/status_reporter.h"
+#include "read/serve/upload_monitor.h"
 
 namespace tidepool {
 
@@ -40,6 +41,9 @@ class PeerServer {
   LocalReader& local_reader_;
   ReadStats& stats_;
   TokenBucket upload_limit_;
+  UploadMonitor uploads_;
+  uint64_t queued_bytes_ = 0;  // Available, and not yet accepted by a socket.
+  uint64_t sent_bytes_ = 0;
   StatusReporter unqueued_status_;
   LoadQueue flash_queue_;
   LoadQueue miss_queue_;

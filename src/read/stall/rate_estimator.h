@@ -41,6 +41,7 @@ class RateEstimator {
   [[nodiscard]] Duration GetTransferTime(uint64_t byte_count) const {
     return FromSeconds(static_cast<double>(byte_count) / rate_);
   }
+  [[nodiscard]] double rate() const { return rate_; }
   [[nodiscard]] uint64_t total_bytes() const { return total_bytes_; }
 
  private:

@@ -29,6 +29,8 @@ class StallDetector {
   [[nodiscard]] LatencyClass ClassifyHop(const Hop& hop) const;
   void RecordReceivedBytes(uint64_t byte_count) { rate_.RecordBytes(byte_count, clock_.Now()); }
   void RecordFirstReply(LatencyClass latency_class, TimePoint request_time);
+  // Returns the rate below which a node counts as slow, in bytes per second.
+  [[nodiscard]] double GetMinNodeRate() const { return rate_.rate() / 4; }
   [[nodiscard]] Duration GetMaxStatusDelay() const { return policy_.GetMaxStatusDelay(); }
 
  private:
