@@ -169,10 +169,11 @@ Status SimulateSlowLinks(Arguments arguments) {
   ReadClusterOptions& options = arguments.cluster;
   options.link_rates = {150 * kMiB};
   options.regional_count = 0;
+  options.memory_size = 384 * kMiB;
   options.source_limits = {
       .read_rate = arguments.source_mib_s * kMiB, .latency_median = 20ms, .latency_p99 = 120ms};
   ReadCluster cluster(options);
-  const std::vector<ChunkPtr> chunks = AddOverlappingChunks(cluster, 32 * options.host_count);
+  const std::vector<ChunkPtr> chunks = AddOverlappingChunks(cluster, 256 * options.host_count);
   if (Status status = cluster.simulator().Run(WarmChunks(cluster, chunks)); !status) return status;
   const uint64_t warm_bytes = cluster.GetSourceBytes();
 

@@ -9,7 +9,8 @@
 
 namespace tidepool {
 
-// FetchRequest, answered by a stream of FetchReply. Any update raises it to Priority::kDemand.
+// FetchRequest, answered by a stream of FetchReply. An empty update raises it to Priority::kDemand,
+// and any other acknowledges its last block.
 inline constexpr Method kFetchMethod{kReadMethodBase + 0};
 // A ChunkDescriptor with the chunk's bytes as the payload.
 inline constexpr Method kFillMethod{kReadMethodBase + 1};

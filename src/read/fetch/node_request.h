@@ -27,6 +27,8 @@ class NodeRequest {
   // Returns the next reply, or nothing after the last.
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
   void RaiseToDemand() { call_.SendUpdate({}); }
+  // Tells a node that measures this transfer that all blocks have arrived.
+  void Acknowledge() { call_.SendUpdate(Buffer::FromString("received")); }
 
   // Accounts for the bytes that the connection has received, since this request's blocks may be
   // queued behind those of other requests. Call it before the two getters.

@@ -212,7 +212,7 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   wire::FetchRequestT request =
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   route_.PrepareRequest(hop, request, attempt.edge);
-  if (route_.AcceptsLateDecline()) {
+  if (hop.kind != HopKind::kHostNode && !route_.IsHot()) {
     request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
   }
   if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {
@@ -259,6 +259,7 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     if (is_first && fields.kind != wire::ReplyKind::Declined) {
       dependencies_.stalls.RecordFirstReply(attempt.latency_class, attempt.start_time);
     }
+    if (fields.is_late && hop.kind != HopKind::kAlternate) tasks_.Spawn(RetrySlowNode(hop));
     if (route_.HandleReply(hop, fields)) co_return Status{};
     attempt.edge.is_parent_waiting = fields.kind == wire::ReplyKind::Waiting;
     if (fields.block_count > 0) {
@@ -269,9 +270,16 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     }
     HandleProgress(fields);
   }
+  if (hop.kind != HopKind::kHostNode) request.Acknowledge();
   dependencies_.stalls.health().RecordSuccess(hop.address);
   route_.RecordCompletion(hop);
   co_return Status{};
+}
+
+// The next tier may be slower than the node that declined, as when all links are slow.
+Task<> UpstreamFetch::RetrySlowNode(Hop hop) {
+  co_await dependencies_.stalls.WaitForNextTier(CountMaskBytes(blocks_));
+  StartNodeAttempt(std::move(hop));
 }
 
 void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {

@@ -66,6 +66,7 @@ class UpstreamFetch {
   void SendRequest(Attempt& attempt);
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
+  Task<> RetrySlowNode(Hop hop);
   void HandleProgress(const wire::FetchReplyT& reply);
 
   void SampleProgress();

@@ -102,10 +102,6 @@ bool FetchRoute::IsHot() const {
   return routing_.tracker_.IsHot(chunk_, now) || routing_.tracker_.IsServingRestore(chunk_, now);
 }
 
-bool FetchRoute::AcceptsLateDecline() const {
-  return !IsHot() && routing_.clock_.Now() >= routing_.bypass_resume_time_;
-}
-
 std::optional<Hop> FetchRoute::FindAlternateHop() const {
   if (max_level_ <= kRegionalLevel) return std::nullopt;
   return routing_.router_.FindAlternateHop(chunk_);

@@ -29,9 +29,6 @@ class FetchRoute {
   // Returns whether many hosts are reading the version of the chunk.
   [[nodiscard]] bool IsHot() const;
 
-  // Returns whether a slow node may pass this fetch on to the next hop.
-  [[nodiscard]] bool AcceptsLateDecline() const;
-
   // Returns the second-ranked host, unless waiting for it could form a cycle.
   [[nodiscard]] std::optional<Hop> FindAlternateHop() const;
 

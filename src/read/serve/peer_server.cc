@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
+// A smaller transfer measures latency, and is not worth an acknowledgement.
+constexpr uint64_t kMinMeasuredBytes = 64 << 10;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ PeerServer::PeerServer(Clock& clock, Fetcher& fetcher, Routing& routing, FlowCon
       local_reader_(local_reader),
       stats_(stats),
       upload_limit_(bandwidth),
+      uploads_(clock),
       unqueued_status_(clock),
       flash_queue_{FlowQueue::kPeerFlashHits, StatusReporter(clock)},
       miss_queue_{FlowQueue::kPeerMisses, StatusReporter(clock)} {}
@@ -42,16 +45,14 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
     if (request.fields.mode == wire::FetchMode::Warm) transfer.cache_handle()->MakeSpaceForWarm();
     transfer.RecordOwnerRead(subscription.blocks());
   }
-  const Admission admission = routing_.AdmitRequest(
+  Admission admission = routing_.AdmitRequest(
       request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),
                 .is_retained = transfer.is_retained()});
+  if (!admission.refusal && uploads_.ShouldDecline(request)) {
+    admission.refusal.emplace(MakeReply(wire::ReplyKind::Declined)).is_late = true;
+  }
   if (admission.refusal) {
     call.SetLastReply({Serialize(*admission.refusal)}, kNoDeadline);
-    co_return Status{};
-  }
-  if (request.fields.mode != wire::FetchMode::Warm &&
-      uploads_.ShouldDecline(request, queued_bytes_, clock_.Now())) {
-    call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Declined))}, kNoDeadline);
     co_return Status{};
   }
   if (admission.expects_local_read) local_reader_.ReserveRelayedBlocks(subscription);
@@ -101,14 +102,14 @@ PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
 Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
                                       Subscription& subscription,
                                       StatusReporter::Registration& registration) {
-  UploadMonitor::Sample sample{.connection = &call.peer()};
-  const boost::scope::defer_guard on_exit(
-      [&] { uploads_.RecordSample(request, sample, clock_.Now()); });
+  const bool is_measured =
+      request.fields.min_rate > 0 && CountMaskBytes(subscription.blocks()) >= kMinMeasuredBytes;
+  std::optional<UploadMonitor::Transfer> transfer;
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const TimePoint now = clock_.Now();
     if (routing_.ShouldMoveToTree(request)) {
       call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
-      break;
+      co_return Status{};
     }
     const Result<BlockMask> missing = subscription.StartMissingFetches();
     if (!missing) co_return std::unexpected(missing.error());
@@ -125,16 +126,19 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
-    const uint64_t byte_count = run.bytes.size();
-    const ScopedCount queued(queued_bytes_, byte_count + CountMaskBytes(available));
-    const boost::scope::defer_guard on_sent([&, start_time = clock_.Now(), start = sent_bytes_] {
-      sample.send_time += clock_.Now() - start_time;
-      sample.sent_bytes += sent_bytes_ - start;
-    });
-    co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency());
-    sent_bytes_ += byte_count;
-    sample.is_complete = unsent == 0;
+    if (is_measured && *missing == 0 && !transfer) transfer.emplace(uploads_, request, &call.peer());
+    if (!transfer) uploads_.RecordSentBytes(run.bytes.size());
+    co_await SendRun(call, std::move(run), unsent == 0 && !transfer, subscription.urgency());
   }
+  if (!transfer) co_return Status{};
+  // Socket buffers accept most of a chunk at once, so only the requester knows when it arrived.
+  Signal acknowledged;
+  call.SetUpdateHandler([&](ByteView header) {
+    if (header.empty()) return;
+    transfer->RecordAcknowledgement();
+    acknowledged.NotifyAll();
+  });
+  co_await WaitUntil(clock_, clock_.Now() + kAbandonedFetchTimeout, acknowledged);
   co_return Status{};
 }
 

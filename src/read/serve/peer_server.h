@@ -42,8 +42,6 @@ class PeerServer {
   ReadStats& stats_;
   TokenBucket upload_limit_;
   UploadMonitor uploads_;
-  uint64_t queued_bytes_ = 0;  // Available, and not yet accepted by a socket.
-  uint64_t sent_bytes_ = 0;
   StatusReporter unqueued_status_;
   LoadQueue flash_queue_;
   LoadQueue miss_queue_;

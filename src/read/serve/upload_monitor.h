@@ -3,39 +3,61 @@
 #include <cstdint>
 #include <optional>
 
+#include "io/clock.h"
 #include "read/protocol.h"
+#include "read/scoped_count.h"
 
 namespace tidepool {
 
-// Detects that a node's uplink is slow, and decides which requests the node then declines. It
-// performs no I/O. See journal/declining-owners.md.
+// Measures a node's uplink, and decides which requests the node declines as late. See
+// journal/declining-owners.md.
 class UploadMonitor {
  public:
-  // The time that one request spent in sends, and what the node sent to all peers in that time.
-  struct Sample {
-    const void* connection = nullptr;
-    Duration send_time{};
-    uint64_t sent_bytes = 0;
-    bool is_complete = false;  // The requester did not leave early.
+  // Measures one request from the time at which its blocks are ready until its destruction.
+  class Transfer {
+   public:
+    Transfer(UploadMonitor& monitor, const FetchRequest& request, const void* connection);
+    Transfer(Transfer&&) = delete;
+    ~Transfer();
+
+    // The requester has received all blocks.
+    void RecordAcknowledgement() { is_acknowledged_ = true; }
+
+   private:
+    UploadMonitor& monitor_;
+    const void* connection_;
+    double min_rate_;
+    uint64_t byte_count_;
+    ScopedCount queued_;
+    TimePoint start_time_;
+    uint64_t start_bytes_;
+    bool is_acknowledged_ = false;
   };
 
-  void RecordSample(const FetchRequest& request, const Sample& sample, TimePoint now);
+  explicit UploadMonitor(Clock& clock) : clock_(clock) {}
 
-  // Returns whether `request` would be late behind `queued_bytes`. At growing intervals, it admits
-  // one such request, which measures the link again.
-  bool ShouldDecline(const FetchRequest& request, uint64_t queued_bytes, TimePoint now);
+  // Counts bytes that belong to no Transfer.
+  void RecordSentBytes(uint64_t byte_count) { sent_bytes_ += byte_count; }
+
+  // Returns whether `request` would be late. At growing intervals, it admits one such request,
+  // which measures the link again.
+  bool ShouldDecline(const FetchRequest& request);
 
  private:
   // Since the last fast transfer.
   struct SlowPeriod {
     const void* first_connection = nullptr;
     TimePoint start_time;
-    double rate = 0;  // Of the latest sample, in bytes per second.
+    double rate = 0;  // Of the latest transfer, in bytes per second.
     TimePoint trial_time;
-    TimePoint expiry_time;
-    Duration trial_interval{};  // Zero while only one connection has been slow.
+    TimePoint expiry_time;  // Not set while only `first_connection` has been slow.
   };
 
+  void RecordSlowTransfer(const void* connection, double rate);
+
+  Clock& clock_;
+  uint64_t queued_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
   std::optional<SlowPeriod> slow_period_;
 };
 

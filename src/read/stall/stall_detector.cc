@@ -6,6 +6,8 @@ namespace tidepool {
 namespace {
 
 constexpr uint64_t kBulkBacklog = 12 << 20;
+// A node is slow if it sends this many times less than the engine receives.
+constexpr int kSlowFactor = 4;
 
 }  // namespace
 
@@ -24,6 +26,15 @@ LatencyClass StallDetector::ClassifyHop(const Hop& hop) const {
   if (hop.kind == HopKind::kHostNode) return LatencyClass::kHostNode;
   if (!rpc_.GetProgress(hop.address).is_connected) return LatencyClass::kFirstContact;
   return hop.kind == HopKind::kRegional ? LatencyClass::kRegional : LatencyClass::kPeer;
+}
+
+double StallDetector::GetMinNodeRate() const {
+  return clock_.Now() < decline_resume_time_ ? 0 : rate_.rate() / kSlowFactor;
+}
+
+Task<> StallDetector::WaitForNextTier(uint64_t byte_count) {
+  co_await clock_.Sleep(kMinFailoverDelay + rate_.GetTransferTime(byte_count + fetch_backlog_));
+  decline_resume_time_ = clock_.Now() + 8s;
 }
 
 void StallDetector::RecordFirstReply(LatencyClass latency_class, TimePoint request_time) {

@@ -29,8 +29,11 @@ class StallDetector {
   [[nodiscard]] LatencyClass ClassifyHop(const Hop& hop) const;
   void RecordReceivedBytes(uint64_t byte_count) { rate_.RecordBytes(byte_count, clock_.Now()); }
   void RecordFirstReply(LatencyClass latency_class, TimePoint request_time);
-  // Returns the rate below which a node counts as slow, in bytes per second.
-  [[nodiscard]] double GetMinNodeRate() const { return rate_.rate() / 4; }
+  // Returns the rate in bytes per second below which a node may decline, or 0 if none may.
+  [[nodiscard]] double GetMinNodeRate() const;
+  // Waits for as long as the next tier may take for `byte_count` declined bytes. Unless it is
+  // cancelled, no node may decline for some time afterwards.
+  Task<> WaitForNextTier(uint64_t byte_count);
   [[nodiscard]] Duration GetMaxStatusDelay() const { return policy_.GetMaxStatusDelay(); }
 
  private:
@@ -48,6 +51,7 @@ class StallDetector {
   uint64_t min_bulk_backlog_;
   uint64_t download_backlog_ = 0;
   uint64_t fetch_backlog_ = 0;  // The bytes of unfinished fetches, however many attempts each has.
+  TimePoint decline_resume_time_;
   RateEstimator rate_;
   HedgePolicy policy_;
   PeerHealth health_;
