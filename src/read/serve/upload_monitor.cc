@@ -30,7 +30,7 @@ UploadMonitor::Transfer::~Transfer() {
   const double rate = static_cast<double>(byte_count) / ToSeconds(elapsed + 1ns);
   if (rate >= min_rate_) {
     monitor_.slow_period_.reset();
-  } else if (elapsed >= kMinLateTime) {
+  } else if (!is_acknowledged_ && elapsed >= kMinLateTime) {
     monitor_.RecordSlowTransfer(connection_, rate);
   }
 }
