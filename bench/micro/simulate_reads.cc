@@ -181,7 +181,8 @@ Status SimulateSlowLinks(Arguments arguments) {
   const size_t step_count = arguments.steps.step_count;
   Duration stall{};
   for (size_t step = 0; step < step_count; ++step) {
-    for (auto [host, rate] : std::views::zip(cluster.hosts(), arguments.link_mib_s)) {
+    for (auto [host, rate] :
+         std::views::zip(std::views::reverse(cluster.hosts()), arguments.link_mib_s)) {
       if (step == kFaultStep) host.machine.link().uplink.set_rate(rate * kMiB);
     }
     const auto latencies = cluster.simulator().Run(RunSteps(
@@ -252,7 +253,9 @@ int RunMain(int argument_count, char** argument_values) {
   uint64_t memory_mib = 64;
   CLI::App app("Simulates the restart herd or a paused peer.");
   app.option_defaults()->always_capture_default();
-  app.add_option("workload", workload)->required()->check(CLI::IsMember({"herd", "pause", "slow-links"}));
+  app.add_option("workload", workload)
+      ->required()
+      ->check(CLI::IsMember({"herd", "pause", "slow-links"}));
   app.add_option("--hosts", arguments.cluster.host_count)->check(CLI::PositiveNumber);
   app.add_option("--seed", arguments.cluster.seed);
   app.add_option("--data-mib", arguments.data_mib)->check(CLI::PositiveNumber);

@@ -9,8 +9,7 @@
 
 namespace tidepool {
 
-// FetchRequest, answered by a stream of FetchReply. An empty update raises it to Priority::kDemand,
-// and any other acknowledges its last block.
+// FetchRequest, answered by a stream of FetchReply. Any update raises it to Priority::kDemand.
 inline constexpr Method kFetchMethod{kReadMethodBase + 0};
 // A ChunkDescriptor with the chunk's bytes as the payload.
 inline constexpr Method kFillMethod{kReadMethodBase + 1};
@@ -24,11 +23,18 @@ inline constexpr Method kCensusMethod{kReadMethodBase + 5};
 // A ChunkDescriptor, answered by a ResidencyReply.
 inline constexpr Method kGetResidencyMethod{kReadMethodBase + 10};
 
+// The update with which a request with `min_rate` reports that its last block has arrived.
+inline constexpr std::string_view kAcknowledgement = "received";
+
 // The progress time of a request that has made no progress.
 inline constexpr TimePoint kNever = TimePoint::min();
 
 // A server sends a status reply for every unfinished request at this interval.
 inline constexpr Duration kStatusInterval = 100ms;
+// How often a request that is approaching a timeout is checked for new progress.
+inline constexpr Duration kPollInterval = 20ms;
+// How long the evidence of a slow node or tier affects later requests at most.
+inline constexpr Duration kFaultMemoryTime = 8s;
 // The largest payload of a reply on a slow connection, and so the unit of cut-through.
 inline constexpr uint32_t kMaxReplyBlocks = 16;
 

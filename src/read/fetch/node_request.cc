@@ -8,12 +8,6 @@
 #include "read/stall/stall_detector.h"
 
 namespace tidepool {
-namespace {
-
-// A connection counts as active only in steps of this size, so a trickle counts as a stall.
-constexpr uint64_t kMinActivityBytes = 64 << 10;
-
-}  // namespace
 
 NodeRequest::NodeRequest(const FetchDependencies& dependencies, const Chunk& chunk, const Hop& hop,
                          const wire::FetchRequestT& request, PayloadAllocator allocate_payload)
@@ -25,6 +19,7 @@ NodeRequest::NodeRequest(const FetchDependencies& dependencies, const Chunk& chu
                                                       ? 0
                                                       : CountMaskBytes(request.blocks))),
       accepts_shared_blocks_(request.mode == wire::FetchMode::ReadShared),
+      is_measured_(request.min_rate > 0),
       call_(dependencies.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                        {.allocate_payload = std::move(allocate_payload)})),
       start_time_(dependencies.clock.Now()),

@@ -11,6 +11,9 @@
 
 namespace tidepool {
 
+// A connection counts as active only in steps of this size, so a trickle counts as a stall.
+inline constexpr uint64_t kMinActivityBytes = 64 << 10;
+
 struct NodeReply {
   wire::FetchReplyT fields;
   Buffer payload;
@@ -28,7 +31,9 @@ class NodeRequest {
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
   void RaiseToDemand() { call_.SendUpdate({}); }
   // Tells a node that measures this transfer that all blocks have arrived.
-  void Acknowledge() { call_.SendUpdate(Buffer::FromString("received")); }
+  void Acknowledge() {
+    if (is_measured_) call_.SendUpdate(Buffer::Copy(AsBytes(kAcknowledgement)));
+  }
 
   // Accounts for the bytes that the connection has received, since this request's blocks may be
   // queued behind those of other requests. Call it before the two getters.
@@ -51,6 +56,7 @@ class NodeRequest {
   const Hop& hop_;
   ScopedCount download_;
   bool accepts_shared_blocks_;
+  bool is_measured_;
   ClientCall call_;
   bool is_server_waiting_ = false;
   TimePoint start_time_;

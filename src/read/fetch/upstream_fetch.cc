@@ -114,7 +114,7 @@ void UpstreamFetch::StartNextAttempt() {
 void UpstreamFetch::StartNodeAttempt(Hop hop) {
   Attempt& attempt = attempts_.emplace_back(std::move(hop), dependencies_.clock.Now());
   attempt.latency_class = dependencies_.stalls.ClassifyHop(attempt.hop);
-  monitor_.RecordAttemptStart(attempt.hop);
+  monitor_.RecordQueueStart(attempt.hop, attempt.start_time);
   SendRequest(attempt);
   tasks_.Spawn(RunNodeAttempt(attempt));
   attempts_changed_.NotifyAll();
@@ -132,8 +132,7 @@ void UpstreamFetch::Finish(Status status) {
     if (attempt.request && status) InformUnreachedOwner(attempt.hop);
     if (attempt.request && attempt.is_stalled) {
       attempt.request->SampleConnection();
-      monitor_.RecordLostAttempt(attempt.latency_class, attempt.hop,
-                                 attempt.request->GetStallStartTime());
+      monitor_.RecordLostAttempt(attempt.hop, attempt.request->GetStallStartTime());
     }
     attempt.End();
   }
@@ -193,7 +192,7 @@ Task<> UpstreamFetch::WaitForDelayedProgress() {
   const auto is_report_expected = [&](const Attempt& attempt) {
     return attempt.request &&
            clock.Now() < std::min(start_time + (tree_height * attempt.request->status_delay()),
-                                  attempt.request->GetStallStartTime() + kMinFailoverDelay);
+                                  attempt.request->GetStallStartTime() + kFailoverDelay);
   };
   is_probing_source_ = true;
   const boost::scope::defer_guard on_exit([&] { is_probing_source_ = false; });
@@ -202,7 +201,8 @@ Task<> UpstreamFetch::WaitForDelayedProgress() {
       const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
       if (!co_await ReadSourceBlocks(ToBlockMask({block, block + 1}))) co_return;
     }
-    co_await clock.Sleep(dependencies_.stalls.GetMaxStatusDelay());
+    const Duration latency = dependencies_.stalls.GetNormalLatency(LatencyClass::kPeer);
+    co_await clock.Sleep(std::clamp(latency * 3 / 2, kPollInterval, kMaxProgressGap));
   } while (GetMissingBlocks() != 0 && std::ranges::any_of(attempts_, is_report_expected));
 }
 
@@ -212,7 +212,9 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   wire::FetchRequestT request =
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   route_.PrepareRequest(hop, request, attempt.edge);
-  if (hop.kind != HopKind::kHostNode && !route_.IsHot()) {
+  // A small transfer measures only latency, and is not worth an acknowledgement.
+  if (hop.level <= kOwnerLevel && !IsRestore() &&
+      CountMaskBytes(request.blocks) >= kMinActivityBytes) {
     request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
   }
   if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {
@@ -262,15 +264,16 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     if (fields.is_late && hop.kind != HopKind::kAlternate) tasks_.Spawn(RetrySlowNode(hop));
     if (route_.HandleReply(hop, fields)) co_return Status{};
     attempt.edge.is_parent_waiting = fields.kind == wire::ReplyKind::Waiting;
+    if (attempt.edge.is_parent_waiting) monitor_.RecordQueueStart(hop, request.GetStallStartTime());
     if (fields.block_count > 0) {
       dependencies_.stalls.RecordReceivedBytes(
           transfer_->chunk().GetByteCount(GetReplyBlocks(fields)));
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
       transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
     }
-    HandleProgress(fields);
+    HandleProgress();
   }
-  if (hop.kind != HopKind::kHostNode) request.Acknowledge();
+  request.Acknowledge();
   dependencies_.stalls.health().RecordSuccess(hop.address);
   route_.RecordCompletion(hop);
   co_return Status{};
@@ -278,16 +281,14 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
 
 // The next tier may be slower than the node that declined, as when all links are slow.
 Task<> UpstreamFetch::RetrySlowNode(Hop hop) {
-  co_await dependencies_.stalls.WaitForNextTier(CountMaskBytes(blocks_));
+  co_await dependencies_.stalls.WaitForNextTier();
   StartNodeAttempt(std::move(hop));
 }
 
-void UpstreamFetch::HandleProgress(const wire::FetchReplyT& reply) {
-  const TimePoint now = dependencies_.clock.Now();
-  if (reply.kind == wire::ReplyKind::Waiting) monitor_.RecordWaitingStatus();
+void UpstreamFetch::HandleProgress() {
   SampleProgress();
   // When the caches recover from a timeout, their waiters must not all keep reading the source.
-  if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > now) {
+  if (has_timed_out_ && progress_time_ + 2 * kStatusInterval > dependencies_.clock.Now()) {
     has_timed_out_ = false;
     source_attempt_.CancelAll();
     attempts_changed_.NotifyAll();
@@ -313,17 +314,17 @@ Task<> UpstreamFetch::MonitorProgress() {
 TimePoint UpstreamFetch::CheckCacheAttempts() {
   AttemptProgress progress{.progress_time = GetProgressTime(),
                            .missing_bytes = CountMaskBytes(GetMissingBlocks()),
-                           .is_hot = route_.IsHot()};
+                           .is_restore = IsRestore()};
   for (const Attempt& attempt : attempts_) {
     if (!attempt.request) continue;
     progress.stall_start_time =
         std::max(progress.stall_start_time, attempt.request->GetStallStartTime());
   }
   const StallDecision decision = monitor_.GetNextAction(attempts_.back().hop, progress);
-  if (decision.action == StallAction::kWait) return decision.check_time;
+  if (decision.check_time) return *decision.check_time;
 
   attempts_.back().is_stalled |= decision.is_stalled;
-  has_timed_out_ = decision.action == StallAction::kReadSource;
+  has_timed_out_ = decision.has_timed_out;
   if (has_timed_out_) {
     StartSourceAttempt();
   } else {

@@ -52,6 +52,10 @@ class UpstreamFetch {
   [[nodiscard]] BlockMask GetMissingBlocks() const;
   [[nodiscard]] bool IsOnFlash() const { return (blocks_ & ~transfer_->GetFlashBlocks()) == 0; }
   [[nodiscard]] bool HasNodeAttempt() const;
+  // A training job is also hot for a moment when a few hosts happen to read the same chunk.
+  [[nodiscard]] bool IsRestore() const {
+    return route_.uses_tree() || (monitor_.is_bulk() && route_.IsHot());
+  }
   [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
   void StartNextAttempt();
   void StartNodeAttempt(Hop hop);
@@ -67,7 +71,7 @@ class UpstreamFetch {
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
   Task<> RetrySlowNode(Hop hop);
-  void HandleProgress(const wire::FetchReplyT& reply);
+  void HandleProgress();
 
   void SampleProgress();
   Task<> MonitorProgress();

@@ -28,6 +28,7 @@ class FetchRoute {
 
   // Returns whether many hosts are reading the version of the chunk.
   [[nodiscard]] bool IsHot() const;
+  [[nodiscard]] bool uses_tree() const { return relay_plan_.uses_tree; }
 
   // Returns the second-ranked host, unless waiting for it could form a cycle.
   [[nodiscard]] std::optional<Hop> FindAlternateHop() const;

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
-// A smaller transfer measures latency, and is not worth an acknowledgement.
-constexpr uint64_t kMinMeasuredBytes = 64 << 10;
 
 }  // namespace
 
@@ -48,7 +46,7 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   Admission admission = routing_.AdmitRequest(
       request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),
                 .is_retained = transfer.is_retained()});
-  if (!admission.refusal && uploads_.ShouldDecline(request)) {
+  if (!admission.refusal && uploads_.ShouldDecline(request, &call.peer())) {
     admission.refusal.emplace(MakeReply(wire::ReplyKind::Declined)).is_late = true;
   }
   if (admission.refusal) {
@@ -102,8 +100,6 @@ PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
 Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
                                       Subscription& subscription,
                                       StatusReporter::Registration& registration) {
-  const bool is_measured =
-      request.fields.min_rate > 0 && CountMaskBytes(subscription.blocks()) >= kMinMeasuredBytes;
   std::optional<UploadMonitor::Transfer> transfer;
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const TimePoint now = clock_.Now();
@@ -126,7 +122,8 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
-    if (is_measured && *missing == 0 && !transfer) transfer.emplace(uploads_, request, &call.peer());
+    if (request.fields.min_rate > 0 && *missing == 0 && !transfer)
+      transfer.emplace(uploads_, request, &call.peer());
     if (!transfer) uploads_.RecordSentBytes(run.bytes.size());
     co_await SendRun(call, std::move(run), unsent == 0 && !transfer, subscription.urgency());
   }
@@ -134,7 +131,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
   // Socket buffers accept most of a chunk at once, so only the requester knows when it arrived.
   Signal acknowledged;
   call.SetUpdateHandler([&](ByteView header) {
-    if (header.empty()) return;
+    if (AsString(header) != kAcknowledgement) return;
     transfer->RecordAcknowledgement();
     acknowledged.NotifyAll();
   });

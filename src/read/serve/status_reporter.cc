@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kMaxProgressAge = 1s;
 // A requester that accepts no reply for this long must not delay the others.
 constexpr Duration kMaxSendTime = 200ms;
-// How often a request whose requester is approaching its timeout is checked for new progress.
-constexpr Duration kStalePollInterval = 20ms;
 
 }  // namespace
 
@@ -83,9 +81,9 @@ void StatusReporter::SampleLatestProgress() {
 }
 
 Task<> StatusReporter::RefreshStaleReports(TimePoint end_time) {
-  while (clock_.Now() + kStalePollInterval < end_time &&
+  while (clock_.Now() + kPollInterval < end_time &&
          std::ranges::any_of(registrations_, &Registration::HasStaleReport)) {
-    co_await clock_.Sleep(kStalePollInterval);
+    co_await clock_.Sleep(kPollInterval);
     SampleLatestProgress();
     for (Registration& registration : registrations_) {
       if (registration.HasStaleReport()) registration.ReportWaiting();

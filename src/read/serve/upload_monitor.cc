@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace tidepool {
-namespace {
-
-// The next tier rarely delivers sooner, so a shorter transfer is never late.
-constexpr Duration kMinLateTime = 20ms;
-
-}  // namespace
 
 UploadMonitor::Transfer::Transfer(UploadMonitor& monitor, const FetchRequest& request,
                                   const void* connection)
@@ -30,33 +24,29 @@ UploadMonitor::Transfer::~Transfer() {
   const double rate = static_cast<double>(byte_count) / ToSeconds(elapsed + 1ns);
   if (rate >= min_rate_) {
     monitor_.slow_period_.reset();
-  } else if (!is_acknowledged_ && elapsed >= kMinLateTime) {
+  } else if (!is_acknowledged_ && elapsed >= kPollInterval) {
     monitor_.RecordSlowTransfer(connection_, rate);
   }
 }
 
 void UploadMonitor::RecordSlowTransfer(const void* connection, double rate) {
   const TimePoint now = clock_.Now();
-  if (!slow_period_) slow_period_ = {.first_connection = connection, .start_time = now};
+  if (!slow_period_) slow_period_ = {.only_connection = connection, .start_time = now};
   SlowPeriod& period = *slow_period_;
-  // The receiver may be the cause of one slow connection.
-  if (connection == period.first_connection && period.expiry_time == TimePoint()) return;
-  const Duration interval = std::clamp<Duration>(2 * (now - period.start_time), 500ms, 8s);
+  if (connection != period.only_connection) period.only_connection = nullptr;
+  const Duration interval =
+      std::clamp<Duration>(2 * (now - period.start_time), 500ms, kFaultMemoryTime);
   period.rate = rate;
   period.trial_time = now + interval;
   period.expiry_time = period.trial_time + interval;
 }
 
-bool UploadMonitor::ShouldDecline(const FetchRequest& request) {
+bool UploadMonitor::ShouldDecline(const FetchRequest& request, const void* connection) {
   const TimePoint now = clock_.Now();
   if (!slow_period_ || now >= slow_period_->expiry_time) return false;
   SlowPeriod& period = *slow_period_;
-  const Duration remaining_time = std::max(request.urgency.needed_at - now - 1s, kMinLateTime);
-  const uint64_t byte_count = queued_bytes_ + CountMaskBytes(request.fields.blocks);
-  if (period.rate >= request.fields.min_rate ||
-      static_cast<double>(byte_count) <= period.rate * ToSeconds(remaining_time)) {
-    return false;
-  }
+  if (period.only_connection != nullptr && period.only_connection != connection) return false;
+  if (period.rate >= request.fields.min_rate) return false;
   if (now < period.trial_time) return true;
   period.trial_time = period.expiry_time;
   return false;

@@ -41,16 +41,17 @@ class UploadMonitor {
 
   // Returns whether `request` would be late. At growing intervals, it admits one such request,
   // which measures the link again.
-  bool ShouldDecline(const FetchRequest& request);
+  bool ShouldDecline(const FetchRequest& request, const void* connection);
 
  private:
   // Since the last fast transfer.
   struct SlowPeriod {
-    const void* first_connection = nullptr;
+    // While only one connection is slow, its receiver may be the cause, and others are served.
+    const void* only_connection = nullptr;
     TimePoint start_time;
     double rate = 0;  // Of the latest transfer, in bytes per second.
     TimePoint trial_time;
-    TimePoint expiry_time;  // Not set while only `first_connection` has been slow.
+    TimePoint expiry_time;
   };
 
   void RecordSlowTransfer(const void* connection, double rate);

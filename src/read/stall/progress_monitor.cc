@@ -6,23 +6,39 @@
 #include "base/log.h"
 
 namespace tidepool {
+namespace {
+
+constexpr Duration kMinHedgeDelay = 10ms;
+constexpr double kMaxBudgetBytes = 32 << 20;
+
+}  // namespace
+
+// The timeout grows with the distance, so the first waiter to reach the source reports progress to
+// those behind it before they time out, and the last one still meets the 1 s bound.
+TimePoint GetTimeoutTime(TimePoint start_time, TimePoint progress_time, double source_distance,
+                         bool is_bulk) {
+  const Duration timeout = 560ms + std::chrono::duration_cast<Duration>(source_distance * 400ms);
+  // A fetch that still makes progress after 1 s is waiting for a saturated source or link.
+  if (is_bulk || progress_time > start_time + 1s) return progress_time + timeout;
+  // Progress does not restart the timeout of a small transfer, because it may come from a flapping
+  // node or from the requests ahead in a queue. The shorter timeout leaves room for one gap.
+  return std::max(start_time + (timeout * 72 / 100), progress_time + kMaxProgressGap);
+}
 
 ProgressMonitor::ProgressMonitor(StallDetector& detector, uint64_t byte_count)
     : detector_(detector),
       backlog_(std::in_place, detector.fetch_backlog_, byte_count),
       start_time_(detector.clock_.Now()),
-      observation_time_(start_time_) {
+      observation_time_(start_time_),
+      is_bulk_(detector.fetch_backlog_ >= detector.min_bulk_backlog_) {
   if (detector_.fetch_backlog_ == byte_count) detector_.rate_.RecordBusyStart(start_time_);
-  detector_.policy_.EarnBudget(byte_count);
+  const double earned_bytes = detector_.config_.hedge_budget * static_cast<double>(byte_count);
+  detector_.budget_bytes_ = std::min(kMaxBudgetBytes, detector_.budget_bytes_ + earned_bytes);
 }
 
-void ProgressMonitor::RecordAttemptStart(const Hop& hop) {
+void ProgressMonitor::RecordQueueStart(const Hop& hop, TimePoint time) {
   source_distance_ = std::max(source_distance_, hop.source_distance);
-  RecordWaitingStatus();
-}
-
-void ProgressMonitor::RecordWaitingStatus() {
-  queue_start_time_ = detector_.clock_.Now();
+  queue_start_time_ = time;
   queue_start_bytes_ = detector_.rate_.total_bytes();
 }
 
@@ -32,67 +48,71 @@ void ProgressMonitor::RecordOwnPause(Duration duration, TimePoint progress_time)
       std::min(std::max(observation_time_, progress_time) + duration, detector_.clock_.Now());
 }
 
-void ProgressMonitor::RecordLostAttempt(LatencyClass latency_class, const Hop& hop,
-                                        TimePoint stall_start_time) {
-  const TimePoint now = detector_.clock_.Now();
-  if (now < overtake_deadline_) {
-    detector_.policy_.RefundBudget(std::exchange(hedged_bytes_, 0));
-    detector_.health_.Suspect(hop.address);
-  } else {
-    detector_.RecordLostAttempt(latency_class, hop, now - stall_start_time,
-                                std::exchange(hedged_bytes_, 0));
-  }
+void ProgressMonitor::RecordLostAttempt(const Hop& hop, TimePoint stall_start_time) {
+  const Duration stall = detector_.clock_.Now() - stall_start_time;
+  if (stall < kMinHedgeDelay) return;
+  detector_.health_.Suspect(hop.address, stall, std::exchange(hedged_bytes_, 0));
 }
 
-StallDecision ProgressMonitor::GetNextAction(const Hop& latest_hop, AttemptProgress progress) {
+StallDecision ProgressMonitor::GetNextAction(const Hop& hop, AttemptProgress progress) {
   const TimePoint now = detector_.clock_.Now();
-  const TimePoint progress_time = std::max(observation_time_, progress.progress_time);
-  const TimePoint stall_start_time = std::max(observation_time_, progress.stall_start_time);
-  is_bulk_ |= detector_.fetch_backlog_ >= detector_.min_bulk_backlog_;
   const RateEstimator& rate = detector_.rate_;
-  const StallDeadlines deadlines = detector_.policy_.GetDeadlines(
-      {.latest_class = detector_.ClassifyHop(latest_hop),
-       .is_latest_suspected = detector_.health_.IsSuspected(latest_hop.address),
-       .start_time = start_time_,
-       .stall_start_time = stall_start_time,
-       .queue_start_time = std::max(observation_time_, queue_start_time_),
-       .progress_time = progress_time,
-       .progress_timeout = GetProgressTimeout(source_distance_),
-       .backlog_time = rate.GetTransferTime(detector_.download_backlog_),
-       .received_time = rate.GetTransferTime(rate.total_bytes() - queue_start_bytes_),
-       .is_hot = progress.is_hot,
-       .is_bulk = is_bulk_});
+  const TimePoint stall_start = std::max(observation_time_, progress.stall_start_time);
+  is_bulk_ |= detector_.fetch_backlog_ >= detector_.min_bulk_backlog_;
+  const TimePoint timeout_time = GetTimeoutTime(
+      start_time_, std::max(observation_time_, progress.progress_time), source_distance_, is_bulk_);
 
-  if (now >= std::min(deadlines.failover, deadlines.source)) {
+  // Bypassing the host's node opens connections from every local process, so it starts later.
+  const bool is_host_node = hop.kind == HopKind::kHostNode;
+  const Duration latency = std::max(
+      {detector_.GetNormalLatency(detector_.ClassifyHop(hop)),
+       is_host_node || progress.is_restore ? 2 * detector_.health_.GetRecentStall(hop.address) : 0s,
+       (is_host_node ? 4 : 1) * kMinHedgeDelay});
+  const Duration normal_stall =
+      std::max(latency, rate.GetTransferTime(detector_.download_backlog_));
+  // No link delays the host's own node, and more hops follow it.
+  const Duration failover_delay =
+      detector_.health_.IsSuspected(hop.address)
+          ? kMinHedgeDelay
+          : std::clamp<Duration>(is_host_node ? 0s : 2 * normal_stall, kFailoverDelay, 500ms);
+  const TimePoint failover_time = std::min(stall_start + failover_delay, timeout_time);
+
+  // A node that sends is late once this host's link has been idle for most of the wait. In a
+  // restore every link is busy, and a hedge costs another copy from the source.
+  const Duration busy_time = rate.GetTransferTime(rate.total_bytes() - queue_start_bytes_);
+  const TimePoint late_time = std::max(observation_time_, queue_start_time_) + latency + busy_time +
+                              (progress.is_restore ? 16 : 1) * std::max(busy_time, kStatusInterval);
+  const TimePoint hedge_time = detector_.config_.hedging == HedgingMode::kNone
+                                   ? kNoDeadline
+                                   : std::min(stall_start + normal_stall, late_time);
+
+  const auto missing_bytes = static_cast<double>(progress.missing_bytes);
+  if (now >= failover_time) {
     detector_.stats_.failover_bytes.Add(progress.missing_bytes);
-  } else if (now >= deadlines.hedge && detector_.policy_.TrySpendBudget(progress.missing_bytes)) {
-    detector_.stats_.hedged_bytes.Add(progress.missing_bytes);
-    hedged_bytes_ = progress.missing_bytes;
-    if (now >= deadlines.lateness) overtake_deadline_ = now + (now - queue_start_time_);
+  } else if (now >= hedge_time && detector_.budget_bytes_ >= missing_bytes) {
+    detector_.budget_bytes_ -= missing_bytes;
+    detector_.stats_.hedged_bytes.Add(hedged_bytes_ = progress.missing_bytes);
   } else {
-    return {.check_time = deadlines.GetNextCheckTime(now)};
+    // The backlog, the budget and the node's health change, so a stalled fetch polls. Aligned times
+    // let all fetches of an engine share one wake-up.
+    const TimePoint poll_time = now - now.time_since_epoch() % kPollInterval + kPollInterval;
+    return {.check_time = std::min({failover_time, now < hedge_time ? hedge_time : poll_time,
+                                    std::max(stall_start + latency, poll_time)})};
   }
-  LogDebug("trying another hop", {{"address", latest_hop.address},
-                                  {"level", latest_hop.level},
-                                  {"stall_ms", (now - stall_start_time) / 1ms},
-                                  {"no_progress_ms", (now - progress_time) / 1ms},
-                                  {"skips_to_source", now >= deadlines.source}});
-
-  // A node that answers, but whose upstream makes no progress, still serves its hits.
-  const bool is_stalled = now - stall_start_time >= kMinHedgeDelay || now >= deadlines.lateness;
-  if (is_stalled) RecordStall(latest_hop, stall_start_time, now >= deadlines.failover);
-  return {.action = now >= deadlines.source ? StallAction::kReadSource : StallAction::kTryNextHop,
-          .is_stalled = is_stalled};
-}
-
-void ProgressMonitor::RecordStall(const Hop& hop, TimePoint stall_start_time, bool is_failover) {
-  if (is_failover &&
-      detector_.rpc_.GetProgress(hop.address).last_receive_time <= stall_start_time) {
+  LogDebug("trying another hop", {{"address", hop.address},
+                                  {"level", hop.level},
+                                  {"stall_ms", (now - stall_start) / 1ms},
+                                  {"skips_to_source", now >= timeout_time}});
+  if (now >= stall_start + failover_delay &&
+      detector_.rpc_.GetProgress(hop.address).last_receive_time <= stall_start) {
     detector_.health_.Suspect(hop.address);
   }
-  if (detector_.activity_ == nullptr) return;
-  const TimePoint now = detector_.clock_.Now();
-  detector_.activity_->RecordStall(now, hop.node_name, now - stall_start_time);
+  // A node that answers, but whose upstream makes no progress, still serves its hits.
+  const bool is_stalled = now - stall_start >= kMinHedgeDelay || now >= late_time;
+  if (is_stalled && detector_.activity_ != nullptr) {
+    detector_.activity_->RecordStall(now, hop.node_name, now - stall_start);
+  }
+  return {.has_timed_out = now >= timeout_time, .is_stalled = is_stalled};
 }
 
 }  // namespace tidepool

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <array>
+
+#include "format/stripe.h"
 #include "read/activity.h"
 #include "read/read_stats.h"
+#include "read/routing/router.h"
 #include "read/scoped_count.h"
-#include "read/stall/hedge_policy.h"
 #include "read/stall/peer_health.h"
 #include "read/stall/rate_estimator.h"
 
 namespace tidepool {
+
+// Requests whose latencies are pooled, because a host rarely meets one peer twice.
+enum class LatencyClass : uint8_t { kHostNode, kPeer, kRegional, kFirstContact };
 
 // Owns an engine's measurements of its upstream nodes, their health and the hedge budget. Each
 // fetch consults them through a ProgressMonitor. Not thread-safe.
@@ -29,33 +35,31 @@ class StallDetector {
   [[nodiscard]] LatencyClass ClassifyHop(const Hop& hop) const;
   void RecordReceivedBytes(uint64_t byte_count) { rate_.RecordBytes(byte_count, clock_.Now()); }
   void RecordFirstReply(LatencyClass latency_class, TimePoint request_time);
+  // Returns a time to the first reply that few requests to healthy nodes exceed.
+  [[nodiscard]] Duration GetNormalLatency(LatencyClass latency_class) const;
+
   // Returns the rate in bytes per second below which a node may decline, or 0 if none may.
   [[nodiscard]] double GetMinNodeRate() const;
-  // Waits for as long as the next tier may take for `byte_count` declined bytes. Unless it is
-  // cancelled, no node may decline for some time afterwards.
-  Task<> WaitForNextTier(uint64_t byte_count);
-  [[nodiscard]] Duration GetMaxStatusDelay() const { return policy_.GetMaxStatusDelay(); }
+  // Waits for as long as the next tier may take for the declined bytes. Unless it is cancelled, no
+  // node may decline for some time afterwards.
+  Task<> WaitForNextTier();
 
  private:
   friend class ProgressMonitor;
-
-  // Records that a request to `hop` lost to another attempt after `stall`, and skips that node.
-  // `hedged_bytes` return to the budget if the node stays silent.
-  void RecordLostAttempt(LatencyClass latency_class, const Hop& hop, Duration stall,
-                         uint64_t hedged_bytes);
 
   Clock& clock_;
   RpcClient& rpc_;
   ReadStats& stats_;
   ActivityRecorder* activity_;
+  ReadEngineConfig config_;
   uint64_t min_bulk_backlog_;
   uint64_t download_backlog_ = 0;
   uint64_t fetch_backlog_ = 0;  // The bytes of unfinished fetches, however many attempts each has.
+  double budget_bytes_ = kMaxStripeSize;
   TimePoint decline_resume_time_;
   RateEstimator rate_;
-  HedgePolicy policy_;
+  std::array<SlidingQuantile<Duration, 32, 90>, 4> latencies_;  // By LatencyClass.
   PeerHealth health_;
-  TaskGroup silence_checks_;
 };
 
 }  // namespace tidepool
