@@ -40,7 +40,8 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
   Clock& clock = runtime_.clock();
   statistics_.pending_count.Add(1);
   JobQueue& job =
-      job_queues_.try_emplace(policy.urgency.job_id, clock, GetSlotCount()).first->second;
+      job_queues_.try_emplace(policy.urgency.job_id, clock, static_cast<size_t>(concurrency_limit_))
+          .first->second;
   ++job.request_count;
   const boost::scope::defer_guard on_exit([&] {
     statistics_.pending_count.Add(-1);
@@ -56,13 +57,14 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
     statistics_.request_count.Add();
     const Status status = co_await RunAttempt(job, attempt);
     if (status || !status.error().IsRetryable()) {
+      job.limit += kIncreasePerSuccess;
       SetConcurrencyLimit(concurrency_limit_ + (is_in_slow_start_ ? 1 : kIncreasePerSuccess));
       backoff_ = Backoff(kInitialBackoff, kMaxBackoff);
       co_return status;
     }
     DecreaseConcurrency(start_time);
     // After a burst, the limit is then the number of requests that the source has admitted.
-    if (status.error().code == ErrorCode::kOverloaded) RemoveSlot();
+    if (status.error().code == ErrorCode::kOverloaded) RemoveSlot(job);
     if (policy.retry_timeout) deadline = std::min(deadline, clock.Now() + *policy.retry_timeout);
     if (clock.Now() >= deadline) co_return status;
     if (clock.Now() >= std::max(warning_time, next_warning_time_)) {
@@ -72,18 +74,18 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
     }
     statistics_.retry_count.Add();
     // A request above the limit waits in the queue instead, so that it blocks no slot.
-    if (job.queue.used_cost() > GetSlotCount()) continue;
+    if (job.queue.used_cost() > GetSlotCount(job)) continue;
     co_await clock.Sleep(backoff_.GetNextDelay(runtime_.random()));
   }
 }
 
 Task<Status> RequestScheduler::RunAttempt(JobQueue& job, const Attempt& attempt) {
   boost::scope::scope_exit on_cancellation([&] {
-    if (job.cancellation_count < GetSlotCount()) {
+    if (job.cancellation_count < GetSlotCount(job)) {
       ++job.cancellation_count;
       return;
     }
-    RemoveSlot();
+    RemoveSlot(job);
     const TimePoint now = runtime_.clock().Now();
     if (job.resume_time > now) return;  // Attempts that are cancelled together back off once.
     job.resume_time = now + job.cancellation_backoff.GetNextDelay(runtime_.random());
@@ -114,10 +116,16 @@ Task<std::optional<Status>> RequestScheduler::RunUntilDue(RequestPolicy policy, 
   co_return co_await WhenAny(run_attempts(), wait_until_due());
 }
 
+void RequestScheduler::RemoveSlot(JobQueue& job) {
+  is_in_slow_start_ = false;
+  job.limit = std::max(std::min(concurrency_limit_, job.limit) - 1, 1.0);
+  job.queue.SetCapacity(GetSlotCount(job));
+}
+
 void RequestScheduler::SetConcurrencyLimit(double limit) {
   if (limit < concurrency_limit_) is_in_slow_start_ = false;
   concurrency_limit_ = std::clamp(limit, 1.0, max_concurrency_);
-  for (JobQueue& job : job_queues_ | std::views::values) job.queue.SetCapacity(GetSlotCount());
+  for (JobQueue& job : job_queues_ | std::views::values) job.queue.SetCapacity(GetSlotCount(job));
 }
 
 void RequestScheduler::DecreaseConcurrency(TimePoint attempt_start_time) {

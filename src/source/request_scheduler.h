@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -42,8 +44,9 @@ class RequestScheduler {
   // and has no attempt in flight.
   Task<std::optional<Status>> RunUntilDue(RequestPolicy policy, Attempt attempt);
 
-  // Lowers the limit by one, which outweighs the increase for a success.
-  void RemoveSlot() { SetConcurrencyLimit(concurrency_limit_ - 1); }
+  // Lowers by one the limit of a job that has a request, which outweighs the increase for a
+  // success.
+  void RemoveSlot(uint64_t job_id) { RemoveSlot(job_queues_.at(job_id)); }
 
   [[nodiscard]] const std::string& name() const { return name_; }
 
@@ -53,13 +56,18 @@ class RequestScheduler {
 
     FairQueue queue;
     size_t request_count = 0;
+    // Applies if it is below the endpoint's limit.
+    double limit = std::numeric_limits<double>::infinity();
     // Cancelled attempts less completed ones, from 0 to the concurrency limit.
     size_t cancellation_count = 0;
     Backoff cancellation_backoff;
     TimePoint resume_time = TimePoint::min();
   };
 
-  [[nodiscard]] size_t GetSlotCount() const { return static_cast<size_t>(concurrency_limit_); }
+  [[nodiscard]] size_t GetSlotCount(const JobQueue& job) const {
+    return static_cast<size_t>(std::min(concurrency_limit_, job.limit));
+  }
+  void RemoveSlot(JobQueue& job);
   Task<Status> RunAttempt(JobQueue& job, const Attempt& attempt);
   void SetConcurrencyLimit(double limit);
   void DecreaseConcurrency(TimePoint attempt_start_time);

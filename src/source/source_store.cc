@@ -226,7 +226,7 @@ class RetryingSourceStore final : public SourceStore {
         router_->statistics().request_count.Add();
         router_->statistics().retry_count.Add();
       };
-      read.on_congestion = [&] { scheduler->RemoveSlot(); };
+      read.on_congestion = [&] { scheduler->RemoveSlot(policy.urgency.job_id); };
       read.on_progress = [&](size_t count) {
         router_->statistics().read_bytes.Add(start + count - filled_size);
         filled_size = start + count;

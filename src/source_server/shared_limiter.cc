@@ -56,7 +56,10 @@ bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
 
 bool SharedLimiter::IsCongested(const Urgency& urgency, TimePoint now) const {
   const std::scoped_lock lock(mutex_);
-  return !HasCapacityFor(urgency, now, limits_.max_pending_requests / 2);
+  if (HasCapacityFor(urgency, now, limits_.max_pending_requests / 2)) return false;
+  return urgency.IsEarly(now) || std::cmp_greater_equal(pending_count_by_job_.at(urgency.job_id) *
+                                                            pending_count_by_job_.size(),
+                                                        counters_.pending_count.value());
 }
 
 Duration SharedLimiter::SampleLatency(Random& random) const {

@@ -39,8 +39,9 @@ class SharedLimiter {
   Status AdmitRequest(const Urgency& urgency, TimePoint now, Random& random);
   void FinishRequest(const Urgency& urgency);
 
-  // Returns whether the request would be refused under half the limit. Clients that then slow down
-  // avoid refusals, which cost the server almost as much CPU time as small reads.
+  // Returns whether an admitted request would be refused under half the limit, and is early or of a
+  // job that has at least its share of the pending requests. Clients that then slow down avoid
+  // refusals, which cost the server almost as much CPU time as small reads.
   [[nodiscard]] bool IsCongested(const Urgency& urgency, TimePoint now) const;
 
   Duration SampleLatency(Random& random) const;
