@@ -3,13 +3,8 @@
 #include <format>
 #include <utility>
 
-#include "http/http_connection.h"
-
 namespace tidepool {
 namespace {
-
-// Shorter than the keep-alive timeouts of servers, so that a pooled connection is rarely closed.
-constexpr Duration kPoolTimeout = 15s;
 
 std::vector<Buffer> SerializeRequest(const HttpRequest& request, std::string_view host) {
   std::string head = std::format("{} {} HTTP/1.1\r\nhost: {}\r\n{}", request.method, request.target,
@@ -25,13 +20,21 @@ std::vector<Buffer> SerializeRequest(const HttpRequest& request, std::string_vie
 }  // namespace
 
 HttpResponseStream::HttpResponseStream(HttpClient& client,
-                                       std::unique_ptr<HttpConnection> connection)
-    : client_(client), connection_(std::move(connection)) {}
+                                       std::unique_ptr<HttpConnection> connection,
+                                       std::optional<uint64_t> expected_body_size)
+    : client_(client),
+      connection_(std::move(connection)),
+      expected_body_size_(expected_body_size) {}
 
 HttpResponseStream::HttpResponseStream(HttpResponseStream&& other) noexcept = default;
 
 HttpResponseStream::~HttpResponseStream() {
-  if (connection_ && connection_->IsReusable()) client_.ReleaseConnection(std::move(connection_));
+  if (!connection_) return;
+  if (connection_->IsReusable()) {
+    client_.pool_.Release(std::move(connection_));
+  } else if (expected_body_size_ && !connection_->has_failed()) {
+    client_.pool_.Drain(std::move(connection_), *expected_body_size_);
+  }
 }
 
 int HttpResponseStream::status() const { return connection_->head().status; }
@@ -48,7 +51,9 @@ Task<Result<std::string>> HttpResponseStream::ReadWholeBody() {
 }
 
 HttpClient::HttpClient(Runtime& runtime, HttpClientOptions options)
-    : runtime_(runtime), options_(std::move(options)) {
+    : runtime_(runtime),
+      options_(std::move(options)),
+      pool_(runtime, [this] { return Connect(); }) {
   if (options_.host.empty()) options_.host = options_.address;
 }
 
@@ -62,19 +67,19 @@ Task<Result<HttpResponse>> HttpClient::Send(HttpRequest request) {
   co_return HttpResponse{stream->status(), stream->headers(), std::move(*body)};
 }
 
-Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request) {
-  if (!idle_connections_.empty() && !request.needs_new_connection) {
-    auto connection = std::move(idle_connections_.back());
-    idle_connections_.pop_back();
-    auto response = co_await SendOnConnection(std::move(connection), request);
-    if (response) co_return response;
-    // The other pooled connections are older, so they have probably failed too.
-    idle_connections_.clear();
-    if (response.error().code != ErrorCode::kUnavailable) co_return response;
+Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request,
+                                                        HttpSendOptions options) {
+  if (auto connection = options.needs_new_connection ? nullptr : pool_.TakeIdleConnection()) {
+    const TimePoint start_time = runtime_.clock().Now();
+    auto response = co_await SendOnConnection(std::move(connection), request, options);
+    // A connection that nobody has needed during a whole timeout may be just as dead.
+    if (GetErrorCode(response) == ErrorCode::kDeadlineExceeded)
+      pool_.CloseConnectionsIdleSince(start_time);
+    if (GetErrorCode(response) != ErrorCode::kUnavailable) co_return response;
   }
-  auto connection = co_await Connect();
+  auto connection = co_await (options.needs_new_connection ? Connect() : pool_.WaitForConnection());
   if (!connection) co_return std::unexpected(connection.error());
-  co_return co_await SendOnConnection(std::move(*connection), request);
+  co_return co_await SendOnConnection(std::move(*connection), request, options);
 }
 
 Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
@@ -83,9 +88,15 @@ Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
   auto connect =
       options_.proxy
           ? ConnectThroughProxy(network, *options_.proxy, options_.address, options_.security)
-          : network.ConnectWithRotation(options_.address, options_.security, connect_count_++);
+          : network.ConnectWithRotation(options_.address, {}, connect_count_++);
   auto stream = co_await WithTimeout(clock, options_.connect_timeout, std::move(connect));
   if (!stream) co_return std::unexpected(stream.error());
+  if (options_.security.tls && !options_.proxy) {
+    // The server is working on the handshake, so repeating it early would only add to its load.
+    const Status status = co_await WithTimeout(
+        clock, options_.idle_timeout, (*stream)->StartTls(options_.security, options_.address));
+    if (!status) co_return std::unexpected(status.error());
+  }
   ++opened_connection_count_;
   co_return std::make_unique<HttpConnection>(
       clock, std::move(*stream), options_.idle_timeout,
@@ -93,34 +104,21 @@ Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
 }
 
 Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
-    std::unique_ptr<HttpConnection> connection, const HttpRequest& request) {
-  // A server may send heartbeats or a refusal before it reads the body.
-  connection->StartWrite(SerializeRequest(request, options_.host));
+    std::unique_ptr<HttpConnection> connection, const HttpRequest& request,
+    const HttpSendOptions& options) {
+  if (options.on_send) options.on_send();
+  const TimePoint send_time = runtime_.clock().Now();
+  HttpResponseStream response(*this, std::move(connection), options.expected_body_size);
+  // A server may send a refusal before it reads the body.
+  response.connection_->StartWrite(SerializeRequest(request, options_.host));
   const auto kind =
       request.method == "HEAD" ? HttpMessageKind::kResponseToHead : HttpMessageKind::kResponse;
-  while (true) {
-    const Status status = co_await connection->ReadHead(kind);
+  do {
+    const Status status = co_await response.connection_->ReadHead(kind);
     if (!status) co_return std::unexpected(status.error());
-    if (request.on_response_head) request.on_response_head();
-    if (connection->head().status >= 200)
-      co_return HttpResponseStream(*this, std::move(connection));
-  }
-}
-
-void HttpClient::ReleaseConnection(std::unique_ptr<HttpConnection> connection) {
-  if (runtime_.network().GetConnectionLoad() > kMaxIdleConnectionLoad) return;
-  idle_connections_.push_back(std::move(connection));
-  if (expiry_task_.empty()) expiry_task_.Spawn(CloseExpiredConnections());
-}
-
-Task<> HttpClient::CloseExpiredConnections() {
-  Clock& clock = runtime_.clock();
-  while (!idle_connections_.empty()) {
-    co_await clock.SleepUntil(idle_connections_.front()->last_activity_time() + kPoolTimeout);
-    std::erase_if(idle_connections_, [&](const auto& connection) {
-      return connection->last_activity_time() + kPoolTimeout <= clock.Now();
-    });
-  }
+  } while (response.status() < 200);
+  if (options.expected_body_size) pool_.RecordLatency(runtime_.clock().Now() - send_time);
+  co_return response;
 }
 
 }  // namespace tidepool

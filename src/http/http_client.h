@@ -3,11 +3,12 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
+#include "http/connection_pool.h"
 #include "http/http_proxy.h"
 #include "http/message.h"
 #include "io/runtime.h"
@@ -15,24 +16,33 @@
 namespace tidepool {
 
 class HttpClient;
-class HttpConnection;
 
 struct HttpClientOptions {
   Address address;
   Security security;
   std::string host;                // The Host header. Defaults to `address`.
   std::optional<HttpProxy> proxy;  // Needs `security.tls`.
-  Duration connect_timeout = 3s;
-  // A request fails with kDeadlineExceeded once no byte has been sent or received for this long.
+  Duration connect_timeout = 3s;   // Excludes the TLS handshake, unless there is a proxy.
+  // A request or handshake fails with kDeadlineExceeded once no byte has been sent or received for
+  // this long.
   Duration idle_timeout = 10s;
   size_t max_body_size = 64 << 20;  // Applies to buffered response bodies.
 };
 
-// A response whose body has not been read. Destroying it returns the connection to the pool if the
-// body was read to its end, and closes it otherwise.
+struct HttpSendOptions {
+  std::function<void()> on_send;  // Optional. Called once the request has a connection.
+  bool needs_new_connection = false;
+  // If set, a cancelled request keeps its connection if the rest of a response of this size costs
+  // less than a handshake. Otherwise a cancellation closes the connection.
+  std::optional<uint64_t> expected_body_size;
+};
+
+// A response whose body has not been read. Destroying it returns the connection to the pool, or
+// cancels the request if the body was not read to its end.
 class HttpResponseStream {
  public:
-  HttpResponseStream(HttpClient& client, std::unique_ptr<HttpConnection> connection);
+  HttpResponseStream(HttpClient& client, std::unique_ptr<HttpConnection> connection,
+                     std::optional<uint64_t> expected_body_size);
   HttpResponseStream(HttpResponseStream&& other) noexcept;
   ~HttpResponseStream();
 
@@ -46,14 +56,17 @@ class HttpResponseStream {
   Task<Result<std::string>> ReadWholeBody();
 
  private:
+  friend class HttpClient;
+
   HttpClient& client_;
   std::unique_ptr<HttpConnection> connection_;
+  std::optional<uint64_t> expected_body_size_;
 };
 
 // An HTTP/1.1 client for one server, with a pool of keep-alive connections. Each concurrent request
 // uses its own connection. Every HTTP status is a successful result.
 //
-// A request that finds its pooled connection closed is sent again on a new one, so the server may
+// A request that finds its pooled connection closed is sent again on another one, so the server may
 // receive it twice. Not thread-safe. It must outlive its tasks and response streams.
 class HttpClient {
  public:
@@ -63,7 +76,7 @@ class HttpClient {
 
   // Both add the Host and Content-Length headers.
   Task<Result<HttpResponse>> Send(HttpRequest request);
-  Task<Result<HttpResponseStream>> OpenStream(HttpRequest request);
+  Task<Result<HttpResponseStream>> OpenStream(HttpRequest request, HttpSendOptions options = {});
 
   [[nodiscard]] const HttpClientOptions& options() const { return options_; }
   // When a byte last arrived on any connection.
@@ -75,9 +88,8 @@ class HttpClient {
 
   Task<Result<std::unique_ptr<HttpConnection>>> Connect();
   Task<Result<HttpResponseStream>> SendOnConnection(std::unique_ptr<HttpConnection> connection,
-                                                    const HttpRequest& request);
-  void ReleaseConnection(std::unique_ptr<HttpConnection> connection);
-  Task<> CloseExpiredConnections();
+                                                    const HttpRequest& request,
+                                                    const HttpSendOptions& options);
 
   Runtime& runtime_;
   HttpClientOptions options_;
@@ -85,8 +97,7 @@ class HttpClient {
   // Each attempt starts with the server's next address, so a hung one gets only its share.
   size_t connect_count_ = 0;
   uint64_t opened_connection_count_ = 0;
-  std::vector<std::unique_ptr<HttpConnection>> idle_connections_;  // Oldest first.
-  TaskGroup expiry_task_;
+  ConnectionPool pool_;
 };
 
 }  // namespace tidepool

@@ -18,7 +18,8 @@ HttpConnection::HttpConnection(Clock& clock, Stream& stream, Duration idle_timeo
     : clock_(clock),
       stream_(stream),
       idle_timeout_(idle_timeout),
-      on_receive_(std::move(on_receive)) {}
+      on_receive_(std::move(on_receive)),
+      last_activity_time_(clock.Now()) {}
 
 HttpConnection::HttpConnection(Clock& clock, std::unique_ptr<Stream> stream, Duration idle_timeout,
                                std::function<void()> on_receive)
@@ -28,8 +29,10 @@ HttpConnection::HttpConnection(Clock& clock, std::unique_ptr<Stream> stream, Dur
 
 Task<Status> HttpConnection::ReadHead(HttpMessageKind kind) {
   parser_ = HttpParser::Create(kind);
-  return WithIdleTimeout(ParseHead());
+  return ResumeHead();
 }
+
+Task<Status> HttpConnection::ResumeHead() { return WithIdleTimeout(ParseHead()); }
 
 Task<Result<size_t>> HttpConnection::ReadBody(MutableByteView destination,
                                               std::function<void(size_t)> on_progress) {
@@ -77,12 +80,16 @@ void HttpConnection::StartWrite(std::vector<Buffer> parts) {
 }
 
 bool HttpConnection::IsReusable() const {
-  return parser_->IsComplete() && head().keep_alive && !has_unfinished_write_;
+  // An interim response precedes another one.
+  const bool is_interim = head().status / 100 == 1;
+  return parser_->IsComplete() && !is_interim && head().keep_alive && !has_unfinished_write_;
 }
 
 Task<Status> HttpConnection::WithIdleTimeout(Task<Status> operation) {
   last_activity_time_ = clock_.Now();
-  return WhenAny(std::move(operation), WaitForIdleTimeout());
+  Status status = co_await WhenAny(std::move(operation), WaitForIdleTimeout());
+  if (!status) has_failed_ = true;
+  co_return status;
 }
 
 Task<Status> HttpConnection::WaitForIdleTimeout() {

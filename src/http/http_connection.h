@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ class HttpConnection {
 
   // Starts the next message, whose head is then available from head().
   Task<Status> ReadHead(HttpMessageKind kind);
+  // Continues a ReadHead() that was cancelled.
+  Task<Status> ResumeHead();
   // Fills `destination` unless the body ends first, and returns the byte count.
   Task<Result<size_t>> ReadBody(MutableByteView destination,
                                 std::function<void(size_t)> on_progress = {});
@@ -35,10 +38,16 @@ class HttpConnection {
   // Writes concurrently with reading. A failure appears as a failure of the next read.
   void StartWrite(std::vector<Buffer> parts);
 
+  [[nodiscard]] bool IsHeadComplete() const { return parser_->IsHeadComplete(); }
+  // Returns nullopt before the end of the head, and for a body without Content-Length.
+  [[nodiscard]] std::optional<uint64_t> GetRemainingBodySize() const {
+    return IsHeadComplete() ? parser_->GetRemainingLength() : std::nullopt;
+  }
   [[nodiscard]] bool IsMessageComplete() const { return parser_->IsComplete(); }
   // Returns whether the connection can carry another message.
   [[nodiscard]] bool IsReusable() const;
 
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] HttpHead& head() const { return parser_->head(); }
   [[nodiscard]] const PeerIdentity& peer() const { return stream_.peer(); }
   [[nodiscard]] TimePoint last_activity_time() const { return last_activity_time_; }
@@ -64,6 +73,7 @@ class HttpConnection {
   std::vector<std::byte> input_;
   ByteView unparsed_;  // A part of `input_`.
   bool has_unfinished_write_ = false;
+  bool has_failed_ = false;
   TaskGroup write_task_;
 };
 

@@ -80,16 +80,11 @@ Task<Status> HttpExchange::WriteBody(ByteView bytes) {
   unsent_body_size_ -= bytes.size();
   has_responded_ = true;
   const std::string head = std::exchange(pending_head_, {});
-  const Permit permit = co_await write_lock_.Acquire();
   co_return co_await connection_.Write({AsBytes(head), bytes});
 }
 
 Task<bool> HttpExchange::RunHandler(const HttpHandler& handler) {
-  Task<Status> task = handler(*this);
-  if (request_.headers.Get("prefer") == "processing") {
-    task = WhenAny(std::move(task), SendHeartbeats());
-  }
-  Status status = co_await task;
+  Status status = co_await handler(*this);
   if (status && !pending_head_.empty()) status = co_await WriteBody({});
   if (!status || !has_responded_ || unsent_body_size_ > 0) co_return false;
   if (!connection_.IsMessageComplete()) {
@@ -98,25 +93,9 @@ Task<bool> HttpExchange::RunHandler(const HttpHandler& handler) {
   co_return keep_alive_;
 }
 
-Task<Status> HttpExchange::SendInterimResponse(std::string_view head) {
-  const Permit permit = co_await write_lock_.Acquire();
-  if (has_responded_) co_return {};
-  co_return co_await connection_.Write({AsBytes(head)});
-}
-
 Task<Status> HttpExchange::SendContinue() {
-  if (!std::exchange(expects_continue_, false)) co_return {};
-  co_return co_await SendInterimResponse("HTTP/1.1 100 Continue\r\n\r\n");
-}
-
-// Returns only when a write fails, which cancels the handler of a client that has disconnected.
-Task<Status> HttpExchange::SendHeartbeats() {
-  Status status;
-  while (status) {
-    co_await clock_.Sleep(kHttpHeartbeatInterval);
-    status = co_await SendInterimResponse("HTTP/1.1 102 Processing\r\n\r\n");
-  }
-  co_return status;
+  if (!std::exchange(expects_continue_, false) || has_responded_) co_return {};
+  co_return co_await connection_.Write({AsBytes("HTTP/1.1 100 Continue\r\n\r\n")});
 }
 
 Task<> ServeHttpRequests(Clock& clock, Stream& stream, const HttpHandler& handler,

@@ -22,10 +22,6 @@ class HttpExchange;
 // in the middle of a body is reported.
 using HttpHandler = std::function<Task<Status>(HttpExchange&)>;
 
-// A request with the header "Prefer: processing" receives an interim 102 response at this interval
-// until its final response starts.
-inline constexpr Duration kHttpHeartbeatInterval = 100ms;
-
 // One request and its response, on the server side.
 class HttpExchange {
  public:
@@ -54,9 +50,7 @@ class HttpExchange {
   Task<bool> RunHandler(const HttpHandler& handler);
 
  private:
-  Task<Status> SendInterimResponse(std::string_view head);
   Task<Status> SendContinue();
-  Task<Status> SendHeartbeats();
 
   Clock& clock_;
   HttpConnection& connection_;
@@ -67,7 +61,6 @@ class HttpExchange {
   HttpHeaders common_headers_;
   std::string pending_head_;
   uint64_t unsent_body_size_ = 0;
-  Semaphore write_lock_{1};
 };
 
 struct HttpServerOptions {

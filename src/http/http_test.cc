@@ -29,19 +29,31 @@ class HttpTest : public ::testing::Test {
     connections_.insert(&exchange.peer());
     const std::string& target = exchange.request().target;
     if (target == "/refuse") co_return co_await exchange.Respond({.status = 503, .body = "busy"});
+    if (target == "/close") co_return MakeError(ErrorCode::kInternal, "requested by the test");
     if (target == "/slow") co_await server_.clock().Sleep(30s);
     if (target == "/truncate") {
       exchange.SetResponseHead(200, {}, 10);
       co_return co_await exchange.WriteBody(AsBytes("abc"));
     }
     const auto body = co_await exchange.ReadWholeBody(4 << 20);
-    ++completed_count_;
     co_return co_await exchange.Respond({.status = body ? 200 : 413, .body = body.value_or("")});
   }
 
   Result<HttpResponse> Post(std::string target, std::string body, HttpHeaders headers = {}) {
     return simulator_.Run(client_.Send(
         {"POST", std::move(target), std::move(headers), {Buffer::FromString(std::move(body))}}));
+  }
+
+  // Returns the number of successful requests.
+  int PostConcurrently(int request_count) {
+    int success_count = 0;
+    for (int index = 0; index < request_count; ++index) {
+      client_tasks_.Spawn([&]() -> Task<> {
+        if (co_await client_.Send({"POST"})) ++success_count;
+      });
+    }
+    simulator_.Run(client_tasks_.Join());
+    return success_count;
   }
 
   // Sends `request` in pieces of `piece_size`, and returns everything up to the end of the stream.
@@ -64,9 +76,9 @@ class HttpTest : public ::testing::Test {
   SimProcess& process_ = simulator_.AddMachine("client").AddProcess();
   HttpClient client_{process_, {.address = "server:80"}};
   int request_count_ = 0;
-  int completed_count_ = 0;
   std::set<const PeerIdentity*> connections_;
   TaskGroup server_tasks_;
+  TaskGroup client_tasks_;
 };
 
 TEST_F(HttpTest, EchoesBodiesOverOneConnection) {
@@ -96,17 +108,44 @@ TEST_F(HttpTest, ReportsATruncatedResponse) {
   EXPECT_EQ(Post("/truncate", "").error().code, ErrorCode::kUnavailable);
 }
 
-TEST_F(HttpTest, HeartbeatsPreventTheIdleTimeout) {
+TEST_F(HttpTest, ASilentServerTimesOut) {
   EXPECT_EQ(Post("/slow", "").error().code, ErrorCode::kDeadlineExceeded);
-  EXPECT_EQ(Post("/slow", "body", {{"prefer", "processing"}}).value().body, "body");
 }
 
-TEST_F(HttpTest, CancelsTheHandlerOfADisconnectedClient) {
-  EXPECT_FALSE(simulator_.Run(WithTimeout(
-      process_.clock(), 1s, client_.Send({"GET", "/slow", {{"prefer", "processing"}}}))));
-  simulator_.RunFor(60s);
-  EXPECT_EQ(request_count_, 1);
-  EXPECT_EQ(completed_count_, 0);
+TEST_F(HttpTest, AFailedRequestLeavesTheOtherConnectionsOpen) {
+  ASSERT_EQ(PostConcurrently(4), 4);
+  const uint64_t connection_count = client_.opened_connection_count();
+  EXPECT_EQ(Post("/close", "").error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(PostConcurrently(3), 3);
+  // The one further connection repeated the failed request.
+  EXPECT_EQ(client_.opened_connection_count(), connection_count + 1);
+}
+
+TEST_F(HttpTest, HandshakesAreBoundedAndOutliveTheirRequests) {
+  server_.machine().link().extra_latency = 1s;
+  for (int index = 0; index < 100; ++index) {
+    client_tasks_.Spawn([&]() -> Task<> { std::ignore = co_await client_.Send({}); });
+  }
+  simulator_.RunFor(500ms);
+  client_tasks_.CancelAll();
+  simulator_.RunFor(1s);
+  EXPECT_EQ(client_.opened_connection_count(), 8);
+  EXPECT_EQ(PostConcurrently(8), 8);
+  EXPECT_EQ(client_.opened_connection_count(), 8);
+}
+
+TEST_F(HttpTest, EveryWaitingRequestFailsIfTheServerIsDown) {
+  server_tasks_.CancelAll();
+  EXPECT_EQ(PostConcurrently(100), 0);
+}
+
+TEST_F(HttpTest, DrainsOnlyASmallResponse) {
+  for (const auto& [size, expected_count] : {std::pair(100'000, 1), std::pair(1'000'000, 2)}) {
+    const HttpRequest request{"POST", "/", {}, {Buffer::FromString(std::string(size, 'x'))}};
+    EXPECT_TRUE(simulator_.Run(client_.OpenStream(request, {.expected_body_size = size})));
+    EXPECT_EQ(Post("/", "next").value().body, "next");
+    EXPECT_EQ(client_.opened_connection_count(), expected_count);
+  }
 }
 
 TEST_F(HttpTest, ParsesPipelinedAndChunkedRequestsInAnyPieces) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -46,8 +45,6 @@ struct HttpRequest {
   std::string target = "/";  // The percent-encoded path and query.
   HttpHeaders headers;
   std::vector<Buffer> body;  // Client side only: a server reads it through HttpExchange.
-  std::function<void()> on_response_head;  // Client side only, and optional. Includes 1xx heads.
-  bool needs_new_connection = false;       // Client side only: bypasses the connection pool.
 };
 
 struct HttpResponse {

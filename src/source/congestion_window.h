@@ -3,57 +3,81 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <limits>
 #include <map>
+#include <utility>
 
 #include "source/fair_queue.h"
 
 namespace tidepool {
 
-// Limits the bytes that each job reads at a time from a store whose link is congested. TCP shares a
-// link by connection, so a job with a backlog would take nearly all of it, and its connections
-// would drive the others into retransmission timeouts. The window is unlimited until a large
-// fraction of the response bodies stall. See journal/source-backpressure.md. Not thread-safe.
+// Limits each job's concurrent reads from a store that has no fair queue of its own. The limit
+// starts small, grows while reads are as fast as the store has shown that they can be, and halves
+// when they are delayed, because a congested link or a queuing store gives no errors.
+//
+// TCP shares a link by connection, so a job that floods it must end up with the fewest. Only a job
+// with more than kInitialLimit reads of similar size therefore waits, and a small read never waits
+// for a large one. See journal/s3-connections.md.
+//
+// Not thread-safe.
 class CongestionWindow {
  public:
-  // A response body that is silent for this long has had a retransmission timeout, which is at
-  // least 200 ms on Linux.
-  static constexpr Duration kMinStallDuration = 200ms;
+  static constexpr size_t kInitialLimit = 8;
+
+  // What one read has shown so far.
+  struct Sample {
+    size_t byte_count = 0;
+    TimePoint send_time = kNoDeadline;      // Set by the caller.
+    TimePoint response_time = kNoDeadline;  // Of the head.
+    bool is_body_delayed = false;
+  };
 
   explicit CongestionWindow(Clock& clock) : clock_(clock) {}
 
-  // Runs `read` once its job's window has capacity for `byte_count`. As in fq_codel, a job that was
-  // idle is exempt for its first few reads, so only a standing backlog waits.
-  Task<Status> RunRead(Urgency urgency, size_t byte_count, Event* demanded, Task<Status> read);
+  // Runs `read` once its job is below the limit.
+  Task<Status> RunRead(Urgency urgency, size_t byte_count, Event* demanded,
+                       std::function<Task<Status>(Sample&)> read);
 
-  // At most one of these is called for each read, while it runs.
-  void RecordStall(TimePoint read_start_time);
-  void RecordCompletion(size_t byte_count);
+  void RecordResponse(Sample& sample);
+  // Called periodically while a read runs. `is_stalled` reports a retransmission timeout.
+  void CheckProgress(Sample& sample, bool is_stalled);
 
   // Returns the time until which congestion explains a silence since `activity_time`. A reader that
   // failed over meanwhile would only add a connection to the same link.
   [[nodiscard]] TimePoint ExtendActivityTime(TimePoint activity_time) const;
 
  private:
-  static constexpr size_t kMaxSize = std::numeric_limits<size_t>::max() / 4;
-
-  // Exists only while it has a read.
-  struct Job {
-    Job(Clock& clock, size_t capacity) : queue(clock, capacity) {}
+  // One job's reads of similar size. Exists only while it has a read.
+  struct Flow {
+    explicit Flow(Clock& clock) : queue(clock, 1) {}
 
     FairQueue queue;
-    size_t pending_count = 0;
-    uint64_t arrival_count = 0;
+    size_t read_count = 0;
   };
 
-  void SetSize(size_t size);
+  void RecordCompletion(Sample& sample, bool is_limit_reached);
+  void DecreaseLimit(const Sample& sample, double min_limit);
+  void SetLimit(double limit);
+  void UpdateCapacity(Flow& flow) const;
+  [[nodiscard]] double GetMaxRunningCount() const;
+  [[nodiscard]] double GetSampleWeight() const;
 
   Clock& clock_;
-  std::map<uint64_t, Job> jobs_;
-  size_t size_ = kMaxSize;
-  double stall_fraction_ = 0;                     // A moving average over reads.
-  TimePoint congestion_time_ = TimePoint::min();  // Of the last stall that showed congestion.
-  TimePoint last_decrease_time_ = TimePoint::min();
+  std::map<std::pair<uint64_t, int>, Flow> flows_;  // By job id and size class.
+  double limit_ = kInitialLimit;
+  TimePoint last_use_time_;  // When the limit last held back a read.
+  TimePoint last_decrease_time_;
+
+  // The time to the response head.
+  uint64_t response_count_ = 0;
+  double mean_latency_s_ = 0;
+  double base_latency_s_ = 0;      // The lowest mean.
+  TimePoint prompt_send_time_;     // The latest of a request whose head was not delayed.
+  size_t delayed_head_count_ = 0;  // Of the requests sent after `prompt_send_time_`.
+
+  // The time for the response body.
+  double base_rate_ = 0;                          // The highest bytes per second of one read.
+  double delayed_fraction_ = 0;                   // A moving average over reads.
+  TimePoint congestion_time_ = TimePoint::min();  // Of the last delay that showed congestion.
 };
 
 }  // namespace tidepool

@@ -14,13 +14,16 @@
 #include "source/congestion_window.h"
 #include "source/s3_client.h"
 #include "source/s3_endpoint.h"
-#include "source/source_protocol.h"
 #include "source/stall_policy.h"
+#include "source/starvation_detector.h"
 
 namespace tidepool {
 namespace {
 
 constexpr Duration kStallCheckInterval = 50ms;
+// A response body that is silent for this long has had a retransmission timeout, which is at least
+// 200 ms on Linux.
+constexpr Duration kMinStallDuration = 200ms;
 constexpr size_t kVersionPageSize = 16;
 
 // The state of one read, shared by its original request and a reissued one.
@@ -33,10 +36,10 @@ struct RangeTransfer {
   }
 
   BackendRead read;
+  CongestionWindow::Sample& sample;
   size_t filled_size = 0;
-  bool has_response = false;
-  bool has_stalled = false;
-  TimePoint activity_time;  // When the read started or last received anything.
+  StarvationDetector::Interval interval;
+  TimePoint activity_time;  // When the read was sent or last received anything.
   Status status;
   Signal finished;
   // At most one request writes to the destination: whichever receives anything cancels the other.
@@ -55,16 +58,13 @@ class S3Backend final : public SourceBackend {
         client_(runtime, std::move(options), endpoint.region, std::move(credentials)) {}
 
   Task<Status> Read(BackendRead read) override {
-    // `tidepool source` has a fair queue of its own.
-    if (client_.IsSourceServer()) return RunTransfer(std::move(read));
     return window_.RunRead(read.urgency, GetTotalSize(read.destinations), read.demanded,
-                           RunTransfer(read));
+                           std::bind_front(&S3Backend::RunTransfer, this, read));
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     HttpHeaders headers = co_await MakeChecksumHeaders(parts, options);
-    S3Operation operation{"PUT", GetObjectTarget(key), std::move(headers), std::move(parts),
-                          options.urgency};
+    S3Operation operation{"PUT", GetObjectTarget(key), std::move(headers), std::move(parts)};
     if (options.if_absent) operation.headers.Add("if-none-match", "*");
     Status status = DiscardValue(co_await client_.Send(std::move(operation)));
     // The body was corrupted in transit, so the upload is repeated.
@@ -77,7 +77,7 @@ class S3Backend final : public SourceBackend {
 
   Task<Result<SourceObject>> Stat(std::string key) override {
     const auto response = co_await client_.OpenStream({"HEAD", GetObjectTarget(key)});
-    if (GetErrorCode(response) == ErrorCode::kPermissionDenied && !client_.IsSourceServer()) {
+    if (GetErrorCode(response) == ErrorCode::kPermissionDenied) {
       co_return co_await ExplainDenial(std::move(key), response.error());
     }
     if (!response) co_return std::unexpected(response.error());
@@ -101,17 +101,12 @@ class S3Backend final : public SourceBackend {
     HttpTarget target = GetObjectTarget("");
     target.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", listing.prefix}};
     if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
-    HttpHeaders headers;
-    if (client_.IsSourceServer()) {
-      if (listing.cursor.id == 0) listing.cursor.id = runtime_.random()();
-      headers.Add(kListingHeader, std::to_string(listing.cursor.id));
-    }
     std::vector<SourceObject> objects;
     // A truncated S3 page may hold fewer keys than requested, or none.
     while (objects.size() < listing.page_size) {
       target.query["max-keys"] =
           std::to_string(std::min(listing.page_size - objects.size(), kMaxS3PageSize));
-      const auto response = co_await client_.Send({"GET", target, headers});
+      const auto response = co_await client_.Send({"GET", target});
       if (!response) co_return std::unexpected(response.error());
       auto page = ParseListResponse(response->body);
       if (!page) co_return std::unexpected(page.error());
@@ -175,8 +170,7 @@ class S3Backend final : public SourceBackend {
   }
 
   Task<Result<HttpResponse>> SendDelete(HttpTarget target) {
-    auto response = co_await client_.Send(
-        {.method = "DELETE", .target = std::move(target), .urgency = {Priority::kPublish}});
+    auto response = co_await client_.Send({.method = "DELETE", .target = std::move(target)});
     if (GetErrorCode(response) == ErrorCode::kNotFound) co_return HttpResponse();
     co_return response;
   }
@@ -218,18 +212,13 @@ class S3Backend final : public SourceBackend {
     co_return headers;
   }
 
-  Task<Status> RunTransfer(BackendRead read) {
-    RangeTransfer transfer{.read = std::move(read)};
+  Task<Status> RunTransfer(BackendRead read, CongestionWindow::Sample& sample) {
+    RangeTransfer transfer{.read = std::move(read), .sample = sample};
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
-    RecordActivity(transfer);
     transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
-    if (client_.IsSourceServer()) {
-      transfer.ReportSilence(TimePoint());  // Sending the request is no evidence that it arrives.
-    } else {
-      transfer.stall_monitor.Spawn(ReissueAfterStall(transfer));
-    }
     co_await transfer.finished.Wait();
-    if (transfer.status && !transfer.has_stalled) window_.RecordCompletion(transfer.filled_size);
+    if (transfer.status)
+      starvation_.RecordCompletion(transfer.interval, transfer.filled_size, runtime_.clock().Now());
     // A caller that has every byte cancels the read. The last bytes are therefore reported only
     // here, from where the success reaches the RequestScheduler without a suspension.
     if (transfer.status) transfer.read.on_progress(transfer.filled_size);
@@ -238,36 +227,36 @@ class S3Backend final : public SourceBackend {
 
   void RecordActivity(RangeTransfer& transfer) {
     transfer.activity_time = runtime_.clock().Now();
-    transfer.ReportSilence(client_.IsSourceServer()
-                               ? transfer.activity_time
-                               : stall_policy_.GetStallTime(transfer.activity_time));
+    transfer.ReportSilence(stall_policy_.GetStallTime(transfer.activity_time));
   }
 
-  // Requests the missing bytes on a new connection if `transfer` stalls while the store responds
-  // to other requests.
-  Task<> ReissueAfterStall(RangeTransfer& transfer) {
-    const TimePoint start_time = transfer.activity_time;
+  // Reports the progress of `transfer` to the window. Requests its missing bytes on a new
+  // connection if it starves, or stalls while the store responds to other requests.
+  Task<> MonitorTransfer(RangeTransfer& transfer) {
     for (bool is_reissued = false;;) {
       co_await runtime_.clock().Sleep(kStallCheckInterval);
-      // Silence before the response head may be the store's latency. If no connection receives
-      // anything, the store or this process is paused.
-      if (transfer.has_response && !transfer.has_stalled &&
-          client_.last_receive_time() >
-              transfer.activity_time + CongestionWindow::kMinStallDuration) {
-        transfer.has_stalled = true;
-        window_.RecordStall(start_time);
-      }
+      const TimePoint now = runtime_.clock().Now();
+      // If no connection receives anything, the store or this process is paused.
+      window_.CheckProgress(transfer.sample, client_.last_receive_time() >
+                                                 transfer.activity_time + kMinStallDuration);
       const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
-      transfer.ReportSilence(
-          std::max(stall_time, window_.ExtendActivityTime(transfer.activity_time)));
+      const TimePoint explained_time = window_.ExtendActivityTime(transfer.activity_time);
+      transfer.ReportSilence(std::max(stall_time, explained_time));
+      const bool is_body_congested =
+          transfer.sample.response_time != kNoDeadline && now < explained_time;
       const TimePoint reissue_time =
           std::max(stall_time, transfer.activity_time + StallPolicy::kMinReissueDelay);
-      if (!is_reissued && runtime_.clock().Now() >= reissue_time &&
-          client_.last_receive_time() > stall_time && stall_policy_.TrySpendBudget()) {
-        is_reissued = true;
-        transfer.read.on_reissue();
-        transfer.reissued_request.Spawn(RunRequest(transfer, /*is_reissue=*/true));
+      if (starvation_.CheckStarvation(transfer.interval, transfer.filled_size, now)) {
+        // The new connection replaces the old one, so the link gets no additional flow.
+        transfer.original_request.CancelAll();
+        transfer.reissued_request.CancelAll();
+      } else if (is_reissued || is_body_congested || now < reissue_time ||
+                 client_.last_receive_time() <= stall_time || !stall_policy_.TrySpendBudget()) {
+        continue;
       }
+      is_reissued = true;
+      transfer.read.on_reissue();
+      transfer.reissued_request.Spawn(RunRequest(transfer, /*is_reissue=*/true));
     }
   }
 
@@ -282,8 +271,7 @@ class S3Backend final : public SourceBackend {
                                                uint64_t end) const {
     S3Operation operation{.method = "GET",
                           .target = GetObjectTarget(read.key),
-                          .headers = {{"range", std::format("bytes={}-{}", begin, end - 1)}},
-                          .urgency = read.urgency};
+                          .headers = {{"range", std::format("bytes={}-{}", begin, end - 1)}}};
     if (read.version.starts_with(kVersionIdPrefix)) {
       operation.target.query["versionId"] = read.version.substr(kVersionIdPrefix.size());
     } else if (!read.version.empty()) {
@@ -299,16 +287,26 @@ class S3Backend final : public SourceBackend {
     const uint64_t end = read.offset + GetTotalSize(read.destinations);
     const auto record_activity = [&] {
       transfer.CancelOtherRequest(is_reissue);
-      transfer.has_response = true;
       RecordActivity(transfer);
     };
     S3Operation operation = MakeRangeOperation(read, begin, end);
-    operation.on_response_head = record_activity;
-    operation.needs_new_connection = is_reissue;
-    const TimePoint start_time = runtime_.clock().Now();
+    TimePoint send_time;
+    // A read that waits for a connection is not silent, and is not reissued.
+    const auto start_monitor = [&] {
+      send_time = runtime_.clock().Now();
+      if (is_reissue) return;
+      transfer.sample.send_time = send_time;
+      RecordActivity(transfer);
+      if (transfer.stall_monitor.empty()) transfer.stall_monitor.Spawn(MonitorTransfer(transfer));
+    };
+    operation.send_options = {start_monitor, is_reissue, end - begin};
     auto response = co_await client_.OpenStream(std::move(operation));
     if (!response) co_return std::unexpected(response.error());
-    stall_policy_.RecordResponse(runtime_.clock().Now() - start_time, runtime_.clock().Now());
+    const TimePoint now = runtime_.clock().Now();
+    record_activity();
+    if (transfer.sample.response_time == kNoDeadline) window_.RecordResponse(transfer.sample);
+    transfer.interval.start_time = std::min(transfer.interval.start_time, now);
+    stall_policy_.RecordResponse(now - send_time, now);
     const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
     if (!range.starts_with(std::format("bytes {}-", begin))) {
       co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
@@ -336,6 +334,7 @@ class S3Backend final : public SourceBackend {
   std::optional<bool> is_versioned_;  // Of the bucket. Deletions find it out.
   S3Client client_;
   StallPolicy stall_policy_;
+  StarvationDetector starvation_;
   CongestionWindow window_{runtime_.clock()};
 };
 
@@ -347,14 +346,6 @@ CredentialsCache::Loader SelectCredentialsLoader(const S3Config& config) {
 }
 
 }  // namespace
-
-std::unique_ptr<SourceBackend> OpenServerBackend(Runtime& runtime, Address address,
-                                                 Security security) {
-  return std::make_unique<S3Backend>(runtime,
-                                     S3Endpoint{.bucket_path = std::format("/{}", kSourceBucket)},
-                                     HttpClientOptions{std::move(address), std::move(security)},
-                                     nullptr, /*removes_versions=*/false);
-}
 
 Result<std::unique_ptr<SourceBackend>> OpenBucketBackend(Runtime& runtime, const S3Config& config,
                                                          const std::string& bucket) {

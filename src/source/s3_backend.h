@@ -9,10 +9,6 @@
 
 namespace tidepool {
 
-// Returns a client of `tidepool source`, which sends urgencies and needs no AWS credentials.
-std::unique_ptr<SourceBackend> OpenServerBackend(Runtime& runtime, Address address,
-                                                 Security security);
-
 // Returns a client of `bucket` in any S3 store.
 Result<std::unique_ptr<SourceBackend>> OpenBucketBackend(Runtime& runtime, const S3Config& config,
                                                          const std::string& bucket);

@@ -4,7 +4,6 @@
 
 #include "s3/s3_error.h"
 #include "s3/signature.h"
-#include "source/source_protocol.h"
 
 namespace tidepool {
 namespace {
@@ -27,11 +26,6 @@ S3Client::S3Client(Runtime& runtime, HttpClientOptions options, std::string regi
       credentials_(std::move(credentials)),
       client_(runtime, std::move(options)) {}
 
-Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
-  if (IsSourceServer()) return SendToSourceServer(std::move(operation));
-  return SendSigned(std::move(operation));
-}
-
 Task<Result<HttpResponse>> S3Client::Send(S3Operation operation) {
   auto stream = co_await OpenStream(std::move(operation));
   if (!stream) co_return std::unexpected(stream.error());
@@ -40,18 +34,7 @@ Task<Result<HttpResponse>> S3Client::Send(S3Operation operation) {
   });
 }
 
-Task<Result<HttpResponseStream>> S3Client::SendToSourceServer(S3Operation operation) {
-  operation.headers.Add("prefer", "processing");
-  AddUrgencyHeaders(operation.headers, operation.urgency, runtime_.clock().Now());
-  auto response =
-      co_await client_.OpenStream({std::move(operation.method), FormatHttpTarget(operation.target),
-                                   std::move(operation.headers), std::move(operation.body),
-                                   std::move(operation.on_response_head)});
-  if (!response || response->status() < 300) co_return response;
-  co_return std::unexpected((co_await ReadError(*response)).ToError());
-}
-
-Task<Result<HttpResponseStream>> S3Client::SendSigned(S3Operation operation) {
+Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto credentials = co_await credentials_->GetCredentials();
     if (!credentials) co_return std::unexpected(credentials.error());
@@ -60,7 +43,8 @@ Task<Result<HttpResponseStream>> S3Client::SendSigned(S3Operation operation) {
     auto response = co_await client_.OpenStream(
         {operation.method, FormatHttpTarget(operation.target),
          SignRequest(operation.method, operation.target, operation.headers, context),
-         operation.body, operation.on_response_head, operation.needs_new_connection});
+         operation.body},
+        operation.send_options);
     if (!response || response->status() < 300) co_return response;
     S3Error error = co_await ReadError(*response);
     // The response to HEAD has no body that names the error.
