@@ -23,7 +23,7 @@ inline constexpr Method kCensusMethod{kReadMethodBase + 5};
 // A ChunkDescriptor, answered by a ResidencyReply.
 inline constexpr Method kGetResidencyMethod{kReadMethodBase + 10};
 
-// The update with which a request with `min_rate` reports that its last block has arrived.
+// The update that answers a reply with `needs_acknowledgement`.
 inline constexpr std::string_view kAcknowledgement = "received";
 
 // The progress time of a request that has made no progress.

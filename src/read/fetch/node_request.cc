@@ -19,7 +19,6 @@ NodeRequest::NodeRequest(const FetchDependencies& dependencies, const Chunk& chu
                                                       ? 0
                                                       : CountMaskBytes(request.blocks))),
       accepts_shared_blocks_(request.mode == wire::FetchMode::ReadShared),
-      is_measured_(request.min_rate > 0),
       call_(dependencies.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                        {.allocate_payload = std::move(allocate_payload)})),
       start_time_(dependencies.clock.Now()),
@@ -37,6 +36,7 @@ Task<Result<std::optional<NodeReply>>> NodeRequest::ReceiveReply() {
   NodeReply reply{std::move(*fields), std::move(received->payload)};
   if (Status status = VerifyReply(reply); !status) co_return std::unexpected(status.error());
   RecordReply(reply.fields);
+  if (reply.fields.needs_acknowledgement) call_.SendUpdate(Buffer::Copy(AsBytes(kAcknowledgement)));
   co_return std::move(reply);
 }
 

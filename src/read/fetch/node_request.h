@@ -30,10 +30,6 @@ class NodeRequest {
   // Returns the next reply, or nothing after the last.
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
   void RaiseToDemand() { call_.SendUpdate({}); }
-  // Tells a node that measures this transfer that all blocks have arrived.
-  void Acknowledge() {
-    if (is_measured_) call_.SendUpdate(Buffer::Copy(AsBytes(kAcknowledgement)));
-  }
 
   // Accounts for the bytes that the connection has received, since this request's blocks may be
   // queued behind those of other requests. Call it before the two getters.
@@ -56,7 +52,6 @@ class NodeRequest {
   const Hop& hop_;
   ScopedCount download_;
   bool accepts_shared_blocks_;
-  bool is_measured_;
   ClientCall call_;
   bool is_server_waiting_ = false;
   TimePoint start_time_;

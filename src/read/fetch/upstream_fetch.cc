@@ -273,7 +273,6 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     }
     HandleProgress();
   }
-  request.Acknowledge();
   dependencies_.stalls.health().RecordSuccess(hop.address);
   route_.RecordCompletion(hop);
   co_return Status{};

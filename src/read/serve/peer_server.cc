@@ -13,6 +13,14 @@ constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
 
+std::shared_ptr<Event> ExpectAcknowledgement(ServerCall& call) {
+  const auto acknowledged = std::make_shared<Event>();
+  call.SetUpdateHandler([acknowledged](ByteView header) {
+    if (AsString(header) == kAcknowledgement) acknowledged->Set();
+  });
+  return acknowledged;
+}
+
 }  // namespace
 
 PeerServer::PeerServer(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
@@ -116,26 +124,28 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
       continue;
     }
     registration.RecordSend();
+    const uint32_t max_block_count =
+        uploads_.is_slow() ? kMaxReplyBlocks : GetReplyBlockLimit(call);
     BlockRun run = subscription.PopRun(
-        available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : GetReplyBlockLimit(call));
+        available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : max_block_count);
     unsent &= ~ToBlockMask(run.blocks);
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
-    if (request.fields.min_rate > 0 && *missing == 0 && !transfer)
+    if (!transfer && request.fields.min_rate > 0 && *missing == 0) {
       transfer.emplace(uploads_, request, &call.peer());
+    }
     if (!transfer) uploads_.RecordSentBytes(run.bytes.size());
-    co_await SendRun(call, std::move(run), unsent == 0 && !transfer, subscription.urgency());
+    // Socket buffers accept most of a chunk at once, so only the requester knows when it arrives.
+    // On a slow link, the bytes in those buffers would also delay this host's own requests.
+    const bool needs_acknowledgement = transfer && (unsent == 0 || uploads_.is_slow());
+    const auto acknowledged = needs_acknowledgement ? ExpectAcknowledgement(call) : nullptr;
+    if (transfer && unsent == 0) transfer->completed = acknowledged;
+    co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency(),
+                     needs_acknowledgement);
+    if (acknowledged)
+      co_await WaitUntil(clock_, clock_.Now() + kAbandonedFetchTimeout, *acknowledged);
   }
-  if (!transfer) co_return Status{};
-  // Socket buffers accept most of a chunk at once, so only the requester knows when it arrived.
-  Signal acknowledged;
-  call.SetUpdateHandler([&](ByteView header) {
-    if (AsString(header) != kAcknowledgement) return;
-    transfer->RecordAcknowledgement();
-    acknowledged.NotifyAll();
-  });
-  co_await WaitUntil(clock_, clock_.Now() + kAbandonedFetchTimeout, acknowledged);
   co_return Status{};
 }
 

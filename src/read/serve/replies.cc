@@ -8,12 +8,13 @@
 namespace tidepool {
 namespace {
 
-Message EncodeRun(BlockRun run) {
+Message EncodeRun(BlockRun run, bool needs_acknowledgement = false) {
   wire::FetchReplyT reply =
       MakeReply(run.bytes.empty() ? wire::ReplyKind::SharedBlocks : wire::ReplyKind::Blocks);
   reply.first_block = static_cast<uint8_t>(run.blocks.begin);
   reply.block_count = static_cast<uint8_t>(run.blocks.size());
   reply.tier = std::to_underlying(run.tier);
+  reply.needs_acknowledgement = needs_acknowledgement;
   return {Serialize(reply), std::move(run.bytes)};
 }
 
@@ -23,12 +24,13 @@ uint32_t GetReplyBlockLimit(const ServerCall& call) {
   return std::min<size_t>(call.GetPreferredPayloadSize() / kBlockSize, kBlocksPerChunk);
 }
 
-Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency) {
+Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency,
+               bool needs_acknowledgement) {
   // A prefetch that is already due yields to demand reads, but does not starve.
   const TimePoint deadline = urgency.needed_at + (std::to_underlying(urgency.priority) * 100ms);
-  Message reply = EncodeRun(std::move(run));
-  return is_last ? call.SendLast(std::move(reply), deadline)
-                 : call.Send(std::move(reply), deadline);
+  Message reply = EncodeRun(std::move(run), needs_acknowledgement);
+  return is_last && !needs_acknowledgement ? call.SendLast(std::move(reply), deadline)
+                                           : call.Send(std::move(reply), deadline);
 }
 
 void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription) {

@@ -11,7 +11,9 @@ namespace tidepool {
 uint32_t GetReplyBlockLimit(const ServerCall& call);
 
 // Sends `run`, with the end of the call if `is_last`, and waits until the socket accepts it.
-Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency);
+// With `needs_acknowledgement`, the call stays open.
+Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency,
+               bool needs_acknowledgement = false);
 
 // Tells a local client that the blocks of `subscription` are in shared memory, with one reply for
 // each run of one tier.

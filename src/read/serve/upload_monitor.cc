@@ -4,51 +4,35 @@
 
 namespace tidepool {
 
-UploadMonitor::Transfer::Transfer(UploadMonitor& monitor, const FetchRequest& request,
-                                  const void* connection)
-    : monitor_(monitor),
-      connection_(connection),
-      min_rate_(request.fields.min_rate),
-      byte_count_(CountMaskBytes(request.fields.blocks)),
-      queued_(monitor.queued_bytes_, byte_count_),
-      start_time_(monitor.clock_.Now()),
-      start_bytes_(monitor.sent_bytes_) {}
-
-// The rate counts the bytes of all connections, so a busy link is not a slow one. Those that are
-// still queued have shared the link with an acknowledged transfer.
-UploadMonitor::Transfer::~Transfer() {
-  const uint64_t byte_count =
-      monitor_.sent_bytes_ - start_bytes_ + (is_acknowledged_ ? monitor_.queued_bytes_ : 0);
-  if (is_acknowledged_) monitor_.sent_bytes_ += byte_count_;
-  const Duration elapsed = monitor_.clock_.Now() - start_time_;
-  const double rate = static_cast<double>(byte_count) / ToSeconds(elapsed + 1ns);
-  if (rate >= min_rate_) {
-    monitor_.slow_period_.reset();
-  } else if (!is_acknowledged_ && elapsed >= kPollInterval) {
-    monitor_.RecordSlowTransfer(connection_, rate);
-  }
-}
-
-void UploadMonitor::RecordSlowTransfer(const void* connection, double rate) {
+// The rate counts the bytes of all connections, so a busy link is not a slow one. A slow period
+// starts only when a requester leaves, which shows that another tier was faster.
+void UploadMonitor::RecordTransfer(const Transfer& transfer) {
   const TimePoint now = clock_.Now();
-  if (!slow_period_) slow_period_ = {.only_connection = connection, .start_time = now};
-  SlowPeriod& period = *slow_period_;
-  if (connection != period.only_connection) period.only_connection = nullptr;
-  const Duration interval =
-      std::clamp<Duration>(2 * (now - period.start_time), 500ms, kFaultMemoryTime);
-  period.rate = rate;
-  period.trial_time = now + interval;
-  period.expiry_time = period.trial_time + interval;
+  const Duration elapsed = now - transfer.start_time;
+  const bool is_complete = transfer.completed && transfer.completed->is_set();
+  const uint64_t byte_count =
+      sent_bytes_ - transfer.start_bytes + (is_complete ? queued_bytes_ : 0);
+  const double rate = static_cast<double>(byte_count) / ToSeconds(elapsed + 1ns);
+  if (is_complete) sent_bytes_ += CountMaskBytes(transfer.request.fields.blocks);
+  if (rate >= transfer.request.fields.min_rate || (is_complete && elapsed < kStatusInterval / 2)) {
+    slow_period_.reset();
+  } else if (slow_period_) {
+    if (transfer.connection != slow_period_->only_connection) slow_period_->only_connection = {};
+    slow_period_->rate = rate;
+  } else if (!is_complete && elapsed >= kPollInterval) {
+    slow_period_ = {transfer.connection, now, now, rate};
+  }
 }
 
 bool UploadMonitor::ShouldDecline(const FetchRequest& request, const void* connection) {
   const TimePoint now = clock_.Now();
-  if (!slow_period_ || now >= slow_period_->expiry_time) return false;
+  if (!slow_period_ || slow_period_->rate >= request.fields.min_rate) return false;
   SlowPeriod& period = *slow_period_;
-  if (period.only_connection != nullptr && period.only_connection != connection) return false;
-  if (period.rate >= request.fields.min_rate) return false;
-  if (now < period.trial_time) return true;
-  period.trial_time = period.expiry_time;
+  if (!is_slow() && connection != period.only_connection) return false;
+  const Duration interval = std::clamp<Duration>(2 * (period.measurement_time - period.start_time),
+                                                 5 * kStatusInterval, kFaultMemoryTime / 2);
+  if (now < period.measurement_time + interval) return true;
+  period.measurement_time = now;
   return false;
 }
 

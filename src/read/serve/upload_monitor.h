@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
 
 #include "io/clock.h"
@@ -9,29 +8,21 @@
 
 namespace tidepool {
 
-// Measures a node's uplink, and decides which requests the node declines as late. See
+// Detects that a node's uplink is slow, and decides which requests the node then declines. See
 // journal/declining-owners.md.
 class UploadMonitor {
  public:
   // Measures one request from the time at which its blocks are ready until its destruction.
-  class Transfer {
-   public:
-    Transfer(UploadMonitor& monitor, const FetchRequest& request, const void* connection);
-    Transfer(Transfer&&) = delete;
-    ~Transfer();
+  struct Transfer {
+    ~Transfer() { monitor.RecordTransfer(*this); }
 
-    // The requester has received all blocks.
-    void RecordAcknowledgement() { is_acknowledged_ = true; }
-
-   private:
-    UploadMonitor& monitor_;
-    const void* connection_;
-    double min_rate_;
-    uint64_t byte_count_;
-    ScopedCount queued_;
-    TimePoint start_time_;
-    uint64_t start_bytes_;
-    bool is_acknowledged_ = false;
+    UploadMonitor& monitor;
+    const FetchRequest& request;
+    const void* connection;
+    ScopedCount queued{monitor.queued_bytes_, CountMaskBytes(request.fields.blocks)};
+    TimePoint start_time = monitor.clock_.Now();
+    uint64_t start_bytes = monitor.sent_bytes_;
+    std::shared_ptr<Event> completed;  // Set when the requester acknowledges the last block.
   };
 
   explicit UploadMonitor(Clock& clock) : clock_(clock) {}
@@ -39,22 +30,20 @@ class UploadMonitor {
   // Counts bytes that belong to no Transfer.
   void RecordSentBytes(uint64_t byte_count) { sent_bytes_ += byte_count; }
 
-  // Returns whether `request` would be late. At growing intervals, it admits one such request,
-  // which measures the link again.
+  // At growing intervals it admits one request, which measures the slow link again.
   bool ShouldDecline(const FetchRequest& request, const void* connection);
+  [[nodiscard]] bool is_slow() const { return slow_period_ && !slow_period_->only_connection; }
 
  private:
-  // Since the last fast transfer.
   struct SlowPeriod {
     // While only one connection is slow, its receiver may be the cause, and others are served.
     const void* only_connection = nullptr;
     TimePoint start_time;
-    double rate = 0;  // Of the latest transfer, in bytes per second.
-    TimePoint trial_time;
-    TimePoint expiry_time;
+    TimePoint measurement_time;
+    double rate = 0;  // In bytes per second.
   };
 
-  void RecordSlowTransfer(const void* connection, double rate);
+  void RecordTransfer(const Transfer& transfer);
 
   Clock& clock_;
   uint64_t queued_bytes_ = 0;

@@ -86,12 +86,14 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& hop, AttemptProgress pro
                                    ? kNoDeadline
                                    : std::min(stall_start + normal_stall, late_time);
 
-  const auto missing_bytes = static_cast<double>(progress.missing_bytes);
+  // The budget pays once for a fetch, however many of its hops stall.
+  const auto cost = static_cast<double>(hedged_bytes_ > 0 ? 0 : progress.missing_bytes);
   if (now >= failover_time) {
     detector_.stats_.failover_bytes.Add(progress.missing_bytes);
-  } else if (now >= hedge_time && detector_.budget_bytes_ >= missing_bytes) {
-    detector_.budget_bytes_ -= missing_bytes;
-    detector_.stats_.hedged_bytes.Add(hedged_bytes_ = progress.missing_bytes);
+  } else if (now >= hedge_time && detector_.budget_bytes_ >= cost) {
+    detector_.budget_bytes_ -= cost;
+    detector_.stats_.hedged_bytes.Add(progress.missing_bytes);
+    hedged_bytes_ = std::max(hedged_bytes_, progress.missing_bytes);
   } else {
     // The backlog, the budget and the node's health change, so a stalled fetch polls. Aligned times
     // let all fetches of an engine share one wake-up.
