@@ -56,7 +56,9 @@ UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr 
 int UpstreamFetch::GetLevel() const {
   int level = attempts_.empty() || is_reading_source() ? kSourceLevel : kReaderLevel;
   for (const Attempt& attempt : attempts_) {
-    if (attempt.request) level = std::min(level, attempt.hop.level);
+    // A stalled attempt may never deliver, so it cannot break a cycle through a later one.
+    const bool is_superseded = attempt.is_stalled && &attempt != &attempts_.back();
+    if (attempt.request && !is_superseded) level = std::min(level, attempt.hop.level);
   }
   return level;
 }
