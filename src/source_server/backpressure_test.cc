@@ -115,13 +115,12 @@ TEST_F(BackpressureTest, AFloodingJobDoesNotSlowAnotherOfTheSameNode) {
   EXPECT_LT(std::ranges::max(light_reader.latencies), 400ms);
 }
 
-TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndAdmitsPublishes) {
+TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
   limiter().SetLimits({.read_rate = 8 * kReadSize, .max_pending_requests = 32});
-  const TimePoint start_time = simulator_.clock().Now();
   for (int index = 0; index < 8; ++index) StartOpenLoop(AddReader(index % 2), 1200, 100ms);
   simulator_.RunFor(10s);
-  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "ok");
-  simulator_.RunFor(start_time + 120s - simulator_.clock().Now());
+  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "overloaded");
+  simulator_.RunFor(80s);
   EXPECT_LE(limiter().counters().pending_count.value(), 32);
   // An equal share of the 120 s is 120 reads.
   for (const Reader& reader : readers_) EXPECT_GT(reader.latencies.size(), 60);
@@ -131,13 +130,6 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndAdmitsPublishes) {
   for (const Reader& reader : readers_) EXPECT_EQ(reader.latencies.size(), 1200);
   EXPECT_EQ(limiter().counters().read_bytes.value(), 8 * 1200 * kReadSize);
   EXPECT_TRUE(PutObject("checkpoint", content_));
-}
-
-TEST_F(BackpressureTest, AFullQueueRefusesPublishes) {
-  limiter().SetLimits({.read_rate = 8 * kReadSize, .max_pending_requests = 32});
-  for (int index = 0; index < 64; ++index) StartClosedLoop(AddReader(index % 2), 4);
-  simulator_.RunFor(10s);
-  EXPECT_EQ(GetOutcome(PutObject("checkpoint", content_)), "overloaded");
 }
 
 TEST_F(BackpressureTest, ClientsSlowDownBeforeTheyAreRefused) {

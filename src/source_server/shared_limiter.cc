@@ -42,13 +42,14 @@ void SharedLimiter::FinishRequest(const Urgency& urgency) {
 }
 
 // Above half of the limit, a job may hold only as many requests as there are free slots. Jobs that
-// flood the server therefore leave slots for the others, and early reads leave slots for due ones.
+// flood the server therefore leave slots for the others, and early reads and writes stop where
+// congestion begins.
 bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
                                    size_t max_pending_count) const {
   const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
-  if (urgency.IsEarly(now)) return 4 * pending_count < max_pending_count;
+  if (urgency.IsEarly(now) || urgency.priority == Priority::kPublish)
+    return 4 * pending_count < max_pending_count;
   if (pending_count < max_pending_count / 2) return true;
-  if (urgency.priority == Priority::kPublish) return false;
   const auto job = pending_count_by_job_.find(urgency.job_id);
   const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
   return pending_count + job_pending_count < max_pending_count;

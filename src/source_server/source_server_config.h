@@ -21,8 +21,8 @@ struct SourceLimits {
   Duration latency_median{};
   Duration latency_p99{};
   double error_fraction = 0;  // The share of requests that are refused with 503.
-  // Requests beyond this many in progress are refused. Writes, and a single job, are limited to
-  // half, and early reads to a quarter.
+  // Requests beyond this many in progress are refused. A single job is limited to half, and
+  // writes and early reads to a quarter.
   size_t max_pending_requests = 8192;
 };
 
