@@ -7,7 +7,7 @@ a long queue from a source that it cannot reach. In plain HTTP both are silence.
 
 ## Decisions
 
-**Heartbeats.** A request with `Prefer: processing` gets `102 Processing` every 100 ms. The
+**Heartbeats** (since replaced by those of [one multiplexed connection](source-transport.md))**.** A request with `Prefer: processing` gets `102 Processing` every 100 ms. The
 alternative, a separate probe request, was not built: it says nothing about the request's own
 connection, and the server would not notice a cancelled request. With heartbeats, a failed write
 removes the request from the queue. Real S3 sends none, but it refuses instead of queuing, and a 503
