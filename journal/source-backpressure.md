@@ -104,6 +104,8 @@ all got the right bytes, the last at 80 s, which is the floor. The source refuse
 
 ## A congested link to an S3 store
 
+The window of this section and the next was later replaced; see [s3-connections.md](s3-connections.md).
+
 `./dev chaos --source minio --fault overload_refusing_source` limits MinIO's link to 1 MiB/s with a buffer of
 18 packets. No request is refused, and no queue knows the jobs. Each row is one run unless it lists more, on a
 busy machine. The limits are 30 s and 15 s.
