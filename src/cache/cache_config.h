@@ -33,7 +33,7 @@ struct CacheConfig {
   // again. See journal/eviction.md.
   EvictionPolicyKind eviction_policy = EvictionPolicyKind::kRateRanked;
 
-  // The largest fraction of a full cache that keeps newly published data which nobody has read.
+  // The fraction of a full cache that newly published data may take from data that was read twice.
   double checkpoint_share = 0.25;
 };
 

@@ -99,6 +99,18 @@ bool ChunkHandle::RecordRead(BlockRange blocks) const {
   return (mask & ~cache_->retained_->GetBlocks(chunk_->key)) == 0;
 }
 
+void ChunkHandle::RecordAnnouncement(const AnnouncedBlocks& announced) const {
+  cache_->retained_->RecordAnnouncement(*chunk_, announced, cache_->runtime_.clock().Now());
+}
+
+bool ChunkHandle::RetainAnnounced(const AnnouncedBlocks& announced, AnnouncedSpace space) const {
+  cache_->UpdateRetainedCapacity();
+  const uint64_t allowance = space == AnnouncedSpace::kSpare ? cache_->GetBufferAllowance(*chunk_)
+                                                             : cache_->GetTotalCapacity();
+  return cache_->retained_->RetainAnnounced(*chunk_, announced, allowance,
+                                            cache_->runtime_.clock().Now());
+}
+
 void ChunkHandle::MakeSpaceForWarm() const {
   cache_->UpdateRetainedCapacity();
   cache_->retained_->MakeSpaceForWarm(*chunk_, cache_->runtime_.clock().Now());

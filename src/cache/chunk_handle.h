@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "base/time.h"
+#include "cache/announced_pool.h"
 #include "cache/block_mask.h"
 #include "format/chunk.h"
 
@@ -12,6 +13,12 @@ namespace tidepool {
 
 class ChunkCache;
 struct MemoryEntry;
+
+// What space announced blocks may take in a full cache.
+enum class AnnouncedSpace : uint8_t {
+  kSpare,       // The buffer allowance.
+  kDisplacing,  // Up to half of the cache.
+};
 
 // A copyable reference to a chunk in a ChunkCache. The handle, and each Buffer of arena memory that
 // it returns, pins the chunk: its present blocks stay present. Block ranges must be non-empty and
@@ -53,6 +60,11 @@ class ChunkHandle {
   // succession count once.
   bool RecordRead(BlockRange blocks) const;
 
+  // Records that a job will read blocks of the chunk. Only its owner calls it.
+  void RecordAnnouncement(const AnnouncedBlocks& announced) const;
+  // Retains the `announced` blocks until they are read, and returns false if there is
+  // no space. Like after RecordRead, they must arrive before the chunk is unpinned.
+  [[nodiscard]] bool RetainAnnounced(const AnnouncedBlocks& announced, AnnouncedSpace space) const;
   // Evicts data that no job is reading, so that the next RecordRead finds space for the chunk.
   void MakeSpaceForWarm() const;
 

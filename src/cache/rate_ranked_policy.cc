@@ -128,6 +128,13 @@ std::optional<CacheExtent> RateRankedPolicy::Remove(uint64_t id) {
   return removed.extent;
 }
 
+bool RateRankedPolicy::WasReadTwice(const CacheExtent& extent) const {
+  const auto found = resident_indexes_.find(extent.id());
+  const ExtentReads reads = found == resident_indexes_.end() ? history_.GetReads(extent.id())
+                                                             : residents_[found->second].reads;
+  return reads.count > 1.25 * count_weight_;  // Above one read, with a margin for rounding.
+}
+
 RateRankedPolicy::Dataset& RateRankedPolicy::CountRead(const CacheExtent& extent, double fraction,
                                                        ExtentReads prior_reads) {
   const double byte_count = fraction * static_cast<double>(extent.size());

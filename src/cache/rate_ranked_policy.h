@@ -28,6 +28,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   std::optional<CacheExtent> EvictIf(const ExtentPredicate& predicate) override;
   void Insert(const CacheExtent& extent) override;
   std::optional<CacheExtent> Remove(uint64_t id) override;
+  [[nodiscard]] bool WasReadTwice(const CacheExtent& extent) const override;
   void SetTierShare(const TierShare& share) override { share_ = share; }
 
  private:

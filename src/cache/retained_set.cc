@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "cache/recent_reads.h"
+
 namespace tidepool {
 namespace {
 
@@ -42,6 +44,7 @@ void RetainedSet::SetTierShare(const TierShare& share) {
 
 void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now) {
   ExpireCheckpoints(now);
+  ExpireAnnounced(now);
   if (const auto found = chunks_.find(chunk.key); found != chunks_.end()) {
     // Versions share chunks, and a chunk ranks with the version that read it last.
     found->second.dataset_tag = GetDatasetTag(chunk);
@@ -49,15 +52,9 @@ void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now
     found->second.stripe_hash = GetStripeHash(chunk);
     RecordHits(chunk.key, blocks, now);
   }
-  const BlockMask retained = GetBlocks(chunk.key);
-  blocks &= ~retained;
-  BlockMask candidates = blocks;
-  if (chunk.kind == ChunkKind::kData) {
-    active_datasets_.RecordRead(GetDatasetTag(chunk), now);
-    candidates |=
-        AlignRuns(blocks, extent_alignment_) & ToBlockMask(chunk.all_blocks()) & ~retained;
-  }
-  while (candidates != 0) {
+  blocks &= ~GetBlocks(chunk.key);
+  if (chunk.kind == ChunkKind::kData) active_datasets_.RecordRead(GetDatasetTag(chunk), now);
+  for (BlockMask candidates = GetAdmissibleBlocks(chunk, blocks); candidates != 0;) {
     const BlockRange run = PopFirstRun(candidates);
     const double read_block_count = CountSetBlocks(blocks & ToBlockMask(run));
     if (read_block_count > 0)
@@ -68,11 +65,109 @@ void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now
 void RetainedSet::RecordHits(const ChunkKey& key, BlockMask blocks, TimePoint now) {
   while (const std::optional<CacheExtent> extent = FindExtent(key, blocks)) {
     const double read_block_count = CountSetBlocks(blocks & ToBlockMask(extent->blocks));
-    blocks &= ~ToBlockMask(extent->blocks);
+    const BlockMask read_blocks = std::exchange(blocks, blocks & ~ToBlockMask(extent->blocks));
     if (metadata_.MoveToBack(extent->id())) continue;
     active_datasets_.RecordRead(extent->dataset_tag, now);
     if (checkpoints_.RecordRead(*extent)) continue;
-    policy_->RecordHit(*extent, read_block_count / extent->blocks.size());
+    if (read_block_count < extent->blocks.size() && IsAnnounced(*extent, now)) {
+      RecordAnnouncedUse(key, now);  // More pieces of it follow.
+    }
+    // The policy sees the reads as if nothing had been announced.
+    if (announced_.RecordRead(extent->id(), read_blocks, now)) {
+      policy_->RecordMiss(*extent, read_block_count / extent->blocks.size());
+    } else {
+      policy_->RecordHit(*extent, read_block_count / extent->blocks.size());
+    }
+  }
+}
+
+BlockMask RetainedSet::GetAdmissibleBlocks(const Chunk& chunk, BlockMask blocks) const {
+  const BlockMask retained = GetBlocks(chunk.key);
+  const uint32_t alignment = chunk.kind == ChunkKind::kData ? extent_alignment_ : 1;
+  const BlockMask aligned =
+      AlignRuns(blocks & ~retained, alignment) & ToBlockMask(chunk.all_blocks());
+  return (blocks | aligned) & ~retained;
+}
+
+void RetainedSet::RecordAnnouncement(const Chunk& chunk, const AnnouncedBlocks& announced,
+                                     TimePoint now) {
+  announced_datasets_.RecordRead(GetDatasetTag(chunk), now, announced.last_use);
+  for (BlockMask blocks = announced.blocks; const auto extent = FindExtent(chunk.key, blocks);) {
+    blocks &= ~ToBlockMask(extent->blocks);
+    RecordAnnouncedUse(chunk.key, announced.last_use);
+    if (announced_.Contains(extent->id())) announced_.Add(*extent, announced);
+  }
+}
+
+bool RetainedSet::RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& announced,
+                                  uint64_t allowance, TimePoint now) {
+  ExpireCheckpoints(now);
+  ExpireAnnounced(now);
+  is_announced_space_borrowed_ =
+      announced_.untouched_byte_count() > 2 * std::max<uint64_t>(allowance, kChunkSize);
+  const bool may_displace =
+      announced_.untouched_byte_count() < allowance && announced_.byte_count() < capacity_ / 2;
+  BlockMask added = GetAdmissibleBlocks(chunk, announced.blocks);
+  while (!HasSpace(uint64_t{CountSetBlocks(added)} * kBlockSize)) {
+    std::optional<CacheExtent> victim = checkpoints_.PopStale().or_else(
+        [&] { return PopFinished(GetDatasetTag(chunk), announced.first_use, now); });
+    if (!victim && may_displace) {
+      victim =
+          policy_->EvictIf([&](const CacheExtent& extent) { return !IsAnnounced(extent, now); });
+    }
+    if (!victim) return false;
+    FinishEviction(*victim);
+  }
+  while (added != 0) {
+    const CacheExtent extent = MakeCacheExtent(chunk, PopFirstRun(added));
+    announced_.Add(extent, announced);
+    TrackExtent(extent, Pool::kAnnounced);
+    stats_.admitted_bytes.Add(extent.size());
+  }
+  on_change_(chunk.key);
+  return true;
+}
+
+void RetainedSet::RecordAnnouncedUse(const ChunkKey& key, TimePoint use_time) {
+  TimePoint& last_use = chunks_.at(key).last_announced_use;
+  last_use = std::max(last_use, use_time);
+}
+
+bool RetainedSet::IsAnnounced(const CacheExtent& extent, TimePoint now) const {
+  return chunks_.at(extent.key).last_announced_use >= now - RecentReads::kWindow;
+}
+
+// A dataset is finished if it has been idle for long, or if its job has moved on: it has stopped
+// announcing it, and announces later reads of another.
+std::optional<CacheExtent> RetainedSet::PopFinished(uint64_t dataset_tag, TimePoint use_time,
+                                                    TimePoint now) {
+  if (now < next_search_time_) return std::nullopt;
+  std::optional<CacheExtent> victim = policy_->EvictIf([&](const CacheExtent& extent) {
+    const uint64_t tag = extent.dataset_tag;
+    if (tag == dataset_tag) return false;
+    const std::optional<TimePoint> last_use = announced_datasets_.FindLastUseTime(tag);
+    if (!last_use) return !active_datasets_.FindLastUseTime(tag);
+    return !announced_datasets_.IsActive(tag, now) && *last_use < use_time &&
+           !IsAnnounced(extent, now);
+  });
+  if (!victim) next_search_time_ = now + 1s;
+  return victim;
+}
+
+// An extent that was read now competes as the miss that it would have been. If the pool has filled
+// space that was free, it leaves that space to the policy instead.
+void RetainedSet::ExpireAnnounced(TimePoint now) {
+  for (int count = 0; count < kMaxExpiredCountPerCall; ++count) {
+    const std::optional<CacheExtent> extent = announced_.PopExpired(now);
+    if (!extent) break;
+    if (!HasSpace(extent->size()) && !is_announced_space_borrowed_) {
+      const std::optional<CacheExtent> victim = policy_->Evict(&*extent);
+      FinishEviction(victim.value_or(*extent));
+      if (!victim) continue;
+    }
+    policy_->Insert(*extent);
+    chunks_.at(extent->key).pool = Pool::kPolicy;
+    on_change_(extent->key);
   }
 }
 
@@ -82,8 +177,13 @@ bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
   const CacheExtent extent = MakeCacheExtent(chunk, chunk.all_blocks());
   while (ExceedsCheckpointShare(extent.size()) &&
          (checkpoint_share_ == 0 || !HasSpace(extent.size()))) {
-    const std::optional<CacheExtent> victim =
+    std::optional<CacheExtent> victim =
         checkpoints_.PopStale().or_else([&] { return checkpoints_.PopOldest(extent.dataset_tag); });
+    // A restart stalls every host, while data that was read once may never be read again.
+    if (!victim && checkpoint_share_ > 0) {
+      victim =
+          policy_->EvictIf([&](const CacheExtent& other) { return !policy_->WasReadTwice(other); });
+    }
     if (!victim) {
       checkpoints_.MarkIncomplete(extent.dataset_tag);
       return false;
@@ -123,7 +223,9 @@ void RetainedSet::MakeSpaceForWarm(const Chunk& chunk, TimePoint now) {
 void RetainedSet::RemoveBlocks(const ChunkKey& key, BlockMask blocks) {
   while (const std::optional<CacheExtent> extent = FindExtent(key, blocks)) {
     const uint64_t id = extent->id();
-    if (!policy_->Remove(id) && !metadata_.Remove(id)) checkpoints_.Remove(id);
+    if (!policy_->Remove(id) && !metadata_.Remove(id) && !announced_.Remove(id)) {
+      checkpoints_.Remove(id);
+    }
     UntrackExtent(*extent);
   }
 }
@@ -204,21 +306,20 @@ bool RetainedSet::ExceedsCheckpointShare(uint64_t added_size) const {
   return checkpoints_.GetByteCount() + added_size > GetShareSize(capacity_, checkpoint_share_);
 }
 
-// Publishes that are stale or exceed their share only use space that nothing else needs.
-std::optional<CacheExtent> RetainedSet::PopUnprotectedCheckpoint() {
-  return checkpoints_.PopStale().or_else([&] {
-    return ExceedsCheckpointShare(0) ? checkpoints_.PopOldest(std::nullopt) : std::nullopt;
-  });
-}
-
 // Evicts until an extent of `size` bytes fits. With a `candidate`, it evicts only extents that the
 // policy values less; without one, it takes from the other pools once the policy has none left.
 bool RetainedSet::MakeSpace(uint64_t size, const CacheExtent* candidate) {
   while (!HasSpace(size)) {
     std::optional<CacheExtent> victim =
-        PopUnprotectedCheckpoint().or_else([&] { return policy_->Evict(candidate); });
+        checkpoints_.PopStale().or_else([&] { return policy_->Evict(candidate); });
+    if (!victim && candidate != nullptr && ExceedsCheckpointShare(0) &&
+        policy_->WasReadTwice(*candidate)) {
+      victim = checkpoints_.PopOldest(std::nullopt);
+    }
     if (!victim && candidate == nullptr) {
-      victim = checkpoints_.PopOldest(std::nullopt).or_else([&] { return metadata_.PopOldest(); });
+      victim = announced_.PopFarthest()
+                   .or_else([&] { return checkpoints_.PopOldest(std::nullopt); })
+                   .or_else([&] { return metadata_.PopOldest(); });
     }
     if (!victim) return false;
     FinishEviction(*victim);

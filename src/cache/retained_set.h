@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cache/active_datasets.h"
+#include "cache/announced_pool.h"
 #include "cache/block_mask.h"
 #include "cache/cache_stats.h"
 #include "cache/checkpoint_pool.h"
@@ -14,8 +15,8 @@
 namespace tidepool {
 
 // Decides which blocks a shard retains, over its memory and flash together. It does no I/O and is
-// not thread-safe. Each extent is in one of three pools: metadata and checkpoints take precedence
-// up to their shares of the capacity, and the eviction policy manages the rest.
+// not thread-safe. Each extent is in one of four pools: metadata, checkpoints and announced blocks
+// take precedence up to their shares of the capacity, and the eviction policy manages the rest.
 class RetainedSet {
  public:
   // Called after the retained blocks of a chunk have changed. It must not modify the set.
@@ -32,6 +33,13 @@ class RetainedSet {
   void RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now);
   // Counts a read of those of `blocks` that are retained.
   void RecordHits(const ChunkKey& key, BlockMask blocks, TimePoint now);
+  // Records that a job will read blocks of `chunk`, which keeps those that are retained.
+  void RecordAnnouncement(const Chunk& chunk, const AnnouncedBlocks& announced, TimePoint now);
+  // Retains the `announced` blocks until they are read. It takes free space and that
+  // of data which no job will read. It displaces other data only while the announced extents that
+  // have had no read are smaller than `allowance`, and all of them than half of the capacity.
+  bool RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& announced, uint64_t allowance,
+                       TimePoint now);
   // Retains all of a newly published chunk, and returns false if both the checkpoint share and
   // the cache are full.
   bool AddPublished(const Chunk& chunk, TimePoint now);
@@ -51,7 +59,8 @@ class RetainedSet {
   [[nodiscard]] uint64_t GetPriority(const ChunkKey& key) const;
 
  private:
-  enum class Pool : uint8_t { kPolicy, kCheckpoint, kMetadata };
+  // Announced blocks come last for flash, since most of them are dropped after one read.
+  enum class Pool : uint8_t { kAnnounced, kPolicy, kCheckpoint, kMetadata };
 
   struct RetainedChunk {
     BlockMask blocks = 0;
@@ -60,14 +69,21 @@ class RetainedSet {
     uint64_t dataset_tag = 0;
     uint64_t dataset_size = 0;
     uint64_t stripe_hash = 0;
+    TimePoint last_announced_use = TimePoint::min();
     Pool pool = Pool::kPolicy;
   };
 
   void AdmitExtent(const CacheExtent& extent, double read_fraction);
   void ExpireCheckpoints(TimePoint now);
+  void ExpireAnnounced(TimePoint now);
+  void RecordAnnouncedUse(const ChunkKey& key, TimePoint use_time);
+  [[nodiscard]] bool IsAnnounced(const CacheExtent& extent, TimePoint now) const;
+  // Removes an extent, other than of `dataset_tag`, that no job is expected to read any more.
+  std::optional<CacheExtent> PopFinished(uint64_t dataset_tag, TimePoint use_time, TimePoint now);
+  // Returns the extents that a read of `blocks` adds.
+  [[nodiscard]] BlockMask GetAdmissibleBlocks(const Chunk& chunk, BlockMask blocks) const;
   [[nodiscard]] bool HasSpace(uint64_t size) const;
   [[nodiscard]] bool ExceedsCheckpointShare(uint64_t added_size) const;
-  std::optional<CacheExtent> PopUnprotectedCheckpoint();
   bool MakeSpace(uint64_t size, const CacheExtent* candidate);
   void TrackExtent(const CacheExtent& extent, Pool pool);
   void UntrackExtent(const CacheExtent& extent);
@@ -88,7 +104,11 @@ class RetainedSet {
   boost::unordered_flat_map<ChunkKey, RetainedChunk, std::hash<ChunkKey>> chunks_;
   ExtentQueue metadata_;  // Least recently used first.
   CheckpointPool checkpoints_;
+  AnnouncedPool announced_;
+  bool is_announced_space_borrowed_ = false;  // They exceed their allowance.
   ActiveDatasets active_datasets_;
+  ActiveDatasets announced_datasets_;
+  TimePoint next_search_time_ = TimePoint::min();  // Of PopFinished, after it found nothing.
   std::unique_ptr<EvictionPolicy> policy_;
 };
 

@@ -50,6 +50,19 @@ struct TestTier {
     for (const Chunk& chunk : chunks) retained.AddPublished(chunk, now);
   }
 
+  // Returns how many of the absent `chunks` find space, with an allowance of four.
+  int AnnounceChunks(std::span<const Chunk> chunks, Duration lead_time) {
+    const AnnouncedBlocks announced{kAllBlocks, now + lead_time, now + lead_time};
+    int count = 0;
+    for (const Chunk& chunk : chunks) {
+      retained.RecordAnnouncement(chunk, announced, now);
+      if (retained.GetBlocks(chunk.key) != 0) continue;
+      if (!retained.RetainAnnounced(chunk, announced, 4 * kMiB, now)) break;
+      ++count;
+    }
+    return count;
+  }
+
   void WarmChunks(std::span<const Chunk> chunks) {
     for (const Chunk& chunk : chunks) {
       now += 1ms;
@@ -227,7 +240,48 @@ TEST_F(RetainedSetTest, CheckpointsThatFitInAnOtherwiseEmptyCacheAreFullyRetaine
     tier_.now += 30min;
   }
   tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 30) << "data that was read once must not displace it";
+  tier_.ReadChunks(tokens_);
   EXPECT_EQ(tier_.CountRetained(tokens_), 75) << "the part beyond the share must yield to reads";
+}
+
+TEST_F(RetainedSetTest, CheckpointBeyondItsShareDisplacesOnlyDataThatWasReadOnce) {
+  const std::vector<Chunk> samples = MakeDataset(3, 1, 40);
+  tier_.ReadChunks(MakeDataset(4, 1, 60));
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(samples);
+  const std::vector<Chunk> checkpoint = MakeDataset(2, 1, 70);
+  tier_.PublishChunks(checkpoint);
+  EXPECT_EQ(tier_.CountRetained(checkpoint), 60);
+  EXPECT_EQ(tier_.CountRetained(samples), 40);
+}
+
+TEST_F(RetainedSetTest, AnnouncedBlocksTakeOnlyTheirAllowanceFromARunningScan) {
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(tokens_);
+  const std::vector<Chunk> misses = tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.AnnounceChunks(misses, 10s), 4);
+  tier_.ReadChunks(std::vector(misses.begin(), misses.begin() + 4));
+  tier_.now += 1s;
+  EXPECT_EQ(tier_.AnnounceChunks(std::span(misses).subspan(4), 10s), 4);
+}
+
+TEST_F(RetainedSetTest, AnnouncedBlocksWaitForAStalledJobButNotForOneThatSkipsThem) {
+  tier_.ReadChunks(MakeDataset(2, 1, 100));
+  const std::span<const Chunk> chunks = tokens_;
+  ASSERT_EQ(tier_.AnnounceChunks(chunks.first(3), 1s), 3);
+  ASSERT_EQ(tier_.AnnounceChunks(chunks.subspan(3, 1), 10s), 1);
+  tier_.now += 20s;
+  EXPECT_EQ(tier_.AnnounceChunks(chunks.subspan(4), 1s), 0);
+  tier_.ReadChunks({chunks[3]});
+  EXPECT_EQ(tier_.AnnounceChunks(chunks.subspan(4), 1s), 4);
+}
+
+TEST_F(RetainedSetTest, AnnouncedDatasetReplacesTheUnannouncedPartOfItsPredecessor) {
+  const std::vector<Chunk> first = MakeDataset(2, 1, 100);
+  tier_.ReadChunks(first);
+  tier_.AnnounceChunks(std::span(first).first(30), 10s);
+  tier_.now += 2s;
+  EXPECT_EQ(tier_.AnnounceChunks(tokens_, 10s), 70);
+  EXPECT_EQ(tier_.CountRetained(std::span(first).first(30)), 30);
 }
 
 TEST_F(RetainedSetTest, WarmDisplacesDataThatNobodyReadsAnyMore) {
@@ -269,7 +323,7 @@ TEST_F(RetainedSetTest, LargeExpiredCheckpointLeavesThePoolOverManyCalls) {
 }
 
 TEST_F(RetainedSetTest, PublishLargerThanTheShareLeavesItWhenRead) {
-  tier_.ReadChunks(MakeDataset(2, 1, 100));
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(MakeDataset(2, 1, 100));
   tier_.PublishChunks(tokens_);
   EXPECT_EQ(tier_.stats.checkpoint_bytes.value(), 25 * kMiB);
   EXPECT_EQ(tier_.ReadChunks(tokens_).size(), 375);

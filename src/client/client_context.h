@@ -27,9 +27,11 @@ struct ClientContext {
   // Returns a reader that loads the metadata of `version` through the cache tiers.
   [[nodiscard]] ManifestReader MakeManifestReader(const DatasetPath& version, ManifestPagePtr root,
                                                   uint64_t job_id) const {
-    auto read_chunk = [&engine = engine, job_id](ChunkPtr chunk, uint32_t offset,
-                                                 MutableByteView output) {
-      return engine.Read(std::move(chunk), offset, output, {.job_id = job_id});
+    auto read_chunk = [&engine = engine, &clock = runtime.clock(), job_id](
+                          ChunkPtr chunk, uint32_t offset, MutableByteView output) {
+      // Many reads wait for a page, however long ago they were issued.
+      return engine.Read(std::move(chunk), offset, output,
+                         {.job_id = job_id, .needed_at = clock.Now() - kMaxLeadTime});
     };
     return {version,
             std::move(root),

@@ -63,8 +63,7 @@ TimePoint Prefetcher::GetDispatchTime(bool is_inside_stripe) const {
   // Early prefetches can all be waiting for memory, which must not block read-ahead.
   const size_t max_count = (is_read_ahead ? 2 : 1) * kMaxActivePrefetchCount;
   if (!is_inside_stripe && active_prefetches_.size() >= max_count) return kNoDeadline;
-  // The node would release a range that is needed later before it is read.
-  return is_read_ahead ? position : schedule_.GetReadTime(position) - kMaxLeadTime;
+  return is_read_ahead ? position : schedule_.GetStartTime(position);
 }
 
 Task<> Prefetcher::DispatchRanges() {
@@ -72,7 +71,9 @@ Task<> Prefetcher::DispatchRanges() {
   // The chunks of a stripe start together, which lets their source reads merge.
   for (bool is_inside_stripe = false;;) {
     if (const TimePoint time = GetDispatchTime(is_inside_stripe); time > clock.Now()) {
-      co_await WaitUntil(clock, time, state_changed_);
+      // The schedule can advance at any moment.
+      co_await WaitUntil(clock, time == kNoDeadline ? time : std::min(time, clock.Now() + 1s),
+                         state_changed_);
       continue;
     }
     RequestUpcomingMetadata();
@@ -132,10 +133,9 @@ Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint position, bool is_i
   // Reads of objects often overtake the read-ahead in their pack, which then stays pinned unread.
   Task<Result<Tier>> prefetch =
       position == kReadAheadPosition
-          ? context_.engine.Prefetch(
-                slice.chunk, slice.blocks(),
-                {.priority = Priority::kPrefetch, .job_id = job_id_, .needed_at = clock.Now()},
-                /*is_early=*/is_in_pack)
+          ? context_.engine.Prefetch(slice.chunk, slice.blocks(),
+                                     {.priority = Priority::kPrefetch, .job_id = job_id_},
+                                     /*is_early=*/is_in_pack)
           : PrefetchOnSchedule(context_.engine, clock, schedule_, position, slice.chunk,
                                slice.blocks(), job_id_);
   context_.host_cache.RecordPrefetchStart(slice);

@@ -6,12 +6,16 @@
 #include "client/object_listing.h"
 #include "client/object_verifier.h"
 #include "client/task_pool.h"
+#include "read/flow/read_window.h"
+#include "read/scoped_count.h"
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kReadConcurrency = 256;
 constexpr size_t kMaxDetachedPageLoadCount = 64;
+// A read behind so many bytes is needed half of kDueLeadTime after its issue.
+constexpr double kHalfLeadBacklog = 32 << 20;
 // Longer timeouts and deadlines are clamped to this, so that time points cannot overflow.
 constexpr Duration kMaxDelay = std::chrono::years(10);
 
@@ -58,7 +62,8 @@ VersionReader::VersionReader(const ClientContext& context, const ReadPlan& plan,
                                            std::move(root), job_id)),
       read_ahead_(context.config.read_ahead),
       pack_read_ahead_(context.config.read_ahead / 4),
-      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, schedule_, job_id)) {}
+      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, schedule_, job_id)),
+      announcer_(std::make_unique<Announcer>(context, manifest_, job_id)) {}
 
 std::optional<ObjectInfo> VersionReader::StatCached(std::string_view key) const {
   return manifest_.FindCachedExtent(key, 0).transform(std::bind_front(DescribeObject, key));
@@ -129,12 +134,25 @@ Task<Result<size_t>> VersionReader::FinishRead(std::string key, uint64_t offset,
   co_return length;
 }
 
+// A read is needed after the reads that the caller issued before it, so its deadline grows with
+// their backlog. The first step's reads of all hosts then precede those of the next step, although
+// each host issues both at once. It stays below kDueLeadTime, so that the read is never early.
+TimePoint VersionReader::AssignDeadline() {
+  const auto backlog = static_cast<double>(backlog_);
+  const TimePoint deadline =
+      context_.runtime.clock().Now() +
+      FromSeconds(ToSeconds(kDueLeadTime) * backlog / (backlog + kHalfLeadBacklog));
+  return latest_deadline_ = backlog_ == 0 ? deadline : std::max(deadline, latest_deadline_);
+}
+
 Task<Result<size_t>> VersionReader::FetchRemainder(std::string_view key, uint64_t offset,
                                                    MutableByteView buffer, LocalRead local) {
+  const TimePoint deadline = AssignDeadline();
+  const ScopedCount cost(backlog_, std::max<uint64_t>(buffer.size(), kMinRequestCost));
   if (local.remainder.chunk) {
     const uint32_t length = local.remainder.length;
-    const Status status =
-        co_await ReadSlice(std::move(local.remainder), buffer.subspan(local.length, length));
+    const Status status = co_await ReadSlice(std::move(local.remainder),
+                                             buffer.subspan(local.length, length), deadline);
     if (!status) co_return manifest_.MakeSliceError(status.error(), key);
     co_return local.length + length;
   }
@@ -144,7 +162,7 @@ Task<Result<size_t>> VersionReader::FetchRemainder(std::string_view key, uint64_
       if (object) ReadAheadInPack(*object, {0, buffer.size()}, /*is_local_hit=*/true);
     }
     const MutableByteView output = buffer.subspan(slice.object_offset - offset, slice.length);
-    return ReadSlice(std::move(slice), output);
+    return ReadSlice(std::move(slice), output, deadline);
   };
   const Result<uint64_t> length = co_await manifest_.VisitSlices(
       key, offset + local.length, buffer.size() - local.length, kReadConcurrency, read_slice);
@@ -158,11 +176,12 @@ Task<Result<size_t>> VersionReader::Read(std::string key, uint64_t offset, Mutab
   co_return co_await FinishRead(std::move(key), offset, buffer, local, options);
 }
 
-Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output) {
+Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output,
+                                      TimePoint deadline) {
   Status status;
   const size_t length = co_await context_.host_cache.ReadAsync(slice, output);
   if (length < output.size()) {
-    const Urgency urgency{.job_id = job_id_, .needed_at = context_.runtime.clock().Now()};
+    const Urgency urgency{.job_id = job_id_, .needed_at = deadline};
     status = co_await context_.engine.Read(slice.chunk, slice.offset + length,
                                            output.subspan(length), urgency);
     context_.host_cache.ForgetPrefetch(slice);
@@ -219,8 +238,11 @@ void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {
   if (!prefetcher_) return;
   const TimePoint now = context_.runtime.clock().Now();
   for (PrefetchRange& range : ranges) {
-    prefetcher_->Announce(std::move(range.key), MakeRange(range.offset, range.length),
-                          now + std::clamp(range.needed_in, Duration::zero(), kMaxDelay));
+    const ByteRange bytes = MakeRange(range.offset, range.length);
+    const TimePoint needed_at = now + std::clamp(range.needed_in, Duration::zero(), kMaxDelay);
+    // A range that is needed at once has only its last hop, which coalesces a herd.
+    if (needed_at > now) announcer_->Announce(range.key, bytes, needed_at);
+    prefetcher_->Announce(std::move(range.key), bytes, needed_at);
   }
 }
 
@@ -261,6 +283,7 @@ Task<Result<std::vector<PlannedRange>>> VersionReader::Plan(std::string key, uin
 Task<Status> VersionReader::Close() {
   closed_.Set();
   prefetcher_.reset();
+  announcer_.reset();
   context_.host_cache.SendReport();
   // Concurrently, because a paused node delays both, and the report then matters most.
   TaskGroup report;

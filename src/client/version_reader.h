@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/announcer.h"
 #include "client/cache_warming.h"
 #include "client/client_context.h"
 #include "client/prefetcher.h"
@@ -64,7 +65,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   ObjectSet SelectObjects(std::string key, KeyMatch match);
   Task<Result<size_t>> FetchRemainder(std::string_view key, uint64_t offset, MutableByteView buffer,
                                       LocalRead local);
-  Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output);
+  Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output, TimePoint deadline);
+  TimePoint AssignDeadline();
   Task<Result<size_t>> FailWhenClosed();
   void ReadAheadInPack(const ResolvedExtent& object, ByteRange range, bool is_local_hit);
   void StartReadAhead(std::string_view key, ByteRange range,
@@ -83,6 +85,9 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   Event closed_;
   PrefetchSchedule schedule_;
   std::unique_ptr<Prefetcher> prefetcher_;  // Null once closed.
+  std::unique_ptr<Announcer> announcer_;    // Likewise.
+  uint64_t backlog_ = 0;                    // The cost of the unfinished reads.
+  TimePoint latest_deadline_;
   TaskGroup page_loads_;
 };
 

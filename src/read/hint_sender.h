@@ -11,17 +11,23 @@ class HintSender {
   explicit HintSender(RpcClient& rpc) : rpc_(rpc) {}
 
   void SendHint(const Address& address, Method method, Buffer header) {
-    if (pending_hints_.size() >= kMaxPendingCount) return;
-    pending_hints_.Spawn([this, address, method, header = std::move(header)]() -> Task<> {
+    const uint64_t cost = std::max<uint64_t>(header.size(), kMinCost);
+    if (pending_bytes_ + cost > kMaxPendingBytes) return;
+    pending_bytes_ += cost;
+    pending_hints_.Spawn([this, address, method, cost, header = std::move(header)]() -> Task<> {
       std::ignore = co_await rpc_.CallUnary(address, method, {header}, kTimeout);
+      pending_bytes_ -= cost;
     });
   }
 
  private:
-  static constexpr size_t kMaxPendingCount = 256;
+  // Enough for one small hint to each of 4,096 hosts.
+  static constexpr uint64_t kMinCost = 4 << 10;
+  static constexpr uint64_t kMaxPendingBytes = 16 << 20;
   static constexpr Duration kTimeout = 10s;
 
   RpcClient& rpc_;
+  uint64_t pending_bytes_ = 0;
   TaskGroup pending_hints_;
 };
 

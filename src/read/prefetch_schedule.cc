@@ -21,6 +21,8 @@ constexpr int kMinDeviationCount = 3;
 constexpr Duration kLeadHalfLife = 120s;
 // Without a lead time, a range becomes due when it has been left unread for this long.
 constexpr Duration kOverdueTime = 1s;
+// The owner has loaded the blocks by then. It leaves time for a failover.
+constexpr Duration kLastHopTime = 2s;
 // The due time can change at any moment, and is checked at most this often.
 constexpr Duration kMinCheckInterval = 20ms;
 
@@ -72,6 +74,11 @@ void PrefetchSchedule::RecordProgress(TimePoint position, TimePoint now) {
 TimePoint PrefetchSchedule::GetReadTime(TimePoint position) const {
   const std::scoped_lock lock(mutex_);
   return position + delay_;
+}
+
+TimePoint PrefetchSchedule::GetStartTime(TimePoint position) const {
+  const std::scoped_lock lock(mutex_);
+  return position + delay_ - std::max(lead_time_, kLastHopTime);
 }
 
 TimePoint PrefetchSchedule::GetDueTime(TimePoint position) const {

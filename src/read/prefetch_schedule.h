@@ -33,6 +33,8 @@ class PrefetchSchedule {
 
   // Returns when the range at `position` is now expected to be read.
   [[nodiscard]] TimePoint GetReadTime(TimePoint position) const;
+  // Returns when the last hop starts, in memory that the cache can spare.
+  [[nodiscard]] TimePoint GetStartTime(TimePoint position) const;
   [[nodiscard]] TimePoint GetDueTime(TimePoint position) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "read/protocol.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/serialization.h"
@@ -63,27 +64,29 @@ wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const
   request.priority = std::to_underlying(urgency.priority);
   request.job_id = urgency.job_id;
   request.needed_in_ms =
-      static_cast<uint32_t>((std::clamp(urgency.needed_at, now, now + kMaxLeadTime) - now) / 1ms);
+      static_cast<int32_t>(std::max<Duration>(urgency.GetDeadline(now) - now, -kMaxLeadTime) / 1ms);
   return request;
 }
 
-Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now) {
-  auto fields = Deserialize<wire::FetchRequestT>(header);
-  if (!fields) return std::unexpected(fields.error());
-  auto chunk = DecodeChunk(std::move(*std::exchange(fields->chunk, nullptr)));
+Result<FetchRequest> DecodeFetchRequest(wire::FetchRequestT fields, TimePoint now) {
+  auto chunk = DecodeChunk(std::move(*std::exchange(fields.chunk, nullptr)));
   if (!chunk) return std::unexpected(chunk.error());
-  if (fields->blocks == 0 || (fields->blocks & ~ToBlockMask((*chunk)->all_blocks())) != 0 ||
-      fields->mode > wire::FetchMode::MAX || fields->level == 0 ||
-      fields->priority > std::to_underlying(Priority::kPublish)) {
+  if (fields.blocks == 0 || (fields.blocks & ~ToBlockMask((*chunk)->all_blocks())) != 0 ||
+      fields.mode > wire::FetchMode::MAX || fields.level == 0 ||
+      fields.priority > std::to_underlying(Priority::kPublish)) {
     return MakeError(ErrorCode::kMalformedData,
                      "invalid fetch request: blocks {:#x} of {}, mode {}, level {}, priority {}",
-                     fields->blocks, (*chunk)->block_count(), std::to_underlying(fields->mode),
-                     fields->level, fields->priority);
+                     fields.blocks, (*chunk)->block_count(), std::to_underlying(fields.mode),
+                     fields.level, fields.priority);
   }
-  const Urgency urgency{.priority = static_cast<Priority>(fields->priority),
-                        .job_id = fields->job_id,
-                        .needed_at = now + std::chrono::milliseconds(fields->needed_in_ms)};
-  return FetchRequest{std::move(*fields), std::move(*chunk), urgency};
+  const Urgency urgency{.priority = static_cast<Priority>(fields.priority),
+                        .job_id = fields.job_id,
+                        .needed_at = now + std::chrono::milliseconds(fields.needed_in_ms)};
+  return FetchRequest{std::move(fields), std::move(*chunk), urgency};
+}
+
+Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now) {
+  return Deserialize<wire::FetchRequestT>(header).and_then(std::bind_back(DecodeFetchRequest, now));
 }
 
 Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk) {

@@ -20,6 +20,8 @@ inline constexpr Method kReportLocalHitsMethod{kReadMethodBase + 3};
 inline constexpr Method kRepairMethod{kReadMethodBase + 4};
 // CensusRequest, answered by a CensusReply.
 inline constexpr Method kCensusMethod{kReadMethodBase + 5};
+// AnnouncementBatch.
+inline constexpr Method kAnnounceMethod{kReadMethodBase + 6};
 // A ChunkDescriptor, answered by a ResidencyReply.
 inline constexpr Method kGetResidencyMethod{kReadMethodBase + 10};
 
@@ -52,9 +54,17 @@ struct FetchRequest {
   Urgency urgency;
 };
 
+Result<FetchRequest> DecodeFetchRequest(wire::FetchRequestT fields, TimePoint now);
 Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now);
 // Validates the block range and tier of the reply against `chunk`.
 Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk);
+
+// A future read, whose time is `urgency.needed_at`.
+struct Announcement {
+  ChunkPtr chunk;
+  BlockMask blocks = 0;
+  Urgency urgency;
+};
 
 struct LocalHitReport {
   std::vector<ChunkKey> keys;

@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "cache/chunk_cache.h"
 #include "read/fetch/source_reader.h"
+#include "read/serve/announcement_loader.h"
 #include "read/serve/fetch_service.h"
 #include "read/serve/local_reader.h"
 #include "read/stall/stall_detector.h"
@@ -50,9 +51,10 @@ struct ReadEngine::Components {
         source(clock, dependencies.source, flow, dependencies.stats, dependencies.activity),
         fetcher({clock, rpc, dependencies.stats, hints, routing, stalls, source},
                 dependencies.cache),
-        local_reader(clock, fetcher, routing, flow, dependencies.cache, dependencies.stats,
+        loader(clock, dependencies.cache, fetcher, flow.max_job_bytes()),
+        local_reader(clock, fetcher, loader, routing, flow, dependencies.cache, dependencies.stats,
                      dependencies.activity),
-        peer_server(clock, fetcher, routing, flow, local_reader, dependencies.stats,
+        peer_server(clock, fetcher, loader, routing, flow, local_reader, dependencies.stats,
                     config.peer_bandwidth) {
     if (dependencies.cache == nullptr) return;
     service.emplace(clock, *dependencies.cache, fetcher, source, local_reader, peer_server,
@@ -67,6 +69,46 @@ struct ReadEngine::Components {
                      chunk.offset);
   }
 
+  // Sends each announcement one hop on: to the host's node, or else to the owner.
+  void Announce(std::span<const Announcement> announcements) {
+    const Router& router = routing.router();
+    std::map<Address, wire::AnnouncementBatchT> batches;
+    for (const Announcement& announcement : announcements) {
+      const auto& [chunk, blocks, urgency] = announcement;
+      if (service && router.IsOwner(*chunk)) {
+        loader.AddAnnouncement(announcement);
+        continue;
+      }
+      const std::optional<Hop> hop = router.FindHostNodeHop(*chunk).or_else(
+          [&] { return router.FindOwnerHop(*announcement.chunk, NodeRole::kHost); });
+      if (!hop || stalls.health().IsSuspected(hop->address)) continue;
+      wire::AnnouncementBatchT& batch = batches[hop->address];
+      batch.is_for_owner = hop->kind == HopKind::kOwner;
+      batch.reads.push_back(std::make_unique<wire::FetchRequestT>(
+          MakeFetchRequest(*chunk, blocks, urgency, clock.Now())));
+    }
+    for (const auto& [address, batch] : batches) {
+      hints.SendHint(address, kAnnounceMethod, Serialize(batch));
+    }
+  }
+
+  Task<Result<Message>> HandleAnnouncements(ServerCall& call) {
+    auto batch = Deserialize<wire::AnnouncementBatchT>(call.request().header.span());
+    if (!batch) co_return std::unexpected(batch.error());
+    std::vector<Announcement> announcements;
+    for (auto& fields : batch->reads) {
+      const Result<FetchRequest> read = DecodeFetchRequest(std::move(*fields), clock.Now());
+      if (!read) co_return std::unexpected(read.error());
+      announcements.push_back({read->chunk, read->fields.blocks, read->urgency});
+    }
+    if (!batch->is_for_owner) {
+      Announce(announcements);
+    } else {
+      for (const Announcement& announcement : announcements) loader.AddAnnouncement(announcement);
+    }
+    co_return Message();
+  }
+
   Clock& clock;
   RpcClient& rpc;
   HintSender hints;
@@ -75,6 +117,7 @@ struct ReadEngine::Components {
   StallDetector stalls;
   SourceReader source;
   Fetcher fetcher;
+  AnnouncementLoader loader;
   LocalReader local_reader;
   PeerServer peer_server;
   std::optional<FetchService> service;  // Empty in a client.
@@ -99,6 +142,8 @@ void ReadEngine::SetHostNode(HostNodeLink link) {
 void ReadEngine::RegisterMethods(RpcServer& server) {
   components_->service.value().RegisterMethods(server);
   components_->routing.RegisterMethods(server);
+  server.RegisterUnary(kAnnounceMethod, kAllRoles,
+                       std::bind_front(&Components::HandleAnnouncements, components_.get()));
 }
 
 Task<Status> ReadEngine::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
@@ -118,9 +163,13 @@ Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgen
   wire::FetchRequestT request = MakeFetchRequest(*chunk, mask, urgency, components_->clock.Now());
   request.mode = wire::FetchMode::Prefetch;
   request.is_early = is_early;
-  const Duration timeout = (request.needed_in_ms * 1ms) + (2 * kSilenceTimeout);
+  const Duration timeout = (std::max(request.needed_in_ms, 0) * 1ms) + (2 * kSilenceTimeout);
   co_return co_await components_->fetcher.RunWithoutPayload(*chunk, *host, std::move(request),
                                                             timeout);
+}
+
+void ReadEngine::Announce(std::span<const Announcement> announcements) {
+  components_->Announce(announcements);
 }
 
 void ReadEngine::ReportLocalHits(std::span<const ChunkPtr> chunks, uint64_t byte_count) {

@@ -12,6 +12,7 @@
 #include "cache/block_mask.h"
 #include "format/chunk.h"
 #include "format/members.h"
+#include "read/protocol.h"
 #include "read/read_config.h"
 #include "read/read_stats.h"
 #include "read/routing/placement.h"
@@ -87,6 +88,9 @@ class ReadEngine {
   // cache can spare.
   Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency,
                               bool is_early = false);
+
+  // Tells the owners of future reads to load them into their caches. A loss only costs time.
+  void Announce(std::span<const Announcement> announcements);
 
   // Tells the host's node that these chunks were read from its shared memory, so that it releases
   // their prefetch buffers. `byte_count` is added to the node's count of memory hits.

@@ -43,7 +43,7 @@ bool IsDelay(Duration duration, double limit_s) {
 
 }  // namespace
 
-Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Event* demanded,
+Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
                                        std::function<Task<Status>(Sample&)> read) {
   const TimePoint now = clock_.Now();
   if (now > std::max(last_use_time_, last_decrease_time_) + kMemoryDuration) {

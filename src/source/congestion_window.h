@@ -34,7 +34,7 @@ class CongestionWindow {
   explicit CongestionWindow(Clock& clock) : clock_(clock) {}
 
   // Runs `read` once its job is below the limit.
-  Task<Status> RunRead(Urgency urgency, size_t byte_count, Event* demanded,
+  Task<Status> RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
                        std::function<Task<Status>(Sample&)> read);
 
   void RecordResponse(Sample& sample);

@@ -30,8 +30,7 @@ class FairQueue::Request {
     queue_.GrantRequests();
   }
 
-  void RaiseToDemand() {
-    const TimePoint deadline = queue_.clock_.Now();
+  void RaiseToDemand(TimePoint deadline) {
     if (is_granted_ || entry_->first <= deadline) return;
     urgency_.RaiseToDemand(deadline);
     job_->second.requests.erase(entry_);
@@ -79,19 +78,16 @@ void FairQueue::Releaser::operator()(FairQueue* queue) const {
   queue->GrantRequests();
 }
 
-Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Event* demanded) {
+Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand* demanded) {
   if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id)) {
     co_return Grant(urgency.job_id, cost, urgency.batch_id);
   }
-  if (demanded != nullptr && demanded->is_set()) urgency.RaiseToDemand(clock_.Now());
+  if (demanded != nullptr && demanded->is_set()) urgency.RaiseToDemand(demanded->deadline());
   Request request(*this, urgency, cost);
   GrantRequests();
   TaskGroup promotion;
-  if (demanded != nullptr && !demanded->is_set()) {
-    promotion.Spawn([&]() -> Task<> {
-      co_await demanded->Wait();
-      request.RaiseToDemand();
-    });
+  if (demanded != nullptr) {
+    promotion.Spawn(demanded->ForwardAdvances(std::bind_front(&Request::RaiseToDemand, &request)));
   }
   co_return co_await request.WaitForGrant();
 }

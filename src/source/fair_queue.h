@@ -42,7 +42,7 @@ class FairQueue {
   // A `cost` above the capacity is granted when no permit exists, and the rest of a batch up to
   // twice the capacity. Setting the optional `demanded`
   // raises the waiting request to a demand read.
-  Task<Permit> Acquire(Urgency urgency, size_t cost = 1, Event* demanded = nullptr);
+  Task<Permit> Acquire(Urgency urgency, size_t cost = 1, Demand* demanded = nullptr);
   void SetCapacity(size_t capacity);
 
   [[nodiscard]] size_t used_cost() const { return used_cost_; }

@@ -12,7 +12,7 @@ namespace {
 class FairQueueTest : public ::testing::Test {
  protected:
   // Queues a request that appends `name` to the grant order.
-  void AddRequest(char name, Urgency urgency, size_t cost = 1, Event* demanded = nullptr) {
+  void AddRequest(char name, Urgency urgency, size_t cost = 1, Demand* demanded = nullptr) {
     tasks_.Spawn([=, this]() -> Task<> {
       const auto permit = co_await queue_.Acquire(urgency, cost, demanded);
       grant_order_ += name;
@@ -94,10 +94,10 @@ TEST_F(FairQueueTest, AJobWithSlowRequestsDoesNotOccupyTheCapacity) {
 }
 
 TEST_F(FairQueueTest, PromotesADemandedPrefetch) {
-  Event demanded;
+  Demand demanded;
   AddRequest('b', {Priority::kPrefetch});
   AddRequest('a', {Priority::kPrefetch, 0, kNoDeadline}, 1, &demanded);
-  demanded.Set();
+  demanded.Advance(simulator_.clock().Now());
   simulator_.RunFor(1ms);
   EXPECT_EQ(DrainQueue(), "ab");
 }

@@ -109,7 +109,8 @@ Task<std::optional<Status>> RequestScheduler::RunUntilDue(RequestPolicy policy, 
     Clock& clock = runtime_.clock();
     const TimePoint due_time = policy.urgency.GetDeadline(clock.Now()) - kDueLeadTime;
     Event never_demanded;
-    co_await WaitUntil(clock, due_time, policy.demanded ? *policy.demanded : never_demanded);
+    co_await WaitUntil(clock, due_time,
+                       policy.demanded ? policy.demanded->event() : never_demanded);
     const Permit permit = co_await attempt_lock.Acquire();
     co_return std::nullopt;
   };

@@ -18,7 +18,7 @@ namespace tidepool {
 
 struct RequestPolicy {
   Urgency urgency;
-  Event* demanded = nullptr;  // See FairQueue::Acquire.
+  Demand* demanded = nullptr;  // See FairQueue::Acquire.
   // Counts from the first failure. Without it, a request is retried until it is cancelled.
   std::optional<Duration> retry_timeout;
 };

@@ -73,11 +73,10 @@ class SourceServerBackend final : public SourceBackend {
         address_, kSourceReadMethod, {Serialize(request)},
         {.allocate_payload = [&](ByteView, size_t size) { return cursor.TakeSlice(size); }});
     TaskGroup promotion;
-    if (read.demanded != nullptr && !read.demanded->is_set()) {
-      promotion.Spawn([&]() -> Task<> {
-        co_await read.demanded->Wait();
-        call.SendUpdate({});
-      });
+    if (read.demanded != nullptr) {
+      promotion.Spawn(read.demanded->ForwardAdvances([&](TimePoint deadline) {
+        call.SendUpdate(SerializeDeadline(deadline, runtime_.clock().Now()));
+      }));
     }
     // A caller that has every byte cancels the read, so nothing suspends after the last progress.
     const size_t total_size = GetTotalSize(read.destinations);

@@ -41,7 +41,7 @@ struct BackendRead {
   std::function<void(size_t)> on_progress;
   std::function<void()> on_reissue;     // Called if the attempt sends a second request.
   std::function<void()> on_congestion;  // Called if the store reports a long queue.
-  Event* demanded = nullptr;            // See SourceReadOptions.
+  Demand* demanded = nullptr;           // See SourceReadOptions.
   TimePoint* silence_start = nullptr;   // See SourceReadOptions.
 };
 

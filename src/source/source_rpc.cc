@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/serialization.h"
+
 namespace tidepool {
 namespace {
 
@@ -30,6 +32,15 @@ Urgency DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now) {
                                                          -kMaxLateness / 1us, kMaxLeadTime / 1us));
   }
   return urgency;
+}
+
+Buffer SerializeDeadline(TimePoint deadline, TimePoint now) {
+  return Serialize(*EncodeSchedule({.needed_at = deadline}, now));
+}
+
+TimePoint ParseDeadline(ByteView header, TimePoint now) {
+  const auto schedule = Deserialize<wire::SourceScheduleT>(header);
+  return schedule ? DecodeSchedule(*schedule, now).GetDeadline(now) : now;
 }
 
 wire::SourceObjectInfoT EncodeObject(SourceObject object) {

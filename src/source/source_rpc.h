@@ -32,6 +32,10 @@ inline constexpr Duration kSourceHeartbeatInterval = 100ms;
 std::unique_ptr<wire::SourceScheduleT> EncodeSchedule(const Urgency& urgency, TimePoint now);
 Urgency DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now);
 
+// The update of a call whose Demand has advanced. A malformed one means `now`.
+Buffer SerializeDeadline(TimePoint deadline, TimePoint now);
+TimePoint ParseDeadline(ByteView header, TimePoint now);
+
 wire::SourceObjectInfoT EncodeObject(SourceObject object);
 SourceObject DecodeObject(wire::SourceObjectInfoT object);
 

@@ -217,7 +217,7 @@ class RetryingSourceStore final : public SourceStore {
       BackendRead read{target->key, blob.version, offset + start, DropPrefix(destinations, start),
                        policy.urgency};
       if (policy.demanded != nullptr && policy.demanded->is_set()) {
-        policy.urgency.RaiseToDemand(clock_.Now());
+        policy.urgency.RaiseToDemand(policy.demanded->deadline());
         read.urgency = policy.urgency;
       }
       read.demanded = policy.demanded;

@@ -46,7 +46,7 @@ struct ReadDestination {
 struct SourceReadOptions {
   Urgency urgency;
   // Optional. Setting it raises a read that is still queued to Priority::kDemand.
-  Event* demanded = nullptr;
+  Demand* demanded = nullptr;
   // Optional. Receives the length of the destination's filled prefix each time that it grows.
   std::function<void(size_t)> on_progress;
   // Optional. While a request to an S3 store is in flight, it holds the time since which the

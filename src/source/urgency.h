@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "source/demand.h"
 
 namespace tidepool {
 
@@ -36,10 +37,10 @@ struct Urgency {
 
   [[nodiscard]] bool IsEarly(TimePoint now) const { return needed_at > now + kDueLeadTime; }
 
-  // Makes the request due at `now`, unless it was due earlier.
-  void RaiseToDemand(TimePoint now) {
+  // Makes the request a demand read that is due at `deadline`, unless it was due earlier.
+  void RaiseToDemand(TimePoint deadline) {
     priority = Priority::kDemand;
-    needed_at = std::min(GetDeadline(now), now);
+    needed_at = needed_at == TimePoint() ? deadline : std::min(needed_at, deadline);
   }
 };
 

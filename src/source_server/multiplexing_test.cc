@@ -140,8 +140,8 @@ TEST_F(MultiplexingTest, ADemandAdvancesAReadInTheClientAndInTheServer) {
   // With 100 earlier reads, the demanded read waits in the server. With 1,000, in the client.
   for (const int earlier_count : {100, 1000}) {
     StartReads(earlier_count, {Priority::kPrefetch, 0, clock_.Now() + 30s});
-    Event demanded;
-    ScheduleAction(200ms, [&] { demanded.Set(); });
+    Demand demanded;
+    ScheduleAction(200ms, [&] { demanded.Advance(clock_.Now()); });
     const Duration latency =
         simulator_.Run(ReadBlob({{Priority::kPrefetch, 0, clock_.Now() + 40s}, &demanded}));
     EXPECT_NEAR(ToSeconds(latency), 0.22, 0.02);

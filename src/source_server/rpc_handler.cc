@@ -90,7 +90,8 @@ Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& 
                         "offset {} is too large, or part_sizes contains 0", message.offset);
   }
   ThrottledRequest request = service_.MakeRequest(DecodeSchedule(*message.schedule, clock_.Now()));
-  call.SetUpdateHandler([&](ByteView) { request.RaiseToDemand(); });
+  call.SetUpdateHandler(
+      [&](ByteView header) { request.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
   if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
   service_.limiter().counters().read_request_count.Add();
   ReadReplier replier(call, message.part_sizes);

@@ -11,7 +11,7 @@ struct Throttle::RemoteCall {
   uint64_t amount;
   Event granted;  // Belongs to the caller's thread.
   // These belong to the throttle's thread.
-  Event demanded;
+  Demand demanded;
   Event ended;
 };
 
@@ -26,7 +26,7 @@ RateWaiter Throttle::MakeRemoteWaiter(EventLoop& own_loop, EventLoop& caller_loo
   return std::bind_front(&Throttle::WaitRemotely, this, std::ref(own_loop), std::ref(caller_loop));
 }
 
-Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Event& demanded) {
+Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Demand& demanded) {
   const auto permit =
       co_await queues_.at(std::to_underlying(kind)).Acquire(urgency, amount, &demanded);
   const TimePoint now = clock_.Now();
@@ -35,7 +35,7 @@ Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Ev
 }
 
 Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind,
-                              Urgency urgency, uint64_t amount, Event& demanded) {
+                              Urgency urgency, uint64_t amount, Demand& demanded) {
   if (!limiter_.IsLimited(kind)) co_return;
   const auto call = std::make_shared<RemoteCall>(kind, urgency, amount);
   own_loop.Post(
@@ -44,10 +44,9 @@ Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateK
     if (!call->granted.is_set()) own_loop.Post([call] { call->ended.Set(); });
   });
   TaskGroup promotion;
-  promotion.Spawn([&]() -> Task<> {
-    co_await demanded.Wait();
-    own_loop.Post([call] { call->demanded.Set(); });
-  });
+  promotion.Spawn(demanded.ForwardAdvances([&](TimePoint deadline) {
+    own_loop.Post([call, deadline] { call->demanded.Advance(deadline); });
+  }));
   co_await call->granted.Wait();
 }
 

@@ -12,7 +12,7 @@ namespace tidepool {
 
 // Waits until `amount` units of a rate are available to a request. For `demanded`, see
 // FairQueue::Acquire.
-using RateWaiter = std::function<Task<>(RateKind, Urgency, uint64_t amount, Event& demanded)>;
+using RateWaiter = std::function<Task<>(RateKind, Urgency, uint64_t amount, Demand& demanded)>;
 
 // Orders all requests of a server that wait for a limited rate. Each rate has a fair queue whose
 // head alone holds a reservation, so a later, more urgent request can overtake the rest.
@@ -29,9 +29,9 @@ class Throttle {
  private:
   struct RemoteCall;
 
-  Task<> WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Event& demanded);
+  Task<> WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Demand& demanded);
   Task<> WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind, Urgency urgency,
-                      uint64_t amount, Event& demanded);
+                      uint64_t amount, Demand& demanded);
   Task<> ServeRemoteCall(EventLoop& caller_loop, std::shared_ptr<RemoteCall> call);
 
   Clock& clock_;

@@ -21,9 +21,9 @@ Task<> ThrottledRequest::WaitForBytes(RateKind direction, uint64_t byte_count) {
   co_await wait_for_rate_(RateKind::kShared, urgency_, byte_count, demanded_);
 }
 
-void ThrottledRequest::RaiseToDemand() {
-  urgency_.RaiseToDemand(runtime_.clock().Now());
-  demanded_.Set();
+void ThrottledRequest::RaiseToDemand(TimePoint deadline) {
+  urgency_.RaiseToDemand(deadline);
+  demanded_.Advance(deadline);
 }
 
 }  // namespace tidepool

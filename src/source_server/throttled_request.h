@@ -25,7 +25,7 @@ class ThrottledRequest {
   }
 
   // Makes the request due, in the queues where it waits and in all later ones.
-  void RaiseToDemand();
+  void RaiseToDemand(TimePoint deadline);
 
   [[nodiscard]] const Urgency& urgency() const { return urgency_; }
 
@@ -34,7 +34,7 @@ class ThrottledRequest {
   SharedLimiter& limiter_;
   const RateWaiter& wait_for_rate_;
   Urgency urgency_;
-  Event demanded_;
+  Demand demanded_;
   bool is_admitted_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "read/hint_sender.h"
 #include "read/stall/stall_detector.h"
+#include "source/source_rpc.h"
 
 namespace tidepool {
 
@@ -38,6 +39,10 @@ Task<Result<std::optional<NodeReply>>> NodeRequest::ReceiveReply() {
   RecordReply(reply.fields);
   if (reply.fields.needs_acknowledgement) call_.SendUpdate(Buffer::Copy(AsBytes(kAcknowledgement)));
   co_return std::move(reply);
+}
+
+void NodeRequest::RaiseToDemand(TimePoint deadline) {
+  call_.SendUpdate(SerializeDeadline(deadline, dependencies_.clock.Now()));
 }
 
 // The error is kMalformedData because kChecksumMismatch means that the source's copy is corrupt.

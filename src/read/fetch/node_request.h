@@ -29,7 +29,7 @@ class NodeRequest {
 
   // Returns the next reply, or nothing after the last.
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
-  void RaiseToDemand() { call_.SendUpdate({}); }
+  void RaiseToDemand(TimePoint deadline);
 
   // Accounts for the bytes that the connection has received, since this request's blocks may be
   // queued behind those of other requests. Call it before the two getters.

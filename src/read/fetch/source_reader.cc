@@ -41,7 +41,7 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
 }  // namespace
 
 Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, Urgency urgency,
-                                      Event& demanded, const TimePoint*& silence_start) {
+                                      Demand& demanded, const TimePoint*& silence_start) {
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
   const FairQueue::Permit permit = co_await flow_.AcquirePermit(FlowQueue::kSourceReads, urgency,
@@ -60,12 +60,9 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
   if (starter_.empty()) starter_.Spawn(StartPendingRequests());
 
   TaskGroup promotion;
-  if (urgency.priority != Priority::kDemand) {
-    promotion.Spawn([&]() -> Task<> {
-      co_await demanded.Wait();
-      if (range.request) range.request->demanded.Set();
-    });
-  }
+  promotion.Spawn(demanded.ForwardAdvances([&](TimePoint deadline) {
+    if (range.request) range.request->demanded.Advance(deadline);
+  }));
   co_await range.finished.Wait();
   co_return range.status;
 }
@@ -82,7 +79,7 @@ Task<> SourceReader::StartPendingRequests() {
     co_await clock_.Sleep(0s);
   }
   const auto get_order = [](const PendingRange& range) {
-    return std::tuple(range.urgency.job_id, range.urgency.batch_id, range.GetOffset());
+    return std::tuple(range.GetBatch(), range.GetOffset());
   };
   pending_ranges_.sort([&](const PendingRange& left, const PendingRange& right) {
     return get_order(left) < get_order(right);
@@ -97,24 +94,35 @@ void SourceReader::StartRequest() {
   std::vector<ReadDestination> destinations;
   Urgency urgency = first.urgency;
   uint64_t end_offset = first.GetOffset();
-  const auto is_adjacent = [&](const PendingRange& range) {
-    return range.GetOffset() == end_offset && range.urgency.job_id == urgency.job_id &&
-           urgency.batch_id != 0 && range.urgency.batch_id == urgency.batch_id &&
-           range.transfer.chunk().blob == blob;
-  };
+  // The request ends with the last range that is worth its gaps.
+  const PendingRange* last = &first;
+  uint64_t needed_size = 0;
+  for (uint64_t previous_end = end_offset; const PendingRange& range : pending_ranges_) {
+    // A gap lies within a chunk. An absent chunk is likely to be requested a moment later.
+    if (range.GetBatch() != first.GetBatch() || range.GetOffset() < previous_end ||
+        range.transfer.chunk().offset > previous_end || range.transfer.chunk().blob != blob) {
+      break;
+    }
+    previous_end = range.GetOffset() + range.GetSize();
+    needed_size += range.GetSize();
+    if (IsWorthMerging(needed_size, previous_end - first.GetOffset())) last = &range;
+  }
   do {
     PendingRange& range = pending_ranges_.front();
     pending_ranges_.pop_front();
     request->ranges.push_back(range);
     range.request = request;
     range.silence_start = &request->silence_start;
-    if (range.demanded.is_set()) request->demanded.Set();
+    request->demanded.Advance(range.demanded.deadline());
     urgency.priority = std::min(urgency.priority, range.urgency.priority);
     urgency.needed_at = std::min(urgency.needed_at, range.urgency.needed_at);
-    destinations.push_back({range.GetSize(), std::bind_front(&Request::GetBuffer, request.get(),
-                                                             end_offset, range.GetSize())});
-    end_offset += range.GetSize();
-  } while (!pending_ranges_.empty() && is_adjacent(pending_ranges_.front()));
+    for (const uint64_t size : {range.GetOffset() - end_offset, uint64_t{range.GetSize()}}) {
+      if (size == 0) continue;
+      destinations.push_back(
+          {size, std::bind_front(&Request::GetBuffer, request.get(), end_offset, size)});
+      end_offset += size;
+    }
+  } while (&request->ranges.back() != last);
   urgency.batch_id = 0;
   request->task.Spawn(
       RunRequest(*request, blob, first.GetOffset(), std::move(destinations), urgency));

@@ -12,7 +12,13 @@
 
 namespace tidepool {
 
-// Reads and verifies an engine's blocks from the source tier. Adjacent ranges that are requested
+// Returns whether one source request of `span_size` should replace several that need only
+// `needed_size` of it. The gaps then cost at most a quarter more bytes.
+constexpr bool IsWorthMerging(uint64_t needed_size, uint64_t span_size) {
+  return 4 * span_size <= 5 * needed_size;
+}
+
+// Reads and verifies an engine's blocks from the source tier. Nearby ranges that are requested
 // together become one request, which lasts while any of them is needed.
 class SourceReader {
  public:
@@ -25,7 +31,7 @@ class SourceReader {
   // source is saturated or unreachable. Setting `demanded` raises the read to Priority::kDemand.
   // While a request exists, `silence_start` points to its SourceReadOptions::silence_start.
   Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, Urgency urgency,
-                          Event& demanded, const TimePoint*& silence_start);
+                          Demand& demanded, const TimePoint*& silence_start);
 
   [[nodiscard]] TimePoint GetLastResponseTime(const Chunk& chunk) const {
     return store_.GetLastResponseTime(chunk.blob);
@@ -47,13 +53,17 @@ class SourceReader {
     [[nodiscard]] uint64_t GetOffset() const {
       return transfer.chunk().offset + blocks.byte_offset();
     }
+    // Ranges can share a request if they belong to one job, and to one stripe or chunk.
+    [[nodiscard]] std::pair<uint64_t, uint64_t> GetBatch() const {
+      return {urgency.job_id, urgency.batch_id != 0 ? urgency.batch_id : transfer.chunk().key.low};
+    }
     [[nodiscard]] uint32_t GetSize() const { return transfer.chunk().GetByteCount(blocks); }
 
     ChunkTransfer& transfer;
     BlockRange blocks;
     Buffer bytes;  // Empty until they start to arrive.
     Urgency urgency;
-    Event& demanded;
+    Demand& demanded;
     const TimePoint*& silence_start;
     uint32_t next_block = blocks.begin;
     std::shared_ptr<Request> request;
@@ -66,7 +76,7 @@ class SourceReader {
     Buffer GetBuffer(uint64_t offset, size_t size);
 
     IntrusiveList<PendingRange> ranges;  // Those that are still needed, by offset.
-    Event demanded;
+    Demand demanded;
     TimePoint silence_start = kNoDeadline;
     TaskGroup task;
   };

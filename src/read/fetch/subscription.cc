@@ -47,11 +47,10 @@ Task<Status> Subscription::WaitForBlocks() {
   }
 }
 
-void Subscription::RaiseToDemand() {
-  urgency_.priority = Priority::kDemand;
-  urgency_.needed_at = std::min(urgency_.needed_at, dependencies_.clock.Now());
-  demanded_.Set();
-  for (const auto& fetch : fetches_) fetch->RaiseToDemand();
+void Subscription::RaiseToDemand(TimePoint deadline) {
+  urgency_.RaiseToDemand(deadline);
+  demanded_.Advance(deadline);
+  for (const auto& fetch : fetches_) fetch->RaiseToDemand(deadline);
 }
 
 BlockMask Subscription::GetMissingBlocks() const {
@@ -93,7 +92,9 @@ BlockMask Subscription::JoinFetches(BlockMask blocks) {
     if (fetch->is_finished() || fetch->GetLevel() >= level_ || (fetch->blocks() & blocks) == 0) {
       continue;
     }
-    if (urgency_.priority == Priority::kDemand) fetch->RaiseToDemand();
+    if (urgency_.priority == Priority::kDemand) {
+      fetch->RaiseToDemand(urgency_.GetDeadline(dependencies_.clock.Now()));
+    }
     blocks &= ~fetch->blocks();
     fetches_.push_back(std::move(fetch));
     dependencies_.stats.coalesced_requests.Add();

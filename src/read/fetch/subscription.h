@@ -23,13 +23,13 @@ class Subscription {
   // again after each notification of the transfer.
   Result<BlockMask> StartMissingFetches();
   Task<Status> WaitForBlocks();
-  void RaiseToDemand();
+  void RaiseToDemand(TimePoint deadline);
 
   [[nodiscard]] const TransferPtr& transfer() const { return transfer_; }
   [[nodiscard]] const Chunk& chunk() const { return transfer_->chunk(); }
   [[nodiscard]] BlockMask blocks() const { return blocks_; }
   [[nodiscard]] const Urgency& urgency() const { return urgency_; }
-  Event& demanded() { return demanded_; }
+  Demand& demanded() { return demanded_; }
 
   [[nodiscard]] BlockMask GetMissingBlocks() const;
   // Returns whether every block is available, on flash or being fetched below `level`.
@@ -54,7 +54,7 @@ class Subscription {
   BlockMask initial_blocks_;
   int level_;
   Urgency urgency_;
-  Event demanded_;
+  Demand demanded_;
   std::vector<std::shared_ptr<UpstreamFetch>> fetches_;
 };
 

@@ -18,6 +18,8 @@ namespace {
 // A timer that fires later than this shows that this process was paused or starved of CPU.
 constexpr Duration kMaxTimerLateness = 2ms;
 constexpr Duration kMaxGracePeriod = 50ms;
+// A smaller change of a deadline is not worth a message on every hop.
+constexpr Duration kMinDeadlineAdvance = 20ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
 
@@ -84,12 +86,15 @@ TimePoint UpstreamFetch::GetProgressTime() {
                                                                            : kNoDeadline));
 }
 
-void UpstreamFetch::RaiseToDemand() {
-  if (std::exchange(urgency_.priority, Priority::kDemand) == Priority::kDemand) return;
-  urgency_.needed_at = dependencies_.clock.Now();
-  demanded_.Set();
+void UpstreamFetch::RaiseToDemand(TimePoint deadline) {
+  if (urgency_.priority == Priority::kDemand &&
+      urgency_.needed_at < deadline + kMinDeadlineAdvance) {
+    return;
+  }
+  urgency_.RaiseToDemand(deadline);
+  demanded_.Advance(deadline);
   for (Attempt& attempt : attempts_) {
-    if (attempt.request) attempt.request->RaiseToDemand();
+    if (attempt.request) attempt.request->RaiseToDemand(deadline);
   }
 }
 

@@ -32,7 +32,7 @@ class UpstreamFetch {
 
   // Returns when the fetch last had evidence of progress, or kNever.
   TimePoint GetProgressTime();
-  void RaiseToDemand();
+  void RaiseToDemand(TimePoint deadline);
 
  private:
   struct Attempt {
@@ -83,7 +83,7 @@ class UpstreamFetch {
   TransferPtr transfer_;
   BlockMask blocks_;
   Urgency urgency_;
-  Event demanded_;
+  Demand demanded_;
 
   FetchRoute route_;
   std::list<Attempt> attempts_;  // On nodes, in the order of their start.

@@ -30,7 +30,7 @@ class FlowControl {
 
   // Setting the optional `demanded` raises a waiting request to Priority::kDemand.
   Task<FairQueue::Permit> AcquirePermit(FlowQueue queue, Urgency urgency, uint64_t byte_count,
-                                        Event* demanded = nullptr) {
+                                        Demand* demanded = nullptr) {
     return queues_.at(std::to_underlying(queue)).Acquire(urgency, byte_count, demanded);
   }
 

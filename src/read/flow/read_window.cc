@@ -20,7 +20,7 @@ ReadWindow::ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size)
       total_(clock, total_size) {}
 
 Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_count,
-                                               Event& demanded) {
+                                               Demand& demanded) {
   byte_count = std::max(byte_count, kMinRequestCost);
   Slot slot{.job = GetJobWindow(urgency.job_id), .byte_count = byte_count};
   FairQueue& queue = urgency.priority == Priority::kDemand ? slot.job->reads : slot.job->prefetches;

@@ -43,7 +43,7 @@ class ReadWindow {
   ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size);
 
   // Setting `demanded` raises a waiting request to Priority::kDemand.
-  Task<Slot> AcquireSlot(Urgency urgency, uint64_t byte_count, Event& demanded);
+  Task<Slot> AcquireSlot(Urgency urgency, uint64_t byte_count, Demand& demanded);
   void RecordCompletion(const Slot& slot);
 
  private:

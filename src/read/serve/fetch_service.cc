@@ -8,6 +8,7 @@
 #include "read/activity.h"
 #include "read/fetch/source_reader.h"
 #include "read/serve/replies.h"
+#include "source/source_rpc.h"
 
 namespace tidepool {
 namespace {
@@ -56,7 +57,8 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
 
   Subscription subscription =
       fetcher_.Subscribe(request->chunk, fields.blocks, fields.level, request->urgency);
-  call.SetUpdateHandler([&](ByteView) { subscription.RaiseToDemand(); });
+  call.SetUpdateHandler(
+      [&](ByteView header) { subscription.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
   if (fields.level == kHostNodeLevel) {
     co_return co_await ServeLocalClient(call, subscription, fields.mode);
   }

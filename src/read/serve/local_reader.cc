@@ -18,10 +18,12 @@ Task<Result<Tier>> WaitForRelease(BufferReservation& reservation) {
 
 }  // namespace
 
-LocalReader::LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
-                         const ChunkCache* cache, ReadStats& stats, ActivityRecorder* activity)
+LocalReader::LocalReader(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader,
+                         Routing& routing, FlowControl& flow, const ChunkCache* cache,
+                         ReadStats& stats, ActivityRecorder* activity)
     : clock_(clock),
       fetcher_(fetcher),
+      loader_(loader),
       routing_(routing),
       flow_(flow),
       cache_(cache),
@@ -124,7 +126,7 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
     }
   }
   if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk())) {
-    subscription.transfer()->RecordOwnerRead(subscription.blocks());
+    loader_.RecordOwnerRead(subscription);
   }
   const Status status = co_await subscription.WaitForBlocks();
   if (slot && status) flow_.read_window().RecordCompletion(*slot);

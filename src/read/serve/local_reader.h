@@ -6,6 +6,7 @@
 #include "read/flow/reservation_table.h"
 #include "read/read_engine.h"
 #include "read/routing/routing.h"
+#include "read/serve/announcement_loader.h"
 
 namespace tidepool {
 
@@ -14,8 +15,9 @@ namespace tidepool {
 class LocalReader {
  public:
   // `cache` and `activity` are optional.
-  LocalReader(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
-              const ChunkCache* cache, ReadStats& stats, ActivityRecorder* activity);
+  LocalReader(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader, Routing& routing,
+              FlowControl& flow, const ChunkCache* cache, ReadStats& stats,
+              ActivityRecorder* activity);
 
   void SetSharedMemoryReader(SharedMemoryReader read_shared);
 
@@ -47,6 +49,7 @@ class LocalReader {
 
   Clock& clock_;
   Fetcher& fetcher_;
+  AnnouncementLoader& loader_;
   Routing& routing_;
   FlowControl& flow_;
   const ChunkCache* cache_;

@@ -23,10 +23,12 @@ std::shared_ptr<Event> ExpectAcknowledgement(ServerCall& call) {
 
 }  // namespace
 
-PeerServer::PeerServer(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
-                       LocalReader& local_reader, ReadStats& stats, double bandwidth)
+PeerServer::PeerServer(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader, Routing& routing,
+                       FlowControl& flow, LocalReader& local_reader, ReadStats& stats,
+                       double bandwidth)
     : clock_(clock),
       fetcher_(fetcher),
+      loader_(loader),
       routing_(routing),
       flow_(flow),
       local_reader_(local_reader),
@@ -49,7 +51,7 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   }
   if (routing_.IsOwnerRequest(request)) {
     if (request.fields.mode == wire::FetchMode::Warm) transfer.cache_handle()->MakeSpaceForWarm();
-    transfer.RecordOwnerRead(subscription.blocks());
+    loader_.RecordOwnerRead(subscription);
   }
   Admission admission = routing_.AdmitRequest(
       request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/token_bucket.h"
+#include "read/serve/announcement_loader.h"
 #include "read/serve/local_reader.h"
 #include "read/serve/status_reporter.h"
 #include "read/serve/upload_monitor.h"
@@ -13,8 +14,8 @@ namespace tidepool {
 class PeerServer {
  public:
   // `bandwidth` is in bytes per second, and 0 is unlimited.
-  PeerServer(Clock& clock, Fetcher& fetcher, Routing& routing, FlowControl& flow,
-             LocalReader& local_reader, ReadStats& stats, double bandwidth);
+  PeerServer(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader, Routing& routing,
+             FlowControl& flow, LocalReader& local_reader, ReadStats& stats, double bandwidth);
 
   Task<Status> Serve(ServerCall& call, const FetchRequest& request, Subscription& subscription);
 
@@ -36,6 +37,7 @@ class PeerServer {
                             Subscription& subscription, StatusReporter::Registration& registration);
   Clock& clock_;
   Fetcher& fetcher_;
+  AnnouncementLoader& loader_;
   Routing& routing_;
   FlowControl& flow_;
   LocalReader& local_reader_;

@@ -26,8 +26,7 @@ uint32_t GetReplyBlockLimit(const ServerCall& call) {
 
 Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency,
                bool needs_acknowledgement) {
-  // A prefetch that is already due yields to demand reads, but does not starve.
-  const TimePoint deadline = urgency.needed_at + (std::to_underlying(urgency.priority) * 100ms);
+  const TimePoint deadline = urgency.needed_at;
   Message reply = EncodeRun(std::move(run), needs_acknowledgement);
   return is_last && !needs_acknowledgement ? call.SendLast(std::move(reply), deadline)
                                            : call.Send(std::move(reply), deadline);

@@ -15,6 +15,10 @@ struct Slice {
   ChunkPtr chunk;
   uint32_t offset = 0;
   uint32_t length = 0;
+
+  [[nodiscard]] BlockRange GetBlocks() const {
+    return {offset / kBlockSize, static_cast<uint32_t>(CountBlocks(offset + length))};
+  }
 };
 
 void AppendSlices(std::span<const ChunkPtr> chunks, DatasetRange range,
@@ -102,9 +106,13 @@ class EpochJob {
       } else if (!std::exchange(batch.is_announced, true)) {
         const Duration delay = options_.compute_time * (distance - options_.prefetch_steps);
         const TimePoint position = schedule.RecordAnnouncement(step + distance, now + delay);
+        std::vector<Announcement> announcements;
         for (const Slice& slice : batch.slices) {
+          announcements.push_back(
+              {slice.chunk, ToBlockMask(slice.GetBlocks()), {Priority::kPrefetch, 0, now + delay}});
           batch.prefetches.Spawn(PrefetchSlice(host_index, batch, slice, position));
         }
+        cluster_.hosts()[host_index].client->engine.Announce(announcements);
       }
     }
   }
@@ -118,13 +126,12 @@ class EpochJob {
   }
 
   Task<> PrefetchSlice(size_t host_index, const Batch& batch, Slice slice, TimePoint position) {
+    co_await cluster_.clock().SleepUntil(hosts_[host_index].schedule.GetStartTime(position));
     const Permit slot = co_await hosts_[host_index].prefetch_slots.Acquire();
     if (batch.is_issued) co_return;
-    const BlockRange blocks{slice.offset / kBlockSize,
-                            static_cast<uint32_t>(CountBlocks(slice.offset + slice.length))};
-    std::ignore =
-        co_await PrefetchOnSchedule(cluster_.hosts()[host_index].client->engine, cluster_.clock(),
-                                    hosts_[host_index].schedule, position, slice.chunk, blocks, 0);
+    std::ignore = co_await PrefetchOnSchedule(cluster_.hosts()[host_index].client->engine,
+                                              cluster_.clock(), hosts_[host_index].schedule,
+                                              position, slice.chunk, slice.GetBlocks(), 0);
   }
 
   ReadCluster& cluster_;

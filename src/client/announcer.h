@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/task_group.h"
+#include "client/client_context.h"
+#include "client/read_ahead.h"
+
+namespace tidepool {
+
+// Resolves one version's announced ranges to chunks, and tells their owners in batches, earliest
+// deadline first. The owners load them into their caches; the Prefetcher makes the last hop.
+class Announcer {
+ public:
+  Announcer(const ClientContext& context, ManifestReader& manifest, uint64_t job_id);
+
+  // Ranges beyond Prefetcher::kMaxQueuedRangeCount waiting ones are ignored.
+  void Announce(std::string key, ByteRange range, TimePoint needed_at);
+
+ private:
+  struct QueuedRange {
+    std::string key;
+    ByteRange range;
+  };
+
+  Task<> ResolveRanges();
+  Task<Status> ResolveRange(QueuedRange range, TimePoint needed_at);
+  Task<> SendBatches();
+
+  ClientContext context_;
+  ManifestReader& manifest_;
+  uint64_t job_id_;
+  std::multimap<TimePoint, QueuedRange> queue_;
+  std::vector<Announcement> batch_;
+  Signal queue_changed_;
+  Signal batch_sent_;
+  TaskGroup sender_;
+  TaskGroup resolver_;
+};
+
+}  // namespace tidepool

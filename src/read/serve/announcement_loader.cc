@@ -1,0 +1,163 @@
+#include "read/serve/announcement_loader.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "read/fetch/source_reader.h"
+#include "read/flow/read_window.h"
+#include "read/scoped_count.h"
+
+namespace tidepool {
+namespace {
+int X(const char* n, int d) {
+  const char* v = getenv(n);
+  return v ? atoi(v) : d;
+}
+
+// Beyond it, the latest announcement is dropped. Each takes about 1 KiB.
+constexpr size_t kMaxWaitingChunkCount = 16384;
+// An announcement that is this late was served by another node, or its job has ended.
+constexpr Duration kMaxLateness = 10s;
+
+// The chunks of a blob that have one deadline are adjacent, so that their requests merge.
+auto GetOrderKey(const auto& entry) {
+  const Chunk& chunk = *entry.chunk;
+  return std::tuple(entry.pieces.front().first_use, chunk.blob_hash, chunk.offset, chunk.key);
+}
+
+// Adds those of `pieces` to `merged` that one request can cover with it at little cost.
+AnnouncedBlocks MergePieces(AnnouncedBlocks merged, std::span<const AnnouncedBlocks> pieces) {
+  static const uint32_t max_blocks = X("TP_MERGE", 64);
+  for (BlockMask previous = 0; std::exchange(previous, merged.blocks) != merged.blocks;) {
+    for (const AnnouncedBlocks& piece : pieces) {
+      const BlockMask blocks = merged.blocks | piece.blocks;
+      const uint32_t span = std::bit_width(blocks) - std::countr_zero(blocks);
+      if (IsWorthMerging(CountSetBlocks(blocks), span) &&
+          (span <= max_blocks || blocks == merged.blocks)) {
+        merged = {blocks, merged.first_use, std::max(merged.last_use, piece.last_use)};
+      }
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+AnnouncementLoader::AnnouncementLoader(Clock& clock, ChunkCache* cache, Fetcher& fetcher,
+                                       uint64_t window_size)
+    : clock_(clock),
+      cache_(cache),
+      fetcher_(fetcher),
+      window_size_(std::min<uint64_t>(window_size, X("TP_WINDOW", 32) << 20)) {}
+
+void AnnouncementLoader::UpdatePieces(WaitingChunks::iterator entry, const auto& change) {
+  WaitingChunk& waiting = entry->second;
+  if (!waiting.pieces.empty()) order_.erase(GetOrderKey(waiting));
+  change(waiting.pieces);
+  if (waiting.pieces.empty()) {
+    waiting_.erase(entry);
+  } else {
+    order_.insert(GetOrderKey(waiting));
+  }
+}
+
+void AnnouncementLoader::RemovePieces(WaitingChunks::iterator entry, BlockMask blocks) {
+  UpdatePieces(entry, [&](auto& pieces) {
+    std::erase_if(pieces, [&](const auto& piece) { return (piece.blocks & ~blocks) == 0; });
+  });
+}
+
+void AnnouncementLoader::AddAnnouncement(const Announcement& announcement) {
+  const auto& [chunk, blocks, urgency] = announcement;
+  const AnnouncedBlocks added{blocks, urgency.needed_at, urgency.needed_at};
+  const ChunkHandle handle = cache_->Open(chunk);
+  handle.RecordAnnouncement(added);
+  if ((blocks & ~handle.GetResidentBlocks()) == 0) return;
+
+  UpdatePieces(waiting_.try_emplace(chunk->key, chunk, urgency.job_id).first, [&](auto& pieces) {
+    const auto position =
+        std::ranges::upper_bound(pieces, added.first_use, {}, &AnnouncedBlocks::first_use);
+    const auto covering = std::find_if(pieces.begin(), position, [&](const auto& piece) {
+      return (added.blocks & ~piece.blocks) == 0;
+    });
+    if (covering != position) return;
+    pieces.insert(position, added);
+    if (pieces.size() > kBlocksPerChunk) pieces.pop_back();
+  });
+  if (waiting_.size() > kMaxWaitingChunkCount) {
+    waiting_.erase(std::get<ChunkKey>(order_.extract(std::prev(order_.end())).value()));
+  }
+  if (scheduler_.empty()) scheduler_.Spawn(LoadInDeadlineOrder());
+}
+
+void AnnouncementLoader::RecordOwnerRead(const Subscription& subscription) {
+  const BlockMask blocks = subscription.blocks();
+  const auto entry = waiting_.find(subscription.chunk().key);
+  if (entry != waiting_.end()) {
+    static const int demand = X("TP_DEMAND", 0);
+    const TimePoint now = clock_.Now();
+    // A large announcement that jobs read in pieces is loaded by the first of them, or each piece
+    // would be a source request.
+    const auto& pieces = entry->second.pieces;
+    const auto containing = std::ranges::find_if(pieces, [&](const AnnouncedBlocks& piece) {
+      return (blocks & ~piece.blocks) == 0 &&
+             CountSetBlocks(piece.blocks) > 2 * CountSetBlocks(blocks);
+    });
+    const Urgency& urgency = subscription.urgency();
+    const bool is_loading =
+        !subscription.IsCovered() &&
+        (containing != pieces.end()
+             ? TryLoad(entry, *containing, urgency, AnnouncedSpace::kDisplacing)
+             : (demand || urgency.priority != Priority::kDemand) &&
+                   TryLoad(entry, {blocks, now, now}, urgency, AnnouncedSpace::kSpare));
+    if (!is_loading) RemovePieces(entry, blocks);
+  }
+  subscription.transfer()->RecordOwnerRead(blocks);
+}
+
+bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks seed,
+                                 Urgency urgency, AnnouncedSpace space) {
+  const AnnouncedBlocks merged =
+      space == AnnouncedSpace::kSpare ? MergePieces(seed, entry->second.pieces) : seed;
+  const ChunkHandle handle = cache_->Open(entry->second.chunk);
+  const BlockMask blocks = merged.blocks & ~handle.GetResidentBlocks();
+  if (blocks != 0 && !handle.RetainAnnounced(merged, space)) return false;
+  RemovePieces(entry, merged.blocks);
+  if (blocks == 0) return true;
+
+  auto load = std::make_unique<Subscription>(
+      fetcher_.Subscribe(handle.chunk(), blocks, kOwnerLevel, urgency));
+  const uint64_t cost = std::max(CountMaskBytes(blocks), kMinRequestCost);
+  loading_bytes_ += cost;
+  std::ignore = load->StartMissingFetches();  // At once, so that a read which follows joins them.
+  loads_.Spawn([this, cost, load = std::move(load)]() -> Task<> {
+    std::ignore = co_await load->WaitForBlocks();  // The read itself reports an error.
+    loading_bytes_ -= cost;
+    load_ended_.NotifyAll();
+  });
+  return true;
+}
+
+Task<> AnnouncementLoader::LoadInDeadlineOrder() {
+  while (!order_.empty()) {
+    // The window is refilled by halves, so that the chunks of a stripe start together.
+    while (loading_bytes_ > window_size_ / 2) co_await load_ended_.Wait();
+    bool has_space = true;
+    while (has_space && !order_.empty() && loading_bytes_ < window_size_) {
+      const auto entry = waiting_.find(std::get<ChunkKey>(*order_.begin()));
+      const AnnouncedBlocks next = entry->second.pieces.front();
+      if (next.first_use + kMaxLateness < clock_.Now()) {
+        UpdatePieces(entry, [](auto& pieces) { pieces.erase(pieces.begin()); });
+        continue;
+      }
+      // If the job is late, so is its announcement, which must not overtake the job's reads.
+      static const int lead = X("TP_LEAD", 1000);
+      const Urgency urgency{Priority::kPrefetch, entry->second.job_id,
+                            std::max(next.first_use, clock_.Now() + (lead * 1ms))};
+      has_space = TryLoad(entry, next, urgency, AnnouncedSpace::kSpare);
+    }
+    if (!has_space) co_await clock_.Sleep(kStatusInterval);
+  }
+}
+
+}  // namespace tidepool
