@@ -9,13 +9,11 @@
 
 namespace tidepool {
 namespace {
-int X(const char* n, int d) {
-  const char* v = getenv(n);
-  return v ? atoi(v) : d;
-}
 
 // Beyond it, the latest announcement is dropped. Each takes about 1 KiB.
 constexpr size_t kMaxWaitingChunkCount = 16384;
+// One stripe loads while the next is requested. More would only queue ahead of later reads.
+constexpr uint64_t kMaxWindowSize = uint64_t{2} * kMaxStripeSize;
 // An announcement that is this late was served by another node, or its job has ended.
 constexpr Duration kMaxLateness = 10s;
 
@@ -27,13 +25,11 @@ auto GetOrderKey(const auto& entry) {
 
 // Adds those of `pieces` to `merged` that one request can cover with it at little cost.
 AnnouncedBlocks MergePieces(AnnouncedBlocks merged, std::span<const AnnouncedBlocks> pieces) {
-  static const uint32_t max_blocks = X("TP_MERGE", 64);
   for (BlockMask previous = 0; std::exchange(previous, merged.blocks) != merged.blocks;) {
     for (const AnnouncedBlocks& piece : pieces) {
       const BlockMask blocks = merged.blocks | piece.blocks;
       const uint32_t span = std::bit_width(blocks) - std::countr_zero(blocks);
-      if (IsWorthMerging(CountSetBlocks(blocks), span) &&
-          (span <= max_blocks || blocks == merged.blocks)) {
+      if (IsWorthMerging(CountSetBlocks(blocks), span)) {
         merged = {blocks, merged.first_use, std::max(merged.last_use, piece.last_use)};
       }
     }
@@ -48,7 +44,7 @@ AnnouncementLoader::AnnouncementLoader(Clock& clock, ChunkCache* cache, Fetcher&
     : clock_(clock),
       cache_(cache),
       fetcher_(fetcher),
-      window_size_(std::min<uint64_t>(window_size, X("TP_WINDOW", 32) << 20)) {}
+      window_size_(std::min(window_size, kMaxWindowSize)) {}
 
 void AnnouncementLoader::UpdatePieces(WaitingChunks::iterator entry, const auto& change) {
   WaitingChunk& waiting = entry->second;
@@ -94,10 +90,9 @@ void AnnouncementLoader::RecordOwnerRead(const Subscription& subscription) {
   const BlockMask blocks = subscription.blocks();
   const auto entry = waiting_.find(subscription.chunk().key);
   if (entry != waiting_.end()) {
-    static const int demand = X("TP_DEMAND", 0);
     const TimePoint now = clock_.Now();
     // A large announcement that jobs read in pieces is loaded by the first of them, or each piece
-    // would be a source request.
+    // would be a source request. Otherwise only a prefetch has the time to load its neighbors.
     const auto& pieces = entry->second.pieces;
     const auto containing = std::ranges::find_if(pieces, [&](const AnnouncedBlocks& piece) {
       return (blocks & ~piece.blocks) == 0 &&
@@ -108,7 +103,7 @@ void AnnouncementLoader::RecordOwnerRead(const Subscription& subscription) {
         !subscription.IsCovered() &&
         (containing != pieces.end()
              ? TryLoad(entry, *containing, urgency, AnnouncedSpace::kDisplacing)
-             : (demand || urgency.priority != Priority::kDemand) &&
+             : urgency.priority != Priority::kDemand &&
                    TryLoad(entry, {blocks, now, now}, urgency, AnnouncedSpace::kSpare));
     if (!is_loading) RemovePieces(entry, blocks);
   }
@@ -151,9 +146,8 @@ Task<> AnnouncementLoader::LoadInDeadlineOrder() {
         continue;
       }
       // If the job is late, so is its announcement, which must not overtake the job's reads.
-      static const int lead = X("TP_LEAD", 1000);
       const Urgency urgency{Priority::kPrefetch, entry->second.job_id,
-                            std::max(next.first_use, clock_.Now() + (lead * 1ms))};
+                            std::max(next.first_use, clock_.Now() + kDueLeadTime)};
       has_space = TryLoad(entry, next, urgency, AnnouncedSpace::kSpare);
     }
     if (!has_space) co_await clock_.Sleep(kStatusInterval);
