@@ -13,7 +13,7 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kInterruptCheckInterval = 50ms;
 
 // Names the calling thread, and leaves signals to the application's own threads.
 void ConfigureCurrentThread() {
@@ -132,7 +132,7 @@ Status IoThread::Wait(const OperationPtr& operation, const std::function<void()>
   // This also covers an exception from a callback of the application.
   const boost::scope::scope_exit cancel_operation([&] { Cancel(operation); });
   if (Status status = CheckMayBlock(); !status) return status;
-  while (!operation->WaitFor(kPollInterval)) {
+  while (!operation->WaitFor(kInterruptCheckInterval)) {
     if (on_poll) on_poll();
     if (is_interrupted_ && is_interrupted_()) {
       return MakeError(ErrorCode::kCancelled, "the operation was interrupted");
