@@ -37,7 +37,8 @@ struct ClientContext {
             std::move(root),
             manifest_cache,
             {.read = read_chunk,
-             .read_shared = std::bind_front(&HostCache::ReadMetadata, &host_cache)}};
+             .read_shared = std::bind_front(&HostCache::ReadMetadata, &host_cache),
+             .is_uncached = std::bind_front(&HostCache::IsDatasetUncached, &host_cache)}};
   }
 };
 

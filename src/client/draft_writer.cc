@@ -117,8 +117,9 @@ Task<Status> DraftWriter::AddStoredObject(StoredObject object) {
   });
 }
 
-SegmentPtr DraftWriter::StoreImportedSegment(Segment segment) {
-  StoreChecksumTable(segment, uploader_);
+SegmentPtr DraftWriter::StoreImportedSegment(Segment segment,
+                                             std::span<const uint64_t> sector_checksums) {
+  StoreChecksums(segment, sector_checksums, uploader_);
   return std::make_shared<const Segment>(std::move(segment));
 }
 

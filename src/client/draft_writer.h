@@ -42,7 +42,7 @@ class DraftWriter {
   // Adds an object whose bytes are stored already: an imported one, or one of the base version.
   Task<Status> AddStoredObject(StoredObject object);
   // Completes an imported segment, whose checksums are all inline.
-  SegmentPtr StoreImportedSegment(Segment segment);
+  SegmentPtr StoreImportedSegment(Segment segment, std::span<const uint64_t> sector_checksums);
   // Returns the base version's object with `key` if it has `size` bytes in the source tier.
   Task<Result<std::optional<StoredObject>>> FindBaseObject(std::string key, uint64_t size);
 

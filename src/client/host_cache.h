@@ -46,6 +46,10 @@ class HostCache {
   Task<size_t> ReadAsync(ChunkSlice slice, MutableByteView output);
 
   [[nodiscard]] bool Contains(const ChunkSlice& slice) const;
+  // Returns whether a node has read data of the dataset from the source without retaining it.
+  [[nodiscard]] bool IsDatasetUncached(uint64_t dataset_id) const {
+    return stats_.uncached_datasets.Contains(dataset_id);
+  }
 
   // A report ends every prefetch of a chunk, so it is deferred until the last of them is read.
   void RecordPrefetchStart(const ChunkSlice& slice);

@@ -77,20 +77,20 @@ Task<Status> ImportLog::IndexRecords() {
 Task<std::optional<ObjectChecksums>> ImportLog::FindChecksums(const BlobLocation& blob,
                                                               uint64_t size) {
   const std::optional<Record> record = co_await FindRecord(GetRecordId(blob, size));
-  if (!record || record->payload.size() != CountBlocks(size) * sizeof(uint64_t)) {
+  if (!record || record->payload.size() != CountSectors(size) * sizeof(uint64_t)) {
     co_return std::nullopt;
   }
-  std::vector<uint64_t> block_checksums(CountBlocks(size));
+  std::vector<uint64_t> sector_checksums(CountSectors(size));
   std::ranges::copy(record->payload.span(),
-                    std::as_writable_bytes(std::span(block_checksums)).begin());
+                    std::as_writable_bytes(std::span(sector_checksums)).begin());
   co_return ObjectChecksums{.object_checksum = record->object_checksum,
-                            .block_checksums = std::move(block_checksums)};
+                            .sector_checksums = std::move(sector_checksums)};
 }
 
 Task<Status> ImportLog::AppendChecksums(const BlobLocation& blob, uint64_t size,
                                         const ObjectChecksums& checksums) {
   return AppendRecord(GetRecordId(blob, size), checksums.object_checksum,
-                      std::as_bytes(std::span(checksums.block_checksums)));
+                      std::as_bytes(std::span(checksums.sector_checksums)));
 }
 
 Task<std::optional<StoredObject>> ImportLog::FindCopy(const BlobLocation& blob, uint64_t size) {

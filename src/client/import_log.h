@@ -14,7 +14,7 @@ namespace tidepool {
 // What an in-place import computes by reading an object.
 struct ObjectChecksums {
   uint64_t object_checksum = 0;
-  std::vector<uint64_t> block_checksums;
+  std::vector<uint64_t> sector_checksums;  // From AppendSectorChecksums.
 };
 
 // An append-only file of imported objects, which lets an interrupted import resume. It is never

@@ -160,13 +160,10 @@ class Importer {
         .key = original.key, .size = original.size, .checksum = checksums->object_checksum};
     for (uint64_t offset = 0; offset < original.size; offset += kMaxSegmentSize) {
       const uint32_t length = std::min<uint64_t>(kMaxSegmentSize, original.size - offset);
-      const auto table =
-          std::span(checksums->block_checksums).subspan(offset / kBlockSize, CountBlocks(length));
-      object.segments.push_back(
-          draft_.StoreImportedSegment({.blob = original.blob,
-                                       .offset = offset,
-                                       .length = length,
-                                       .checksums = {table.begin(), table.end()}}));
+      const auto table = std::span(checksums->sector_checksums)
+                             .subspan(offset / kSectorSize, CountSectors(length));
+      object.segments.push_back(draft_.StoreImportedSegment(
+          {.blob = original.blob, .offset = offset, .length = length}, table));
     }
     co_return co_await draft_.AddStoredObject(std::move(object));
   }
@@ -178,9 +175,11 @@ class Importer {
     }
     ObjectChecksums checksums;
     ObjectHasher hasher;
+    uint64_t offset = 0;
     Status status = co_await ReadWindows(original, [&](ByteView bytes) -> Task<Status> {
       hasher.Append(bytes);
-      AppendBlockChecksums(bytes, checksums.block_checksums);
+      AppendSectorChecksums(offset, bytes, checksums.sector_checksums);
+      offset += bytes.size();
       co_return {};
     });
     checksums.object_checksum = hasher.GetChecksum();

@@ -18,6 +18,8 @@ class ClockCache {
  public:
   explicit ClockCache(size_t capacity) : capacity_(capacity) {}
 
+  [[nodiscard]] size_t capacity() const { return capacity_; }
+
   [[nodiscard]] std::shared_ptr<const Value> Find(const Hash128& id) const {
     const std::shared_lock lock(mutex_);
     const auto entry = entries_.find(id);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstring>
 #include <utility>
 
 #include "base/task_group.h"
@@ -12,6 +13,9 @@ namespace {
 
 // The map node, the queue entry and two control blocks of a cached table block.
 constexpr size_t kTableBlockOverhead = 192;
+
+// Whole blocks add at most a sixteenth to the average longer read.
+constexpr uint32_t kMaxSectorReadSize = 16 * kBlockSize;
 
 // The result of a thread's last FindCachedExtent(). Consecutive lookups often share an extent: a
 // Stat() and its read, or the reads of one stream.
@@ -33,6 +37,12 @@ Hash128 GetTableBlockId(const PageReference& table, uint32_t block) {
 
 BlockRange GetAllBlocks(const PageReference& reference) {
   return {0, static_cast<uint32_t>(reference.checksums.size())};
+}
+
+// Returns the sectors of `slice`, without their checksums.
+SectorRange GetSectors(const ChunkSlice& slice) {
+  const auto end = static_cast<uint32_t>(CountSectors(slice.end()) * kSectorSize);
+  return {slice.offset / kSectorSize * kSectorSize, end < slice.chunk->length ? end : kChunkSize};
 }
 
 // Calls `visit(begin, end)` for the parts of `range` between multiples of `alignment`.
@@ -96,7 +106,9 @@ ChunkSlice ResolvedExtent::GetSlice(uint64_t begin, uint64_t end) const {
                                                *prototype),
           .offset = chunk_offset,
           .length = static_cast<uint32_t>(length),
-          .object_offset = begin};
+          .object_offset = begin,
+          .segment = {segment_table ? segment_table : leaf, extent.segment},
+          .chunk_position = static_cast<uint32_t>(segment_offset - chunk_offset)};
 }
 
 Chunk MakeChunkPrototype(std::string_view dataset, uint64_t version, uint64_t total_bytes) {
@@ -208,14 +220,59 @@ Task<Status> ManifestReader::LoadChecksums(ResolvedExtent& resolved, uint64_t be
   if (!bytes) co_return std::unexpected(bytes.error());
   for (uint32_t block = missing.begin; block < missing.end; ++block) {
     const ByteView rest = bytes->span().subspan(size_t{block - missing.begin} * kBlockSize);
-    // A copy, so that the cache can free each block by itself.
-    auto copy = std::make_shared<const Buffer>(
-        Buffer::Copy(rest.first(std::min<size_t>(rest.size(), kBlockSize))));
-    cache_.table_blocks.Insert(GetTableBlockId(table, block), copy,
-                               copy->size() + kTableBlockOverhead);
-    resolved.table_blocks[block] = std::move(copy);
+    resolved.table_blocks[block] =
+        CacheTableBlock(table, block, rest.first(std::min<size_t>(rest.size(), kBlockSize)));
   }
   co_return {};
+}
+
+TableBlockPtr ManifestReader::CacheTableBlock(const PageReference& table, uint32_t block,
+                                              ByteView bytes) {
+  // A copy, so that the cache can free each block by itself.
+  auto copy = std::make_shared<const Buffer>(Buffer::Copy(bytes));
+  cache_.table_blocks.Insert(GetTableBlockId(table, block), copy,
+                             copy->size() + kTableBlockOverhead);
+  return copy;
+}
+
+// A block of checksums is larger than what one read saves, so the version's tables must stay
+// cached.
+bool ManifestReader::ShouldSelectSectors(const ChunkSlice& slice) const {
+  return slice.length <= kMaxSectorReadSize && slice.segment->HasSectorChecksums() &&
+         CountSectors(prototype_.dataset_size) * sizeof(uint64_t) <=
+             cache_.table_blocks.capacity() &&
+         GetSectors(slice).HasPartialBlock() && source_.is_uncached &&
+         source_.is_uncached(prototype_.dataset_id);
+}
+
+Task<ChunkPtr> ManifestReader::SelectSectors(ChunkSlice slice) {
+  Chunk chunk = *slice.chunk;
+  SectorRange& sectors = chunk.sectors = GetSectors(slice);
+  const Result<uint64_t> begin_checksum =
+      co_await LoadSectorChecksum(*slice.segment, slice.chunk_position + sectors.begin);
+  const Result<uint64_t> end_checksum =
+      co_await LoadSectorChecksum(*slice.segment, slice.chunk_position + sectors.end);
+  if (!begin_checksum || !end_checksum) co_return slice.chunk;
+  sectors.begin_checksum = *begin_checksum;
+  sectors.end_checksum = *end_checksum;
+  co_return std::make_shared<const Chunk>(std::move(chunk));
+}
+
+Task<Result<uint64_t>> ManifestReader::LoadSectorChecksum(const Segment& segment,
+                                                          uint32_t position) {
+  uint64_t checksum = 0;
+  if (position % kBlockSize == 0) co_return checksum;
+  const PageReference& table = *segment.checksum_table;
+  const uint32_t offset = segment.GetSectorChecksumOffset(position);
+  const uint32_t index = offset / kBlockSize;
+  TableBlockPtr block = FindCachedTableBlock(table, index);
+  if (!block) {
+    const Result<Buffer> bytes = co_await ReadBlocks(table, {index, index + 1});
+    if (!bytes) co_return std::unexpected(bytes.error());
+    block = CacheTableBlock(table, index, bytes->span());
+  }
+  std::memcpy(&checksum, block->data() + (offset % kBlockSize), sizeof(checksum));
+  co_return checksum;
 }
 
 Task<Result<uint64_t>> ManifestReader::VisitSlices(std::string_view key, uint64_t offset,

@@ -20,6 +20,8 @@ struct ChunkSlice {
   uint32_t offset = 0;  // In the chunk.
   uint32_t length = 0;
   uint64_t object_offset = 0;
+  std::shared_ptr<const Segment> segment;
+  uint32_t chunk_position = 0;  // In the segment.
 
   [[nodiscard]] uint32_t end() const { return offset + length; }
   [[nodiscard]] BlockRange blocks() const {
@@ -63,6 +65,8 @@ struct MetadataSource {
   std::function<Task<Status>(ChunkPtr, uint32_t, MutableByteView)> read;
   // Returns false unless the host node's memory has the bytes. Thread-safe.
   std::function<bool(const Chunk&, uint32_t, MutableByteView)> read_shared;
+  // Returns whether the caches decline some data of the dataset with this id. Optional.
+  std::function<bool(uint64_t)> is_uncached;
 };
 
 // Returns a chunk that holds only the eviction inputs of a version.
@@ -98,6 +102,11 @@ class ManifestReader {
   Task<Result<uint64_t>> VisitSlices(std::string_view key, uint64_t offset, uint64_t length,
                                      size_t concurrency, SliceVisitor visit);
 
+  // Returns whether reading only the sectors of `slice` is worth loading their checksums.
+  [[nodiscard]] bool ShouldSelectSectors(const ChunkSlice& slice) const;
+  // Returns the chunk of such a slice with its `sectors` set, or unchanged if the load fails.
+  Task<ChunkPtr> SelectSectors(ChunkSlice slice);
+
   // Converts the error of reading a slice of `key` to the error that VisitSlices returns.
   [[nodiscard]] std::unexpected<Error> MakeSliceError(Error error, std::string_view key) const;
 
@@ -117,6 +126,9 @@ class ManifestReader {
   [[nodiscard]] std::optional<Buffer> ReadSharedBlocks(const PageReference& reference,
                                                        BlockRange blocks) const;
   Task<Result<Buffer>> ReadBlocks(const PageReference& reference, BlockRange blocks);
+  TableBlockPtr CacheTableBlock(const PageReference& table, uint32_t block, ByteView bytes);
+  // Returns the checksum of a block's bytes before `position` of `segment`.
+  Task<Result<uint64_t>> LoadSectorChecksum(const Segment& segment, uint32_t position);
   Task<Status> LoadSegment(ResolvedExtent& resolved);
   Task<Status> LoadChecksums(ResolvedExtent& resolved, uint64_t begin, uint64_t end);
   Task<Status> VisitSlicesSerially(std::string_view key, ResolvedExtent resolved, uint64_t begin,

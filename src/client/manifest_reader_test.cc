@@ -2,10 +2,30 @@
 
 #include <gtest/gtest.h>
 
+#include "base/base64.h"
 #include "format/manifest_testing.h"
 
 namespace tidepool {
 namespace {
+
+// The root and the checksum table that release 3cccc37 stored for the key "a", whose 1,100,000
+// bytes count modulo 251. The table has no sector checksums.
+constexpr std::string_view kStoredRootBase64 =
+    "CAAAAAAAAACC////AQAAAEQAAAAQAAAABAAAAAEAAABQAAAAAQAAAODIEAAAAAAA2oivdITO/MsAAAAAAAAAAODIEAAA"
+    "AAAAAAAAAAAAAAAAAAAAAQAAABgBAAAUABYAAAAEAAAAAAAIAAwAAAAQABQAAACwAAAA4MgQAAAAAAEUAAAAAAAOABQA"
+    "BAAAAAgADAAQAA4AAABAAAAAIAIAACwAAAAEAAAAIAAAAMTiNbpDPcuJ0UvRmrNLAuIxf/M0mJn6UbQkXJDJx5UDAQAA"
+    "AA0RJBEQcuLrRQAAAGRhdGFzZXRzL3NtYWxsLzBhLzAwMDEwMDAwMDAwMWM5YzgyNTk3OTk3ZjI1Y2FmZTdkLzQ4MDFh"
+    "NzkwYmM4Yzk4OTMtMQAAAEUAAABkYXRhc2V0cy9zbWFsbC8xMy8wMDAxMDAwMDAwMDFjOWM4MjU5Nzk5N2YyNWNhZmU3"
+    "ZC80ODAxYTc5MGJjOGM5ODkzLTAAAAABAAAAYQAAAA==";
+constexpr std::string_view kStoredTableBase64 =
+    "KXDXau/fTDoqL3ftsYBonMLai/3woXC49WRyLKBB+Wcae+3xR9VcfB4VM0Dvlbin8eRvA1peQNdCeEuUoG/rE8Yli0AL"
+    "/vr9URCQAq5XElCvz5VqxO7ZbHnuKEzYYqCx+CxfP/6sjxkxfasMpwXk0IZueGbZLWaWwX4FBgx+j23aFILk/xP6gi/e"
+    "qswzYPaMPfn/W189LtEjXEoyoIkJorfoHlD8m1mvXjrYGQNJ+wBiouo1qFGozfVsc4CEwVor1Hv9B8XF7l8WjJZbGCeC"
+    "w3BTpNS2QFUqv2wC+J197fuJ3g9GsuXWE1GrK+1ZaO18eInVKn4pmWijHLx/WOguH2/IrZv4Xy4glEUqb/tS4QsYh5zS"
+    "igz3PbOsX77YalH5tOL4WgS1URJnvvUo8qt5QQ5lATTYGtsKhj5zVWYHk7rocpUbGwR7/K9TavjuYF1bKlQzRkD80gvV"
+    "LmX97zm9qKKIYnXP1Db2lWGbE1//5iWX3mt67mBHtKbzbJHp8QAkX3GoWJy+FNxOBB6SR+1vBQyehymYQZEEZF7RgLE2"
+    "8EMz42aV+g/U3pEBz0idKCUJJbPQiGZD25VG58RVzwHoZypJD05sfznM7t8bOHGe4TTuU9YAL9oy5vJPLp06dTQGmW59"
+    "PovQZQ3f7MkHmPwtufctZufWBYh6PqErqnFd9DAD4GgMNqfG+9TW9sZf7KHH8N8Cg9t/BbV7aesNTb+ltw==";
 
 class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
  protected:
@@ -18,7 +38,8 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
             ManifestPage::ParseRoot(root).value(),
             cache,
             {.read = std::bind_front(&ManifestReaderTest::FetchMetadata, this),
-             .read_shared = std::bind_front(&ManifestReaderTest::ReadSharedMetadata, this)}};
+             .read_shared = std::bind_front(&ManifestReaderTest::ReadSharedMetadata, this),
+             .is_uncached = [](uint64_t) { return true; }}};
   }
 
   Task<Status> FetchMetadata(ChunkPtr chunk, uint32_t offset, MutableByteView output) {
@@ -67,10 +88,47 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
         .transform([&](uint64_t) { return content; });
   }
 
+  bool ShouldSelectSectors(ManifestReader& reader, const std::string& key, uint64_t length) {
+    ResolvedExtent resolved;
+    EXPECT_TRUE(simulator.Run(reader.SeekExtent(key, resolved, 0, length)));
+    return reader.ShouldSelectSectors(resolved.GetSlice(0, length));
+  }
+
   ManifestCache cache_{16 << 20};
   bool has_shared_memory_ = false;
   size_t fetched_byte_count_ = 0;
 };
+
+TEST_F(ManifestReaderTest, ReadsAStoredVersionWithoutSectorChecksumsAndOneDerivedFromIt) {
+  std::string content(1'100'000, '\0');
+  for (size_t index = 0; index < content.size(); ++index)
+    content[index] = static_cast<char>(index % 251);
+  blobs["datasets/small/13/000100000001c9c82597997f25cafe7d/4801a790bc8c9893-0.0"] = content;
+  blobs["datasets/small/0a/000100000001c9c82597997f25cafe7d/4801a790bc8c9893-1"] =
+      DecodeBase64(kStoredTableBase64);
+  const ManifestRoot stored = DecodeBase64(kStoredRootBase64);
+  const ManifestRoot derived =
+      Merge({{.root = WriteFragment({{"b", content}})}}, stored).value().root;
+  for (const ManifestRoot& root : {stored, derived}) {
+    ManifestReader reader = OpenManifest(root, cache_);
+    EXPECT_TRUE(ReadRange(reader, "a", 0, kToEnd) == content);
+    EXPECT_FALSE(ShouldSelectSectors(reader, "a", 100));
+  }
+  ManifestReader reader = OpenManifest(derived, cache_);
+  EXPECT_TRUE(ReadRange(reader, "b", 0, kToEnd) == content);
+  EXPECT_TRUE(ShouldSelectSectors(reader, "b", 100));
+}
+
+TEST_F(ManifestReaderTest, SelectsSectorsOnlyForSmallPartialReadsWhoseTablesStayCached) {
+  const ManifestRoot root = WriteFragment({{"a", GenerateContent(8 << 20, 1)}});
+  ManifestReader reader = OpenManifest(root, cache_);
+  EXPECT_TRUE(ShouldSelectSectors(reader, "a", kBlockSize + 1));
+  EXPECT_FALSE(ShouldSelectSectors(reader, "a", kBlockSize - 1));
+  EXPECT_FALSE(ShouldSelectSectors(reader, "a", (kChunkSize / 2) + 1));
+  ManifestCache small_cache(kBlockSize);
+  ManifestReader small_reader = OpenManifest(root, small_cache);
+  EXPECT_FALSE(ShouldSelectSectors(small_reader, "a", kBlockSize + 1));
+}
 
 TEST_F(ManifestReaderTest, RangesMatchContentAtEveryBoundaryEvenWithoutCache) {
   Changes objects;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 
 #include "base/units.h"
 #include "format/fragment_writer.h"
@@ -74,6 +75,34 @@ TEST_F(VersionReaderTest, RandomReadsFetchOnlyTheirBlocks) {
   for (const size_t block : {300, 7, 63, 120})
     VerifyRange("shard", (block * kBlockSize) + 1, kBlockSize);
   EXPECT_EQ(CountFetchedBytes(), 8 * kBlockSize);
+}
+
+TEST_F(VersionReaderTest, RandomReadsOfUncachedDataFetchOnlyTheirSectors) {
+  OpenVersion({{"shard", GenerateContent(8 * kMiB, 1)}});
+  stats_.uncached_datasets.Insert(MakeChunkPrototype("", 0, 0).dataset_id);
+  for (const size_t block : {300, 7, 63, 120})
+    VerifyRange("shard", (block * kBlockSize) + 5000, kBlockSize);
+  EXPECT_EQ(CountFetchedBytes(), 4 * (kBlockSize + kSectorSize));
+
+  reader_->Prefetch({{.key = "shard", .offset = (5 * kMiB) + 9000, .length = 100}});
+  EXPECT_EQ(CountFetchedBytes(), (4 * kBlockSize) + (5 * kSectorSize));
+  VerifyRange("shard", (5 * kMiB) + 9000, 100);
+  EXPECT_EQ(CountFetchedBytes(), (4 * kBlockSize) + (5 * kSectorSize));
+}
+
+TEST_F(VersionReaderTest, SectorReadsAreExactAtEveryKindOfBoundary) {
+  OpenVersion({{"packed", GenerateContent((2 * kMiB) + 9001, 1)},
+               {"shard", GenerateContent((65 * kMiB) + 20'000, 2)}});
+  stats_.uncached_datasets.Insert(MakeChunkPrototype("", 0, 0).dataset_id);
+  std::mt19937_64 random(1);
+  for (const auto& [key, content] : objects_) {
+    for (const size_t boundary : {kMiB, 16 * kMiB, 32 * kMiB, 64 * kMiB, content.size()}) {
+      for (int count = 0; count < 100 && boundary <= content.size(); ++count) {
+        const size_t offset = boundary - 1 - (random() % (40 * kKiB));
+        VerifyRange(key, offset, std::min(1 + (random() % (40 * kKiB)), content.size() - offset));
+      }
+    }
+  }
 }
 
 TEST_F(VersionReaderTest, AnnouncedRangeIsFetchedOnceAndBeforeItsRead) {

@@ -6,19 +6,23 @@
 
 namespace tidepool {
 
-Status Chunk::VerifyBlocks(BlockRange blocks, ByteView bytes) const {
+Status Chunk::VerifyBlocks(BlockRange blocks, ByteView bytes, const SectorRange& needed) const {
   if (blocks.empty() || blocks.end > block_count() || bytes.size() != GetByteCount(blocks)) {
     return MakeError(ErrorCode::kChecksumMismatch,
                      "{} bytes do not match blocks [{}, {}) of blob '{}' at offset {}",
                      bytes.size(), blocks.begin, blocks.end, blob.key, offset);
   }
   for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
-    const ByteView block = bytes.first(std::min<size_t>(kBlockSize, bytes.size()));
-    if (ComputeChecksum(block) != checksums[index]) {
+    const uint32_t block_begin = index * kBlockSize;
+    const uint32_t block_end = std::min(block_begin + kBlockSize, length);
+    const uint32_t begin = std::max(block_begin, needed.begin);
+    const uint32_t end = std::min(block_end, needed.end);
+    if (begin >= end || ComputeChecksum(bytes.subspan(begin - blocks.byte_offset(), end - begin),
+                                        begin == block_begin ? 0 : needed.begin_checksum) !=
+                            (end == block_end ? checksums[index] : needed.end_checksum)) {
       return MakeError(ErrorCode::kChecksumMismatch, "checksum mismatch in blob '{}' at offset {}",
-                       blob.key, offset + (uint64_t{index} * kBlockSize));
+                       blob.key, offset + block_begin);
     }
-    bytes = bytes.subspan(block.size());
   }
   return {};
 }
@@ -28,6 +32,11 @@ Result<ChunkPtr> MakeChunk(Chunk chunk) {
       chunk.checksums.size() != CountBlocks(chunk.length)) {
     return MakeError(ErrorCode::kMalformedData, "invalid chunk: offset {}, length {}, {} checksums",
                      chunk.offset, chunk.length, chunk.checksums.size());
+  }
+  if (chunk.sectors.begin >= std::min(chunk.sectors.end, chunk.length) ||
+      chunk.sectors.end > kChunkSize) {
+    return MakeError(ErrorCode::kMalformedData, "invalid sectors [{}, {}) of a chunk of {} bytes",
+                     chunk.sectors.begin, chunk.sectors.end, chunk.length);
   }
   const std::array<Hash128, 5> field_hashes = {
       ComputeHash128(AsBytes(chunk.blob.store)), ComputeHash128(AsBytes(chunk.blob.key)),

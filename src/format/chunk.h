@@ -12,13 +12,16 @@
 
 namespace tidepool {
 
-// The unit of verification and the smallest fetch. It is part of the stored format.
+// The unit of verification and the smallest that a cache holds. It is part of the stored format.
 inline constexpr uint32_t kBlockSize = 16 << 10;
+// The smallest read from the source. It is part of the stored format.
+inline constexpr uint32_t kSectorSize = 4 << 10;
 // The unit of caching and relaying.
 inline constexpr uint32_t kChunkSize = 1 << 20;
 inline constexpr uint32_t kBlocksPerChunk = kChunkSize / kBlockSize;
 
 constexpr uint64_t CountBlocks(uint64_t size) { return (size + kBlockSize - 1) / kBlockSize; }
+constexpr uint64_t CountSectors(uint64_t size) { return (size + kSectorSize - 1) / kSectorSize; }
 
 // Where the source tier holds an immutable blob.
 struct BlobLocation {
@@ -47,6 +50,26 @@ struct BlockRange {
   bool operator==(const BlockRange&) const = default;
 };
 
+// The bytes [begin, end) of a chunk that a read needs, in whole sectors; by default, all. Each
+// checksum covers the part of a block before that boundary, and is unused at a block's start. A CRC
+// continues from any prefix, so the two verify the range without the rest of its edge blocks.
+struct SectorRange {
+  uint32_t begin = 0;
+  uint32_t end = kChunkSize;
+  uint64_t begin_checksum = 0;
+  uint64_t end_checksum = 0;
+
+  [[nodiscard]] bool Contains(const SectorRange& other) const {
+    return begin <= other.begin && other.end <= end;
+  }
+  [[nodiscard]] bool HasPartialBlock() const { return (begin | end) % kBlockSize != 0; }
+  // Returns those of `blocks` that lie completely inside the range.
+  [[nodiscard]] BlockRange GetWholeBlocks(BlockRange blocks) const {
+    return {std::max<uint32_t>(blocks.begin, CountBlocks(begin)),
+            std::min(blocks.end, end / kBlockSize)};
+  }
+};
+
 // Identifies a chunk's content. It covers the checksums, so a request with wrong checksums shares
 // no cache entry or fetch with a correct one.
 using ChunkKey = Hash128;
@@ -68,18 +91,29 @@ struct Chunk {
   // The blob has at least two stripes of the largest size. The key does not cover this either.
   bool is_in_large_blob = false;
 
+  // What the read that made this object needs. The key does not cover it, so code that serves
+  // several reads of the chunk must ignore it.
+  SectorRange sectors;
+
   // Set by MakeChunk.
   ChunkKey key;
   uint64_t blob_hash = 0;
 
   [[nodiscard]] uint32_t block_count() const { return static_cast<uint32_t>(checksums.size()); }
   [[nodiscard]] BlockRange all_blocks() const { return {0, block_count()}; }
+  // Returns the blocks that overlap `sectors`.
+  [[nodiscard]] BlockRange GetNeededBlocks() const {
+    return {sectors.begin / kBlockSize,
+            std::min<uint32_t>(CountBlocks(sectors.end), block_count())};
+  }
   // Returns the size of `blocks`, a non-empty range inside the chunk.
   [[nodiscard]] uint32_t GetByteCount(BlockRange blocks) const {
     return std::min(blocks.end * kBlockSize, length) - blocks.byte_offset();
   }
-  // Returns kChecksumMismatch unless `bytes` are exactly the published content of `blocks`.
-  [[nodiscard]] Status VerifyBlocks(BlockRange blocks, ByteView bytes) const;
+  // Returns kChecksumMismatch unless `bytes` have the size of `blocks`, and their published content
+  // inside `needed`, which must overlap each of them.
+  [[nodiscard]] Status VerifyBlocks(BlockRange blocks, ByteView bytes,
+                                    const SectorRange& needed = {}) const;
 };
 
 using ChunkPtr = std::shared_ptr<const Chunk>;

@@ -29,10 +29,9 @@ class LeafEncoder::Page {
 
   // Appends the leaf to `output` and starts an empty one.
   void MoveTo(EncodedLeaves& output, LeafCompression compression) {
-    const bool is_plain = tables_.empty();
     builder_.Finish(wire::CreateManifestPageDirect(
-        builder_, is_plain ? kPlainManifestFormatVersion : kCompactManifestFormatVersion, 0, &keys_,
-        &extents_, &segments_, nullptr, is_plain ? nullptr : &tables_));
+        builder_, std::exchange(format_version_, kPlainManifestFormatVersion), 0, &keys_, &extents_,
+        &segments_, nullptr, tables_.empty() ? nullptr : &tables_));
     ByteView page = std::as_bytes(std::span(builder_.GetBufferPointer(), builder_.GetSize()));
     Buffer compressed;
     if (compression == LeafCompression::kZstandard) {
@@ -62,12 +61,14 @@ class LeafEncoder::Page {
     if (segment == nullptr) return 0;
     const auto [entry, is_new] = segment_indexes_.try_emplace(segment->GetId(), segments_.size());
     if (is_new) segments_.push_back(EncodeSegment(builder_, *segment));
+    if (is_new && segment->HasSectorChecksums()) format_version_ = kSectorManifestFormatVersion;
     return entry->second;
   }
 
   uint16_t AddSegmentTable(const PageReference& table) {
     const auto [entry, is_new] = table_numbers_.try_emplace(table.GetId(), tables_.size() + 1);
     if (is_new) tables_.push_back(EncodeReference(builder_, table));
+    format_version_ = std::max(format_version_, kCompactManifestFormatVersion);
     return entry->second;
   }
 
@@ -79,6 +80,7 @@ class LeafEncoder::Page {
   std::vector<flatbuffers::Offset<wire::PageReference>> tables_;
   boost::unordered_flat_map<Hash128, uint16_t, std::hash<Hash128>> table_numbers_;
   PageSummary summary_;
+  uint32_t format_version_ = kPlainManifestFormatVersion;
 };
 
 LeafEncoder::LeafEncoder(LeafCompression compression)

@@ -64,9 +64,10 @@ flatbuffers::Offset<wire::ChildPage> EncodeChildPage(FlatBufferBuilder& builder,
                                summary.last_offset, &totals, reference);
 }
 
-std::optional<PageReference> DecodeReference(const wire::PageReference& table) {
+std::optional<PageReference> DecodeReference(const wire::PageReference& table,
+                                             uint32_t max_length) {
   if (table.blob()->size() > kMaxLocationLength || table.offset() > INT64_MAX / 2 ||
-      table.length() == 0 || table.length() > kMaxPageSize ||
+      table.length() == 0 || table.length() > max_length ||
       !AreChecksumsValid(table.checksums(), table.length()) ||
       table.sha256()->size() != sizeof(Sha256Digest)) {
     return std::nullopt;
@@ -98,9 +99,11 @@ std::optional<Segment> DecodeSegment(const wire::Segment& table) {
     segment.checksums.assign(table.checksums()->begin(), table.checksums()->end());
     return segment;
   }
-  segment.checksum_table = DecodeReference(*table.checksum_table());
+  segment.checksum_table = DecodeReference(*table.checksum_table(), kMaxChecksumTableSize);
+  const uint64_t checksum_count =
+      segment.HasSectorChecksums() ? CountSectors(segment.length) : CountBlocks(segment.length);
   if (!segment.checksum_table ||
-      segment.checksum_table->length != CountBlocks(segment.length) * sizeof(uint64_t)) {
+      segment.checksum_table->length != checksum_count * sizeof(uint64_t)) {
     return std::nullopt;
   }
   return segment;

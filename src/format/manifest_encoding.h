@@ -22,7 +22,8 @@ flatbuffers::Offset<wire::ChildPage> EncodeChildPage(flatbuffers::FlatBufferBuil
                                                      const ChildPage& child);
 
 // All take a verified table, and return nullopt if its values are inconsistent or out of range.
-std::optional<PageReference> DecodeReference(const wire::PageReference& table);
+std::optional<PageReference> DecodeReference(const wire::PageReference& table,
+                                             uint32_t max_length = kMaxPageSize);
 std::optional<Segment> DecodeSegment(const wire::Segment& table);
 std::optional<ChildPage> DecodeChildPage(const wire::ChildPage& table, uint32_t height);
 

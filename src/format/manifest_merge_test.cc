@@ -193,10 +193,8 @@ TEST_F(ManifestMergeTest, WalkVisitsOnlyTheLinkedSegmentsThatAreStillUsed) {
 }
 
 TEST_F(ManifestMergeTest, WalkOmitsImportedObjectsButNotTheirTables) {
-  Segment segment{.blob = {.store = "s3://bucket", .key = "original"},
-                  .length = 100 * kBlockSize,
-                  .checksums = std::vector<uint64_t>(100)};
-  StoreChecksumTable(segment, uploader);
+  Segment segment{.blob = {.store = "s3://bucket", .key = "original"}, .length = 100 * kBlockSize};
+  StoreChecksums(segment, std::vector<uint64_t>(CountSectors(segment.length)), uploader);
   FragmentWriter writer(uploader);
   writer.AddStoredObject(
       {.key = "key", .size = segment.length, .segments = {std::make_shared<Segment>(segment)}});

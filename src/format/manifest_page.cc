@@ -104,10 +104,10 @@ Status ManifestPage::SetBytes(Buffer bytes) {
   if (!table) return MakeMalformedPageError("invalid encoding");
   table_ = *table;
   const uint32_t version = table_->format_version();
-  if (version != kPlainManifestFormatVersion && version != kCompactManifestFormatVersion) {
+  if (version < kPlainManifestFormatVersion || version > kSectorManifestFormatVersion) {
     return MakeError(ErrorCode::kMalformedData,
-                     "manifest format version {} is not supported: this release reads {} and {}",
-                     version, kPlainManifestFormatVersion, kCompactManifestFormatVersion);
+                     "manifest format version {} is not supported: this release reads {} to {}",
+                     version, kPlainManifestFormatVersion, kSectorManifestFormatVersion);
   }
   return {};
 }

@@ -26,6 +26,8 @@ struct ManifestPage;
 inline constexpr uint32_t kPlainManifestFormatVersion = 1;
 // Adds compression and segment tables. Only the pages that use them have this version.
 inline constexpr uint32_t kCompactManifestFormatVersion = 2;
+// Adds sector checksums. Only the pages with a segment that has them have this version.
+inline constexpr uint32_t kSectorManifestFormatVersion = 3;
 
 // The root page is stored in the catalog and travels in read plans, rather than in a blob.
 using ManifestRoot = std::string;

@@ -87,7 +87,7 @@ TEST_F(ManifestPageTest, RejectsCompressedPagesThatAreOversizedOrNested) {
 TEST_F(ManifestPageTest, RejectsInconsistentLeaves) {
   ExpectMalformed(
       WriteLeaf(),
-      {[](auto& page) { page.format_version = 3; }, [](auto& page) { page.height = 1; },
+      {[](auto& page) { page.format_version = 4; }, [](auto& page) { page.height = 1; },
        [](auto& page) { page.keys.pop_back(); }, [](auto& page) { page.keys[1] = "a"; },
        [](auto& page) { page.keys[0] = ""; }, [](auto& page) { page.segments.pop_back(); },
        [](auto& page) { page.segments[0]->length = 6; },

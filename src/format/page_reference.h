@@ -9,7 +9,7 @@
 
 namespace tidepool {
 
-// The size limit of a page: a manifest page or a checksum table.
+// The size limit of a manifest page.
 inline constexpr uint32_t kMaxPageSize = 64 << 10;
 
 // Appends the checksum of each block of `bytes` to `checksums`.

@@ -24,6 +24,11 @@ std::string Segment::GetPartName(uint32_t part_index) const {
   return part_size == 0 ? blob.key : std::format("{}.{}", blob.key, part_index);
 }
 
+uint32_t Segment::GetSectorChecksumOffset(uint32_t position) const {
+  return (CountBlocks(length) + (position / kSectorSize) - CountBlocks(position)) *
+         sizeof(uint64_t);
+}
+
 ChunkPtr Segment::MakeChunkAt(uint32_t position, ByteView table_block,
                               const Chunk& prototype) const {
   position -= position % kChunkSize;

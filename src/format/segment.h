@@ -17,6 +17,8 @@ inline constexpr size_t kMaxInlineChecksumCount = 64;
 // The bytes of a segment whose checksums fill one block of its checksum table.
 inline constexpr uint32_t kBytesPerTableBlock = kBlockSize / sizeof(uint64_t) * kBlockSize;
 
+inline constexpr uint32_t kMaxChecksumTableSize = kMaxSegmentSize / kSectorSize * sizeof(uint64_t);
+
 // A run of stored bytes with one table of block checksums. It holds part of a large object or many
 // packed small ones. Blocks and chunks count from its start.
 struct Segment {
@@ -28,7 +30,15 @@ struct Segment {
   uint32_t part_size = 0;
 
   std::vector<uint64_t> checksums;  // Empty if `checksum_table` is set.
+  // The block checksums. Format version 3 appends those of the other sector boundaries.
   std::optional<PageReference> checksum_table;
+
+  [[nodiscard]] bool HasSectorChecksums() const {
+    return checksum_table && checksum_table->length > CountBlocks(length) * sizeof(uint64_t);
+  }
+  // Returns the offset in `checksum_table` of the checksum of a block's bytes before `position`,
+  // which is a sector boundary inside a block. Requires HasSectorChecksums().
+  [[nodiscard]] uint32_t GetSectorChecksumOffset(uint32_t position) const;
 
   // Identifies the stored bytes.
   [[nodiscard]] Hash128 GetId() const;

@@ -17,15 +17,17 @@ SegmentTableEntries SegmentTableWriter::StoreSegments(std::span<const Segment* c
     const auto table = std::make_shared<PageReference>();
     flatbuffers::FlatBufferBuilder builder;
     std::vector<flatbuffers::Offset<wire::Segment>> encoded;
+    uint32_t format_version = kCompactManifestFormatVersion;
     for (; segment != segments.end() && builder.GetSize() < kTargetPageSize; ++segment) {
       const auto [entry, is_new] =
           entries_by_id_.try_emplace((*segment)->GetId(), table, encoded.size());
       if (is_new) encoded.push_back(EncodeSegment(builder, **segment));
+      if (is_new && (*segment)->HasSectorChecksums()) format_version = kSectorManifestFormatVersion;
       entries.emplace(*segment, entry->second);
     }
     if (encoded.empty()) break;
-    builder.Finish(wire::CreateManifestPageDirect(builder, kCompactManifestFormatVersion, 0,
-                                                  nullptr, nullptr, &encoded));
+    builder.Finish(
+        wire::CreateManifestPageDirect(builder, format_version, 0, nullptr, nullptr, &encoded));
     *table = uploader_.AddPage(ReleaseBuffer(builder).span());
   }
   return entries;

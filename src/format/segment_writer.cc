@@ -12,10 +12,33 @@ constexpr uint32_t kPartSize = 16 << 20;
 
 }  // namespace
 
-void StoreChecksumTable(Segment& segment, BlobUploader& uploader) {
-  if (segment.checksums.size() <= kMaxInlineChecksumCount) return;
-  const std::vector<uint64_t> checksums = std::exchange(segment.checksums, {});
-  segment.checksum_table = uploader.AddPage(std::as_bytes(std::span(checksums)));
+void AppendSectorChecksums(uint64_t offset, ByteView bytes, std::vector<uint64_t>& checksums) {
+  while (!bytes.empty()) {
+    if (offset % kSectorSize == 0) {
+      checksums.push_back(offset % kBlockSize == 0 ? 0 : checksums.back());
+    }
+    const size_t size = std::min<size_t>(kSectorSize - (offset % kSectorSize), bytes.size());
+    checksums.back() = ComputeChecksum(bytes.first(size), checksums.back());
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+}
+
+void StoreChecksums(Segment& segment, std::span<const uint64_t> sector_checksums,
+                    BlobUploader& uploader) {
+  std::vector<uint64_t> table;
+  std::vector<uint64_t> inner_checksums;
+  for (size_t count = 1; count <= sector_checksums.size(); ++count) {
+    const bool ends_block =
+        count * kSectorSize % kBlockSize == 0 || count == sector_checksums.size();
+    (ends_block ? table : inner_checksums).push_back(sector_checksums[count - 1]);
+  }
+  if (table.size() <= kMaxInlineChecksumCount) {
+    segment.checksums = std::move(table);
+    return;
+  }
+  table.insert(table.end(), inner_checksums.begin(), inner_checksums.end());
+  segment.checksum_table = uploader.AddPage(std::as_bytes(std::span(table)));
 }
 
 SegmentWriter::SegmentWriter(BlobUploader& uploader)
@@ -27,12 +50,11 @@ void SegmentWriter::Append(ByteView bytes) {
   while (!bytes.empty()) {
     if (part_.empty()) part_ = Buffer::Allocate(kPartSize);
     const uint32_t block_offset = part_length_ % kBlockSize;
-    if (block_offset == 0) segment_->checksums.push_back(0);
     const MutableByteView copy = part_.span().subspan(
         part_length_, std::min<size_t>(kBlockSize - block_offset, bytes.size()));
     std::memcpy(copy.data(), bytes.data(), copy.size());
     // Hashing the copy keeps the checksum right even if the caller modifies `bytes` meanwhile.
-    segment_->checksums.back() = ComputeChecksum(copy, segment_->checksums.back());
+    AppendSectorChecksums(segment_->length, copy, sector_checksums_);
     bytes = bytes.subspan(copy.size());
     segment_->length += copy.size();
     part_length_ += copy.size();
@@ -42,7 +64,7 @@ void SegmentWriter::Append(ByteView bytes) {
 
 void SegmentWriter::Seal() {
   if (part_length_ > 0) UploadPart();
-  StoreChecksumTable(*segment_, uploader_);
+  StoreChecksums(*segment_, std::exchange(sector_checksums_, {}), uploader_);
 }
 
 void SegmentWriter::UploadPart() {

@@ -9,8 +9,13 @@ namespace tidepool {
 
 using SegmentPtr = std::shared_ptr<const Segment>;
 
-// Moves the checksums of `segment` to a page of `uploader` if they are too many to stay inline.
-void StoreChecksumTable(Segment& segment, BlobUploader& uploader);
+// Extends `checksums` by `bytes`, which follow the `offset` bytes that it covers. It has one value
+// for each sector: the checksum from the start of its block to its end.
+void AppendSectorChecksums(uint64_t offset, ByteView bytes, std::vector<uint64_t>& checksums);
+
+// Gives `segment` its checksums: those of its blocks inline, or all in a page of `uploader`.
+void StoreChecksums(Segment& segment, std::span<const uint64_t> sector_checksums,
+                    BlobUploader& uploader);
 
 // Writes one segment, and uploads each part as soon as it is full.
 class SegmentWriter {
@@ -31,6 +36,7 @@ class SegmentWriter {
 
   BlobUploader& uploader_;
   std::shared_ptr<Segment> segment_;
+  std::vector<uint64_t> sector_checksums_;
   Buffer part_;
   uint32_t part_length_ = 0;
 };

@@ -25,6 +25,10 @@ std::vector<T> UnpackValues(const std::vector<uint8_t>& bytes) {
 
 }  // namespace
 
+wire::SectorRange EncodeSectors(const SectorRange& sectors) {
+  return {sectors.begin, sectors.end, sectors.begin_checksum, sectors.end_checksum};
+}
+
 wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk) {
   return {.blob_store = chunk.blob.store,
           .blob_key = chunk.blob.key,
@@ -36,10 +40,13 @@ wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk) {
           .dataset_id = chunk.dataset_id,
           .version = chunk.version,
           .dataset_size = chunk.dataset_size,
-          .is_in_large_blob = chunk.is_in_large_blob};
+          .is_in_large_blob = chunk.is_in_large_blob,
+          .sectors = EncodeSectors(chunk.sectors)};
 }
 
 Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor) {
+  const wire::SectorRange sectors =
+      descriptor.sectors.end() == 0 ? EncodeSectors({}) : descriptor.sectors;
   return MakeChunk({.blob = {std::move(descriptor.blob_store), std::move(descriptor.blob_key),
                              std::move(descriptor.blob_version)},
                     .offset = descriptor.offset,
@@ -49,7 +56,9 @@ Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor) {
                     .dataset_id = descriptor.dataset_id,
                     .version = descriptor.version,
                     .dataset_size = descriptor.dataset_size,
-                    .is_in_large_blob = descriptor.is_in_large_blob});
+                    .is_in_large_blob = descriptor.is_in_large_blob,
+                    .sectors = {sectors.begin(), sectors.end(), sectors.begin_checksum(),
+                                sectors.end_checksum()}});
 }
 
 Result<ChunkPtr> ParseChunk(ByteView header) {
@@ -71,7 +80,7 @@ wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const
 Result<FetchRequest> DecodeFetchRequest(wire::FetchRequestT fields, TimePoint now) {
   auto chunk = DecodeChunk(std::move(*std::exchange(fields.chunk, nullptr)));
   if (!chunk) return std::unexpected(chunk.error());
-  if (fields.blocks == 0 || (fields.blocks & ~ToBlockMask((*chunk)->all_blocks())) != 0 ||
+  if (fields.blocks == 0 || (fields.blocks & ~ToBlockMask((*chunk)->GetNeededBlocks())) != 0 ||
       fields.mode > wire::FetchMode::MAX || fields.level == 0 ||
       fields.priority > std::to_underlying(Priority::kPublish)) {
     return MakeError(ErrorCode::kMalformedData,

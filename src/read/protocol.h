@@ -40,6 +40,7 @@ inline constexpr Duration kFaultMemoryTime = 8s;
 // The largest payload of a reply on a slow connection, and so the unit of cut-through.
 inline constexpr uint32_t kMaxReplyBlocks = 16;
 
+wire::SectorRange EncodeSectors(const SectorRange& sectors);
 wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk);
 Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor);
 Result<ChunkPtr> ParseChunk(ByteView header);

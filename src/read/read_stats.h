@@ -1,12 +1,25 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <utility>
 
 #include "base/metrics.h"
 #include "read/tier.h"
 
 namespace tidepool {
+
+// A set of dataset ids, in which a new id can displace another. Thread-safe.
+class DatasetSet {
+ public:
+  void Insert(uint64_t id) { ids_[id % ids_.size()].store(id, std::memory_order_relaxed); }
+  [[nodiscard]] bool Contains(uint64_t id) const {
+    return ids_[id % ids_.size()].load(std::memory_order_relaxed) == id;
+  }
+
+ private:
+  std::array<std::atomic<uint64_t>, 64> ids_{};
+};
 
 // Thread-safe, so the shards of a node share one instance.
 struct ReadStats {
@@ -26,6 +39,7 @@ struct ReadStats {
   Counter redirected_requests;
   Counter checksum_failures;
   Gauge suspected_peers;
+  DatasetSet uncached_datasets;     // A node has read them from the source without retaining them.
   LatencyHistogram demand_latency;  // Of each chunk that a local reader waited for.
 };
 

@@ -6,6 +6,16 @@
 #include "cache/chunk_cache.h"
 
 namespace tidepool {
+namespace {
+
+BlockRun SliceRun(const Chunk& chunk, BlockRun run, BlockRange blocks) {
+  const size_t offset = blocks.byte_offset() - run.blocks.byte_offset();
+  if (!run.bytes.empty()) run.bytes = run.bytes.Slice(offset, chunk.GetByteCount(blocks));
+  run.blocks = blocks;
+  return run;
+}
+
+}  // namespace
 
 ChunkTransfer::ChunkTransfer(TransferTable& table, ChunkPtr chunk)
     : table_(table),
@@ -16,9 +26,11 @@ ChunkTransfer::ChunkTransfer(TransferTable& table, ChunkPtr chunk)
 
 ChunkTransfer::~ChunkTransfer() { table_.transfers_.erase(chunk_->key); }
 
-BlockMask ChunkTransfer::GetAvailableBlocks() const {
+BlockMask ChunkTransfer::GetAvailableBlocks(const SectorRange& needed) const {
   BlockMask blocks = handle_ ? handle_->GetPresentBlocks() : 0;
-  for (const BlockRun& run : runs_) blocks |= ToBlockMask(run.blocks);
+  for (const BlockRun& run : runs_) {
+    if (run.sectors.Contains(needed)) blocks |= ToBlockMask(run.blocks);
+  }
   return blocks;
 }
 
@@ -26,17 +38,17 @@ BlockMask ChunkTransfer::GetFlashBlocks() const {
   return handle_ && accepts_flash_ ? handle_->GetFlashBlocks() : 0;
 }
 
-BlockRun ChunkTransfer::GetRun(BlockMask blocks, uint32_t max_block_count) const {
+BlockRun ChunkTransfer::GetRun(BlockMask blocks, uint32_t max_block_count,
+                               const SectorRange& needed) const {
   BlockRange range = GetFirstRun(blocks);
   range.end = std::min(range.end, range.begin + max_block_count);
   for (const BlockRun& run : runs_) {
+    if (!run.sectors.Contains(needed)) continue;
     if (range.begin < run.blocks.begin) {
       range.end = std::min(range.end, run.blocks.begin);
     } else if (range.begin < run.blocks.end) {
       range.end = std::min(range.end, run.blocks.end);
-      if (run.bytes.empty()) return {range, {}, run.tier};
-      const size_t offset = range.byte_offset() - run.blocks.byte_offset();
-      return {range, run.bytes.Slice(offset, chunk_->GetByteCount(range)), run.tier};
+      return SliceRun(*chunk_, run, range);
     }
   }
   Buffer bytes = cache_handle()->GetBytes(range);
@@ -48,14 +60,25 @@ void ChunkTransfer::RecordOwnerRead(BlockMask blocks) {
   while (handle_ && blocks != 0) is_retained_ |= handle_->RecordRead(PopFirstRun(blocks));
 }
 
+SectorRange ChunkTransfer::SelectSectors(BlockMask blocks, const SectorRange& needed) {
+  const bool is_shared = (std::exchange(fetched_blocks_, fetched_blocks_ | blocks) & blocks) != 0;
+  return is_retained_ || is_shared ? SectorRange() : needed;
+}
+
 Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {
   const Buffer bytes = handle_ ? handle_->TryAllocate(blocks) : Buffer();
   return bytes.empty() ? Buffer::Allocate(chunk_->GetByteCount(blocks)) : bytes;
 }
 
 void ChunkTransfer::AddRun(BlockRun run, const std::string& server_name) {
-  if (handle_) handle_->Commit(run.blocks, run.bytes);
-  runs_.push_back(std::move(run));
+  run.is_uncached = run.tier == Tier::kSource && server_name.empty() && !is_retained_;
+  const BlockRange whole = run.sectors.GetWholeBlocks(run.blocks);
+  if (whole != run.blocks) runs_.push_back(run);
+  if (!whole.empty()) {
+    run.sectors = {};
+    const BlockRun& added = runs_.emplace_back(SliceRun(*chunk_, std::move(run), whole));
+    if (handle_) handle_->Commit(whole, added.bytes);
+  }
   server_name_ = server_name;
   changed_.NotifyAll();
 }

@@ -20,6 +20,8 @@ struct BlockRun {
   BlockRange blocks;
   Buffer bytes;  // Empty if the blocks are in the shared memory of the host's node, unverified.
   Tier tier = Tier::kMemory;
+  SectorRange sectors;       // Bytes outside it are not valid.
+  bool is_uncached = false;  // This node read them from the source without retaining them.
 };
 
 // A chunk while requests use it: the blocks that are available, and the fetches of the others. It
@@ -38,15 +40,23 @@ class ChunkTransfer {
   // Notified when blocks arrive, and when a fetch makes progress, changes its level or ends.
   Signal& changed() { return changed_; }
 
-  [[nodiscard]] BlockMask GetAvailableBlocks() const;
+  [[nodiscard]] BlockMask GetAvailableBlocks(const SectorRange& needed = {}) const;
   [[nodiscard]] BlockMask GetFlashBlocks() const;
   // Returns a run of at most `max_block_count` of the available `blocks`, starting with the first.
-  [[nodiscard]] BlockRun GetRun(BlockMask blocks, uint32_t max_block_count = kBlocksPerChunk) const;
+  [[nodiscard]] BlockRun GetRun(BlockMask blocks, uint32_t max_block_count,
+                                const SectorRange& needed) const;
 
   // Counts a read of `blocks` for eviction. Only owners call it, so each tier retains one copy.
   void RecordOwnerRead(BlockMask blocks);
   // Whether the cache retains any block of such a read.
   [[nodiscard]] bool is_retained() const { return is_retained_; }
+
+  [[nodiscard]] bool HasUncachedBlocks() const {
+    return std::ranges::any_of(runs_, &BlockRun::is_uncached);
+  }
+  // Returns what a new fetch of `blocks` gets: `needed`, or whole blocks if the cache retains them
+  // or another read shares one.
+  SectorRange SelectSectors(BlockMask blocks, const SectorRange& needed);
 
   // Returns memory that receives `blocks`, from the cache if possible.
   [[nodiscard]] Buffer AllocateBlocks(BlockRange blocks) const;
@@ -68,6 +78,7 @@ class ChunkTransfer {
   std::optional<ChunkHandle> handle_;
   std::vector<BlockRun> runs_;
   std::string server_name_;
+  BlockMask fetched_blocks_ = 0;
   bool is_retained_ = false;
   bool accepts_flash_ = true;
   bool accepts_shared_memory_;

@@ -5,9 +5,11 @@
 
 namespace tidepool {
 
-Subscription Fetcher::Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency) {
+Subscription Fetcher::Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency,
+                                SectorRange sectors) {
   urgency.batch_id = dependencies_.routing.router().GetBatchId(*chunk);
-  return {dependencies_, transfers_.OpenTransfer(std::move(chunk)), blocks, level, urgency};
+  return {dependencies_, transfers_.OpenTransfer(std::move(chunk)), blocks, level, urgency,
+          sectors};
 }
 
 Task<Result<Tier>> Fetcher::RunWithoutPayload(const Chunk& chunk, Hop hop,

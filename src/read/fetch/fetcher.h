@@ -16,7 +16,8 @@ class Fetcher {
       : dependencies_(dependencies), transfers_(cache) {}
 
   // The subscription waits only for fetches below `level`.
-  Subscription Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency);
+  Subscription Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency,
+                         SectorRange sectors = {});
 
   // Sets whether the host's node may leave blocks in its shared memory instead of sending them.
   void SetAcceptsSharedMemory(bool accepts) { transfers_.set_accepts_shared_memory(accepts); }
@@ -25,6 +26,10 @@ class Fetcher {
   // node is silent for `reply_timeout`.
   Task<Result<Tier>> RunWithoutPayload(const Chunk& chunk, Hop hop, wire::FetchRequestT fields,
                                        Duration reply_timeout);
+
+  bool HasUncachedBlocks(ChunkPtr chunk) {
+    return transfers_.OpenTransfer(std::move(chunk))->HasUncachedBlocks();
+  }
 
  private:
   FetchDependencies dependencies_;

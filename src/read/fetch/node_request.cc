@@ -11,10 +11,12 @@
 namespace tidepool {
 
 NodeRequest::NodeRequest(const FetchDependencies& dependencies, const Chunk& chunk, const Hop& hop,
-                         const wire::FetchRequestT& request, PayloadAllocator allocate_payload)
+                         const wire::FetchRequestT& request, PayloadAllocator allocate_payload,
+                         SectorRange sectors)
     : dependencies_(dependencies),
       chunk_(chunk),
       hop_(hop),
+      sectors_(sectors),
       download_(dependencies.stalls.TrackDownload(request.mode == wire::FetchMode::Prefetch ||
                                                           request.mode == wire::FetchMode::Warm
                                                       ? 0
@@ -38,6 +40,7 @@ Task<Result<std::optional<NodeReply>>> NodeRequest::ReceiveReply() {
   if (Status status = VerifyReply(reply); !status) co_return std::unexpected(status.error());
   RecordReply(reply.fields);
   if (reply.fields.needs_acknowledgement) call_.SendUpdate(Buffer::Copy(AsBytes(kAcknowledgement)));
+  if (reply.fields.is_uncached) dependencies_.stats.uncached_datasets.Insert(chunk_.dataset_id);
   co_return std::move(reply);
 }
 
@@ -46,14 +49,17 @@ void NodeRequest::RaiseToDemand(TimePoint deadline) {
 }
 
 // The error is kMalformedData because kChecksumMismatch means that the source's copy is corrupt.
-Status NodeRequest::VerifyReply(const NodeReply& reply) {
+Status NodeRequest::VerifyReply(NodeReply& reply) {
   if (reply.fields.kind == wire::ReplyKind::SharedBlocks && !accepts_shared_blocks_) {
     return MakeError(ErrorCode::kMalformedData, "{} omitted a requested payload", hop_.address);
   }
   if (reply.fields.kind != wire::ReplyKind::Blocks) return {};
   if (hop_.kind != HopKind::kHostNode)
     dependencies_.stats.peer_received_bytes.Add(reply.payload.size());
-  const Status status = chunk_.VerifyBlocks(GetReplyBlocks(reply.fields), reply.payload.span());
+  const BlockRange blocks = GetReplyBlocks(reply.fields);
+  if (sectors_.HasPartialBlock() && chunk_.VerifyBlocks(blocks, reply.payload.span())) return {};
+  reply.sectors = sectors_;
+  const Status status = chunk_.VerifyBlocks(blocks, reply.payload.span(), sectors_);
   if (status) return {};
   dependencies_.stats.checksum_failures.Add();
   dependencies_.hints.SendHint(hop_.address, kRepairMethod, Serialize(EncodeChunk(chunk_)));

@@ -17,6 +17,7 @@ inline constexpr uint64_t kMinActivityBytes = 64 << 10;
 struct NodeReply {
   wire::FetchReplyT fields;
   Buffer payload;
+  SectorRange sectors;  // The verified part of `payload`.
 };
 
 // One fetch request to a node. It verifies the replies and measures the node's progress.
@@ -24,7 +25,8 @@ class NodeRequest {
  public:
   // `chunk` and `hop` must outlive the request.
   NodeRequest(const FetchDependencies& dependencies, const Chunk& chunk, const Hop& hop,
-              const wire::FetchRequestT& request, PayloadAllocator allocate_payload = {});
+              const wire::FetchRequestT& request, PayloadAllocator allocate_payload = {},
+              SectorRange sectors = {});
   NodeRequest(NodeRequest&&) = delete;
 
   // Returns the next reply, or nothing after the last.
@@ -44,12 +46,13 @@ class NodeRequest {
   [[nodiscard]] Duration status_delay() const { return reply_delays_[1]; }
 
  private:
-  Status VerifyReply(const NodeReply& reply);
+  Status VerifyReply(NodeReply& reply);
   void RecordReply(const wire::FetchReplyT& reply);
 
   const FetchDependencies& dependencies_;
   const Chunk& chunk_;
   const Hop& hop_;
+  SectorRange sectors_;
   ScopedCount download_;
   bool accepts_shared_blocks_;
   ClientCall call_;

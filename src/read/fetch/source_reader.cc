@@ -16,7 +16,8 @@ namespace {
 
 // Adds the blocks of `bytes` that are correct to `transfer`, so that a corrupt block fails only the
 // reads that need it. Returns the error of a corrupt block.
-Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffer& bytes) {
+Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffer& bytes,
+                         const SectorRange& sectors) {
   const Chunk& chunk = transfer.chunk();
   const auto slice_blocks = [&](BlockRange part) {
     return bytes.Slice(part.byte_offset() - blocks.byte_offset(), chunk.GetByteCount(part));
@@ -25,7 +26,7 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
   BlockMask verified = 0;
   for (uint32_t index = blocks.begin; index < blocks.end; ++index) {
     const BlockRange block{index, index + 1};
-    if (Status status = chunk.VerifyBlocks(block, slice_blocks(block).span())) {
+    if (Status status = chunk.VerifyBlocks(block, slice_blocks(block).span(), sectors)) {
       verified |= ToBlockMask(block);
     } else {
       result = std::move(status);
@@ -33,25 +34,26 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
   }
   while (verified != 0) {
     const BlockRange run = PopFirstRun(verified);
-    transfer.AddRun({run, slice_blocks(run), Tier::kSource}, {});
+    transfer.AddRun({run, slice_blocks(run), Tier::kSource, sectors}, {});
   }
   return result;
 }
 
 }  // namespace
 
-Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, Urgency urgency,
+Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, SectorRange sectors, Urgency urgency,
                                       Demand& demanded, const TimePoint*& silence_start) {
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
   const FairQueue::Permit permit = co_await flow_.AcquirePermit(FlowQueue::kSourceReads, urgency,
                                                                 CountMaskBytes(blocks), &demanded);
-  blocks &= ~transfer.GetAvailableBlocks();
+  blocks &= ~transfer.GetAvailableBlocks(sectors);
   if (blocks == 0) co_return Status{};
 
   const BlockRange span{GetFirstRun(blocks).begin, static_cast<uint32_t>(std::bit_width(blocks))};
   PendingRange range{.transfer = transfer,
                      .blocks = span,
+                     .sectors = sectors,
                      .urgency = urgency,
                      .demanded = demanded,
                      .silence_start = silence_start};
@@ -131,8 +133,12 @@ void SourceReader::StartRequest() {
 Buffer SourceReader::Request::GetBuffer(uint64_t offset, size_t size) {
   for (PendingRange& range : ranges) {
     if (range.GetOffset() != offset) continue;
-    if (range.bytes.empty()) range.bytes = range.transfer.AllocateBlocks(range.blocks);
-    return range.bytes;
+    if (range.bytes.empty()) {
+      range.bytes = range.transfer.AllocateBlocks(range.blocks);
+      // Replies carry whole blocks, which must not expose this memory's previous content.
+      if (size < range.bytes.size()) std::ranges::fill(range.bytes.span(), std::byte{0});
+    }
+    return range.bytes.Slice(range.GetBegin() - range.blocks.byte_offset(), size);
   }
   return Buffer::Allocate(size);
 }
@@ -166,9 +172,11 @@ void SourceReader::AddReceivedBlocks(PendingRange& range, uint64_t end_offset) {
   if (received.empty() || (!is_complete && received.size() < kMaxReplyBlocks / 2)) return;
   range.next_block = received.end;
   last_block_time_ = clock_.Now();
-  stats_.source_received_bytes.Add(chunk.GetByteCount(received));
+  stats_.source_received_bytes.Add(
+      std::min({received.end * kBlockSize, chunk.length, range.sectors.end}) -
+      std::max(received.byte_offset(), range.sectors.begin));
   const Buffer suffix = range.bytes.Slice(received.byte_offset() - range.blocks.byte_offset());
-  if (Status status = AddVerifiedBlocks(range.transfer, received, suffix); !status) {
+  if (Status status = AddVerifiedBlocks(range.transfer, received, suffix, range.sectors); !status) {
     stats_.checksum_failures.Add();
     range.status = AddContext(status.error(), "the source tier returned corrupt data");
   }

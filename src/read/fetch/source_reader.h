@@ -30,7 +30,7 @@ class SourceReader {
   // Adds `blocks` to `transfer` as they arrive and pass verification. It waits for as long as the
   // source is saturated or unreachable. Setting `demanded` raises the read to Priority::kDemand.
   // While a request exists, `silence_start` points to its SourceReadOptions::silence_start.
-  Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, Urgency urgency,
+  Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, SectorRange sectors, Urgency urgency,
                           Demand& demanded, const TimePoint*& silence_start);
 
   [[nodiscard]] TimePoint GetLastResponseTime(const Chunk& chunk) const {
@@ -50,17 +50,21 @@ class SourceReader {
 
   // The state of one ReadBlocks() call.
   struct PendingRange : ListNode {
-    [[nodiscard]] uint64_t GetOffset() const {
-      return transfer.chunk().offset + blocks.byte_offset();
+    [[nodiscard]] uint32_t GetBegin() const {
+      return std::max(blocks.byte_offset(), sectors.begin);
+    }
+    [[nodiscard]] uint64_t GetOffset() const { return transfer.chunk().offset + GetBegin(); }
+    [[nodiscard]] uint32_t GetSize() const {
+      return std::min({blocks.end * kBlockSize, transfer.chunk().length, sectors.end}) - GetBegin();
     }
     // Ranges can share a request if they belong to one job, and to one stripe or chunk.
     [[nodiscard]] std::pair<uint64_t, uint64_t> GetBatch() const {
       return {urgency.job_id, urgency.batch_id != 0 ? urgency.batch_id : transfer.chunk().key.low};
     }
-    [[nodiscard]] uint32_t GetSize() const { return transfer.chunk().GetByteCount(blocks); }
 
     ChunkTransfer& transfer;
     BlockRange blocks;
+    SectorRange sectors;
     Buffer bytes;  // Empty until they start to arrive.
     Urgency urgency;
     Demand& demanded;

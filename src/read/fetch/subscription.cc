@@ -8,11 +8,12 @@
 namespace tidepool {
 
 Subscription::Subscription(const FetchDependencies& dependencies, TransferPtr transfer,
-                           BlockMask blocks, int level, Urgency urgency)
+                           BlockMask blocks, int level, Urgency urgency, SectorRange sectors)
     : dependencies_(dependencies),
       transfer_(std::move(transfer)),
       blocks_(blocks),
-      initial_blocks_(transfer_->GetAvailableBlocks()),
+      sectors_(sectors),
+      initial_blocks_(transfer_->GetAvailableBlocks(sectors)),
       level_(level),
       urgency_(urgency) {}
 
@@ -23,9 +24,7 @@ Result<BlockMask> Subscription::StartMissingFetches() {
       return std::unexpected(fetch->status().error());
     }
   }
-  std::erase_if(fetches_, [&](const auto& fetch) {
-    return fetch->is_finished() || fetch->GetLevel() >= level_;
-  });
+  std::erase_if(fetches_, [&](const auto& fetch) { return !CanJoin(*fetch, level_); });
 
   BlockMask uncovered = missing;
   for (const auto& fetch : fetches_) uncovered &= ~fetch->blocks();
@@ -54,20 +53,22 @@ void Subscription::RaiseToDemand(TimePoint deadline) {
 }
 
 BlockMask Subscription::GetMissingBlocks() const {
-  return blocks_ & ~transfer_->GetAvailableBlocks();
+  return blocks_ & ~transfer_->GetAvailableBlocks(sectors_);
 }
 
 bool Subscription::IsCovered(int level) const {
   BlockMask uncovered = GetMissingBlocks() & ~transfer_->GetFlashBlocks();
   for (const auto& fetch : transfer_->GetFetches()) {
-    if (!fetch->is_finished() && fetch->GetLevel() < level) uncovered &= ~fetch->blocks();
+    if (CanJoin(*fetch, level)) uncovered &= ~fetch->blocks();
   }
   return uncovered == 0;
 }
 
 BlockRun Subscription::PopRun(BlockMask& blocks, uint32_t max_block_count) const {
-  BlockRun run = transfer_->GetRun(blocks, max_block_count);
-  if ((ToBlockMask(run.blocks) & ~initial_blocks_) == 0) run.tier = Tier::kMemory;
+  BlockRun run = transfer_->GetRun(blocks, max_block_count, sectors_);
+  // Partial blocks exist only as a fetch's buffer, so they are never cache hits.
+  if ((ToBlockMask(run.blocks) & ~initial_blocks_) == 0 && !run.sectors.HasPartialBlock())
+    run.tier = Tier::kMemory;
   blocks &= ~ToBlockMask(run.blocks);
   return run;
 }
@@ -87,11 +88,13 @@ TimePoint Subscription::GetProgressTime() const {
   return progress_time;
 }
 
+bool Subscription::CanJoin(const UpstreamFetch& fetch, int level) const {
+  return !fetch.is_finished() && fetch.GetLevel() < level && fetch.sectors().Contains(sectors_);
+}
+
 BlockMask Subscription::JoinFetches(BlockMask blocks) {
   for (auto& fetch : transfer_->GetFetches()) {
-    if (fetch->is_finished() || fetch->GetLevel() >= level_ || (fetch->blocks() & blocks) == 0) {
-      continue;
-    }
+    if (!CanJoin(*fetch, level_) || (fetch->blocks() & blocks) == 0) continue;
     if (urgency_.priority == Priority::kDemand) {
       fetch->RaiseToDemand(urgency_.GetDeadline(dependencies_.clock.Now()));
     }
@@ -104,8 +107,8 @@ BlockMask Subscription::JoinFetches(BlockMask blocks) {
 
 void Subscription::StartFetch(BlockMask blocks) {
   while (blocks != 0) {
-    fetches_.push_back(std::make_shared<UpstreamFetch>(dependencies_, transfer_,
-                                                       PopFirstRun(blocks), level_, urgency_));
+    fetches_.push_back(std::make_shared<UpstreamFetch>(
+        dependencies_, transfer_, PopFirstRun(blocks), sectors_, level_, urgency_));
     transfer_->AddFetch(fetches_.back());
   }
 }

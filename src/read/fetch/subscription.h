@@ -17,7 +17,7 @@ class Subscription {
   // Waits only for fetches below `level`. Nothing is fetched before the first
   // StartMissingFetches().
   Subscription(const FetchDependencies& dependencies, TransferPtr transfer, BlockMask blocks,
-               int level, Urgency urgency);
+               int level, Urgency urgency, SectorRange sectors);
 
   // Ensures that every missing block is being fetched, and returns the missing blocks. Call it
   // again after each notification of the transfer.
@@ -44,6 +44,7 @@ class Subscription {
   [[nodiscard]] TimePoint GetProgressTime() const;
 
  private:
+  [[nodiscard]] bool CanJoin(const UpstreamFetch& fetch, int level) const;
   // Returns the part of `blocks` that no running fetch covers.
   BlockMask JoinFetches(BlockMask blocks);
   void StartFetch(BlockMask blocks);
@@ -51,6 +52,7 @@ class Subscription {
   const FetchDependencies& dependencies_;
   TransferPtr transfer_;
   BlockMask blocks_;
+  SectorRange sectors_;  // The part of `blocks_` that it needs.
   BlockMask initial_blocks_;
   int level_;
   Urgency urgency_;

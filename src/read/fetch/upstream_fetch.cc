@@ -39,10 +39,12 @@ bool IsSourceError(const Error& error) {
 }  // namespace
 
 UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer,
-                             BlockRange blocks, int max_level, Urgency urgency)
+                             BlockRange blocks, const SectorRange& needed, int max_level,
+                             Urgency urgency)
     : dependencies_(dependencies),
       transfer_(std::move(transfer)),
       blocks_(ToBlockMask(blocks)),
+      sectors_(transfer_->SelectSectors(blocks_, needed)),
       urgency_(urgency),
       route_(dependencies.routing.PlanRoute(transfer_->chunk(), blocks_, max_level)),
       monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
@@ -99,7 +101,7 @@ void UpstreamFetch::RaiseToDemand(TimePoint deadline) {
 }
 
 BlockMask UpstreamFetch::GetMissingBlocks() const {
-  return blocks_ & ~transfer_->GetAvailableBlocks();
+  return blocks_ & ~transfer_->GetAvailableBlocks(sectors_);
 }
 
 void UpstreamFetch::StartNextAttempt() {
@@ -159,6 +161,7 @@ void UpstreamFetch::InformUnreachedOwner(const Hop& hop) {
       dependencies_.clock.Now());
   request.mode = wire::FetchMode::Warm;
   request.level = kOwnerLevel;
+  request.chunk->sectors = {};
   dependencies_.hints.SendHint(hop.address, kFetchMethod, Serialize(request));
 }
 
@@ -177,7 +180,7 @@ Task<> UpstreamFetch::ReadFlash() {
 }
 
 Task<Status> UpstreamFetch::ReadSourceBlocks(BlockMask blocks) {
-  return dependencies_.source.ReadBlocks(*transfer_, blocks, urgency_, demanded_,
+  return dependencies_.source.ReadBlocks(*transfer_, blocks, sectors_, urgency_, demanded_,
                                          source_silence_start_);
 }
 
@@ -218,6 +221,7 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   const Chunk& chunk = transfer_->chunk();
   wire::FetchRequestT request =
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
+  request.chunk->sectors = EncodeSectors(sectors_);
   route_.PrepareRequest(hop, request, attempt.edge);
   // A small transfer measures only latency, and is not worth an acknowledgement.
   if (hop.level <= kOwnerLevel && !IsRestore() &&
@@ -232,7 +236,8 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
     const auto reply = ParseFetchReply(header, chunk);
     return reply && reply->block_count > 0 ? buffer.TakeBlocks(GetReplyBlocks(*reply)) : Buffer();
   };
-  attempt.request.emplace(dependencies_, chunk, hop, request, std::move(allocate_payload));
+  attempt.request.emplace(dependencies_, chunk, hop, request, std::move(allocate_payload),
+                          sectors_);
 }
 
 Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
@@ -276,7 +281,8 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
       dependencies_.stalls.RecordReceivedBytes(
           transfer_->chunk().GetByteCount(GetReplyBlocks(fields)));
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
-      transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier}, hop.node_name);
+      transfer_->AddRun({GetReplyBlocks(fields), std::move(reply->payload), tier, reply->sectors},
+                        hop.node_name);
     }
     HandleProgress();
   }

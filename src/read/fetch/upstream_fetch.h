@@ -20,10 +20,11 @@ class UpstreamFetch {
  public:
   // Uses only hops below `max_level`, or flash if it holds all of `blocks`.
   UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer, BlockRange blocks,
-                int max_level, Urgency urgency);
+                const SectorRange& needed, int max_level, Urgency urgency);
   UpstreamFetch(UpstreamFetch&&) = delete;
 
   [[nodiscard]] BlockMask blocks() const { return blocks_; }
+  [[nodiscard]] const SectorRange& sectors() const { return sectors_; }
   // Returns the lowest level of the hops that it waits for. A redirect raises it.
   [[nodiscard]] int GetLevel() const;
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -82,6 +83,7 @@ class UpstreamFetch {
   const FetchDependencies& dependencies_;
   TransferPtr transfer_;
   BlockMask blocks_;
+  SectorRange sectors_;
   Urgency urgency_;
   Demand demanded_;
 

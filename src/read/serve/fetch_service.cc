@@ -56,7 +56,7 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
   }
 
   Subscription subscription =
-      fetcher_.Subscribe(request->chunk, fields.blocks, fields.level, request->urgency);
+      fetcher_.Subscribe(request->chunk, fields.blocks, fields.level, request->urgency, request->chunk->sectors);
   call.SetUpdateHandler(
       [&](ByteView header) { subscription.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
   if (fields.level == kHostNodeLevel) {
@@ -71,6 +71,7 @@ Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& r
   if (!tier) co_return std::unexpected(tier.error());
   wire::FetchReplyT reply = MakeReply(wire::ReplyKind::Prefetched);
   reply.tier = std::to_underlying(*tier);
+  reply.is_uncached = fetcher_.HasUncachedBlocks(request.chunk);
   call.SetLastReply({Serialize(reply)}, kNoDeadline);
   co_return Status{};
 }

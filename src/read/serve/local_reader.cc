@@ -50,14 +50,14 @@ Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin
 Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
                                Urgency urgency) {
   const uint64_t end = offset + destination.size();
-  if (end > chunk->length) {
+  if (offset < chunk->sectors.begin || end > std::min(chunk->length, chunk->sectors.end)) {
     co_return MakeError(ErrorCode::kOutOfRange, "bytes [{}, {}) exceed a chunk of {} bytes", offset,
                         end, chunk->length);
   }
   if (destination.empty()) co_return Status{};
   const BlockRange blocks{offset / kBlockSize, static_cast<uint32_t>(CountBlocks(end))};
   Subscription subscription =
-      fetcher_.Subscribe(std::move(chunk), ToBlockMask(blocks), kReaderLevel, urgency);
+      fetcher_.Subscribe(chunk, ToBlockMask(blocks), kReaderLevel, urgency, chunk->sectors);
   Status status = co_await FetchBlocks(subscription, offset, end);
   while (status) {
     if (co_await CopyBlocks(subscription, offset, destination)) break;
@@ -91,7 +91,8 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
   }
   reservation.permit =
       co_await flow_.AcquirePermit(FlowQueue::kPrefetchBuffer, urgency, CountMaskBytes(blocks));
-  Subscription subscription = fetcher_.Subscribe(std::move(chunk), blocks, kReaderLevel, urgency);
+  Subscription subscription =
+      fetcher_.Subscribe(chunk, blocks, kReaderLevel, urgency, chunk->sectors);
   reservation.pin = subscription.transfer();
   const Status status = co_await FetchWithinWindow(subscription);
   if (status && ShouldRecordActivity(subscription) &&

@@ -15,6 +15,7 @@ Message EncodeRun(BlockRun run, bool needs_acknowledgement = false) {
   reply.block_count = static_cast<uint8_t>(run.blocks.size());
   reply.tier = std::to_underlying(run.tier);
   reply.needs_acknowledgement = needs_acknowledgement;
+  reply.is_uncached = run.is_uncached;
   return {Serialize(reply), std::move(run.bytes)};
 }
 
@@ -38,7 +39,7 @@ void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription) {
     const BlockRun run = subscription.PopRun(blocks);
     if (run.blocks.begin != announced.blocks.end || run.tier != announced.tier) {
       if (!announced.blocks.empty()) call.Notify(EncodeRun(announced).header);
-      announced = {.blocks = run.blocks, .tier = run.tier};
+      announced = {.blocks = run.blocks, .tier = run.tier, .is_uncached = run.is_uncached};
     }
     announced.blocks.end = run.blocks.end;
   }
