@@ -51,6 +51,8 @@ class EvictionPolicy {
   virtual std::optional<CacheExtent> EvictIf(const ExtentPredicate& /*predicate*/) {
     return std::nullopt;
   }
+  // Returns whether the missed `extent` should take free space in a nearly full cache.
+  virtual bool IsLikelyToStay(const CacheExtent& /*extent*/) { return true; }
   virtual void Insert(const CacheExtent& extent) = 0;
   // Removes and returns the resident with CacheExtent::id() `id`, if there is one.
   virtual std::optional<CacheExtent> Remove(uint64_t id) = 0;

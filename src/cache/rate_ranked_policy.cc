@@ -78,6 +78,22 @@ void RateRankedPolicy::RecordMiss(const CacheExtent& extent, double fraction) {
 
 std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate) {
   if (candidate != nullptr && IsRetainedDownstream(*candidate)) return std::nullopt;
+  const Resident* victim = FindVictim(candidate);
+  return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
+}
+
+// Space for k extents that takes any of n misses admits about k * ln(n / k) of them, as each better
+// rank displaces a worse. That is harmless only for whole chunks, of which it holds few.
+bool RateRankedPolicy::IsLikelyToStay(const CacheExtent& extent) {
+  const double better_ranked_size = (1 - GetRankFraction(extent, options_.reverse_rank)) *
+                                    static_cast<double>(extent.dataset_size) *
+                                    share_.owned_fraction;
+  return extent.size() == kChunkSize ||
+         better_ranked_size <= static_cast<double>(options_.capacity) ||
+         FindVictim(&extent) != nullptr;
+}
+
+const RateRankedPolicy::Resident* RateRankedPolicy::FindVictim(const CacheExtent* candidate) {
   double lowest_score = candidate == nullptr ? std::numeric_limits<double>::infinity()
                                              : ComputeScore(MakeResident(*candidate));
   const Resident* victim = nullptr;
@@ -90,7 +106,7 @@ std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate)
       victim = &resident;
     }
   }
-  return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
+  return victim;
 }
 
 std::optional<CacheExtent> RateRankedPolicy::EvictIf(const ExtentPredicate& predicate) {

@@ -26,6 +26,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   void RecordMiss(const CacheExtent& extent, double fraction) override;
   std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
   std::optional<CacheExtent> EvictIf(const ExtentPredicate& predicate) override;
+  bool IsLikelyToStay(const CacheExtent& extent) override;
   void Insert(const CacheExtent& extent) override;
   std::optional<CacheExtent> Remove(uint64_t id) override;
   [[nodiscard]] bool WasReadTwice(const CacheExtent& extent) const override;
@@ -64,6 +65,8 @@ class RateRankedPolicy final : public EvictionPolicy {
     ReuseWindow reuse_window;
   };
 
+  // Returns the sampled resident with the lowest score, or null if `candidate` scores lower still.
+  const Resident* FindVictim(const CacheExtent* candidate);
   Dataset& CountRead(const CacheExtent& extent, double fraction, ExtentReads prior_reads);
   void UpdateSkew(Dataset& dataset, const Resident& hit, double byte_count);
   [[nodiscard]] bool IsOutlier(const Dataset& dataset, float read_count) const;

@@ -10,6 +10,9 @@ namespace {
 // Metadata is about 0.05% of large objects, but each small page of it takes a whole cache page.
 constexpr double kMetadataShare = 0.25;
 
+// Above this share of the capacity, free space is mostly what buffers have just returned.
+constexpr double kNearlyFullShare = 0.85;
+
 // Bounds the time of one call. Each call admits far less, so expired extents delay no eviction.
 constexpr int kMaxExpiredCountPerCall = 32;
 
@@ -277,7 +280,11 @@ void RetainedSet::AdmitExtent(const CacheExtent& extent, double read_fraction) {
   } else {
     policy_->RecordMiss(extent, read_fraction);
   }
-  if (extent.size() > capacity_ || !MakeSpace(extent.size(), is_metadata ? nullptr : &extent)) {
+  const bool is_transient = !is_metadata && HasSpace(extent.size()) &&
+                            byte_count_ > GetShareSize(capacity_, kNearlyFullShare) &&
+                            !policy_->IsLikelyToStay(extent);
+  if (is_transient || extent.size() > capacity_ ||
+      !MakeSpace(extent.size(), is_metadata ? nullptr : &extent)) {
     stats_.rejected_bytes.Add(extent.size());
     return;
   }

@@ -87,6 +87,27 @@ class RetainedSetTest : public testing::Test {
   std::vector<Chunk> tokens_ = MakeDataset(1, 1, 400);
 };
 
+TEST_F(RetainedSetTest, SpaceThatBuffersReturnAdmitsFewSmallReadsOfAScan) {
+  tier_.retained.SetCapacity(92 * kMiB);
+  tier_.ReadChunks(tokens_);
+  tier_.retained.SetCapacity(100 * kMiB);
+  const uint64_t initial_bytes = tier_.stats.admitted_bytes.value();
+  for (uint32_t block = 0; block < 16; ++block) {
+    for (const Chunk& chunk : tokens_) tier_.retained.RecordRead(chunk, BlockMask{1} << block, {});
+  }
+  // The misses have 77 MiB.
+  EXPECT_LT(tier_.stats.admitted_bytes.value() - initial_bytes, 8 * kMiB);
+}
+
+TEST_F(RetainedSetTest, NearlyFullCacheAdmitsAPopularSmallRangeOfTheWorstRank) {
+  tier_.retained.SetCapacity(92 * kMiB);
+  tier_.ReadChunks(tokens_);
+  tier_.retained.SetCapacity(100 * kMiB);
+  const Chunk& popular = *std::ranges::min_element(tokens_, {}, GetStripeHash);
+  for (int count = 0; count < 8; ++count) tier_.retained.RecordRead(popular, 1, {});
+  EXPECT_EQ(tier_.retained.GetBlocks(popular.key), 1);
+}
+
 TEST_F(RetainedSetTest, RangesOfOneChunkAreSeparateExtents) {
   const Chunk& chunk = tokens_[0];
   RetainedSet& retained = tier_.retained;
