@@ -16,6 +16,9 @@ constexpr size_t kTableBlockOverhead = 192;
 
 // Whole blocks add at most a sixteenth to the average longer read.
 constexpr uint32_t kMaxSectorReadSize = 16 * kBlockSize;
+// Enough for a cache hit. A read, which may itself be a hit, must not wait for the source to send
+// optional checksums. Their owner completes the fetch for later reads.
+constexpr Duration kSectorChecksumTimeout = 20ms;
 
 // The result of a thread's last FindCachedExtent(). Consecutive lookups often share an extent: a
 // Stat() and its read, or the reads of one stream.
@@ -245,20 +248,21 @@ bool ManifestReader::ShouldSelectSectors(const ChunkSlice& slice) const {
          source_.is_uncached(prototype_.dataset_id);
 }
 
-Task<ChunkPtr> ManifestReader::SelectSectors(ChunkSlice slice) {
+Task<ChunkPtr> ManifestReader::SelectSectors(Clock& clock, ChunkSlice slice) {
   Chunk chunk = *slice.chunk;
   SectorRange& sectors = chunk.sectors = GetSectors(slice);
   const Result<uint64_t> begin_checksum =
-      co_await LoadSectorChecksum(*slice.segment, slice.chunk_position + sectors.begin);
+      co_await LoadSectorChecksum(clock, *slice.segment, slice.chunk_position + sectors.begin);
+  if (!begin_checksum) co_return slice.chunk;
   const Result<uint64_t> end_checksum =
-      co_await LoadSectorChecksum(*slice.segment, slice.chunk_position + sectors.end);
-  if (!begin_checksum || !end_checksum) co_return slice.chunk;
+      co_await LoadSectorChecksum(clock, *slice.segment, slice.chunk_position + sectors.end);
+  if (!end_checksum) co_return slice.chunk;
   sectors.begin_checksum = *begin_checksum;
   sectors.end_checksum = *end_checksum;
   co_return std::make_shared<const Chunk>(std::move(chunk));
 }
 
-Task<Result<uint64_t>> ManifestReader::LoadSectorChecksum(const Segment& segment,
+Task<Result<uint64_t>> ManifestReader::LoadSectorChecksum(Clock& clock, const Segment& segment,
                                                           uint32_t position) {
   uint64_t checksum = 0;
   if (position % kBlockSize == 0) co_return checksum;
@@ -267,7 +271,8 @@ Task<Result<uint64_t>> ManifestReader::LoadSectorChecksum(const Segment& segment
   const uint32_t index = offset / kBlockSize;
   TableBlockPtr block = FindCachedTableBlock(table, index);
   if (!block) {
-    const Result<Buffer> bytes = co_await ReadBlocks(table, {index, index + 1});
+    const Result<Buffer> bytes =
+        co_await WithTimeout(clock, kSectorChecksumTimeout, ReadBlocks(table, {index, index + 1}));
     if (!bytes) co_return std::unexpected(bytes.error());
     block = CacheTableBlock(table, index, bytes->span());
   }

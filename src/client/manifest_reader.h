@@ -9,6 +9,7 @@
 
 #include "client/manifest_cache.h"
 #include "format/manifest_page.h"
+#include "io/clock.h"
 #include "tidepool/dataset_path.h"
 #include "tidepool/version.h"
 
@@ -104,8 +105,9 @@ class ManifestReader {
 
   // Returns whether reading only the sectors of `slice` is worth loading their checksums.
   [[nodiscard]] bool ShouldSelectSectors(const ChunkSlice& slice) const;
-  // Returns the chunk of such a slice with its `sectors` set, or unchanged if the load fails.
-  Task<ChunkPtr> SelectSectors(ChunkSlice slice);
+  // Returns the chunk of such a slice with its `sectors` set, or unchanged if their checksums do
+  // not arrive promptly.
+  Task<ChunkPtr> SelectSectors(Clock& clock, ChunkSlice slice);
 
   // Converts the error of reading a slice of `key` to the error that VisitSlices returns.
   [[nodiscard]] std::unexpected<Error> MakeSliceError(Error error, std::string_view key) const;
@@ -128,7 +130,8 @@ class ManifestReader {
   Task<Result<Buffer>> ReadBlocks(const PageReference& reference, BlockRange blocks);
   TableBlockPtr CacheTableBlock(const PageReference& table, uint32_t block, ByteView bytes);
   // Returns the checksum of a block's bytes before `position` of `segment`.
-  Task<Result<uint64_t>> LoadSectorChecksum(const Segment& segment, uint32_t position);
+  Task<Result<uint64_t>> LoadSectorChecksum(Clock& clock, const Segment& segment,
+                                            uint32_t position);
   Task<Status> LoadSegment(ResolvedExtent& resolved);
   Task<Status> LoadChecksums(ResolvedExtent& resolved, uint64_t begin, uint64_t end);
   Task<Status> VisitSlicesSerially(std::string_view key, ResolvedExtent resolved, uint64_t begin,

@@ -43,6 +43,7 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
   }
 
   Task<Status> FetchMetadata(ChunkPtr chunk, uint32_t offset, MutableByteView output) {
+    if (fetch_delay_ > 0s) co_await simulator.clock().Sleep(fetch_delay_);
     const Buffer bytes = Buffer::Allocate(chunk->length);
     const Status status = co_await ReadChunk(chunk, bytes.span());
     std::ranges::copy(bytes.span().subspan(offset, output.size()), output.begin());
@@ -95,6 +96,7 @@ class ManifestReaderTest : public testing::Test, public MemoryBlobStore {
   }
 
   ManifestCache cache_{16 << 20};
+  Duration fetch_delay_{};
   bool has_shared_memory_ = false;
   size_t fetched_byte_count_ = 0;
 };
@@ -128,6 +130,19 @@ TEST_F(ManifestReaderTest, SelectsSectorsOnlyForSmallPartialReadsWhoseTablesStay
   ManifestCache small_cache(kBlockSize);
   ManifestReader small_reader = OpenManifest(root, small_cache);
   EXPECT_FALSE(ShouldSelectSectors(small_reader, "a", kBlockSize + 1));
+}
+
+TEST_F(ManifestReaderTest, ReadUsesWholeBlocksInsteadOfWaitingForSectorChecksums) {
+  ManifestReader reader = OpenReader({{"a", GenerateContent(32 << 20, 1)}}, cache_);
+  ResolvedExtent resolved;
+  ASSERT_TRUE(simulator.Run(reader.SeekExtent("a", resolved, 5000, 6000)));
+  const ChunkSlice slice = resolved.GetSlice(5000, 6000);
+  fetch_delay_ = 1h;
+  EXPECT_EQ(simulator.Run(reader.SelectSectors(simulator.clock(), slice)), slice.chunk);
+  fetch_delay_ = 1ms;
+  const ChunkPtr chunk = simulator.Run(reader.SelectSectors(simulator.clock(), slice));
+  EXPECT_EQ(chunk->sectors.begin, kSectorSize);
+  EXPECT_EQ(chunk->sectors.end, 2 * kSectorSize);
 }
 
 TEST_F(ManifestReaderTest, RangesMatchContentAtEveryBoundaryEvenWithoutCache) {

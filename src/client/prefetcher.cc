@@ -131,7 +131,7 @@ void Prefetcher::AdvanceRange(Rank rank, uint64_t begin) {
 Task<> Prefetcher::PrefetchSlice(ChunkSlice slice, TimePoint position, bool is_in_pack) {
   Clock& clock = context_.runtime.clock();
   if (position != kReadAheadPosition && manifest_.ShouldSelectSectors(slice)) {
-    slice.chunk = co_await manifest_.SelectSectors(slice);
+    slice.chunk = co_await manifest_.SelectSectors(clock, slice);
   }
   // Reads of objects often overtake the read-ahead in their pack, which then stays pinned unread.
   Task<Result<Tier>> prefetch =

@@ -181,7 +181,9 @@ Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output,
   Status status;
   const size_t length = co_await context_.host_cache.ReadAsync(slice, output);
   if (length < output.size()) {
-    if (manifest_.ShouldSelectSectors(slice)) slice.chunk = co_await manifest_.SelectSectors(slice);
+    if (manifest_.ShouldSelectSectors(slice)) {
+      slice.chunk = co_await manifest_.SelectSectors(context_.runtime.clock(), slice);
+    }
     const Urgency urgency{.job_id = job_id_, .needed_at = deadline};
     status = co_await context_.engine.Read(slice.chunk, slice.offset + length,
                                            output.subspan(length), urgency);
