@@ -111,6 +111,10 @@ bool ChunkHandle::RetainAnnounced(const AnnouncedBlocks& announced, AnnouncedSpa
                                             cache_->runtime_.clock().Now());
 }
 
+bool ChunkHandle::IsTransient(BlockRange blocks) const {
+  return cache_->retained_->IsTransient(MakeCacheExtent(*chunk_, blocks));
+}
+
 void ChunkHandle::MakeSpaceForWarm() const {
   cache_->UpdateRetainedCapacity();
   cache_->retained_->MakeSpaceForWarm(*chunk_, cache_->runtime_.clock().Now());

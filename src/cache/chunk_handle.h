@@ -65,6 +65,9 @@ class ChunkHandle {
   // Retains the `announced` blocks until they are read, and returns false if there is
   // no space. Like after RecordRead, they must arrive before the chunk is unpinned.
   [[nodiscard]] bool RetainAnnounced(const AnnouncedBlocks& announced, AnnouncedSpace space) const;
+  // Returns whether the cache is too full to keep `blocks` from one read to the next.
+  [[nodiscard]] bool IsTransient(BlockRange blocks) const;
+
   // Evicts data that no job is reading, so that the next RecordRead finds space for the chunk.
   void MakeSpaceForWarm() const;
 

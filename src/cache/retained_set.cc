@@ -167,6 +167,9 @@ void RetainedSet::ExpireAnnounced(TimePoint now) {
       const std::optional<CacheExtent> victim = policy_->Evict(&*extent);
       FinishEviction(victim.value_or(*extent));
       if (!victim) continue;
+    } else if (!is_announced_space_borrowed_ && IsTransient(*extent)) {
+      FinishEviction(*extent);
+      continue;
     }
     policy_->Insert(*extent);
     chunks_.at(extent->key).pool = Pool::kPolicy;
@@ -269,6 +272,11 @@ uint64_t RetainedSet::GetPriority(const ChunkKey& key) const {
          (GetStableRank(found->second.stripe_hash, reverse_rank_) >> 2);
 }
 
+bool RetainedSet::IsTransient(const CacheExtent& extent) {
+  return byte_count_ > GetShareSize(capacity_, kNearlyFullShare) &&
+         !policy_->IsLikelyToStay(extent);
+}
+
 void RetainedSet::AdmitExtent(const CacheExtent& extent, double read_fraction) {
   const bool is_metadata = extent.kind == ChunkKind::kMetadata;
   if (is_metadata) {
@@ -280,9 +288,7 @@ void RetainedSet::AdmitExtent(const CacheExtent& extent, double read_fraction) {
   } else {
     policy_->RecordMiss(extent, read_fraction);
   }
-  const bool is_transient = !is_metadata && HasSpace(extent.size()) &&
-                            byte_count_ > GetShareSize(capacity_, kNearlyFullShare) &&
-                            !policy_->IsLikelyToStay(extent);
+  const bool is_transient = !is_metadata && HasSpace(extent.size()) && IsTransient(extent);
   if (is_transient || extent.size() > capacity_ ||
       !MakeSpace(extent.size(), is_metadata ? nullptr : &extent)) {
     stats_.rejected_bytes.Add(extent.size());

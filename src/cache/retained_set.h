@@ -58,6 +58,9 @@ class RetainedSet {
   // Returns a number that is highest for the chunks that most deserve to survive a restart.
   [[nodiscard]] uint64_t GetPriority(const ChunkKey& key) const;
 
+  // Returns whether `extent`, if it were admitted, would probably be evicted before its next read.
+  bool IsTransient(const CacheExtent& extent);
+
  private:
   // Announced blocks come last for flash, since most of them are dropped after one read.
   enum class Pool : uint8_t { kAnnounced, kPolicy, kCheckpoint, kMetadata };

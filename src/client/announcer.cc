@@ -45,7 +45,12 @@ Task<Status> Announcer::ResolveRange(QueuedRange range, TimePoint needed_at) {
     // The read may have started, and the owner would then load the blocks a second time.
     if (needed_at <= clock.Now()) co_return MakeError(ErrorCode::kCancelled, "the range is due");
     const BlockMask blocks = ToBlockMask(slice.blocks());
-    batch_.push_back({std::move(slice.chunk), blocks, {Priority::kPrefetch, job_id_, needed_at}});
+    // The ends of a large range are loaded with the rest of it.
+    const bool is_whole_range =
+        slice.object_offset == range.range.begin && slice.end() < slice.chunk->length;
+    batch_.push_back({is_whole_range ? manifest_.DescribeSectors(slice) : slice.chunk,
+                      blocks,
+                      {Priority::kPrefetch, job_id_, needed_at}});
     if (sender_.empty()) sender_.Spawn(SendBatches());
     co_return {};
   };

@@ -240,12 +240,23 @@ TableBlockPtr ManifestReader::CacheTableBlock(const PageReference& table, uint32
 
 // A block of checksums is larger than what one read saves, so the version's tables must stay
 // cached.
-bool ManifestReader::ShouldSelectSectors(const ChunkSlice& slice) const {
+bool ManifestReader::CanSelectSectors(const ChunkSlice& slice) const {
   return slice.length <= kMaxSectorReadSize && slice.segment->HasSectorChecksums() &&
          CountSectors(prototype_.dataset_size) * sizeof(uint64_t) <=
              cache_.table_blocks.capacity() &&
-         GetSectors(slice).HasPartialBlock() && source_.is_uncached &&
+         GetSectors(slice).HasPartialBlock();
+}
+
+bool ManifestReader::ShouldSelectSectors(const ChunkSlice& slice) const {
+  return CanSelectSectors(slice) && source_.is_uncached &&
          source_.is_uncached(prototype_.dataset_id);
+}
+
+ChunkPtr ManifestReader::DescribeSectors(const ChunkSlice& slice) const {
+  if (!CanSelectSectors(slice)) return slice.chunk;
+  const auto chunk = std::make_shared<Chunk>(*slice.chunk);
+  chunk->sectors = GetSectors(slice);
+  return chunk;
 }
 
 Task<ChunkPtr> ManifestReader::SelectSectors(Clock& clock, ChunkSlice slice) {

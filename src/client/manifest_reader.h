@@ -103,6 +103,9 @@ class ManifestReader {
   Task<Result<uint64_t>> VisitSlices(std::string_view key, uint64_t offset, uint64_t length,
                                      size_t concurrency, SliceVisitor visit);
 
+  // Returns the chunk of `slice` with the bounds of the sectors that its read could select. They
+  // have no checksums, so it serves only to announce the read.
+  [[nodiscard]] ChunkPtr DescribeSectors(const ChunkSlice& slice) const;
   // Returns whether reading only the sectors of `slice` is worth loading their checksums.
   [[nodiscard]] bool ShouldSelectSectors(const ChunkSlice& slice) const;
   // Returns the chunk of such a slice with its `sectors` set, or unchanged if their checksums do
@@ -128,6 +131,7 @@ class ManifestReader {
   [[nodiscard]] std::optional<Buffer> ReadSharedBlocks(const PageReference& reference,
                                                        BlockRange blocks) const;
   Task<Result<Buffer>> ReadBlocks(const PageReference& reference, BlockRange blocks);
+  [[nodiscard]] bool CanSelectSectors(const ChunkSlice& slice) const;
   TableBlockPtr CacheTableBlock(const PageReference& table, uint32_t block, ByteView bytes);
   // Returns the checksum of a block's bytes before `position` of `segment`.
   Task<Result<uint64_t>> LoadSectorChecksum(Clock& clock, const Segment& segment,

@@ -41,8 +41,9 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
 
 }  // namespace
 
-Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, SectorRange sectors, Urgency urgency,
-                                      Demand& demanded, const TimePoint*& silence_start) {
+Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
+                                      SectorRange sectors, Urgency urgency, Demand& demanded,
+                                      const TimePoint*& silence_start) {
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
   const FairQueue::Permit permit = co_await flow_.AcquirePermit(FlowQueue::kSourceReads, urgency,

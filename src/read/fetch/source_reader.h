@@ -30,8 +30,8 @@ class SourceReader {
   // Adds `blocks` to `transfer` as they arrive and pass verification. It waits for as long as the
   // source is saturated or unreachable. Setting `demanded` raises the read to Priority::kDemand.
   // While a request exists, `silence_start` points to its SourceReadOptions::silence_start.
-  Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, SectorRange sectors, Urgency urgency,
-                          Demand& demanded, const TimePoint*& silence_start);
+  Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, SectorRange sectors,
+                          Urgency urgency, Demand& demanded, const TimePoint*& silence_start);
 
   [[nodiscard]] TimePoint GetLastResponseTime(const Chunk& chunk) const {
     return store_.GetLastResponseTime(chunk.blob);

@@ -69,6 +69,8 @@ void AnnouncementLoader::AddAnnouncement(const Announcement& announcement) {
   const ChunkHandle handle = cache_->Open(chunk);
   handle.RecordAnnouncement(added);
   if ((blocks & ~handle.GetResidentBlocks()) == 0) return;
+  // A load would read whole blocks for one use, where the read itself needs only their sectors.
+  if (chunk->sectors.HasPartialBlock() && handle.IsTransient(GetFirstRun(blocks))) return;
 
   UpdatePieces(waiting_.try_emplace(chunk->key, chunk, urgency.job_id).first, [&](auto& pieces) {
     const auto position =

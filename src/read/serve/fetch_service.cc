@@ -55,8 +55,8 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
     co_return co_await ServePrefetch(call, *request);
   }
 
-  Subscription subscription =
-      fetcher_.Subscribe(request->chunk, fields.blocks, fields.level, request->urgency, request->chunk->sectors);
+  Subscription subscription = fetcher_.Subscribe(request->chunk, fields.blocks, fields.level,
+                                                 request->urgency, request->chunk->sectors);
   call.SetUpdateHandler(
       [&](ByteView header) { subscription.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
   if (fields.level == kHostNodeLevel) {
