@@ -28,6 +28,7 @@ constexpr double kRankSpread = 1;
 // Above this Dataset::skew, extents rank by their own counts. A scan has a skew of 0 or less.
 constexpr double kMinSkew = 0.005;
 constexpr size_t kSkewSampleAttemptCount = 8;
+constexpr uint64_t kMaxSkewSizeRatio = 4;  // Between two extents whose counts are compared.
 // A reuse window must beat the hit rate of a fixed subset by this factor.
 constexpr double kMinReuseAdvantage = 1.5;
 constexpr size_t kSampleCount = 64;       // Residents that one eviction compares.
@@ -183,8 +184,11 @@ void RateRankedPolicy::UpdateSkew(Dataset& dataset, const Resident& hit, double 
   if (IsOutlier(dataset, hit.reads.count)) return;
   for (size_t attempt = 0; attempt < kSkewSampleAttemptCount; ++attempt) {
     const Resident& other = residents_[random_() % residents_.size()];
+    // Hits favor large extents and samples small ones, whose counts differ by when they came in.
+    const uint64_t size = other.extent.size();
     if (other.extent.dataset_tag != hit.extent.dataset_tag ||
-        IsOutlier(dataset, other.reads.count)) {
+        size > kMaxSkewSizeRatio * hit.extent.size() ||
+        hit.extent.size() > kMaxSkewSizeRatio * size || IsOutlier(dataset, other.reads.count)) {
       continue;
     }
     const double difference = (hit.reads.count - other.reads.count) / count_weight_;
