@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
+#include <random>
 #include <ranges>
 #include <vector>
 
@@ -97,6 +99,22 @@ TEST_F(RetainedSetTest, SpaceThatBuffersReturnAdmitsFewSmallReadsOfAScan) {
   }
   // The misses have 77 MiB.
   EXPECT_LT(tier_.stats.admitted_bytes.value() - initial_bytes, 8 * kMiB);
+}
+
+TEST_F(RetainedSetTest, ShuffledSmallReadsOfWarmedDataDoNotLookSkewed) {
+  tier_.retained.SetCapacity(92 * kMiB);
+  tier_.ReadChunks(tokens_);
+  tier_.retained.SetCapacity(100 * kMiB);
+  const uint64_t initial_bytes = tier_.stats.admitted_bytes.value();
+  std::vector<uint32_t> blocks(tokens_.size() * kBlocksPerChunk);
+  std::ranges::iota(blocks, 0);
+  std::ranges::shuffle(blocks, std::mt19937_64(1));
+  for (const uint32_t block : blocks) {
+    tier_.retained.RecordRead(tokens_[block / kBlocksPerChunk],
+                              BlockMask{3} << (block % kBlocksPerChunk), {});
+  }
+  // The misses have about 600 MiB.
+  EXPECT_LT(tier_.stats.admitted_bytes.value() - initial_bytes, 60 * kMiB);
 }
 
 TEST_F(RetainedSetTest, NearlyFullCacheAdmitsAPopularSmallRangeOfTheWorstRank) {

@@ -80,6 +80,16 @@ TEST_P(SectorTest, PrefetchedSectorsServeOnlyTheReadsInsideThem) {
   EXPECT_EQ(cluster_->SumCounter(&ReadStats::checksum_failures), 0);
 }
 
+TEST_P(SectorTest, OwnerLoadsAnAnnouncedMissOnlyIfItHasNoPartialBlock) {
+  FillCaches();
+  const Urgency urgency{.priority = Priority::kPrefetch, .needed_at = cluster_->clock().Now() + 5s};
+  GetReader().client->engine.Announce(
+      std::vector<Announcement>{{SelectSectors(1, 6), ToBlockMask({0, 2}), urgency},
+                                {SelectSectors(160, 164), ToBlockMask({40, 41}), urgency}});
+  cluster_->simulator().RunFor(2s);
+  EXPECT_EQ(CountSourceSectors(), 4);
+}
+
 TEST_P(SectorTest, HostsThatReadTheSameSectorsShareOneSourceRead) {
   FillCaches();
   ExpectSuccess(
