@@ -62,8 +62,6 @@ blocks, and evicted them again. That had two causes.
 | Skew and reuse windows ignored (experiment) | 450 | 44 |
 | **Only extents of similar size are compared** | 459 | 76 |
 
-RESULTS
-
 ## What still misses the target
 
 - **Cold reads that the caches retain**, as in `small_reads`, which reads a twentieth of its dataset, still fetch twice their

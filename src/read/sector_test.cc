@@ -1,4 +1,5 @@
 // Tests of reads that need only some sectors of their blocks.
+#include "cache/cache_extent.h"
 #include "read/testing/read_fixture.h"
 
 namespace tidepool {
@@ -6,18 +7,15 @@ namespace {
 
 class SectorTest : public ReadFixture {
  protected:
-  // Selects a chunk that no cache retains, of a dataset that has been scanned twice.
+  // Scans a dataset twice. Afterwards the first chunk is of the lowest rank, and in no cache.
   void FillCaches() {
     StartCluster(192 * kMiB, {.host_count = 4, .memory_size = 16 * kMiB, .regional_count = 0});
     for (int pass = 0; pass < 2; ++pass) {
       ExpectSuccess(ReadAllChunks(cluster_->hosts().front(), 4));
       cluster_->simulator().RunFor(10s);
     }
-    for (const ChunkPtr& chunk : chunks_) {
-      if (RunTask(GetOwner().client->engine.GetResidentBlocks(chunk)) != 0) continue;
-      std::swap(chunks_.front(), chunks_[&chunk - chunks_.data()]);
-      break;
-    }
+    std::ranges::sort(chunks_, {}, [](const ChunkPtr& chunk) { return GetStripeHash(*chunk); });
+    ASSERT_EQ(RunTask(GetOwner().client->engine.GetResidentBlocks(chunks_.front())), 0);
     initial_source_bytes_ = cluster_->GetSourceBytes();
   }
 
