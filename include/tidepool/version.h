@@ -74,6 +74,8 @@ struct PrefetchRange {
   uint64_t length = kToEnd;
   // When the read is expected, relative to now. Earlier deadlines are served first.
   std::chrono::nanoseconds needed_in = std::chrono::seconds(1);
+  // False loads the range only into the cluster's caches, for a job whose hosts each read a part.
+  bool to_this_host = true;
 };
 
 struct PlannedHop {

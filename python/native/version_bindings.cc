@@ -207,14 +207,16 @@ nb::list ReadRanges(const Version& version, const std::vector<RangeTuple>& range
 // Key, offset, length and the seconds until the range is needed.
 using PrefetchTuple = std::tuple<ByteString, int64_t, std::optional<int64_t>, double>;
 
-void PrefetchRanges(const Version& version, const std::vector<PrefetchTuple>& tuples) {
+void PrefetchRanges(const Version& version, const std::vector<PrefetchTuple>& tuples,
+                    bool to_this_host) {
   std::vector<PrefetchRange> ranges;
   ranges.reserve(tuples.size());
   for (const auto& [key, offset, length, needed_in] : tuples) {
     ranges.push_back({.key = key.bytes,
                       .offset = ConvertToUnsigned(offset, "offset"),
                       .length = ConvertLength(length),
-                      .needed_in = ConvertSeconds(needed_in, "needed_in")});
+                      .needed_in = ConvertSeconds(needed_in, "needed_in"),
+                      .to_this_host = to_this_host});
   }
   CallBlocking([&] {
     version.Prefetch(std::move(ranges));
@@ -284,7 +286,7 @@ void BindVersion(nb::module_& module) {
            "timeout"_a.none(), nb::keep_alive<0, 1>())
       .def("start_read_into", StartRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a,
            "timeout"_a.none(), nb::keep_alive<0, 1>())
-      .def("prefetch", PrefetchRanges)
+      .def("prefetch", PrefetchRanges, "ranges"_a, "to_this_host"_a = true)
       .def("count_cached_bytes", CountCachedBytes)
       .def("warm", WarmObjects)
       .def("close", [](Version& version) { CallBlocking([&] { return version.Close(); }); });

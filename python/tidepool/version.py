@@ -118,9 +118,17 @@ class Version:
         batches = batched(_convert_ranges(ranges), _READ_MANY_BATCH_SIZE)
         return [data for batch in batches for data in self._native.read_many(batch, timeout)]
 
-    def prefetch(self, ranges: Iterable[RangeLike], *, needed_in: float = 1.0) -> None:
-        """Announce that `ranges` will be read in `needed_in` seconds, and return at once."""
-        self._native.prefetch([(*item, needed_in) for item in _convert_ranges(ranges)])
+    def prefetch(
+        self, ranges: Iterable[RangeLike], *, needed_in: float = 1.0, to_this_host: bool = True
+    ) -> None:
+        """Announce that `ranges` will be read in `needed_in` seconds, and return at once.
+
+        `to_this_host=False` loads them only into the cluster's caches, for a job whose hosts each
+        read a part of every range.
+        """
+        self._native.prefetch(
+            [(*item, needed_in) for item in _convert_ranges(ranges)], to_this_host
+        )
 
     def stream(
         self, ranges: Iterable[RangeLike], *, concurrency: int = 2, prefetch_count: int = 4

@@ -245,7 +245,7 @@ void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {
     const TimePoint needed_at = now + std::clamp(range.needed_in, Duration::zero(), kMaxDelay);
     // A range that is needed at once has only its last hop, which coalesces a herd.
     if (needed_at > now) announcer_->Announce(range.key, bytes, needed_at);
-    prefetcher_->Announce(std::move(range.key), bytes, needed_at);
+    if (range.to_this_host) prefetcher_->Announce(std::move(range.key), bytes, needed_at);
   }
 }
 

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -108,14 +109,21 @@ class AnnouncementLog:
     def __init__(self, monkeypatch, step_seconds):
         self.now, self.entries, self.read_times = 0.0, [], {}
         self._step_seconds = step_seconds
-        prefetch = tidepool.Version.prefetch
+        prefetch, submit = tidepool.Version.prefetch, ThreadPoolExecutor.submit
 
-        def record_ranges(version, ranges, *, needed_in):
+        def record_ranges(version, ranges, *, needed_in, to_this_host=True):
             ranges = list(ranges)
-            self.entries += [(*item, self.now, self.now + needed_in) for item in ranges]
-            prefetch(version, ranges, needed_in=needed_in)
+            times = self.now, self.now + needed_in
+            self.entries += [(to_this_host, *item, *times) for item in ranges]
+            prefetch(version, ranges, needed_in=needed_in, to_this_host=to_this_host)
+
+        def submit_and_wait(executor, *arguments):
+            future = submit(executor, *arguments)
+            future.result()
+            return future
 
         monkeypatch.setattr(tidepool.Version, "prefetch", record_ranges)
+        monkeypatch.setattr(ThreadPoolExecutor, "submit", submit_and_wait)
         monkeypatch.setattr(_announcer, "time", self)
 
     def monotonic(self):
@@ -130,9 +138,9 @@ class AnnouncementLog:
     def list_announcements(self, is_block):
         """Returns the index, announcement time and deadline of each window."""
         result, size = [], 2 * WINDOW_LENGTH
-        for key, offset, length, *times in self.entries:
+        for to_this_host, key, offset, length, *times in self.entries:
             first = sum(SHARD_WINDOW_COUNTS[: int(key)]) + offset // size
-            if (length > size) == is_block:
+            if to_this_host != is_block:
                 result += [(index, *times) for index in range(first, first + length // size)]
         return result
 
@@ -152,7 +160,9 @@ def test_samples_are_announced_once_by_time_across_epochs(version, monkeypatch, 
 
 
 @pytest.mark.parametrize("is_mixture", [False, True])
-def test_blocks_are_announced_once_and_before_their_samples(version, monkeypatch, is_mixture):
+def test_blocks_are_announced_before_their_samples_and_repeated_while_in_use(
+    version, monkeypatch, is_mixture
+):
     log = AnnouncementLog(monkeypatch, 1)
     for rank in range(2):
         log.now = 0.0
@@ -163,10 +173,14 @@ def test_blocks_are_announced_once_and_before_their_samples(version, monkeypatch
             dataset = MixtureDataset(parts, {"0": 1, "2": 2}, **options)
         log.run_steps(DataLoader(dataset, 2), 100)
     blocks = log.list_announcements(is_block=True)
-    block_times = {index: announcement_time for index, announcement_time, _ in blocks}
-    assert len(block_times) == len(blocks)
+    block_times = {}
+    for index, announcement_time, _ in blocks:
+        block_times.setdefault(index, []).append(announcement_time)
+    assert all(times == sorted(times) for times in block_times.values())  # One rank announces it.
     for index, announcement_time, _ in log.list_announcements(is_block=False):
-        assert announcement_time - block_times[index] >= (30 if announcement_time > 40 else 0)
+        assert announcement_time - block_times[index][0] >= (30 if announcement_time > 40 else 0)
+    for index, (read_time,) in log.read_times.items():
+        assert any(0 <= read_time - time <= 2 for time in block_times[index])
 
 
 def test_prefetch_count_limits_announcements(version, monkeypatch):

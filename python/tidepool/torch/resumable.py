@@ -222,7 +222,7 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
 
     def announce_blocks(self, blocks: list[range], needed_in: float) -> None:
         ranges = itertools.chain.from_iterable(map(self._locate_block, blocks))
-        self.version.prefetch(ranges, needed_in=needed_in)
+        self.version.prefetch(ranges, needed_in=needed_in, to_this_host=False)
 
     def verify_versions(self) -> None:
         if self._version_check:
