@@ -17,7 +17,7 @@ struct MemoryEntry;
 // What space announced blocks may take in a full cache.
 enum class AnnouncedSpace : uint8_t {
   kSpare,       // The buffer allowance.
-  kDisplacing,  // Up to half of the cache.
+  kDisplacing,  // Any but that of checkpoints and metadata.
 };
 
 // A copyable reference to a chunk in a ChunkCache. The handle, and each Buffer of arena memory that

@@ -118,6 +118,10 @@ bool RetainedSet::RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& ann
       victim =
           policy_->EvictIf([&](const CacheExtent& extent) { return !IsAnnounced(extent, now); });
     }
+    // Otherwise each piece that jobs read from these blocks would be a source request.
+    if (!victim && allowance >= capacity_) {
+      victim = policy_->Evict(nullptr).or_else([&] { return announced_.PopFarthest(); });
+    }
     if (!victim) return false;
     FinishEviction(*victim);
   }

@@ -38,6 +38,7 @@ class RetainedSet {
   // Retains the `announced` blocks until they are read. It takes free space and that
   // of data which no job will read. It displaces other data only while the announced extents that
   // have had no read are smaller than `allowance`, and all of them than half of the capacity.
+  // An `allowance` of the whole capacity, for blocks that a read is waiting for, has neither limit.
   bool RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& announced, uint64_t allowance,
                        TimePoint now);
   // Retains all of a newly published chunk, and returns false if both the checkpoint share and
