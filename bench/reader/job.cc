@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iostream>
 #include <limits>
+#include <numeric>
 
 #include "reader/host_context.h"
 #include "reader/publisher.h"
@@ -17,25 +18,29 @@ constexpr uint64_t kMaxPreallocatedBytes = 256 << 20;
 
 // Allocates the buffers of the reads in flight and of those that await verification.
 void PreallocateBuffers(const JobSpec& job, ReadBufferPool& buffers) {
-  const auto allocate = [&](size_t dataset_index, uint64_t range_bytes, uint64_t count) {
-    const uint64_t largest_object = std::ranges::max(job.datasets[dataset_index].object_sizes);
+  const auto allocate = [&](const Dataset& dataset, uint64_t range_bytes, uint64_t count,
+                            uint64_t max_bytes) {
+    const uint64_t largest_object = std::ranges::max(dataset.object_sizes);
     const uint64_t size = range_bytes == 0 ? largest_object : std::min(range_bytes, largest_object);
     if (size == 0) return;
-    for (uint64_t index = 0; index < std::min(count, kMaxPreallocatedBytes / size); ++index) {
+    for (uint64_t index = 0; index < std::min(count, max_bytes / size); ++index) {
       buffers.ReleaseBuffer(std::vector<std::byte>(size));
     }
   };
-  const auto allocate_bulk = [&](const auto& spec) {
-    if (!spec) return;
-    allocate(spec->dataset_index, spec->range_sizes.max_kib * 1024,
-             ReadIssuer::kBulkReadsInFlight + 2);
+  // A bulk read fills all of its buffers at once, unless its slice is smaller than they are.
+  const auto allocate_bulk = [&](const auto& spec, uint64_t slice_count) {
+    const Dataset& dataset = job.datasets[spec.dataset_index];
+    const uint64_t slice_bytes =
+        std::reduce(dataset.object_sizes.begin(), dataset.object_sizes.end()) / slice_count;
+    allocate(dataset, spec.range_sizes.max_kib * 1024, ReadIssuer::kBulkReadsInFlight + 2,
+             std::max(kMaxPreallocatedBytes, slice_bytes));
   };
   for (const StreamSpec& stream : job.streams) {
-    allocate(stream.dataset_index, stream.range_bytes,
-             (job.prefetch_steps + 1) * job.reads_per_step);
+    allocate(job.datasets[stream.dataset_index], stream.range_bytes,
+             (job.prefetch_steps + 1) * job.reads_per_step, kMaxPreallocatedBytes);
   }
-  allocate_bulk(job.restore);
-  allocate_bulk(job.follow);
+  if (job.restore) allocate_bulk(*job.restore, job.restore->slice_count);
+  if (job.follow) allocate_bulk(*job.follow, 1);
 }
 
 void WarmDatasets(const HostContext& host) {
