@@ -40,6 +40,29 @@ TEST_P(RetentionTest, ReadsThatWaitForTheSourceHoldNoMemoryAndAreAllInFlight) {
   EXPECT_EQ(cluster_->GetSourceBytes(), 16 * kMiB);
 }
 
+TEST_P(RetentionTest, NewHostFetchesItsShareFromTheFormerOwners) {
+  StartCluster(128 * kMiB, {.host_count = 4, .memory_size = 128 * kMiB, .regional_count = 0});
+  const auto set_member_count = [&](size_t member_count) {
+    auto list = std::make_shared<MemberList>();
+    for (size_t index = 0; index < member_count; ++index) {
+      list->members.push_back(cluster_->hosts()[index].member);
+    }
+    for (ClusterMachine& host : cluster_->hosts()) {
+      host.node->engine.SetPlacement(std::make_shared<Placement>(list));
+    }
+  };
+  set_member_count(3);
+  ExpectSuccess(ReadAllChunks(cluster_->hosts().front(), 8));
+  set_member_count(4);
+  // Its first read makes the new host connect to the others.
+  ExpectSuccess(cluster_->Read(cluster_->hosts().back(), chunks_.front()));
+  cluster_->simulator().RunFor(5s);
+  const uint64_t earlier_source_bytes = cluster_->GetSourceBytes();
+  ExpectSuccess(ReadAllChunks(cluster_->hosts()[1], 8));
+  EXPECT_EQ(cluster_->GetSourceBytes(), earlier_source_bytes);
+  EXPECT_GT(cluster_->hosts().back().node->cache->stats().retained_bytes.value(), 16 * kMiB);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RetentionTest, testing::Values(1));
 
 }  // namespace

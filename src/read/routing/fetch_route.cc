@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cache/cache_extent.h"
 #include "read/routing/routing.h"
 
 namespace tidepool {
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kMaxRedirectHopCount = 2;
 // After the source was silent, a host lets the owners read it for this long.
 constexpr Duration kBypassSuspensionTime = 30s;
+// Bounds the memory of Routing::former_owner_counts_.
+constexpr size_t kMaxVersionCount = 1024;
 
 wire::FetchMode GetFetchMode(HopKind kind) {
   switch (kind) {
@@ -58,6 +61,7 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
     routing_.grid_.InsertForwardingHop(hops_, chunk_, CountMaskBytes(blocks_));
   }
   std::ranges::reverse(hops_);
+  PrependFormerOwner();
   // An owner asks the host that it sent to the source before it reads another copy.
   const std::string* name =
       routing_.owner_redirector_.FindBypassingHost(chunk_.key, blocks_, routing_.clock_.Now());
@@ -72,6 +76,26 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
   }
   AvoidCongestedEdge(download_backlog);
   stage_ = Stage::kPlanned;
+}
+
+// A node does not know which versions are older than itself. It asks for two stripes of each, and
+// for more while half of its requests are hits. Before the first hit, it opens no connection.
+void FetchRoute::PrependFormerOwner() {
+  if (chunk_.kind != ChunkKind::kData || max_level_ <= kRegionalLevel ||
+      (relay_plan_.uses_tree && !relay_plan_.cohort)) {
+    return;
+  }
+  std::optional<Hop> hop = routing_.router_.FindFormerOwnerHop(chunk_);
+  if (!hop) return;
+  auto& counts = routing_.former_owner_counts_;
+  if (counts.size() >= kMaxVersionCount) counts.clear();
+  auto& [request_count, hit_count] = counts[GetDatasetTag(chunk_)];
+  if (request_count >= 2 * (hit_count + (kMaxStripeSize / kChunkSize)) ||
+      (hit_count == 0 && !routing_.rpc_.GetProgress(hop->address).is_connected)) {
+    return;
+  }
+  ++request_count;
+  hops_.push_back(std::move(*hop));
 }
 
 // The substitute is asked like a redirect parent, so it declines instead of fetching the chunk.
@@ -128,6 +152,7 @@ bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) 
 }
 
 void FetchRoute::RecordCompletion(const Hop& server) {
+  if (server.is_former_owner) ++routing_.former_owner_counts_[GetDatasetTag(chunk_)].hit_count;
   if (server.kind == HopKind::kTreeParent) {
     routing_.tracker_.RenewHerd(chunk_, routing_.clock_.Now());
   }

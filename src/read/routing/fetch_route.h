@@ -48,6 +48,9 @@ class FetchRoute {
 
   void PlanHops(uint64_t download_backlog);
 
+  // A host that has joined owns chunks that are cached on their former owners.
+  void PrependFormerOwner();
+
   // If the next hop is a congested tree edge, first asks the backup, or the owner if there is none.
   void AvoidCongestedEdge(uint64_t download_backlog);
   void FollowRedirect(Hop server, const wire::FetchReplyT& reply);

@@ -173,6 +173,16 @@ std::optional<Hop> Router::FindAlternateHop(const Chunk& chunk) const {
                         {.kind = HopKind::kAlternate, .level = kRegionalLevel});
 }
 
+// It is asked like a redirect parent, so it declines instead of fetching the chunk.
+std::optional<Hop> Router::FindFormerOwnerHop(const Chunk& chunk) const {
+  if (node_role_ != NodeRole::kHost || UsesGrid()) return std::nullopt;
+  const auto [owner, alternate] = RankMembers(chunk, NodeRole::kHost);
+  if (owner == nullptr || owner->name != node_name_) return std::nullopt;
+  return ResolveHop(
+      alternate, chunk,
+      {.kind = HopKind::kRedirectParent, .level = kRegionalLevel, .is_former_owner = true});
+}
+
 // A directory waits for no fetch, so it has the lowest level of a node.
 std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& stripe_key) const {
   if (!host_index_) return std::nullopt;

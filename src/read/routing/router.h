@@ -46,6 +46,7 @@ struct Hop {
   bool accepts_redirect = false;
   bool accepts_bypass = false;  // Reading the source instead would lose no coalescing.
   bool is_tree_root = false;    // The requester is the root of the cluster's relay tree.
+  bool is_former_owner = false;
   // The requester's rank among those that wait for a chunk, from 0 at the owner to 1 at a client.
   double source_distance = 0;
 };
@@ -103,6 +104,10 @@ class Router {
   [[nodiscard]] std::optional<Hop> FindAlternateHop(const Chunk& chunk) const;
   [[nodiscard]] std::optional<Hop> FindDirectoryHop(const ChunkKey& stripe_key) const;
   [[nodiscard]] std::optional<Hop> FindCoordinatorHop(const ChunkKey& stripe_key) const;
+
+  // If this host's node owns `chunk`, returns the host that owned it before this one joined. It
+  // returns nothing with a grid, where a new host takes over a negligible share.
+  [[nodiscard]] std::optional<Hop> FindFormerOwnerHop(const Chunk& chunk) const;
 
   // Returns the few hosts that this one contacts first in a herd of a cluster with several groups.
   [[nodiscard]] std::vector<const Member*> GetTreeNeighbors() const;

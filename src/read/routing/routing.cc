@@ -18,6 +18,7 @@ Admission Refuse(wire::ReplyKind kind) { return {.refusal = MakeReply(kind)}; }
 Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
                  const RoutingOptions& options)
     : clock_(runtime.clock()),
+      rpc_(rpc),
       stats_(stats),
       router_(options.relay_mode, options.node_name, options.node_role),
       tracker_(options.max_unread_relay_bytes),

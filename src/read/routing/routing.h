@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
 #include "io/runtime.h"
@@ -71,6 +72,11 @@ class Routing {
  private:
   friend class FetchRoute;
 
+  struct FormerOwnerCounts {
+    uint64_t request_count = 0;
+    uint64_t hit_count = 0;
+  };
+
   Admission AdmitRelay(const FetchRequest& request, bool is_covered);
 
   // Returns whether the requester should read the source instead of this regional node.
@@ -78,6 +84,7 @@ class Routing {
                                       BlockAvailability availability) const;
 
   Clock& clock_;
+  RpcClient& rpc_;
   ReadStats& stats_;
   Router router_;
   ReaderGroupTracker tracker_;
@@ -87,6 +94,7 @@ class Routing {
   TreeEdges tree_edges_;
   uint64_t upload_backlog_ = 0;
   TimePoint bypass_resume_time_;  // Until then this host doubts that it can reach the source.
+  boost::unordered_flat_map<uint64_t, FormerOwnerCounts> former_owner_counts_;  // By dataset tag.
   NeighborGrid grid_;
 };
 
