@@ -57,7 +57,8 @@ class EvictionPolicy {
   // Removes and returns the resident with CacheExtent::id() `id`, if there is one.
   virtual std::optional<CacheExtent> Remove(uint64_t id) = 0;
 
-  // Applies to residents and recent misses. Policies that keep no counts protect every extent.
+  // Applies to residents and recent misses, of a dataset whose recent reads are mostly repeats.
+  // Policies that keep no counts protect every extent.
   [[nodiscard]] virtual bool WasReadTwice(const CacheExtent& /*extent*/) const { return true; }
   virtual void SetTierShare(const TierShare& /*share*/) {}
 };

@@ -145,7 +145,10 @@ std::optional<CacheExtent> RateRankedPolicy::Remove(uint64_t id) {
   return removed.extent;
 }
 
+// A restarted job repeats the steps since its checkpoint, which is no sign of a further epoch.
 bool RateRankedPolicy::WasReadTwice(const CacheExtent& extent) const {
+  const auto dataset = datasets_.find(extent.dataset_tag);
+  if (dataset == datasets_.end() || dataset->second.prior_count.value < 0.5) return false;
   const auto found = resident_indexes_.find(extent.id());
   const ExtentReads reads = found == resident_indexes_.end() ? history_.GetReads(extent.id())
                                                              : residents_[found->second].reads;

@@ -294,6 +294,14 @@ TEST_F(RetainedSetTest, CheckpointBeyondItsShareDisplacesOnlyDataThatWasReadOnce
   EXPECT_EQ(tier_.CountRetained(samples), 40);
 }
 
+TEST_F(RetainedSetTest, StepsThatARestartRepeatsDoNotDisplaceItsCheckpoint) {
+  const std::vector<Chunk> checkpoint = MakeDataset(2, 1, 90);
+  tier_.ReadChunks({tokens_.begin(), tokens_.begin() + 200});
+  tier_.PublishChunks(checkpoint);
+  tier_.ReadChunks({tokens_.begin() + 180, tokens_.begin() + 200});
+  EXPECT_EQ(tier_.CountRetained(checkpoint), 90);
+}
+
 TEST_F(RetainedSetTest, AnnouncedBlocksTakeOnlyTheirAllowanceFromARunningScan) {
   for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(tokens_);
   const std::vector<Chunk> misses = tier_.ReadChunks(tokens_);
