@@ -76,6 +76,12 @@ std::optional<CacheExtent> CheckpointPool::PopOldest(std::optional<uint64_t> pro
   return std::nullopt;
 }
 
+bool CheckpointPool::ContainsVersion(uint64_t dataset_tag) const {
+  return std::ranges::any_of(publishes_, [&](const Publish& publish) {
+    return publish.last_read && publish.last_read->dataset_tag == dataset_tag;
+  });
+}
+
 uint64_t CheckpointPool::GetByteCount() const {
   uint64_t byte_count = 0;
   for (const Publish& publish : publishes_) {

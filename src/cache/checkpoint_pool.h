@@ -37,6 +37,8 @@ class CheckpointPool {
   // Removes an extent of the oldest publish, unless that is the attempt `protected_tag`.
   std::optional<CacheExtent> PopOldest(std::optional<uint64_t> protected_tag);
 
+  // Returns whether a publish in the pool was last read as the version `dataset_tag`.
+  [[nodiscard]] bool ContainsVersion(uint64_t dataset_tag) const;
   // Excludes stale publishes.
   [[nodiscard]] uint64_t GetByteCount() const;
 

@@ -93,6 +93,27 @@ TEST_F(ChunkCacheTest, RelayedChunksDoNotDisplaceRetainedOnes) {
   EXPECT_EQ(ScanChunks(0, 12), 12);
 }
 
+TEST_F(ChunkCacheTest, RetainsSourceReadsOnlyOfACheckpointThatItHolds) {
+  StartCache();
+  const auto make_chunk = [](uint64_t seed, uint64_t dataset_id) {
+    return MakeTestChunk(seed, {.dataset_id = dataset_id, .dataset_size = 2 * kChunkSize});
+  };
+  const TestChunk owned = make_chunk(1, 1);
+  {
+    const ChunkHandle handle = cache_->Open(owned.chunk);
+    ASSERT_TRUE(handle.RetainPublished());
+    handle.Commit(owned.chunk->all_blocks(), owned.bytes);
+  }
+  EXPECT_TRUE(ReadBlocks(owned, owned.chunk->all_blocks()));
+  for (const uint64_t dataset_id : {1, 2}) {
+    const TestChunk data = make_chunk(dataset_id + 1, dataset_id);
+    const ChunkHandle handle = cache_->Open(data.chunk);
+    handle.RecordSourceRead(data.chunk->all_blocks());
+    handle.Commit(data.chunk->all_blocks(), data.bytes);
+    EXPECT_EQ(handle.GetResidentBlocks() != 0, dataset_id == 1);
+  }
+}
+
 TEST_F(ChunkCacheTest, MemoryAndFlashCapacitiesAdd) {
   config_.memory_size = 16 * kMiB;
   config_.flash_size = 16 * kMiB;

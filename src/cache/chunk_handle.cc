@@ -115,6 +115,12 @@ bool ChunkHandle::IsTransient(BlockRange blocks) const {
   return cache_->retained_->IsTransient(MakeCacheExtent(*chunk_, blocks));
 }
 
+void ChunkHandle::RecordSourceRead(BlockRange blocks) const {
+  if (chunk_->kind != ChunkKind::kData || !cache_->retained_->IsRestored(*chunk_)) return;
+  const TimePoint now = cache_->runtime_.clock().Now();
+  std::ignore = RetainAnnounced({ToBlockMask(blocks), now, now}, AnnouncedSpace::kDisplacing);
+}
+
 void ChunkHandle::MakeSpaceForWarm() const {
   cache_->UpdateRetainedCapacity();
   cache_->retained_->MakeSpaceForWarm(*chunk_, cache_->runtime_.clock().Now());

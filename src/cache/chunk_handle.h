@@ -68,6 +68,9 @@ class ChunkHandle {
   // Returns whether the cache is too full to keep `blocks` from one read to the next.
   [[nodiscard]] bool IsTransient(BlockRange blocks) const;
 
+  // Called before the node commits `blocks` that it has read from the source. Those of a newly
+  // published version count as announced, since their owner may be lost and other hosts follow.
+  void RecordSourceRead(BlockRange blocks) const;
   // Evicts data that no job is reading, so that the next RecordRead finds space for the chunk.
   void MakeSpaceForWarm() const;
 

@@ -54,6 +54,10 @@ class RetainedSet {
   void RemoveEmptyExtents(const ChunkKey& key, BlockMask stored_blocks);
 
   [[nodiscard]] BlockMask GetBlocks(const ChunkKey& key) const;
+  // Returns whether jobs have read the version of `chunk` from the checkpoint pool.
+  [[nodiscard]] bool IsRestored(const Chunk& chunk) const {
+    return checkpoints_.ContainsVersion(GetDatasetTag(chunk));
+  }
   // Returns the first extent of `key` that overlaps `blocks`.
   [[nodiscard]] std::optional<CacheExtent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
   // Returns a number that is highest for the chunks that most deserve to survive a restart.

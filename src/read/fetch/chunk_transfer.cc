@@ -72,6 +72,7 @@ Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {
 
 void ChunkTransfer::AddRun(BlockRun run, const std::string& server_name) {
   run.is_uncached = run.tier == Tier::kSource && server_name.empty() && !is_retained_;
+  if (handle_ && run.is_uncached) handle_->RecordSourceRead(run.blocks);
   const BlockRange whole = run.sectors.GetWholeBlocks(run.blocks);
   if (whole != run.blocks) runs_.push_back(run);
   if (!whole.empty()) {
