@@ -62,6 +62,27 @@ blocks, and evicted them again. That had two causes.
 | Skew and reuse windows ignored (experiment) | 450 | 44 |
 | **Only extents of similar size are compared** | 459 | 76 |
 
+## Result
+
+| Source MiB, 30 steps | Commit 3cccc37 | Now | Now, for each missed byte |
+|---|--:|--:|--:|
+| Ranges | 398 | 287 | 1.37; 1.28 after the first second |
+| Ranges, announced | 393 | 290 | |
+| Files | 479 | 373 | About 1.2 |
+| Files, announced | 489 | 394 | |
+
+Four random jobs with small reads and no added feature, in source bytes per delivered byte. The first two are limited to 3 GiB.
+All still miss their limit.
+
+| Seed | Read size | Without these changes | With them | Limit |
+|---|--:|--:|--:|--:|
+| 7071 | 33 KiB | 0.90 | 0.71 | 0.60 |
+| 7018 | 15 KiB | 1.09 | 0.80 | 0.60 |
+| 7069 | 21 KiB | 0.38 | 0.32 | 0.27 |
+| 7006 | 41 KiB | 0.28 | 0.25 | 0.23 |
+
+Their caches also retain less than a perfect one: 0.55 to 0.58 of the bytes of the first two miss, against 0.50, and 0.23 of the third, against 0.17.
+
 ## What still misses the target
 
 - **Cold reads that the caches retain**, as in `small_reads`, which reads a twentieth of its dataset, still fetch twice their
