@@ -81,10 +81,10 @@ ChunkHandle ChunkCache::Open(ChunkPtr chunk) {
   return {*this, std::move(chunk), std::move(entry)};
 }
 
-void ChunkCache::RecordSharedMemoryHit(const ChunkKey& key) {
+void ChunkCache::RecordSharedMemoryHit(const ChunkKey& key, BlockMask blocks) {
   const EntryPin entry = memory_->PinEntry(key);
   const TimePoint now = runtime_.clock().Now();
-  retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present, now), now);
+  retained_->RecordHits(key, entry->recent_reads.AddRead(entry->present & blocks, now), now);
 }
 
 void ChunkCache::SetTierShare(const TierShare& share) {

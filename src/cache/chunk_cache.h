@@ -54,8 +54,8 @@ class ChunkCache {
   // Pins the cached blocks of `chunk`, if any. Allocates no page and counts no read.
   ChunkHandle Open(ChunkPtr chunk);
 
-  // Counts a read of the chunk's present blocks that a client made through its ArenaView.
-  void RecordSharedMemoryHit(const ChunkKey& key);
+  // Counts a read of the present ones of `blocks` that a client made through its ArenaView.
+  void RecordSharedMemoryHit(const ChunkKey& key, BlockMask blocks = ~BlockMask{0});
 
   void SetTierShare(const TierShare& share);
 

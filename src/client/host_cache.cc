@@ -101,8 +101,7 @@ bool HostCache::Contains(const ChunkSlice& slice) const {
 void HostCache::RecordPrefetchStart(const ChunkSlice& slice) {
   const std::scoped_lock lock(mutex_);
   if (prefetched_chunks_.size() == kMaxTrackedChunkCount) prefetched_chunks_.clear();
-  uint32_t& end = prefetched_chunks_[slice.chunk->key].end;
-  end = std::max(end, slice.end());
+  prefetched_chunks_[slice.chunk->key].unread_blocks |= ToBlockMask(slice.blocks());
   has_prefetched_chunks_ = true;
 }
 
@@ -115,7 +114,9 @@ void HostCache::RecordPrefetchEnd(const ChunkSlice& slice, Tier tier) {
 void HostCache::ForgetPrefetch(const ChunkSlice& slice) {
   const std::scoped_lock lock(mutex_);
   const auto entry = prefetched_chunks_.find(slice.chunk->key);
-  if (entry == prefetched_chunks_.end() || slice.end() < entry->second.end) return;
+  if (entry == prefetched_chunks_.end()) return;
+  entry->second.unread_blocks &= ~ToBlockMask(slice.blocks());
+  if (entry->second.unread_blocks != 0) return;
   prefetched_chunks_.erase(entry);
   has_prefetched_chunks_ = !prefetched_chunks_.empty();
 }
@@ -155,20 +156,26 @@ void HostCache::AttachNode(const std::string& socket_path, const PeerIdentity& n
 
 void HostCache::RecordHit(const ChunkSlice& slice, size_t length) {
   const size_t end = slice.offset + length;
-  bool is_consumed = end == slice.chunk->length;
+  const BlockMask hit_blocks =
+      ToBlockMask({slice.blocks().begin, static_cast<uint32_t>(CountBlocks(end))});
+  // Without a prefetch, only the end of a chunk is reported, which stands for all of it.
+  BlockMask consumed_blocks = end == slice.chunk->length ? ~BlockMask{0} : 0;
   bool should_start_reporting = false;
   Tier tier = Tier::kMemory;
-  if (is_consumed || has_prefetched_chunks_.load(std::memory_order_relaxed)) {
+  if (consumed_blocks != 0 || has_prefetched_chunks_.load(std::memory_order_relaxed)) {
     const std::scoped_lock lock(mutex_);
     if (const auto entry = prefetched_chunks_.find(slice.chunk->key);
         entry != prefetched_chunks_.end()) {
       tier = entry->second.tier;
-      is_consumed = end >= entry->second.end;
-      if (is_consumed) prefetched_chunks_.erase(entry);
+      consumed_blocks = entry->second.unread_blocks & hit_blocks;
+      entry->second.unread_blocks &= ~hit_blocks;
+      if (entry->second.unread_blocks == 0) prefetched_chunks_.erase(entry);
       has_prefetched_chunks_.store(!prefetched_chunks_.empty(), std::memory_order_relaxed);
     }
-    if (is_consumed && consumed_chunks_.size() < kMaxTrackedChunkCount) {
-      consumed_chunks_.push_back(slice.chunk);
+    if (!consumed_chunks_.empty() && consumed_chunks_.back().first->key == slice.chunk->key) {
+      consumed_chunks_.back().second |= consumed_blocks;
+    } else if (consumed_blocks != 0 && consumed_chunks_.size() < kMaxTrackedChunkCount) {
+      consumed_chunks_.emplace_back(slice.chunk, consumed_blocks);
       should_start_reporting = !std::exchange(is_reporting_, true);
     }
   }
@@ -178,7 +185,7 @@ void HostCache::RecordHit(const ChunkSlice& slice, size_t length) {
 }
 
 bool HostCache::SendReport() {
-  std::vector<ChunkPtr> chunks;
+  std::vector<std::pair<ChunkPtr, BlockMask>> chunks;
   {
     const std::scoped_lock lock(mutex_);
     chunks.swap(consumed_chunks_);

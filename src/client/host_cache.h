@@ -51,7 +51,7 @@ class HostCache {
     return stats_.uncached_datasets.Contains(dataset_id);
   }
 
-  // A report ends every prefetch of a chunk, so it is deferred until the last of them is read.
+  // Hits on the blocks of `slice` are then reported, which releases their buffer.
   void RecordPrefetchStart(const ChunkSlice& slice);
   // Attributes later hits in `slice` to `tier`.
   void RecordPrefetchEnd(const ChunkSlice& slice, Tier tier);
@@ -64,7 +64,7 @@ class HostCache {
  private:
   struct PrefetchedChunk {
     Tier tier = Tier::kMemory;
-    uint32_t end = 0;
+    BlockMask unread_blocks = 0;
   };
 
   Task<> MaintainConnection(std::string socket_path);
@@ -87,7 +87,7 @@ class HostCache {
   std::atomic<bool> has_prefetched_chunks_ = false;
   std::mutex mutex_;  // Guards the next three members.
   std::unordered_map<ChunkKey, PrefetchedChunk> prefetched_chunks_;
-  std::vector<ChunkPtr> consumed_chunks_;
+  std::vector<std::pair<ChunkPtr, BlockMask>> consumed_chunks_;
   bool is_reporting_ = false;
 
   TaskGroup tasks_;

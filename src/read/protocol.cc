@@ -115,14 +115,14 @@ Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk) {
 }
 
 Buffer SerializeHitReport(const LocalHitReport& report) {
-  return Serialize(wire::LocalHitReportT{.keys = PackValues(std::span(report.keys)),
+  return Serialize(wire::LocalHitReportT{.hits = PackValues(std::span(report.hits)),
                                          .byte_count = report.byte_count});
 }
 
 Result<LocalHitReport> ParseHitReport(ByteView header) {
   return Deserialize<wire::LocalHitReportT>(header).transform(
       [](const wire::LocalHitReportT& report) {
-        return LocalHitReport{UnpackValues<ChunkKey>(report.keys), report.byte_count};
+        return LocalHitReport{UnpackValues<LocalHit>(report.hits), report.byte_count};
       });
 }
 

@@ -67,8 +67,13 @@ struct Announcement {
   Urgency urgency;
 };
 
+struct LocalHit {
+  ChunkKey key;
+  BlockMask blocks = 0;
+};
+
 struct LocalHitReport {
-  std::vector<ChunkKey> keys;
+  std::vector<LocalHit> hits;
   uint64_t byte_count = 0;
 };
 

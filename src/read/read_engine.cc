@@ -172,12 +172,13 @@ void ReadEngine::Announce(std::span<const Announcement> announcements) {
   components_->Announce(announcements);
 }
 
-void ReadEngine::ReportLocalHits(std::span<const ChunkPtr> chunks, uint64_t byte_count) {
+void ReadEngine::ReportLocalHits(std::span<const std::pair<ChunkPtr, BlockMask>> hits,
+                                 uint64_t byte_count) {
   const Router& router = components_->routing.router();
   std::map<Address, LocalHitReport> reports;
-  for (const ChunkPtr& chunk : chunks) {
+  for (const auto& [chunk, blocks] : hits) {
     if (const auto host = router.FindHostNodeHop(*chunk)) {
-      reports[host->address].keys.push_back(chunk->key);
+      reports[host->address].hits.push_back({chunk->key, blocks});
     }
   }
   if (!reports.empty()) {

@@ -92,9 +92,10 @@ class ReadEngine {
   // Tells the owners of future reads to load them into their caches. A loss only costs time.
   void Announce(std::span<const Announcement> announcements);
 
-  // Tells the host's node that these chunks were read from its shared memory, so that it releases
+  // Tells the host's node that these blocks were read from its shared memory, so that it releases
   // their prefetch buffers. `byte_count` is added to the node's count of memory hits.
-  void ReportLocalHits(std::span<const ChunkPtr> chunks, uint64_t byte_count = 0);
+  void ReportLocalHits(std::span<const std::pair<ChunkPtr, BlockMask>> hits,
+                       uint64_t byte_count = 0);
 
   // Makes the owner of `chunk` fetch it, without sending the bytes here.
   Task<Status> Warm(ChunkPtr chunk);

@@ -175,6 +175,14 @@ TEST_P(ReadEngineTest, PrefetchedBlocksSurviveOtherReads) {
   EXPECT_EQ(GetDeliveredBytes(reader, Tier::kMemory), kMiB);
 }
 
+TEST_P(ReadEngineTest, HitDoesNotCancelAnotherPrefetchOfItsChunk) {
+  StartCluster(kMiB, {.source_limits = {.latency_median = 200ms, .latency_p99 = 200ms}});
+  ReadEngine& engine = GetReader().client->engine;
+  ScheduleFault(50ms, [&] { engine.ReportLocalHits({{{chunks_[0], ToBlockMask({0, 1})}}}); });
+  EXPECT_EQ(ExpectSuccess(engine.Prefetch(chunks_[0], {5, 6}, {.priority = Priority::kPrefetch})),
+            Tier::kSource);
+}
+
 TEST_P(ReadEngineTest, ReadsReleasePrefetchBuffers) {
   StartCluster(24 * kMiB, {.memory_size = 8 * kMiB});
   ClusterMachine& reader = GetReader();
@@ -185,7 +193,7 @@ TEST_P(ReadEngineTest, ReadsReleasePrefetchBuffers) {
     if (chunk->offset < 12 * kMiB) {
       ExpectSuccess(cluster_->Read(reader, chunk));
     } else {
-      reader.client->engine.ReportLocalHits({&chunk, 1});
+      reader.client->engine.ReportLocalHits({{{chunk, ~BlockMask{0}}}});
     }
   }
   EXPECT_LT(cluster_->clock().Now(), needed_at);

@@ -136,9 +136,9 @@ Task<Result<Message>> FetchService::HandleLocalHits(ServerCall& call) {
   if (activity_ != nullptr) {
     activity_->RecordLocalHits(clock_.Now(), report->byte_count);
   }
-  for (const ChunkKey& key : report->keys) {
-    cache_.RecordSharedMemoryHit(key);
-    local_reader_.RecordRead(key, ~BlockMask{0});
+  for (const auto& [key, blocks] : report->hits) {
+    cache_.RecordSharedMemoryHit(key, blocks);
+    local_reader_.RecordRead(key, blocks);
   }
   co_return Message();
 }
