@@ -2,6 +2,7 @@
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -79,8 +80,8 @@ def test_save_without_collectives_needs_a_draft(client, dataset):
     assert load_values(f"tidepool://{dataset}/last") == {2}
 
 
-def run_before_shard(monkeypatch, name, action):
-    """Run `action` once, in another thread, just before a save opens the shard `name`."""
+def run_before_open(monkeypatch, name, action):
+    """Run `action` once, in another thread, just before a save opens the file `name`."""
     open_file, actions = TidepoolFileSystem.open, [action]
 
     def open_after_action(self, path, *arguments, **options):
@@ -99,7 +100,7 @@ def test_second_live_job_is_refused(dataset, monkeypatch):
         with get_overwrite_refusal():
             save_checkpoint(url, 2)
 
-    run_before_shard(monkeypatch, "__0_1.distcp", run_second_job)
+    run_before_open(monkeypatch, "__0_1.distcp", run_second_job)
     save_checkpoint(url, 1)
     assert load_values(url) == {1}
 
@@ -112,7 +113,7 @@ def test_delayed_rank_cannot_mix_shards(file_system, dataset, monkeypatch, shard
         with contextlib.suppress(FileExistsError):
             file_system.pipe(f"{url}/{shard}", b"the shard of a dead job")
 
-    run_before_shard(monkeypatch, "__0_1.distcp", run_delayed_rank)
+    run_before_open(monkeypatch, "__0_1.distcp", run_delayed_rank)
     if shard == "__0_0.distcp":
         save_checkpoint(url, 1)
         assert load_values(url) == {1}
@@ -120,6 +121,49 @@ def test_delayed_rank_cannot_mix_shards(file_system, dataset, monkeypatch, shard
         with get_overwrite_refusal():
             save_checkpoint(url, 1)
         assert not file_system.exists(f"{url}/.metadata")
+
+
+@pytest.mark.parametrize("name", ["__0_1.distcp", ".metadata.tmp"])
+@pytest.mark.parametrize("change", ["replace", "roll_back", "remove_directory", "remove_shard"])
+def test_save_that_lost_a_shard_fails(file_system, cluster, dataset, monkeypatch, name, change):
+    url = f"tidepool://{dataset}/last"
+    file_system.pipe(f"{dataset}/log", b"old")
+    changes = {
+        "replace": lambda: cluster.publish(dataset, {"log": b"new"}),
+        "roll_back": lambda: cluster.run("rollback", f"{dataset}@1"),
+        "remove_directory": lambda: file_system.rm(url, recursive=True),
+        "remove_shard": lambda: file_system.rm(f"{url}/__0_0.distcp"),
+    }
+    run_before_open(monkeypatch, name, changes[change])
+    with pytest.raises(dcp.CheckpointException, match="during the save"):
+        save_checkpoint(url, 1)
+    assert not file_system.exists(f"{url}/.metadata", refresh=True)
+
+
+@pytest.mark.parametrize("is_successor_finished", [False, True])
+def test_old_coordinator_cannot_finish_another_save(
+    file_system, dataset, monkeypatch, is_successor_finished
+):
+    url = f"tidepool://{dataset}/last"
+
+    def run_successor():
+        file_system.rm(url, recursive=True)
+        with (
+            contextlib.nullcontext()
+            if is_successor_finished
+            else patch.object(FsspecWriter, "finish")
+        ):
+            save_checkpoint(url, 2)
+
+    run_before_open(monkeypatch, ".metadata.tmp", run_successor)
+    with pytest.raises(dcp.CheckpointException, match="during the save"):
+        save_checkpoint(url, 1)
+    if is_successor_finished:
+        assert load_values(url) == {2}
+        names = [path.rpartition("/")[2] for path in file_system.find(url)]
+        assert names == [".metadata", "__0_0.distcp", "__0_1.distcp"]
+    else:
+        assert not file_system.exists(f"{url}/.metadata", refresh=True)
 
 
 def test_failed_rank_keeps_the_shard_of_another_job(dataset):

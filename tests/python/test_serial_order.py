@@ -162,12 +162,15 @@ def record_history(cluster, dataset, operation_types, seed, directory):
     return history.calls
 
 
-# A save by URL is several commits, so replacing the dataset between them is not atomic with it.
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @pytest.mark.parametrize(
     "operation_types",
-    [[*FILE_OPERATIONS, CheckpointByUrl], FILE_OPERATIONS * 2 + REPLACING_OPERATIONS],
-    ids=["changes", "replacements"],
+    [
+        [*FILE_OPERATIONS, CheckpointByUrl],
+        FILE_OPERATIONS * 2 + REPLACING_OPERATIONS,
+        [*FILE_OPERATIONS, *[CheckpointByUrl] * 4, *REPLACING_OPERATIONS],
+    ],
+    ids=["changes", "replacements", "replacements_during_saves"],
 )
 def test_history_has_a_serial_order(
     start_cluster, dataset, monkeypatch, tmp_path, operation_types, seed

@@ -1,14 +1,17 @@
 """Rules for the files of a `torch.distributed.checkpoint`, which a save commits one by one.
 
-A save writes its shards and then renames the metadata into place. No shard is ever replaced, so a
-save that reaches the rename has created all of its shards itself.
+Before any rank writes, the coordinator stores the save's id in a marker file. The save ends by
+renaming its metadata into place, which requires the marker and every shard, and removes the marker.
+No shard is ever replaced, so those shards are the save's own.
 """
 
 import posixpath
 import re
+import traceback
+from typing import Any
 
 from tidepool.draft import Draft
-from tidepool.errors import AlreadyExistsError, InvalidArgumentError
+from tidepool.errors import AlreadyExistsError, ConflictError, InvalidArgumentError
 from tidepool.version import Version
 
 _SHARD_PATTERN = re.compile(r"(__\d+)_\d+\.distcp")
@@ -16,6 +19,63 @@ _SHARD_PATTERN = re.compile(r"(__\d+)_\d+\.distcp")
 _METADATA_PATTERN = re.compile(r"(__\d+)?\.metadata")
 # Stored versions may hold the previous checkpoint of an unfinished overwrite in this subdirectory.
 _BACKUP_DIRECTORY = ".tidepool-backup"
+
+
+def get_marker_key(directory: str) -> str:
+    return posixpath.join(directory, ".tidepool-save")
+
+
+def _find_writer_variables(method: str) -> dict[str, Any] | None:
+    """Return the local variables of `method` of PyTorch's writer, if it is among the callers.
+
+    The writer passes a file system neither its rank nor the id of its save.
+    """
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_code.co_qualname == f"_FileSystemWriter.{method}":
+            return frame.f_locals
+    return None
+
+
+def find_starting_save_id() -> str | None:
+    """Return the id of the save if the caller is a coordinator that creates its directory."""
+    variables = _find_writer_variables("prepare_local_plan")
+    writer = variables["self"] if variables else None
+    return writer.save_id if writer and writer.use_collectives and not writer.rank else None
+
+
+def write_save_marker(draft: Draft, directory: str, save_id: str) -> None:
+    """Give `directory` to the save `save_id`. An earlier save without any shard loses it."""
+    shard_prefix = posixpath.join(directory, "__")
+    for entry in draft.preview().list_objects(shard_prefix):
+        if posixpath.dirname(entry.key) == directory:
+            require_exclusive_save(draft, entry.key)
+    draft.expect_unchanged(prefixes=[shard_prefix])
+    draft.write(get_marker_key(directory), save_id.encode())
+
+
+def require_intact_save(draft: Draft, key: str) -> str | None:
+    """If the caller ends a save by changing `key`, require its files. Return the marker key."""
+    directory, name = posixpath.split(key)
+    if name not in (".metadata", ".metadata.tmp"):
+        return None
+    if not (variables := _find_writer_variables("finish")):
+        return None
+    marker_key = get_marker_key(directory)
+    shard_names = {item.relative_path for item in variables["metadata"].storage_data.values()}
+    preview = draft.preview()
+    stored_keys = set(preview.list_keys(posixpath.join(directory, "__")))
+    if not (
+        marker_key in preview
+        and preview.read(marker_key) == variables["self"].save_id.encode()
+        and all(posixpath.join(directory, shard) in stored_keys for shard in shard_names)
+    ):
+        raise ConflictError(
+            f"the directory {directory!r} of dataset {draft.dataset!r} lost files or was taken by "
+            "another job during the save: save to a new directory, or use "
+            "tidepool.torch.CheckpointWriter"
+        )
+    draft.expect_unchanged([marker_key])
+    return marker_key
 
 
 def is_shard(key: str) -> bool:

@@ -25,8 +25,12 @@ from tidepool.fsspec._commit import (
 )
 from tidepool.fsspec._distributed_checkpoint import (
     expect_unchanged_shards,
+    find_starting_save_id,
+    get_marker_key,
     is_shard,
     require_exclusive_save,
+    require_intact_save,
+    write_save_marker,
 )
 from tidepool.fsspec._reader import (
     Location,
@@ -123,6 +127,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         if draft is pending.draft:
             read_sets = self._list_read_sets()
             for key in keys:
+                require_intact_save(draft, key)
                 file_id = (self.client.config_path, draft.dataset), key
                 pending.add_change(file_id, read_sets, is_derived=is_derived)
         return draft
@@ -308,6 +313,8 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                 draft.remove(key)
             for key in moves:
                 expect_unchanged_shards(draft, key)
+                if draft is pending.draft and (marker_key := require_intact_save(draft, key)):
+                    draft.remove(marker_key)
             if is_directory:
                 draft.expect_unchanged(prefixes=[f"{sources[0].key}/".removeprefix("/")])
         for path in _list_paths(path1):
@@ -338,10 +345,13 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                 shutil.copyfileobj(source_file, target_file, _COPY_BUFFER_SIZE)
 
     def mkdir(self, path: str, *_arguments: Any, **_options: Any) -> None:
-        """Store nothing. Until it has a file, the directory exists only in this process."""
+        """Store at most a save's marker. An empty directory exists only in this process."""
         if self._strip_protocol(path):
-            self._require_writable(path)
             location = self._parse_path(path)
+            if not self._require_writable(path) and (save_id := find_starting_save_id()):
+                with self._start_operation("save") as (scope, pending):
+                    draft = scope._change_keys(path, [get_marker_key(location.key)], pending)
+                    write_save_marker(draft, location.key, save_id)
             components = location.key.split("/")
             created_directories.update(
                 (self.client.config_path, location._replace(key="/".join(components[:count])))
