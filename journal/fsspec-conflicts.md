@@ -52,7 +52,8 @@ The service checks a key from the draft's beginning. The read is earlier.
 | Bound the sets by plain eviction | A forgotten read is a lost update |
 | No bound | The first attempt: 403 bytes for each distinct file, or 13 GB for a version of 32 million |
 | Keep the oldest version that was read, pinned | A thread would hold a version until it exits, and a change that is later reverted hides a stale read |
-| **Evict, and keep the number of the evicted reads' version** | Chosen. A later write compares the file in that version. With several versions, or a deleted one, it conflicts until the file is read again. Reading 20,000 and 200,000 files peaked at 10.4 and 12.6 MB |
+| Evict, and keep the number of the evicted reads' version | The second attempt. A later write compares the file in that version. With several versions, or a deleted one, it conflicts until the file is read again. Reading 20,000 and 200,000 files peaked at 10.4 and 12.6 MB. It had to allow every creation, so a write brought back a file that another process had removed |
+| **The same, and a 64-bit hash of each evicted file** | Chosen. Files that were never read no longer conflict, and the set of written files is gone. Memory grows by 8 bytes a file. A Bloom filter would be bounded, but refuses new files at random, and all of them once it is full |
 
 Old and new alternately, three runs each, at a load average of 37 to 46 on 32 cores, 1,000-byte files:
 
@@ -77,9 +78,20 @@ Ranks share no identifier of a save, so a save by URL cannot be one commit.
 
 Three details remained. PyTorch removes a shard whose write raised, which may by then be another job's, so
 opening a shard counts as reading its absence. With `use_collectives=False`, two jobs can each win some
-ranks, so that mode is refused. The metadata's rename expects its shards to be unchanged. One order is still
-undetected: the directory is removed under a live coordinator, which then creates its own shard first and adds
-its metadata to another job's shards. Detecting it needs a stored marker for each save.
+ranks, so that mode is refused. The metadata's rename expects its shards to be unchanged.
+
+That rule assumed that shards stay. After a removal, rollback or replacement of the dataset during a save, the save
+succeeded without its shards (8 of 8 tests). A delayed coordinator also added its metadata to its successor's shards,
+and replaced the metadata of the successor's finished checkpoint (2 of 2).
+
+| Option | Result |
+|---|---|
+| Require that the shards named in the metadata exist | Accepts the successor's shards |
+| Require the coordinator's own shard | The directory can be removed after another rank's shard and before the coordinator's |
+| Search the versions since the save began for a removal | Retention deletes them |
+| **A marker with the save's id, committed before the first collective, and the existence of the shards** | Chosen; the others were not built. It costs one more partial version a save. PyTorch removes `.metadata` before its rename, so each of its last three commits requires the marker. The id, the rank and the shards' names come from the call stack, since the writer passes none of them |
+
+The marker proves nothing about a single shard that is removed by itself and then created by another job's delayed rank.
 
 With a new directory for each save, 40 of 40 saves beside a concurrent mirror loaded correctly, and
 shard commits that a paused metadata node delayed changed nothing.

@@ -147,6 +147,29 @@ def test_evicted_reads_of_several_versions(file_system, dataset, write_elsewhere
     assert file_system.cat(f"{dataset}/log") == b"second"
 
 
+@pytest.mark.parametrize("has_several_versions", [False, True])
+def test_evicted_read_conflicts_with_a_removal(
+    file_system, client, dataset, read_many_files, has_several_versions
+):
+    read_many_files()
+    if has_several_versions:
+        file_system.pipe(f"{dataset}/log", b"first")
+        read_many_files()
+    with client.publish(dataset, base="latest") as draft:
+        draft.remove("0")
+    with pytest.raises(tidepool.ConflictError, match="read it again"):
+        file_system.pipe(f"{dataset}/0", b"derived")
+    assert not file_system.exists(f"{dataset}/0")
+
+
+def test_own_removal_ends_evicted_reads(file_system, dataset, read_many_files):
+    read_many_files()
+    paths = file_system.find(dataset)
+    file_system.rm(dataset, recursive=True)
+    file_system.pipe(dict.fromkeys(paths, b"new"))
+    assert set(read_many_files()) == {b"new"}
+
+
 @pytest.mark.parametrize("is_changed_first", [False, True])
 def test_transaction_expects_evicted_reads(
     file_system, dataset, write_elsewhere, read_many_files, is_changed_first

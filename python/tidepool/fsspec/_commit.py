@@ -110,11 +110,11 @@ class PendingCommit:
             return
         content = get_content(self.base, key)
         if read:
-            expected = read[0]
-        else:  # Without that version, only the creation of a file is safe.
-            version = self._open_read_version(dataset, number or 0) if content else None
-            expected = get_content(version, key) if version else None
-        if content != expected:
+            is_unchanged = content == read[0]
+        else:
+            version = self._open_read_version(dataset, number or 0)
+            is_unchanged = version is not None and content == get_content(version, key)
+        if not is_unchanged:
             advance_write_stamp(dataset)
             raise ConflictError(
                 f"{key!r} of dataset {dataset!r} may have changed since it was read: read it "

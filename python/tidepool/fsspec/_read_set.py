@@ -1,6 +1,10 @@
 """The content that a caller last read from each key of `latest`, which its next write expects."""
 
+import contextlib
+from array import array
+from collections import defaultdict
 from contextvars import ContextVar
+from functools import partial
 from pathlib import Path
 
 from tidepool.errors import NotFoundError
@@ -11,6 +15,7 @@ type DatasetId = tuple[Path, str]  # A client's configuration and a dataset.
 type FileId = tuple[DatasetId, str]
 
 MAX_FILE_COUNT = 1 << 14  # A few MiB for each read set.
+_BUCKET_COUNT = 1 << 14  # Keeps the search of a bucket short with tens of millions of files.
 
 
 def get_content(version: Version, key: str) -> Content:
@@ -22,33 +27,37 @@ def get_content(version: Version, key: str) -> Content:
 
 
 class ReadSet:
-    """Remembers the recent reads one by one, and of the evicted ones only their version."""
+    """Remembers the recent reads one by one, and of the evicted ones only a hash and a version."""
 
     def __init__(self) -> None:
         self.reads: dict[FileId, tuple[Content, int]] = {}  # With the version's number.
         self.evicted_versions: dict[DatasetId, int] = {}  # 0 stands for several versions.
-        self._written_files: set[FileId] = set()  # Not read since, so no read is outdated.
+        self._evicted_hashes: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
 
     def add_read(self, file_id: FileId, version: Version | None) -> None:
         if len(self.reads) >= MAX_FILE_COUNT:
             for old_id, (_, number) in list(self.reads.copy().items())[: MAX_FILE_COUNT // 2]:
                 if self.evicted_versions.setdefault(old_id[0], number) != number:
                     self.evicted_versions[old_id[0]] = 0
+                if not self._is_evicted(old_id):
+                    self._evicted_hashes[hash(old_id) % _BUCKET_COUNT].append(hash(old_id))
                 self.reads.pop(old_id, None)
         self.reads[file_id] = (
             (get_content(version, file_id[1]), version.number) if version else (None, 0)
         )
-        self._written_files.discard(file_id)
 
     def add_write(self, file_id: FileId) -> None:
-        if len(self._written_files) >= MAX_FILE_COUNT:
-            self._written_files.clear()
-        self._written_files.add(file_id)
+        if self._is_evicted(file_id):
+            with contextlib.suppress(ValueError):  # Another thread has removed it.
+                self._evicted_hashes[hash(file_id) % _BUCKET_COUNT].remove(hash(file_id))
         self.reads.pop(file_id, None)
 
+    def _is_evicted(self, file_id: FileId) -> bool:
+        return hash(file_id) in self._evicted_hashes.get(hash(file_id) % _BUCKET_COUNT, ())
+
     def get_evicted_version(self, file_id: FileId) -> int | None:
-        """Return the version in which an evicted read may have seen the file, if there is one."""
-        return None if file_id in self._written_files else self.evicted_versions.get(file_id[0])
+        """Return the version of the file's evicted read, if there was one since its last write."""
+        return self.evicted_versions[file_id[0]] if self._is_evicted(file_id) else None
 
 
 _context_read_set: ContextVar[ReadSet] = ContextVar("tidepool_read_set")
