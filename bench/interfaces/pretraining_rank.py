@@ -1,6 +1,7 @@
 """One rank of bench.interfaces.pretraining. It prints a line of JSON after each step."""
 
 import argparse
+import itertools
 import json
 import time
 from collections.abc import Iterator
@@ -58,7 +59,8 @@ def iterate_batches(arguments: argparse.Namespace) -> Iterator[tuple[int, torch.
         set_epoch = loader.set_epoch
     for epoch in range(arguments.step_count):
         set_epoch(epoch)
-        yield from ((epoch, batch) for batch in loader)
+        # Unlike a loop, `map` keeps no reference that would postpone a batch's release to a wait.
+        yield from map(lambda *pair: pair, itertools.repeat(epoch), loader)
 
 
 def main() -> None:

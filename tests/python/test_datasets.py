@@ -1,5 +1,6 @@
 import io
 import itertools
+import weakref
 
 import numpy as np
 import pytest
@@ -233,6 +234,12 @@ def test_dataset_attribute_of_loader_controls_the_position(version):
     assert get_window_starts(loader) == reference
     loader.dataset.load_state_dict(state)
     assert get_window_starts(loader) == reference[4:]
+
+
+def test_loader_keeps_no_reference_to_a_batch(version):
+    batches = iter(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH), 4, num_workers=1))
+    reference = weakref.ref(next(batches))
+    assert reference() is None
 
 
 def test_shard_dataset_yields_each_object(version):

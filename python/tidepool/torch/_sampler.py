@@ -1,6 +1,7 @@
 """The order, position and announcements of one loader."""
 
 import copy
+import itertools
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -94,8 +95,12 @@ class Sampler:
             yield indexes[offset : offset + self.batch_size].tolist()
 
     def track_batches[Batch](self, schedule: Schedule, batches: Iterator[Batch]) -> Iterator[Batch]:
-        """Yield `batches`, and move the position past each."""
-        for batch, position in zip(batches, schedule.iterate_job_positions(), strict=False):
-            self.acquire_progress().move_cursor(Cursor(schedule.start.epoch, position))
-            yield batch
+        """Yield `batches`, and move the position past each.
+
+        It keeps no reference to a batch, whose release would otherwise delay the next one.
+        """
+        positions = schedule.iterate_job_positions()
+        while received := list(itertools.islice(batches, 1)):
+            self.acquire_progress().move_cursor(Cursor(schedule.start.epoch, next(positions)))
+            yield received.pop()
         self.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1))

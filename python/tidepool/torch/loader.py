@@ -5,6 +5,7 @@ by index, so they hold no state.
 """
 
 import functools
+import itertools
 import time
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -138,11 +139,12 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
                 **{name: getattr(self, name) for name in _WORKER_OPTIONS},
             )
         self._workers = workers if self.persistent_workers else None
-        for batch in sampler.track_batches(schedule, iter(workers)):
+        batches = sampler.track_batches(schedule, iter(workers))
+        while received := list(itertools.islice(batches, 1)):
             self._trainer_sampler.count_batch()
             self.wait_seconds = time.monotonic() - request_time
             self.total_wait_seconds += self.wait_seconds
-            yield batch
+            yield received.pop()
             request_time = time.monotonic()
 
 
