@@ -72,6 +72,17 @@ TEST_P(AnnouncementTest, ChunkThatIsReadInPiecesIsOneRequestEvenInAFullCache) {
   EXPECT_LE(GetRequestCount() - earlier_count, group.size());
 }
 
+TEST_P(AnnouncementTest, RegionalNodeLoadsForAFailedOwner) {
+  StartCluster(32 * kMiB);
+  GetOwner().node = nullptr;
+  ExpectSuccess(ReadFirstChunk());  // The reader's node detects the failure.
+  AnnounceChunks(chunks_, 20s);
+  cluster_->simulator().RunFor(2s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), 32 * kMiB);
+  ExpectSuccess(ReadAllChunks(GetReader(), 4));
+  EXPECT_EQ(cluster_->GetSourceBytes(), 32 * kMiB);
+}
+
 TEST_P(AnnouncementTest, ReadOvertakesTheLoadsOfAnOverdueAnnouncement) {
   StartCluster(64 * kMiB, {.regional_count = 0, .source_limits = {.read_rate = 8 * kMiB}});
   AnnounceChunks(chunks_, 1ms);

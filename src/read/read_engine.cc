@@ -69,7 +69,7 @@ struct ReadEngine::Components {
                      chunk.offset);
   }
 
-  // Sends each announcement one hop on: to the host's node, or else to the owner.
+  // Sends each announcement one hop on: to the host's node, or else to the first healthy owner.
   void Announce(std::span<const Announcement> announcements) {
     const Router& router = routing.router();
     std::map<Address, wire::AnnouncementBatchT> batches;
@@ -79,11 +79,15 @@ struct ReadEngine::Components {
         loader.AddAnnouncement(announcement);
         continue;
       }
-      const std::optional<Hop> hop = router.FindHostNodeHop(*chunk).or_else(
-          [&] { return router.FindOwnerHop(*announcement.chunk, NodeRole::kHost); });
+      std::optional<Hop> hop = router.FindHostNodeHop(*chunk);
+      // Reads skip a failed owner for the regional node, which must then load the blocks.
+      for (const NodeRole role : {NodeRole::kHost, NodeRole::kRegional}) {
+        if (hop) break;
+        if (Result<Hop> owner = FindHealthyOwner(*chunk, role)) hop = std::move(*owner);
+      }
       if (!hop || stalls.health().IsSuspected(hop->address)) continue;
       wire::AnnouncementBatchT& batch = batches[hop->address];
-      batch.is_for_owner = hop->kind == HopKind::kOwner;
+      batch.is_for_owner = hop->kind == HopKind::kOwner || hop->kind == HopKind::kRegional;
       batch.reads.push_back(std::make_unique<wire::FetchRequestT>(
           MakeFetchRequest(*chunk, blocks, urgency, clock.Now())));
     }
