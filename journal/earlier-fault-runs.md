@@ -1,6 +1,8 @@
-# Fault runs before the read engine's redesign
+# Fault runs of earlier commits
 
 These are runs of `./dev chaos`, which [docs/guarantees.md](../docs/guarantees.md) describes.
+
+## Before the read engine's redesign
 
 None of these runs had a violation. Those of 2d3182e ran seven at a time on 26 cores of an AMD EPYC
 machine, at about 70% utilization. Those of edc8a60 were so short of CPU that they say little about the
@@ -22,7 +24,7 @@ the source; the other 35 belonged to the dataset with retention, and were delete
 hosts that could reach the source took 1.1 to 1.2 s. Each was the first read of an object, with two
 fetches. Every other read above 1.1 s lacked a source.
 
-## Overload results
+### Overload results
 
 `--fault overloads` at 2d3182e, and two more runs of the full disk, whose column has the worst of the three.
 No read failed.
@@ -38,3 +40,13 @@ No read failed.
 | Recovery to every writer's commit (s) | 0.8 | 1.1 | 2.0 | 30 |
 | Source request rate afterwards, relative to before | 0.91 | 1.05 | 1.05 | 1.5 |
 | Mean read latency afterwards (ms) | 2.6 | 3.1 | 2.8 | 15 to 17 |
+
+## Release 3cccc37
+
+The first two rows are of commit cd552a7.
+
+| Check | Result |
+|---|---|
+| Ten machines without TLS. The source, the metadata machines or both lose power 8 times, each within 0.9 s of an acknowledged commit | No violation in 36,020 reads. Of 1,243 acknowledged versions, 1,232 were verified in the source; the other 11 belonged to the dataset with retention |
+| Simulation seeds 0 to 9,999 | **Four failed** (1026, 1108, 4903 and 7739). [Storing a stamp with each version](source-identity.md#the-stamp-of-a-version) fixed them |
+| `--source minio --fault overload_refusing_source`, three runs | A background client completed no read for 25, 27 and **33 s**, and the low-rate job waited up to 5.4 s. No read failed, memory stayed within its limits, and the backlog drained in 11 to 17 s. With MinIO short of CPU it took 27 s, which broke the rules on the rate and the latency after an overload. [s3-connections.md](s3-connections.md) has the later attempts |
