@@ -21,6 +21,33 @@ jobs, with erasures and restarts: the bound never exceeds its misses, and is at 
 The limit on source bytes counts erased caches only in jobs with features. A base job keeps its earlier limit,
 so that no job that used to fail passes because of the new rule. There an erasure can use up to 8 of the 10 points.
 
+## Lower bounds
+
+The lower bounds hold even for a system that knows every read and fault. They assume that content is
+incompressible, that all stored or buffered bytes count as capacity, and that the caches hold no *cold*
+data (outside `warm_datasets`) at time 0. `read_plan.py` lists the exact reads of every step. After a restart,
+it resumes from the last checkpoint that was due, since any earlier one only adds steps.
+
+- **First step.** Its distinct cold bytes, restore included, must leave the source, and each host's
+  must cross its link. The bound is the longest of these transfers, less its token bucket's burst.
+- **Restart.** A spare is empty, so its slice and batch must cross its link. Other hosts could hold theirs.
+- **Wall time.** The sum of those bounds, the restart delay, and the computation of every step,
+  repeated ones included.
+- **Source bytes.** Divide the run at some instants into windows. The reads that are issued and
+  completed within a window need their distinct bytes, and the caches held at most their capacity when it
+  began. The source sends the difference within that window, so windows add up. The first window needs at
+  least its cold bytes. The bound is the largest sum over all subsets of these instants:
+
+| Instant | Steps completed before it | First step issued after it | Capacity |
+|---|---|---|---|
+| Time 0, or the kill of a restart before step *s* | Those before *s* | *s* | Without destroyed hosts and unused spares |
+| The start of step *s* | Those before *s* | *s* + `prefetch_steps` | Without destroyed hosts and unused spares |
+| A `kill_cache` with `erase_flash`, during step *s* | Those before *s* | *s* + `prefetch_steps` + 1 | Also without its hosts |
+
+A stalling system meets `at_s` in an earlier step, so the bound takes the minimum over every possible *s*.
+A restart's restore is left out, because the hosts wrote that checkpoint themselves. The request limit
+adds no bound, because one request can cover many reads.
+
 ## Feasibility
 
 Each feature resizes the source with the base job's rule, 1.6 × the missed share + 0.5 of the job's rate.
