@@ -1,6 +1,8 @@
 """A read, modification and write through fsspec conflicts instead of losing another write."""
 
 import contextlib
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -34,6 +36,65 @@ def test_stale_zarr_array(client, dataset, write_elsewhere):
     write_elsewhere("array/c/0", bytes([1, 3]))
     array[2] = 4  # Another chunk.
     assert array[:].tolist() == [1, 3, 4, 0]
+
+
+@pytest.mark.parametrize("statement", ["array.append([3])", "array.attrs['other'] = 3"])
+def test_zarr_array_that_has_written_its_metadata(dataset, statement):
+    url = f"tidepool://{dataset}/array"
+    zarr.create_array(url, shape=(1,), chunks=(1,), dtype="uint8")
+    array = zarr.open_array(url, mode="r+")
+    array.append([1])
+    array.append([2])
+    program = f"import zarr; array = zarr.open_array({url!r}, mode='r+'); {statement}"
+    subprocess.run([sys.executable, "-c", program], check=True)
+    with pytest.raises(tidepool.ConflictError, match="read it again"):
+        array.append([4])
+    array = zarr.open_array(url)
+    assert [*array[:], *array.attrs.values()] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    "create_file",
+    [
+        lambda fs, path: fs.exists(path) or fs.pipe(path, b"default"),
+        lambda fs, path: fs.isfile(path) or fs.pipe({path: b"default"}),
+        lambda fs, path: fs.touch(path, truncate=False),
+    ],
+)
+def test_creation_after_a_stale_lookup(file_system, dataset, write_elsewhere, create_file):
+    file_system.pipe(f"{dataset}/other", b"")
+    file_system.ls(dataset)
+    write_elsewhere("a", b"concurrent")
+    with pytest.raises(tidepool.ConflictError):
+        create_file(file_system, f"{dataset}/a")
+    assert file_system.cat(f"{dataset}/a") == b"concurrent"
+
+
+def test_finding_or_creating_a_file_ends_its_lookup(file_system, dataset, write_elsewhere):
+    file_system.pipe(f"{dataset}/other", b"")
+    awaited, created = f"{dataset}/awaited", f"{dataset}/created"
+    assert not (file_system.exists(awaited) or file_system.exists(created))
+    pd.DataFrame().to_csv(f"tidepool://{created}")
+    for key in ("awaited", "created"):
+        write_elsewhere(key, b"concurrent")
+    assert file_system.exists(awaited, refresh=True)
+    file_system.pipe({awaited: b"new", created: b"new"})
+    assert file_system.cat([awaited, created]) == {awaited: b"new", created: b"new"}
+
+
+def test_append_neither_needs_nor_hides_a_change(file_system, dataset, write_elsewhere):
+    path = f"{dataset}/log"
+    file_system.pipe(path, b"1")
+    file_system.cat(path)
+    write_elsewhere("log", b"12")
+    with file_system.open(path, "ab") as file:
+        file.write(b"3")
+    with pytest.raises(tidepool.ConflictError):
+        file_system.pipe(path, b"13")
+    assert file_system.cat(path) == b"123"
+    with file_system.open(path, "ab") as file:
+        file.write(b"4")
+    file_system.rm(path)
 
 
 @pytest.mark.parametrize("file_format", ["csv", "parquet"])
@@ -117,16 +178,19 @@ def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
 
 @pytest.fixture
 def read_many_files(file_system, dataset, monkeypatch):
-    """A function that reads ten times as many files as a read set holds."""
-    monkeypatch.setattr(_read_set, "MAX_FILE_COUNT", 4)
+    """A function that reads ten times as many files as a read set has buckets."""
+    monkeypatch.setattr(_read_set, "_BUCKET_COUNT", 4)
+    monkeypatch.setattr(_read_set.get_context_read_set(), "_buckets", {})
     paths = [f"{dataset}/{index}" for index in range(40)]
     file_system.pipe(dict.fromkeys(paths, b"old"))
     return lambda: [file_system.cat_file(path) for path in paths]
 
 
-def test_evicted_reads_still_conflict(file_system, dataset, write_elsewhere, read_many_files):
+def test_earliest_of_many_reads_still_conflicts(
+    file_system, dataset, write_elsewhere, read_many_files
+):
     read_many_files()
-    assert len(_read_set.get_context_read_set().reads) <= 4
+    assert sum(map(len, _read_set.get_context_read_set()._buckets.values())) == 40 * 16
     write_elsewhere("0", b"concurrent")
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         file_system.pipe(f"{dataset}/0", b"derived")
@@ -135,7 +199,7 @@ def test_evicted_reads_still_conflict(file_system, dataset, write_elsewhere, rea
     assert file_system.cat(f"{dataset}/0") == b"concurrent, derived"
 
 
-def test_evicted_reads_of_several_versions(file_system, dataset, write_elsewhere, read_many_files):
+def test_many_reads_of_several_versions(file_system, dataset, write_elsewhere, read_many_files):
     read_many_files()
     write_elsewhere("0", b"reverted below")
     file_system.pipe(f"{dataset}/log", b"first")
@@ -143,12 +207,12 @@ def test_evicted_reads_of_several_versions(file_system, dataset, write_elsewhere
     write_elsewhere("0", b"old")
     with pytest.raises(tidepool.ConflictError):
         file_system.pipe(f"{dataset}/0", b"derived")
-    file_system.pipe({f"{dataset}/log": b"second", f"{dataset}/new": b""})
+    file_system.pipe({f"{dataset}/log": b"second", f"{dataset}/new": b"", f"{dataset}/1": b""})
     assert file_system.cat(f"{dataset}/log") == b"second"
 
 
 @pytest.mark.parametrize("has_several_versions", [False, True])
-def test_evicted_read_conflicts_with_a_removal(
+def test_read_conflicts_with_a_removal(
     file_system, client, dataset, read_many_files, has_several_versions
 ):
     read_many_files()
@@ -162,7 +226,7 @@ def test_evicted_read_conflicts_with_a_removal(
     assert not file_system.exists(f"{dataset}/0")
 
 
-def test_own_removal_ends_evicted_reads(file_system, dataset, read_many_files):
+def test_own_removal_ends_reads(file_system, dataset, read_many_files):
     read_many_files()
     paths = file_system.find(dataset)
     file_system.rm(dataset, recursive=True)
@@ -171,7 +235,7 @@ def test_own_removal_ends_evicted_reads(file_system, dataset, read_many_files):
 
 
 @pytest.mark.parametrize("is_changed_first", [False, True])
-def test_transaction_expects_evicted_reads(
+def test_transaction_expects_many_reads(
     file_system, dataset, write_elsewhere, read_many_files, is_changed_first
 ):
     with pytest.raises(tidepool.ConflictError), file_system.transaction:

@@ -6,7 +6,7 @@ import os
 import secrets
 import threading
 from contextvars import ContextVar
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from fsspec.transaction import Transaction
 
@@ -20,14 +20,16 @@ from tidepool.errors import (
     TidepoolError,
 )
 from tidepool.files import DiscardableFile
-from tidepool.fsspec._distributed_checkpoint import is_whole_checkpoint
-from tidepool.fsspec._read_set import Content, FileId, ReadSet, get_content
+from tidepool.fsspec._distributed_checkpoint import is_shard, is_whole_checkpoint
+from tidepool.fsspec._read_set import ABSENT, NOT_FOUND, UNREAD, FileId, ReadSet, get_fingerprint
 from tidepool.version import Version
+
+type ChangeMode = Literal["derived", "append", "independent"]
 
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
 # By dataset, the checkpoints that this process has stored last.
-_last_checkpoints: dict[str, set[Content]] = {}
+_last_checkpoints: dict[str, set[int]] = {}
 
 
 def get_write_stamp(dataset: str) -> int:
@@ -50,13 +52,12 @@ class PendingCommit:
         self.operation = operation
         self.draft: Draft | None = None
         self.base: Version | None = None  # The latest version when the draft began.
-        self.read_set = ReadSet()  # Reads that every change may depend on.
+        self.reads: dict[FileId, int] = {}  # Fingerprints that every change may depend on.
         self.files: list[DiscardableFile] = []
         self.is_rolled_back = False  # Set by a nested transaction.
         self._client = client
         self._overwrite = overwrite
-        self._read_versions: dict[int, Version] = {}
-        self._changed_keys: dict[str, list[ReadSet]] = {}
+        self._changes: dict[FileId, list[ReadSet]] = {}  # With the read sets that it updates.
         self._process_id: int | None = os.getpid()  # None after the commit or abort.
         self._lock = threading.Lock()
 
@@ -90,61 +91,62 @@ class PendingCommit:
             return self._client.publish(dataset, draft=name, base="latest")
         return first_draft
 
-    def add_change(self, file_id: FileId, read_sets: list[ReadSet], *, is_derived: bool) -> None:
-        """Register a write or removal. If `is_derived`, it requires the file to be as last read."""
-        for read_set in read_sets if is_derived else ():
-            self._require_unchanged(file_id, read_set)
-        self._changed_keys.setdefault(file_id[1], []).extend(read_sets)
+    def add_change(self, file_id: FileId, read_sets: list[ReadSet], mode: ChangeMode) -> None:
+        """Register a write or removal. A derived one requires the file to be as last read."""
+        updated_sets = self._changes.get(file_id, [])
+        for read_set in read_sets:
+            fingerprint = read_set.get_fingerprint(file_id)
+            if mode == "derived":
+                self._require_unchanged(file_id, fingerprint)
+            # After an append, the caller still does not know what another writer has changed.
+            if mode != "append" or self._is_unchanged(file_id, fingerprint):
+                updated_sets.append(read_set)
+        self._changes[file_id] = updated_sets
 
-    def _open_read_version(self, dataset: str, number: int) -> Version | None:
-        """Return the version of evicted reads, unless they had several or it has been deleted."""
-        if number and number not in self._read_versions:
-            with contextlib.suppress(NotFoundError):
-                self._read_versions[number] = self._client.open(f"{dataset}@{number}")
-        return self._read_versions.get(number)
+    def _is_unchanged(self, file_id: FileId, fingerprint: int) -> bool:
+        if self.base is None or fingerprint == UNREAD:
+            return True
+        expected = ABSENT if fingerprint == NOT_FOUND else fingerprint
+        return get_fingerprint(self.base, file_id[2]) == expected
 
-    def _require_unchanged(self, file_id: FileId, read_set: ReadSet) -> None:
-        (_, dataset), key = file_id
-        read, number = read_set.reads.get(file_id), read_set.get_evicted_version(file_id)
-        if self.base is None or (read is None and number is None):
-            return
-        content = get_content(self.base, key)
-        if read:
-            is_unchanged = content == read[0]
-        else:
-            version = self._open_read_version(dataset, number or 0)
-            is_unchanged = version is not None and content == get_content(version, key)
-        if not is_unchanged:
+    def _require_unchanged(self, file_id: FileId, fingerprint: int) -> None:
+        _, dataset, key = file_id
+        if not self._is_unchanged(file_id, fingerprint):
             advance_write_stamp(dataset)
             raise ConflictError(
-                f"{key!r} of dataset {dataset!r} may have changed since it was read: read it "
-                "again, and repeat the change"
+                f"{key!r} of dataset {dataset!r} has changed since it was read: read it again, "
+                "and repeat the change"
             )
 
     def _expect_reads(self, draft: Draft) -> None:
         dataset_id = self._client.config_path, draft.dataset
-        keys = [key for read_id, key in list(self.read_set.reads) if read_id == dataset_id]
-        for key in keys:
-            self._require_unchanged((dataset_id, key), self.read_set)
-        draft.expect_unchanged(key for key in keys if key not in self._changed_keys)
-        if self.base and (number := self.read_set.evicted_versions.get(dataset_id)) is not None:
-            version = self._open_read_version(draft.dataset, number)
-            if version is None or any(version.diff(self.base)):
-                raise ConflictError(f"{draft.dataset!r} has changed: repeat the transaction")
-            draft.expect_unchanged(prefixes=[""])
+        file_ids = [file_id for file_id in list(self.reads) if file_id[:2] == dataset_id]
+        for file_id in file_ids:
+            self._require_unchanged(file_id, self.reads[file_id])
+        draft.expect_unchanged(file_id[2] for file_id in file_ids if file_id not in self._changes)
 
     def _commit_draft(self, draft: Draft) -> None:
         """Only a new checkpoint makes a version complete. Other atomic changes inherit the flag."""
         is_partial = None if self.operation in ("transaction", "mv") else True
-        contents: set[Content] = set()
-        if not is_partial and (keys := list(filter(is_whole_checkpoint, self._changed_keys))):
-            preview = draft.preview()
-            contents = {get_content(preview, key) for key in keys} - {None}
+        keys = [] if is_partial else [key for *_, key in self._changes if is_whole_checkpoint(key)]
+        modified_reads = {
+            (read_set, file_id)
+            for file_id, read_sets in self._changes.items()
+            for read_set in read_sets
+            if read_set.get_fingerprint(file_id) != UNREAD
+        }
+        preview = draft.preview() if keys or modified_reads else None
+        checkpoints = {get_fingerprint(preview, key) for key in keys} - {ABSENT}
+        if keys:
             # Lightning saves a step under its own name and as `last.ckpt`, which counts once.
-            is_partial = not contents or contents == _last_checkpoints.get(draft.dataset)
+            is_partial = not checkpoints or checkpoints == _last_checkpoints.get(draft.dataset)
+        written = {file_id: get_fingerprint(preview, file_id[2]) for _, file_id in modified_reads}
         draft.commit((), rebase=True, overwrite=self._overwrite, is_partial=is_partial)
-        if contents:
-            _last_checkpoints[draft.dataset] = contents
+        if checkpoints:
+            _last_checkpoints[draft.dataset] = checkpoints
+        for read_set, file_id in modified_reads:
+            # Opening a shard has only counted as a read, to protect it from PyTorch's cleanup.
+            read_set.add_write(file_id, UNREAD if is_shard(file_id[2]) else written[file_id])
 
     def commit(self) -> None:
         try:
@@ -152,12 +154,9 @@ class PendingCommit:
                 self._process_id = None
             if self.is_rolled_back:
                 raise ConflictError("nothing was committed: a nested transaction was rolled back")
-            if (draft := self.draft) and self._changed_keys:
+            if (draft := self.draft) and self._changes:
                 self._expect_reads(draft)
                 self._commit_draft(draft)
-                for key, read_sets in self._changed_keys.items():
-                    for read_set in read_sets:
-                        read_set.add_write(((self._client.config_path, draft.dataset), key))
         finally:
             self.end()
 
@@ -167,7 +166,7 @@ class PendingCommit:
             draft, self.draft, self.base, self._process_id = self.draft, None, None, None
         while self.files:
             self.files.pop().discard()
-        self._changed_keys, self._read_versions, self.read_set = {}, {}, ReadSet()
+        self._changes, self.reads = {}, {}
         if draft:
             # The collector removes an abandoned draft, so the original exception takes priority.
             with contextlib.suppress(TidepoolError):

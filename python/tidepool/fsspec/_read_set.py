@@ -1,63 +1,61 @@
 """The content that a caller last read from each key of `latest`, which its next write expects."""
 
-import contextlib
-from array import array
-from collections import defaultdict
 from contextvars import ContextVar
-from functools import partial
 from pathlib import Path
 
 from tidepool.errors import NotFoundError
 from tidepool.version import Version
 
-type Content = tuple[int, int] | None  # A size and a checksum, or None for an absent key.
-type DatasetId = tuple[Path, str]  # A client's configuration and a dataset.
-type FileId = tuple[DatasetId, str]
+type FileId = tuple[Path, str, str]  # A client's configuration, a dataset and a key.
 
-MAX_FILE_COUNT = 1 << 14  # A few MiB for each read set.
+# A fingerprint is the hash of a file's size and checksum, or one of these values.
+UNREAD = 0
+ABSENT = 1  # A read found no file.
+NOT_FOUND = 2  # `exists` found no file.
+
 _BUCKET_COUNT = 1 << 14  # Keeps the search of a bucket short with tens of millions of files.
+_HASH_SIZE = 8
 
 
-def get_content(version: Version, key: str) -> Content:
+def get_fingerprint(version: Version | None, key: str) -> int:
     try:
-        entry = version.stat(key)
+        entry = version.stat(key) if version else None
     except NotFoundError:
-        return None
-    return entry.size, entry.checksum
+        return ABSENT
+    return hash((entry.size, entry.checksum)) if entry else ABSENT
+
+
+def _encode_hash(value: int) -> bytes:
+    return value.to_bytes(_HASH_SIZE, signed=True)
 
 
 class ReadSet:
-    """Remembers the recent reads one by one, and of the evicted ones only a hash and a version."""
+    """Maps each file to a fingerprint in 16 bytes, because forgetting a read loses an update."""
 
     def __init__(self) -> None:
-        self.reads: dict[FileId, tuple[Content, int]] = {}  # With the version's number.
-        self.evicted_versions: dict[DatasetId, int] = {}  # 0 stands for several versions.
-        self._evicted_hashes: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
+        # Records of a file's hash and its fingerprint. None moves, so threads need no lock.
+        self._buckets: dict[int, bytearray] = {}
 
-    def add_read(self, file_id: FileId, version: Version | None) -> None:
-        if len(self.reads) >= MAX_FILE_COUNT:
-            for old_id, (_, number) in list(self.reads.copy().items())[: MAX_FILE_COUNT // 2]:
-                if self.evicted_versions.setdefault(old_id[0], number) != number:
-                    self.evicted_versions[old_id[0]] = 0
-                if not self._is_evicted(old_id):
-                    self._evicted_hashes[hash(old_id) % _BUCKET_COUNT].append(hash(old_id))
-                self.reads.pop(old_id, None)
-        self.reads[file_id] = (
-            (get_content(version, file_id[1]), version.number) if version else (None, 0)
-        )
+    def get_fingerprint(self, file_id: FileId) -> int:
+        file_hash = hash(file_id)
+        bucket = self._buckets.get(file_hash % _BUCKET_COUNT, b"")
+        if (offset := bucket.find(_encode_hash(file_hash))) < 0:
+            return UNREAD
+        return int.from_bytes(bucket[offset + _HASH_SIZE : offset + 2 * _HASH_SIZE], signed=True)
 
-    def add_write(self, file_id: FileId) -> None:
-        if self._is_evicted(file_id):
-            with contextlib.suppress(ValueError):  # Another thread has removed it.
-                self._evicted_hashes[hash(file_id) % _BUCKET_COUNT].remove(hash(file_id))
-        self.reads.pop(file_id, None)
+    def set_fingerprint(self, file_id: FileId, fingerprint: int) -> None:
+        file_hash = hash(file_id)
+        bucket = self._buckets.setdefault(file_hash % _BUCKET_COUNT, bytearray())
+        record = _encode_hash(file_hash) + _encode_hash(fingerprint)
+        if (offset := bucket.find(record[:_HASH_SIZE])) < 0:
+            bucket += record
+        else:
+            bucket[offset : offset + len(record)] = record
 
-    def _is_evicted(self, file_id: FileId) -> bool:
-        return hash(file_id) in self._evicted_hashes.get(hash(file_id) % _BUCKET_COUNT, ())
-
-    def get_evicted_version(self, file_id: FileId) -> int | None:
-        """Return the version of the file's evicted read, if there was one since its last write."""
-        return self.evicted_versions[file_id[0]] if self._is_evicted(file_id) else None
+    def add_write(self, file_id: FileId, fingerprint: int) -> None:
+        """Replace a read by its modification, from which zarr, for one, derives the next."""
+        is_kept = fingerprint != ABSENT and self.get_fingerprint(file_id) != NOT_FOUND
+        self.set_fingerprint(file_id, fingerprint if is_kept else UNREAD)
 
 
 _context_read_set: ContextVar[ReadSet] = ContextVar("tidepool_read_set")

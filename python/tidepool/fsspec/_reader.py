@@ -22,7 +22,15 @@ from tidepool.files import ObjectReader
 from tidepool.fsspec._commit import get_write_stamp
 from tidepool.fsspec._distributed_checkpoint import find_stored_key
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
-from tidepool.fsspec._read_set import ReadSet, get_context_read_set
+from tidepool.fsspec._read_set import (
+    ABSENT,
+    NOT_FOUND,
+    UNREAD,
+    FileId,
+    ReadSet,
+    get_context_read_set,
+    get_fingerprint,
+)
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
@@ -167,11 +175,23 @@ class ReadOnlyFileSystem(AbstractFileSystem):
     def _list_read_sets(self) -> list[ReadSet]:
         return [*self._read_sets, get_context_read_set()]
 
+    def _get_file_id(self, location: Location) -> FileId:
+        return self.client.config_path, location.dataset, location.key
+
     def _record_read(self, location: Location, version: Version | None) -> None:
         """Record what a later write expects. Without `version`, the file is absent."""
-        file_id = (self.client.config_path, location.dataset), location.key
-        for read_set in self._list_read_sets():
-            read_set.add_read(file_id, version)
+        fingerprint = get_fingerprint(version, location.key)
+        for read_set in set(self._list_read_sets()):
+            read_set.set_fingerprint(self._get_file_id(location), fingerprint)
+
+    def _record_lookup(self, location: Location, *, is_found: bool) -> None:
+        """Make the thread's next write of a file that it has not found expect its absence."""
+        read_set, file_id = get_context_read_set(), self._get_file_id(location)
+        fingerprint = read_set.get_fingerprint(file_id)
+        if is_found and fingerprint == NOT_FOUND:
+            read_set.set_fingerprint(file_id, UNREAD)
+        elif not is_found and fingerprint != ABSENT and not self._find_draft(location):
+            read_set.set_fingerprint(file_id, NOT_FOUND)
 
     def _resolve_read(self, path: str) -> tuple[Version, str]:
         location = self._parse_path(path)
@@ -293,10 +313,12 @@ class ReadOnlyFileSystem(AbstractFileSystem):
     # The inherited `exists` and `isfile` return False after any error, including an outage.
     def exists(self, path: str, **options: Any) -> bool:
         try:
-            self.info(path, **options)
+            is_found = bool(self.info(path, **options))
         except NotFoundError:
-            return False
-        return True
+            is_found = False
+        if self._strip_protocol(path) and (location := self._parse_path(path)).version == "latest":
+            self._record_lookup(location, is_found=is_found)
+        return is_found
 
     def isfile(self, path: str) -> bool:
         return self.exists(path) and self.info(path)["type"] == "file"

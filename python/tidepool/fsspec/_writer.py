@@ -18,6 +18,7 @@ from tidepool.errors import (
     PermissionDeniedError,
 )
 from tidepool.fsspec._commit import (
+    ChangeMode,
     PendingCommit,
     VersionTransaction,
     advance_write_stamp,
@@ -32,6 +33,7 @@ from tidepool.fsspec._distributed_checkpoint import (
     require_intact_save,
     write_save_marker,
 )
+from tidepool.fsspec._read_set import get_fingerprint
 from tidepool.fsspec._reader import (
     Location,
     ReadOnlyFileSystem,
@@ -43,6 +45,7 @@ from tidepool.fsspec._writable_file import WritableFile
 from tidepool.version import Version
 
 _COPY_BUFFER_SIZE = 8 << 20
+_CHANGE_MODES: dict[str, ChangeMode] = {"wb": "derived", "xb": "independent", "ab": "append"}
 
 type Paths = str | list[str]
 
@@ -77,12 +80,12 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
 
     def _record_read(self, location: Location, version: Version | None) -> None:
         if pending := self._get_pending_commit():
-            file_id = (self.client.config_path, location.dataset), location.key
             if draft := self._find_draft(location):
                 draft.expect_unchanged([location.key])
                 version = pending.base or version
-            elif file_id not in pending.read_set.reads:
-                pending.read_set.add_read(file_id, version)
+            else:
+                fingerprint = get_fingerprint(version, location.key)
+                pending.reads.setdefault(self._get_file_id(location), fingerprint)
         super()._record_read(location, version)
 
     def _find_draft(self, location: Location) -> Draft | None:
@@ -120,7 +123,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         return pending.get_draft(dataset)
 
     def _change_keys(
-        self, path: str, keys: Iterable[str], pending: PendingCommit, *, is_derived: bool = True
+        self, path: str, keys: Iterable[str], pending: PendingCommit, mode: ChangeMode = "derived"
     ) -> Draft:
         """Return the draft of `path`, in which the caller then writes or removes `keys`."""
         draft = self._get_draft(path, pending)
@@ -128,8 +131,8 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             read_sets = self._list_read_sets()
             for key in keys:
                 require_intact_save(draft, key)
-                file_id = (self.client.config_path, draft.dataset), key
-                pending.add_change(file_id, read_sets, is_derived=is_derived)
+                file_id = self.client.config_path, draft.dataset, key
+                pending.add_change(file_id, read_sets, mode)
         return draft
 
     @contextlib.contextmanager
@@ -167,7 +170,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
         if mode == "rb":
             return super()._open(path)
-        if mode not in ("wb", "xb", "ab"):
+        if mode not in _CHANGE_MODES:
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
         shared = self._get_pending_commit()
         if not (shared or options.get("autocommit", True)):
@@ -177,7 +180,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         with contextlib.ExitStack() as cleanup:
             cleanup.enter_context(commit_scope)
             key = self._parse_target_key(path)
-            draft = self._change_keys(path, [key], pending, is_derived=mode != "xb")
+            draft = self._change_keys(path, [key], pending, _CHANGE_MODES[mode])
             # Each rank has its own transaction. A `put` or a named draft has the whole checkpoint.
             if draft is pending.draft and pending.operation in ("write", "transaction"):
                 require_exclusive_save(draft, key)
@@ -230,7 +233,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                 draft = scope._change_keys(name, keys, pending)
                 if removes_subtrees and not keys:
                     keys = version.list_keys(prefix := f"{key}/" if key else "")
-                    scope._change_keys(name, keys, pending, is_derived=False)
+                    scope._change_keys(name, keys, pending, "independent")
                     draft.expect_unchanged(prefixes=[prefix])
                 elif not keys and not recursive and name in self._strip_protocol(_list_paths(path)):
                     scope.info(name)
@@ -308,7 +311,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                     )
             scope._change_keys(root, moves, pending).copy(moves)
             removed_keys = set(moves.values()) - moves.keys()
-            scope._change_keys(root, removed_keys, pending, is_derived=False)
+            scope._change_keys(root, removed_keys, pending, "independent")
             for key in removed_keys:
                 draft.remove(key)
             for key in moves:
