@@ -7,8 +7,6 @@ namespace {
 
 // How many idle entries one allocation evicts only to obtain contiguous pages.
 constexpr int kMaxDefragmentationCount = 16;
-// With this many free pages, no retained entry is dropped for that purpose.
-constexpr uint32_t kMaxScatteredPageCount = 4 * PageAllocator::kSlabPageCount;
 
 // Returns the index in `entry.pages` that `block` has, or would have if it were present.
 uint32_t GetPagePosition(const MemoryEntry& entry, uint32_t block) {
@@ -149,13 +147,10 @@ void MemoryStore::MakeSpace(uint32_t page_count) {
        ++count) {
     EvictIdleEntry();
   }
-  while (!retained_entries_.empty() && !has_free_run()) {
+  // Without a free run, the bytes arrive on the heap and Commit copies them to scattered pages.
+  while (!retained_entries_.empty() && allocator_.free_count() < page_count) {
     const ChunkKey key = retained_entries_.begin()->second;
     MemoryEntry& entry = entries_.at(key);
-    // A smaller entry is unlikely to make scattered free pages contiguous.
-    if (allocator_.free_count() >= page_count &&
-        (entry.pages.size() < page_count || allocator_.free_count() >= kMaxScatteredPageCount))
-      break;
     stats_.reclaimed_bytes.Add(entry.pages.size() * kBlockSize);
     EvictBlocks(entry, entry.present);
     on_release_(key);
