@@ -19,16 +19,11 @@ void CheckpointPool::Add(const CacheExtent& extent, uint64_t dataset_id, TimePoi
   if (publishes_.size() > kMaxPublishCount) publishes_.front().expiry_time = now;
 }
 
-void CheckpointPool::MarkIncomplete(uint64_t attempt_tag) {
-  const auto publish = std::ranges::find(publishes_, attempt_tag, &Publish::attempt_tag);
-  if (publish != publishes_.end()) publish->is_incomplete = true;
-}
-
-bool CheckpointPool::RecordRead(const CacheExtent& extent) {
+bool CheckpointPool::RecordRead(const CacheExtent& extent, bool does_version_fit) {
   for (Publish& publish : publishes_) {
     if (!publish.extents.Contains(extent.id())) continue;
     publish.last_read = extent;
-    if (publish.is_incomplete) publish.expiry_time = TimePoint::min();
+    if (!does_version_fit) publish.expiry_time = TimePoint::min();
     return true;
   }
   return false;
@@ -60,7 +55,6 @@ std::optional<CacheExtent> CheckpointPool::PopExpired(TimePoint now) {
 std::optional<CacheExtent> CheckpointPool::PopStale() {
   for (Publish& publish : publishes_) {
     if (!publish.is_stale || publish.last_read || publish.extents.empty()) continue;
-    publish.is_incomplete = true;
     return publish.extents.PopOldest();
   }
   return std::nullopt;
@@ -70,7 +64,6 @@ std::optional<CacheExtent> CheckpointPool::PopOldest(std::optional<uint64_t> pro
   for (Publish& publish : publishes_) {
     if (publish.attempt_tag == protected_tag) break;
     if (publish.extents.empty()) continue;
-    publish.is_incomplete = true;
     return publish.extents.PopOldest();
   }
   return std::nullopt;

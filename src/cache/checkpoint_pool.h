@@ -21,12 +21,10 @@ class CheckpointPool {
 
   // Adds an extent of the publish attempt `extent.dataset_tag`.
   void Add(const CacheExtent& extent, uint64_t dataset_id, TimePoint now);
-  // Records that the pool lacked space for an extent of that attempt.
-  void MarkIncomplete(uint64_t attempt_tag);
 
-  // Counts a read, and returns whether `extent` is in the pool. A publish that is incomplete
-  // expires on its first read, since the part that came first is not spread evenly over it.
-  bool RecordRead(const CacheExtent& extent);
+  // Counts a read, and returns whether `extent` is in the pool. Unless `does_version_fit` in the
+  // cache, its publish expires, since the part that came first is not spread evenly over it.
+  bool RecordRead(const CacheExtent& extent, bool does_version_fit);
   std::optional<CacheExtent> Remove(uint64_t id);
 
   // Removes an extent of a publish that is superseded or has expired. It names the version that the
@@ -47,7 +45,6 @@ class CheckpointPool {
     uint64_t dataset_id = 0;
     uint64_t attempt_tag = 0;
     TimePoint expiry_time;
-    bool is_incomplete = false;
     bool is_stale = false;
     std::optional<CacheExtent> last_read;
     ExtentQueue extents;

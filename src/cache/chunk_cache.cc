@@ -100,9 +100,12 @@ uint64_t ChunkCache::GetBufferLimit() const {
 // they get only half of the free space, or they would keep it free.
 uint64_t ChunkCache::GetBufferAllowance(const Chunk& chunk) const {
   const uint64_t capacity = GetTotalCapacity();
+  const int64_t other_checkpoint_size =
+      retained_->IsRestored(chunk) ? 0 : stats_.checkpoint_bytes.value();
   const auto expected_size =
       std::max<double>(static_cast<double>(stats_.retained_bytes.value()),
-                       static_cast<double>(chunk.dataset_size) * owned_fraction_);
+                       (static_cast<double>(chunk.dataset_size) * owned_fraction_) +
+                           static_cast<double>(other_checkpoint_size));
   const double free_size = std::max(static_cast<double>(capacity) - expected_size, 0.0);
   return std::min(std::max(capacity / kAllowanceDivisor, static_cast<uint64_t>(free_size / 2)),
                   GetBufferLimit());

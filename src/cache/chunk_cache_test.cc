@@ -64,6 +64,28 @@ TEST_F(ChunkCacheTest, RefusesAllocationWhileAllPagesArePinned) {
   EXPECT_EQ(handle.TryAllocate(kAllBlocks).size(), kChunkSize);
 }
 
+TEST_F(ChunkCacheTest, CopiesToScatteredPagesInsteadOfEvictingRetainedBlocks) {
+  StartCache();
+  const TestChunk retained = MakeTestChunk(1);
+  ReadBlocks(retained, kAllBlocks);
+  // Each of the other three slabs has one page in use.
+  const ChunkHandle blocker = cache_->Open(MakeTestChunk(2).chunk);
+  std::vector<Buffer> pages;
+  for (uint32_t index = 0; index < 3 * kBlocksPerChunk; ++index) {
+    pages.push_back(blocker.TryAllocate({0, 1}));
+  }
+  const std::array kept_pages = {pages[0], pages[kBlocksPerChunk], pages[2 * kBlocksPerChunk]};
+  pages.clear();
+
+  const TestChunk data = MakeTestChunk(3);
+  const ChunkHandle handle = cache_->Open(data.chunk);
+  EXPECT_TRUE(handle.TryAllocate(kAllBlocks).empty());
+  handle.Commit(kAllBlocks, data.bytes);
+  EXPECT_EQ(handle.GetPresentBlocks(), ~BlockMask{0});
+  ExpectPresentBytes(handle, data);
+  EXPECT_TRUE(ReadBlocks(retained, kAllBlocks));
+}
+
 TEST_F(ChunkCacheTest, BuffersOutliveTheCache) {
   StartCache();
   const TestChunk data = MakeTestChunk(1);
@@ -112,6 +134,19 @@ TEST_F(ChunkCacheTest, RetainsSourceReadsOnlyOfACheckpointThatItHolds) {
     handle.Commit(data.chunk->all_blocks(), data.bytes);
     EXPECT_EQ(handle.GetResidentBlocks() != 0, dataset_id == 1);
   }
+}
+
+TEST_F(ChunkCacheTest, SpaceOfACheckpointDoesNotCountAsFreeForBuffers) {
+  config_.memory_size = 64 * kMiB;
+  StartCache();
+  const TestChunk data = MakeTestChunk(1, {.dataset_id = 1, .dataset_size = 32 * kMiB});
+  EXPECT_EQ(cache_->GetBufferAllowance(*data.chunk), 16 * kMiB);
+  std::vector<ChunkHandle> checkpoint;
+  for (uint64_t seed = 2; seed < 10; ++seed) {
+    checkpoint.push_back(cache_->Open(MakeTestChunk(seed, {.dataset_id = 2}).chunk));
+    ASSERT_TRUE(checkpoint.back().RetainPublished());
+  }
+  EXPECT_EQ(cache_->GetBufferAllowance(*data.chunk), 12 * kMiB);
 }
 
 TEST_F(ChunkCacheTest, MemoryAndFlashCapacitiesAdd) {

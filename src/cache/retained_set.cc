@@ -24,7 +24,7 @@ uint64_t GetShareSize(uint64_t capacity, double share) {
 
 RetainedSet::RetainedSet(const CacheConfig& config, PolicyOptions options, CacheStats& stats,
                          ChangeHandler on_change)
-    : checkpoint_share_(config.checkpoint_share),
+    : checkpoint_share_size_(GetShareSize(options.capacity, config.checkpoint_share)),
       reverse_rank_(options.reverse_rank),
       capacity_(options.capacity),
       max_extent_count_(GetMaxExtentCount(options.capacity)),
@@ -71,7 +71,7 @@ void RetainedSet::RecordHits(const ChunkKey& key, BlockMask blocks, TimePoint no
     const BlockMask read_blocks = std::exchange(blocks, blocks & ~ToBlockMask(extent->blocks));
     if (metadata_.MoveToBack(extent->id())) continue;
     active_datasets_.RecordRead(extent->dataset_tag, now);
-    if (checkpoints_.RecordRead(*extent)) continue;
+    if (checkpoints_.RecordRead(*extent, DoesVersionFit(extent->dataset_size))) continue;
     if (read_block_count < extent->blocks.size() && IsAnnounced(*extent, now)) {
       RecordAnnouncedUse(key, now);  // More pieces of it follow.
     }
@@ -186,18 +186,15 @@ bool RetainedSet::AddPublished(const Chunk& chunk, TimePoint now) {
   RemoveBlocks(chunk.key, ~BlockMask{0});
   const CacheExtent extent = MakeCacheExtent(chunk, chunk.all_blocks());
   while (ExceedsCheckpointShare(extent.size()) &&
-         (checkpoint_share_ == 0 || !HasSpace(extent.size()))) {
+         (checkpoint_share_size_ == 0 || !HasSpace(extent.size()))) {
     std::optional<CacheExtent> victim =
         checkpoints_.PopStale().or_else([&] { return checkpoints_.PopOldest(extent.dataset_tag); });
     // A restart stalls every host, while data that was read once may never be read again.
-    if (!victim && checkpoint_share_ > 0) {
+    if (!victim && checkpoint_share_size_ > 0) {
       victim =
           policy_->EvictIf([&](const CacheExtent& other) { return !policy_->WasReadTwice(other); });
     }
-    if (!victim) {
-      checkpoints_.MarkIncomplete(extent.dataset_tag);
-      return false;
-    }
+    if (!victim) return false;
     FinishEviction(*victim);
   }
   MakeSpace(extent.size(), nullptr);
@@ -214,15 +211,14 @@ void RetainedSet::MakeSpaceForWarm(const Chunk& chunk, TimePoint now) {
   const auto is_unused = [&](const CacheExtent& extent) {
     return extent.dataset_tag != dataset_tag && !active_datasets_.IsActive(extent.dataset_tag, now);
   };
-  const bool does_version_fit =
-      static_cast<double>(chunk.dataset_size) * owned_fraction_ <= static_cast<double>(capacity_);
   const uint64_t size =
       uint64_t{CountSetBlocks(ToBlockMask(chunk.all_blocks()) & ~GetBlocks(chunk.key))} *
       kBlockSize;
   while (!HasSpace(size)) {
     std::optional<CacheExtent> victim =
         checkpoints_.PopStale().or_else([&] { return policy_->EvictIf(is_unused); });
-    if (!victim && does_version_fit && !active_datasets_.HasOtherThan(dataset_tag, now)) {
+    if (!victim && DoesVersionFit(chunk.dataset_size) &&
+        !active_datasets_.HasOtherThan(dataset_tag, now)) {
       victim = checkpoints_.PopOldest(std::nullopt);
     }
     if (!victim) return;
@@ -319,8 +315,12 @@ bool RetainedSet::HasSpace(uint64_t size) const {
   return byte_count_ + size <= capacity_ && (size == 0 || extent_count_ < max_extent_count_);
 }
 
+bool RetainedSet::DoesVersionFit(uint64_t version_size) const {
+  return static_cast<double>(version_size) * owned_fraction_ <= static_cast<double>(capacity_);
+}
+
 bool RetainedSet::ExceedsCheckpointShare(uint64_t added_size) const {
-  return checkpoints_.GetByteCount() + added_size > GetShareSize(capacity_, checkpoint_share_);
+  return checkpoints_.GetByteCount() + added_size > checkpoint_share_size_;
 }
 
 // Evicts until an extent of `size` bytes fits. With a `candidate`, it evicts only extents that the

@@ -91,6 +91,7 @@ class RetainedSet {
   // Returns the extents that a read of `blocks` adds.
   [[nodiscard]] BlockMask GetAdmissibleBlocks(const Chunk& chunk, BlockMask blocks) const;
   [[nodiscard]] bool HasSpace(uint64_t size) const;
+  [[nodiscard]] bool DoesVersionFit(uint64_t version_size) const;
   [[nodiscard]] bool ExceedsCheckpointShare(uint64_t added_size) const;
   bool MakeSpace(uint64_t size, const CacheExtent* candidate);
   void TrackExtent(const CacheExtent& extent, Pool pool);
@@ -98,7 +99,7 @@ class RetainedSet {
   void FinishEviction(const CacheExtent& extent);
   void UpdateGauges();
 
-  double checkpoint_share_;
+  uint64_t checkpoint_share_size_;  // Of the initial capacity, so that buffers do not reduce it.
   bool reverse_rank_;
   uint64_t capacity_;
   uint64_t max_extent_count_;

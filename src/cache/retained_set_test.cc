@@ -369,6 +369,17 @@ TEST_F(RetainedSetTest, LargeExpiredCheckpointLeavesThePoolOverManyCalls) {
   EXPECT_EQ(change_count, tokens_.size());
 }
 
+TEST_F(RetainedSetTest, CheckpointSlightlyAboveTheShareKeepsTheShareDuringItsRestore) {
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(MakeDataset(2, 1, 100));
+  tier_.retained.SetCapacity(80 * kMiB);
+  const std::vector<Chunk> checkpoint = MakeDataset(3, 1, 27);
+  tier_.PublishChunks(checkpoint);
+  EXPECT_EQ(tier_.stats.checkpoint_bytes.value(), 25 * kMiB);
+  tier_.ReadChunks({checkpoint.front(), checkpoint.front()});
+  tier_.retained.SetCapacity(60 * kMiB);
+  EXPECT_EQ(tier_.CountRetained(checkpoint), 25);
+}
+
 TEST_F(RetainedSetTest, PublishLargerThanTheShareLeavesItWhenRead) {
   for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(MakeDataset(2, 1, 100));
   tier_.PublishChunks(tokens_);
