@@ -1,6 +1,6 @@
 """A rank that saves a sharded tensor filled with VALUE to URL, or checks that URL holds it.
 
-Usage: checkpoint_url_job.py URL (save|refuse|load|interrupt):VALUE...
+Usage: checkpoint_url_job.py URL (save|refuse|load|refuse_load|interrupt):VALUE...
 `interrupt` stops the save after every rank has written its shard. `refuse` expects it to fail.
 """
 
@@ -25,6 +25,9 @@ for command in commands:
     if action == "load":
         dcp.load(state, checkpoint_id=url)
         assert torch.equal(state["weight"].full_tensor(), expected)
+    elif action == "refuse_load":
+        with pytest.raises(dcp.CheckpointException, match=f"load {url}@{value},"):
+            dcp.load(state, checkpoint_id=url)
     elif action == "save":
         dcp.save(state, checkpoint_id=url)
     elif action == "refuse":

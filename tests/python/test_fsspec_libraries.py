@@ -8,7 +8,11 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.dataset
 import pytest
+import torch
+import torch.distributed.checkpoint as dcp
 import zarr
+
+from tidepool.torch import CheckpointWriter
 
 CHECKPOINT_JOB = Path(__file__).with_name("checkpoint_url_job.py")
 LIGHTNING_JOB = Path(__file__).with_name("lightning_url_job.py")
@@ -69,6 +73,16 @@ def test_zarr_creates_a_dataset(dataset):
     url = f"tidepool://{dataset}"
     zarr.open_group(url, mode="w").create_array("values", shape=(3,), dtype="int32")[:] = 1
     assert zarr.open_group(url, mode="r")["values"][:].tolist() == [1] * 3
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_ranks_load_a_replaceable_checkpoint_only_by_number(dataset, start_ranks):
+    state = {"weight": torch.arange(64.0)}
+    dcp.save(state, storage_writer=CheckpointWriter(dataset))
+    dcp.load(state, checkpoint_id=f"tidepool://{dataset}")
+    for path, command in [(dataset, "refuse_load:1"), (f"{dataset}@1", "load:1")]:
+        ranks = start_ranks(2, CHECKPOINT_JOB, f"tidepool://{path}", command)
+        assert [rank.wait() for rank in ranks] == [0, 0]
 
 
 def test_killed_distributed_save_keeps_the_finished_checkpoint(

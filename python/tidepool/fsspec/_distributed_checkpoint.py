@@ -2,16 +2,16 @@
 
 Before any rank writes, the coordinator stores the save's id in a marker file. The save ends by
 renaming its metadata into place, which requires the marker and every shard, and removes the marker.
-No shard is ever replaced, so those shards are the save's own.
+No shard is ever replaced, so those shards are the save's own. PyTorch passes a file system neither
+its rank nor the id of its save, so those come from the call stack.
 """
 
 import posixpath
 import re
-import traceback
-from typing import Any
 
 from tidepool.draft import Draft
 from tidepool.errors import AlreadyExistsError, ConflictError, InvalidArgumentError
+from tidepool.fsspec._unsafe_callers import find_caller_variables
 from tidepool.version import Version
 
 _SHARD_PATTERN = re.compile(r"(__\d+)_\d+\.distcp")
@@ -25,20 +25,9 @@ def get_marker_key(directory: str) -> str:
     return posixpath.join(directory, ".tidepool-save")
 
 
-def _find_writer_variables(method: str) -> dict[str, Any] | None:
-    """Return the local variables of `method` of PyTorch's writer, if it is among the callers.
-
-    The writer passes a file system neither its rank nor the id of its save.
-    """
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_code.co_qualname == f"_FileSystemWriter.{method}":
-            return frame.f_locals
-    return None
-
-
 def find_starting_save_id() -> str | None:
     """Return the id of the save if the caller is a coordinator that creates its directory."""
-    variables = _find_writer_variables("prepare_local_plan")
+    variables = find_caller_variables("_FileSystemWriter.prepare_local_plan")
     writer = variables["self"] if variables else None
     return writer.save_id if writer and writer.use_collectives and not writer.rank else None
 
@@ -58,7 +47,7 @@ def require_intact_save(draft: Draft, key: str) -> str | None:
     directory, name = posixpath.split(key)
     if name not in (".metadata", ".metadata.tmp"):
         return None
-    if not (variables := _find_writer_variables("finish")):
+    if not (variables := find_caller_variables("_FileSystemWriter.finish")):
         return None
     marker_key = get_marker_key(directory)
     shard_names = {item.relative_path for item in variables["metadata"].storage_data.values()}

@@ -31,6 +31,7 @@ from tidepool.fsspec._read_set import (
     get_context_read_set,
     get_fingerprint,
 )
+from tidepool.fsspec._unsafe_callers import refuse_distributed_load
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
@@ -369,6 +370,10 @@ class ReadOnlyFileSystem(AbstractFileSystem):
 
     def _open(self, path: str, mode: str = "rb", **_: Any) -> ObjectReader:
         version, key = self._resolve_read(path)
+        # Each save of a `CheckpointWriter` replaces this file and its shards.
+        is_replaceable = key == ".metadata" and version.info.is_checkpoint and not self._pin
+        if is_replaceable and self._parse_path(path).version == "latest":
+            refuse_distributed_load(version.info.path)
         return version.open(find_stored_key(version, key))
 
     def invalidate_cache(self, path: str | None = None) -> None:

@@ -3,10 +3,19 @@
 import traceback
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 from tidepool.errors import InvalidArgumentError
 
 _LOCAL_STRATEGIES = ("ModelParallelStrategy.", "FSDPStrategy.", "DeepSpeedStrategy.")
+
+
+def find_caller_variables(qualified_name: str) -> dict[str, Any] | None:
+    """Return the local variables of the function `qualified_name`, if it is among the callers."""
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_code.co_qualname == qualified_name:
+            return frame.f_locals
+    return None
 
 
 def refuse_cache_upload(local_paths: Iterable[str]) -> None:
@@ -23,12 +32,21 @@ def refuse_cache_upload(local_paths: Iterable[str]) -> None:
 
 def refuse_local_lightning_strategy() -> None:
     """Refuse `ModelCheckpoint.setup` if the trainer's strategy turns URLs into local paths."""
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_code.co_qualname == "ModelCheckpoint.setup":
-            method = frame.f_locals["trainer"].strategy.save_checkpoint.__qualname__
-            if frame.f_locals["stage"] == "fit" and method.startswith(_LOCAL_STRATEGIES):
-                raise InvalidArgumentError(
-                    f"{method} would save to the local directory './tidepool:/': override it to "
-                    "use tidepool.torch.CheckpointWriter, as TidepoolStrategy in "
-                    "examples/lightning_sharded_checkpoints.py does"
-                )
+    if variables := find_caller_variables("ModelCheckpoint.setup"):
+        method = variables["trainer"].strategy.save_checkpoint.__qualname__
+        if variables["stage"] == "fit" and method.startswith(_LOCAL_STRATEGIES):
+            raise InvalidArgumentError(
+                f"{method} would save to the local directory './tidepool:/': override it to "
+                "use tidepool.torch.CheckpointWriter, as TidepoolStrategy in "
+                "examples/lightning_sharded_checkpoints.py does"
+            )
+
+
+def refuse_distributed_load(path: str) -> None:
+    """Refuse a `dcp.load` of several ranks, each of which has resolved `latest` by itself."""
+    variables = find_caller_variables("_load_state_dict")
+    if variables and variables["distW"].get_world_size() > 1:
+        raise InvalidArgumentError(
+            "during a save, ranks could resolve 'latest' to different checkpoints: load "
+            f"tidepool://{path}, or use tidepool.torch.CheckpointReader"
+        )
