@@ -201,6 +201,33 @@ TEST(ConflictTest, PausedCommitNeverBlocksOthersWithItsReservation) {
   EXPECT_GT(reservation_count, 0);
 }
 
+// Release 3cccc37 stored only a writer's fragment, and neither a last writer nor an expected
+// version.
+TEST_F(RebaseTest, StoredDraftWithoutExpectationsExpectsItsBase) {
+  Publish("first");
+  const auto prepare_stored_draft = [&](const std::string& name) {
+    DraftInfo draft = Require(second.BeginDraft({.dataset = kDataset, .base_version = 1}));
+    const ManifestRoot fragment = WriteFragment(draft, name);
+    Require(second.FinishWriter(kDataset, draft.attempt, "main", fragment));
+    etcd.data.entries.at(GetWriterKey(draft.attempt, "main")).value = fragment;
+    etcd.data.entries.erase(GetLastWriterKey(draft.attempt));
+    for (auto& [key, entry] : etcd.data.entries) {
+      constexpr std::string_view kField = R"("expected_version":1,)";
+      if (const size_t offset = entry.value.find(kField); offset != std::string::npos)
+        entry.value.erase(offset, kField.size());
+    }
+    Require(second.FinishWriter(kDataset, draft.attempt, "main", fragment));  // A retry.
+    return draft;
+  };
+  const DraftInfo earlier = prepare_stored_draft("earlier");
+  const DraftInfo later = prepare_stored_draft("later");
+  StartMeta(0);
+  StartMeta(1);
+  EXPECT_EQ(Require(Commit(client, earlier, {})).object_count, 2 * kObjectsPerDraft);
+  EXPECT_TRUE(IsReadable(2));
+  EXPECT_THAT(Run(Commit(client, later, {})), FailsWith(ErrorCode::kConflict));
+}
+
 TEST_F(RebaseTest, ExpectationOfACollectedVersionConflicts) {
   Publish("first");
   const DraftInfo draft = PrepareChange(*this, std::nullopt, "own", 1, {"first/"});

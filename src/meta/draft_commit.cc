@@ -30,7 +30,7 @@ std::string_view GetAttempt(const VersionRecord* version) {
 
 // Returns null if it is collected, which is possible unless it is also the draft's base.
 const VersionRecord* FindExpectedVersion(const DatasetState& state, const DraftRecord& draft) {
-  const VersionRecord* version = state.FindVersion(draft.expected_version);
+  const VersionRecord* version = state.FindVersion(draft.GetExpectedVersion());
   return version != nullptr && version->state < VersionState::kCollecting ? version : nullptr;
 }
 
@@ -76,7 +76,7 @@ CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draf
   inputs.expected = GetManifestRoot(expected);
   // A commit on a numbered base would revert every version that the draft has not seen.
   if (!inputs.is_rebased && parent != nullptr && newest != nullptr &&
-      newest->number > draft.expected_version) {
+      newest->number > draft.GetExpectedVersion()) {
     inputs.unchanged_patterns = {""};
   }
   return {.newest = newest,
@@ -151,12 +151,13 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
 Task<Result<std::map<std::string, wire::WriterRequestT>>> DraftService::ReadWriters(
     const std::string& attempt) {
   std::map<std::string, wire::WriterRequestT> writers;
+  const std::string prefix = GetWriterKey(attempt);
   const auto add_writer = [&](CatalogEntry& entry) -> Status {
-    if (entry.key == GetLastWriterKey(attempt)) return {};
-    return Deserialize<wire::WriterRequestT>(AsBytes(entry.value))
-        .transform([&](const wire::WriterRequestT& writer) { writers[writer.writer] = writer; });
+    if (entry.key != GetLastWriterKey(attempt))
+      writers[entry.key.substr(prefix.size())] = DecodeWriter(attempt, entry.value);
+    return {};
   };
-  const Status status = co_await context_.catalog.ScanPrefix(GetWriterKey(attempt), add_writer);
+  const Status status = co_await context_.catalog.ScanPrefix(prefix, add_writer);
   co_return status.transform([&] { return std::move(writers); });
 }
 
@@ -260,9 +261,10 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
     if (Status allowed = permissions.CheckPublish(transaction.state()); !allowed)
       return std::unexpected(allowed.error());
     const DatasetState& current = transaction.state();
+    const std::string& last_writer = transaction.GetValue(GetLastWriterKey(request.attempt));
     if ((current.head.reservation != state.head.reservation &&
          !current.head.reservation.attempt.empty()) ||
-        !writers->contains(transaction.GetValue(GetLastWriterKey(request.attempt)))) {
+        (!last_writer.empty() && !writers->contains(last_writer))) {
       return false;
     }
     if (IsStale(versions, current, **draft)) {

@@ -96,6 +96,12 @@ std::string FormatAttemptPrefix(uint64_t epoch_number, uint64_t attempt_number) 
   return std::format("{:04x}{:08x}", epoch_number, attempt_number);
 }
 
+wire::WriterRequestT DecodeWriter(std::string_view attempt, const std::string& value) {
+  Result<wire::WriterRequestT> request = Deserialize<wire::WriterRequestT>(AsBytes(value));
+  return request && request->attempt == attempt ? *std::move(request)
+                                                : wire::WriterRequestT{.fragment = value};
+}
+
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason) {
   draft.abort_reason = std::move(reason);
   transaction.SetRecordState(std::move(draft), DraftState::kAborted);
@@ -162,9 +168,7 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
     if (recorded.empty()) {
       transaction.PutValue(key, std::string(AsString(Serialize(request).span())));
       transaction.PutValue(GetLastWriterKey(request.attempt), request.writer);
-    } else if (GetFragmentTotals(
-                   Deserialize<wire::WriterRequestT>(AsBytes(recorded)).value_or({}).fragment) !=
-               *totals) {
+    } else if (GetFragmentTotals(DecodeWriter(request.attempt, recorded).fragment) != *totals) {
       return MakeError(ErrorCode::kConflict, "writer '{}' already finished with different content",
                        request.writer);
     }

@@ -20,6 +20,8 @@ const VersionRecord* FindVersionOfAttempt(const DatasetState& state, const std::
 // Returns "" for null.
 ManifestRoot GetManifestRoot(const VersionRecord* version);
 Result<ManifestTotals> GetFragmentTotals(std::string_view fragment);
+// Decodes the value of a writer's catalog key, which is its request or only its fragment.
+wire::WriterRequestT DecodeWriter(std::string_view attempt, const std::string& value);
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason);
 
 // Drafts, from their first writer to their commit. See MetaClient for the operations.

@@ -5,6 +5,7 @@
 // at the third step. States only move forward, in the order of their declaration.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -86,6 +87,10 @@ struct DraftRecord {
   bool is_base_latest = false;    // The commit is rebased.
 
   [[nodiscard]] std::string GetId() const { return attempt; }
+  // A stored draft may have a base and no `expected_version`.
+  [[nodiscard]] uint64_t GetExpectedVersion() const {
+    return std::max(expected_version, base_version);
+  }
   [[nodiscard]] bool IsTombstone() const {
     return state == DraftState::kCommitted || state == DraftState::kCollected;
   }
