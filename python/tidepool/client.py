@@ -72,6 +72,7 @@ class Client:
                 fences the writers of the old one, unless `attempt_token` matches.
             base: A version as in `open`, whose objects the new version starts with. With
                 "latest", the commit applies its changes to the version that is then the newest.
+                With any other, the new version omits the changes of the versions after it.
             writer: This writer's unique name, if the draft has several.
             attempt_token: Writers with the same `draft` and token join one attempt. The token
                 must differ between restarts of a job.

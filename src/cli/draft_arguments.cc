@@ -43,7 +43,8 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
   AddDatasetArgument(command, arguments.dataset, "Created if it does not exist")->required();
   command
       .add_option("--base", arguments.base_version,
-                  "Start with the objects of this version, and upload only what differs")
+                  "Start with the objects of this version, and upload only what differs. Only "
+                  "'latest' keeps the changes of later versions")
       ->type_name("VERSION")
       ->check(MakeValidator(ValidateNotEmpty));
   command.add_flag("--checkpoint", options.is_checkpoint,
