@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NoReturn, Self, TypedDict
 
 import numpy as np
-from torch.utils.data import Dataset
+from torch.utils.data import Dataset, IterableDataset
 
 from tidepool._validation import require_at_least
 from tidepool.errors import ConflictError, InvalidArgumentError
@@ -53,7 +53,7 @@ class Samples[Sample](Dataset[Sample]):
         return self._dataset.read_samples((array % count).astype(np.uint64))
 
 
-class OrderedDataset[Sample](Dataset[Sample], abc.ABC):
+class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
     """Samples, with the order and the split by rank that `tidepool.torch.DataLoader` applies.
 
     Each loader has its own position. `state_dict`, `load_state_dict` and `set_epoch` act on the
@@ -156,7 +156,7 @@ class OrderedDataset[Sample](Dataset[Sample], abc.ABC):
         )
 
     def __getitem__(self, index: int) -> NoReturn:
-        self.__iter__()
+        OrderedDataset.__iter__(self)  # A subclass may have replaced it.
 
 
 class ResumableDataset[Sample](OrderedDataset[Sample]):
