@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 import tidepool
 from tidepool.torch import DataLoader, MixtureDataset, TokenWindowDataset, _announcer, _order
 from tidepool.torch._order import BlockQuery, DatasetOrder
+from tidepool.torch._sampler import Sampler
 
 WINDOW_LENGTH = 4
 BLOCK_LENGTH = 8
@@ -181,6 +182,30 @@ def test_blocks_are_announced_before_their_samples_and_repeated_while_in_use(
         assert announcement_time - block_times[index][0] >= (30 if announcement_time > 40 else 0)
     for index, (read_time,) in log.read_times.items():
         assert any(0 <= read_time - time <= 2 for time in block_times[index])
+
+
+@pytest.mark.parametrize(("worker_count", "step_count"), [(0, 4), (1, 1), (2, 0)])
+def test_samples_of_blocks_are_announced_only_for_their_last_hop(
+    version, monkeypatch, worker_count, step_count
+):
+    step_seconds = _announcer._LAST_HOP_SECONDS / 4
+    log = AnnouncementLog(monkeypatch, step_seconds)
+    sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, worker_count, 2)
+    for _ in itertools.islice(sampler.iterate_batches(*sampler.start_pass()), 30):
+        log.now += step_seconds
+    announcements = log.list_announcements(is_block=False)
+    distances = {(end - start) / step_seconds for _, start, end in announcements if start > 5}
+    assert distances == ({step_count - 1} if step_count else set())
+
+
+def test_mixture_announces_samples_without_blocks_early(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 1)
+    parts = {
+        "blocks": TokenWindowDataset(version, WINDOW_LENGTH, keys=["0"]),
+        "full": TokenWindowDataset(version, WINDOW_LENGTH, keys=["2"], shuffle="full"),
+    }
+    log.run_steps(DataLoader(MixtureDataset(parts, {"blocks": 1, "full": 1}), 2), 30)
+    assert max(end - start for _, start, end in log.list_announcements(is_block=False)) >= 10
 
 
 def test_prefetch_count_limits_announcements(version, monkeypatch):

@@ -14,6 +14,9 @@ from tidepool.torch.resumable import OrderedDataset
 _HORIZON_SECONDS = 45.0
 # Samples are announced later than their blocks, or each would be a source request of its own.
 _BLOCK_TO_SAMPLE_LOOKAHEAD_RATIO = 4
+# Samples whose blocks are announced need only their last hop, for which this covers a failover. The
+# workers' queues count toward it. More would take the memory that holds the blocks.
+_LAST_HOP_SECONDS = 1.0
 # The samples of one announcement share a deadline, and are needed within about this time.
 _ANNOUNCEMENT_SECONDS = 0.5
 # Bounds the memory that the client needs for the announcements of one loader.
@@ -62,10 +65,17 @@ class _Lookahead:
 class _Stream:
     """What has been announced for a sequence of consecutive batches."""
 
-    def __init__(self, dataset: OrderedDataset[Any], order: Order, max_sample_count: int) -> None:
+    def __init__(
+        self,
+        dataset: OrderedDataset[Any],
+        order: Order,
+        max_sample_count: int,
+        queued_batch_count: int,
+    ) -> None:
         self._dataset = dataset
         self._order = order
         self._max_sample_count = max_sample_count
+        self._queued_batch_count = queued_batch_count
         self._samples, self._blocks = _Lookahead(), _Lookahead()
         self._step_count = 0
         self._next_repeat_time = -math.inf
@@ -88,6 +98,9 @@ class _Stream:
             ):
                 self._announce_blocks(batches, step_seconds, includes_started=False)
             target_count = -(-target_count // _BLOCK_TO_SAMPLE_LOOKAHEAD_RATIO)
+        if self._order.is_covered_by_blocks:
+            last_hop_count = math.ceil(_LAST_HOP_SECONDS / step_seconds)
+            target_count = min(target_count, last_hop_count - self._queued_batch_count)
         target_count = min(target_count, -(-self._max_sample_count // schedule.batch_size))
         for source, first_index, batch_count, distance in self._samples.extend_batches(
             schedule, batch_index, target_count, step_seconds
@@ -144,7 +157,7 @@ class Announcer:
         previous_order, stream = self._next_streams.get(schedule, (None, None))
         self._next_streams.clear()
         if not stream or previous_order != order:
-            stream = _Stream(self._dataset, order, self._max_sample_count)
+            stream = _Stream(self._dataset, order, self._max_sample_count, self._queued_batch_count)
         executor = ThreadPoolExecutor(1, "tidepool-announcer")  # Its thread ends with this frame.
         pending: Future[None] | None = None
         for batch_index in range(batch_count):

@@ -54,6 +54,10 @@ class MixtureOrder:
     def block_length(self) -> int:
         return min(filter(None, (source.order.block_length for source in self.sources)), default=0)
 
+    @property
+    def is_covered_by_blocks(self) -> bool:
+        return all(source.order.is_covered_by_blocks for source in self.sources if source.weight)
+
     def list_offsets(self) -> list[int]:
         """Return the first index of each source, and then the total."""
         return [0, *itertools.accumulate(source.order.sample_count for source in self.sources)]

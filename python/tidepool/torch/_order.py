@@ -50,6 +50,10 @@ class Order(Protocol):
     def block_length(self) -> int:
         """The samples in a block, or 0 if the order has no blocks."""
 
+    @property
+    def is_covered_by_blocks(self) -> bool:
+        """Whether every sample is in a block."""
+
     def map_positions(self, epoch: int, positions: Indexes) -> Indexes:
         """Return the index of the sample at each of `positions`."""
 
@@ -80,6 +84,10 @@ class DatasetOrder:
     shuffle: bool
     block_length: int = 0  # 0 selects the full shuffle.
     group_length: int = 0
+
+    @property
+    def is_covered_by_blocks(self) -> bool:
+        return self.block_length > 0
 
     def map_positions(self, epoch: int, positions: Indexes) -> Indexes:
         if not self.shuffle:
