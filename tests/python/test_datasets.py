@@ -1,5 +1,7 @@
 import io
 import itertools
+import multiprocessing
+import threading
 import weakref
 
 import numpy as np
@@ -10,6 +12,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 import tidepool
 from tidepool.torch import DataLoader, ShardDataset, TokenWindowDataset
 from tidepool.torch._permutation import Permutation
+from tidepool.torch._receiver import BatchReceiver
 
 WINDOW_LENGTH = 10
 # Each token is its own index, so a window is identified by its first token.
@@ -122,12 +125,20 @@ class WrappingDataset(torch.utils.data.IterableDataset):
         yield from self.dataset
 
 
+class ShiftedDataset(TokenWindowDataset):
+    def __iter__(self):
+        for window in super().__iter__():
+            yield window + 1
+
+
 @pytest.mark.parametrize(
     "create_iterable",
     [
         lambda dataset: dataset,
         lambda dataset: DataLoader(dataset).dataset,
         lambda dataset: DataLoader(WrappingDataset(dataset)),
+        lambda dataset: DataLoader(ShiftedDataset(dataset.version, WINDOW_LENGTH), None),
+        lambda dataset: DataLoader(torch.utils.data.ChainDataset([dataset, dataset])),
         torch.utils.data.DataLoader,
         lambda dataset: torch.utils.data.DataLoader(dataset, num_workers=1),
         lambda dataset: torch.utils.data.DataLoader(DataLoader(dataset).dataset),
@@ -240,6 +251,58 @@ def test_loader_keeps_no_reference_to_a_batch(version):
     batches = iter(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH), 4, num_workers=1))
     reference = weakref.ref(next(batches))
     assert reference() is None
+
+
+def test_receiver_takes_exactly_one_batch_ahead():
+    consumed = threading.Semaphore(0)
+    indexes = []
+
+    def iterate_indexes():
+        for index in range(3):
+            indexes.append(index)
+            consumed.release()
+            yield index
+
+    receiver = BatchReceiver(iterate_indexes())
+    assert next(receiver) == 0
+    assert all(consumed.acquire(timeout=30) for _ in range(2))
+    receiver.release_batches()
+    assert indexes == [0, 1]
+
+
+def test_error_of_a_worker_follows_the_earlier_batches(version):
+    def collate_first_windows(samples):
+        if samples[0][0] >= 8 * WINDOW_LENGTH:
+            raise ValueError("third batch")
+        return samples
+
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH, shuffle=False)
+    loader = DataLoader(dataset, 4, num_workers=2, collate_fn=collate_first_windows)
+    batches = iter(loader)
+    assert len(list(itertools.islice(batches, 2))) == 2
+    with pytest.raises(ValueError, match="third batch"):
+        next(batches)
+    assert loader.state_dict()["position"] == 8
+
+
+def test_abandoned_pass_stops_its_workers(version):
+    earlier_children = set(multiprocessing.active_children())
+    batches = iter(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH), 4, num_workers=2))
+    next(batches)
+    assert len(set(multiprocessing.active_children()) - earlier_children) == 2
+    del batches
+    assert set(multiprocessing.active_children()) <= earlier_children
+
+
+def test_later_pass_takes_over_persistent_workers(version):
+    reference = get_window_starts(DataLoader(TokenWindowDataset(version, WINDOW_LENGTH), 4))
+    dataset = TokenWindowDataset(version, WINDOW_LENGTH)
+    loader = DataLoader(dataset, 4, num_workers=2, persistent_workers=True)
+    batches = iter(loader)
+    next(batches)
+    assert get_window_starts(loader) == reference[4:]
+    with pytest.raises(tidepool.ConflictError, match="persistent_workers"):
+        next(batches)
 
 
 def test_shard_dataset_yields_each_object(version):

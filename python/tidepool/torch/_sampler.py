@@ -35,7 +35,9 @@ class Sampler:
         self.original: Sampler | None = None
         self.framework_ranks: Ranks | None = None
         limit = dataset.prefetch_count and dataset.prefetch_count * max(1, worker_count)
-        self.announcer = Announcer(dataset, limit, worker_count * prefetch_factor)
+        # Besides the workers' queues, the training process receives one batch ahead.
+        queued_batch_count = worker_count * prefetch_factor + 1 if worker_count else 0
+        self.announcer = Announcer(dataset, limit, queued_batch_count)
         self._progress: Progress | None = None
         self._cursor_at_creation = self.get_progress().cursor
 

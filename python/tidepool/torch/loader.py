@@ -17,6 +17,7 @@ from tidepool.errors import InvalidArgumentError
 from tidepool.torch._accelerate import BatchReader, JobBatchSampler, TaggedBatchSize
 from tidepool.torch._lightning import TrainerSampler
 from tidepool.torch._ranks import Ranks
+from tidepool.torch._receiver import BatchReceiver
 from tidepool.torch._sampler import Sampler
 from tidepool.torch.resumable import OrderedDataset
 
@@ -65,6 +66,7 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         self.wait_seconds = self.total_wait_seconds = 0.0
         self._sampler: Sampler | None = None
         self._workers: torch.utils.data.DataLoader[Any] | None = None
+        self._receiver: BatchReceiver[Any] | None = None  # The user of persistent workers.
         self._pass_batches = _PassBatches()
         if isinstance(dataset, BatchReader):
             dataset = dataset.loader_sampler.dataset
@@ -129,6 +131,8 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         """Start at the first batch, because Lightning selects the epoch after it calls `iter`."""
         request_time = time.monotonic()
         self._reader.is_iterated_directly = True
+        if self._receiver:
+            self._receiver.release_batches()
         order, schedule = sampler.start_pass()
         pass_batches = self._pass_batches if self.persistent_workers else _PassBatches()
         pass_batches.iterate_batches = functools.partial(sampler.iterate_batches, order, schedule)
@@ -138,8 +142,10 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
                 batch_sampler=pass_batches,
                 **{name: getattr(self, name) for name in _WORKER_OPTIONS},
             )
-        self._workers = workers if self.persistent_workers else None
-        batches = sampler.track_batches(schedule, iter(workers))
+        receiver = BatchReceiver(iter(workers)) if self.num_workers else None
+        if self.persistent_workers:
+            self._workers, self._receiver = workers, receiver
+        batches = sampler.track_batches(schedule, receiver or iter(workers))
         while received := list(itertools.islice(batches, 1)):
             self._trainer_sampler.count_batch()
             self.wait_seconds = time.monotonic() - request_time
