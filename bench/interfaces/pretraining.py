@@ -21,12 +21,12 @@ from typing import Any
 
 import numpy as np
 
-from bench.interfaces.pretraining_rank import DATASET, SHARD_WINDOW_COUNT, STRIDE, create_windows
+from bench.interfaces.pretraining_rank import DATASET, SHARD_TOKEN_COUNT, create_windows
 from tests.support.cluster import Cluster, send_http_request
 from tests.support.trees import MIB
 
 SYSTEMS = ("local", "tidepool", "tidepool-full")
-SHARD_SIZE = 2 * STRIDE * SHARD_WINDOW_COUNT
+SHARD_SIZE = 2 * SHARD_TOKEN_COUNT
 PEER_COUNT = 2  # Hosts without a rank: the paused one and the killed one.
 PAUSE_SECONDS = 3
 PAUSE_FRACTION = 0.3
@@ -35,11 +35,12 @@ KILL_FRACTION = 0.5
 type Step = list[dict[str, Any]]  # The record of each rank.
 
 
-def write_shards(directory: Path, shard_count: int) -> None:
+def write_shards(directory: Path, shard_count: int, stride: int) -> None:
     directory.mkdir()
+    window_count = SHARD_TOKEN_COUNT // stride
     for shard_index in range(shard_count):
-        first = shard_index * SHARD_WINDOW_COUNT
-        windows = create_windows(np.arange(first, first + SHARD_WINDOW_COUNT))
+        first = shard_index * window_count
+        windows = create_windows(np.arange(first, first + window_count), stride)
         np.append(windows, np.uint16(0)).tofile(directory / f"{shard_index:05}.bin")
 
 
@@ -78,7 +79,7 @@ def start_rank(settings: dict[str, Any], cluster: Cluster | None) -> Iterator[It
     command = [sys.executable, "-m", "bench.interfaces.pretraining_rank"]
     pipe = subprocess.PIPE
     with subprocess.Popen(
-        command, stdin=pipe, stdout=pipe, text=True, env=environment, process_group=0
+        command, stdin=pipe, stdout=pipe, text=True, env=environment, start_new_session=True
     ) as process:
         assert process.stdin
         assert process.stdout
@@ -112,7 +113,7 @@ def run_job(
     return steps
 
 
-def summarize_steps(steps: list[Step]) -> dict[str, Any]:
+def summarize_steps(steps: list[Step], stride: int) -> dict[str, Any]:
     """A step stalls for the longest wait of a rank. Rates and stalls exclude the first step."""
     records = [record for step in steps for record in step]
     samples = [(record["epoch"], index) for record in records for index in record["indexes"]]
@@ -127,17 +128,19 @@ def summarize_steps(steps: list[Step]) -> dict[str, Any]:
         "stall_fraction": round(sum(waits[1:]) / wall_seconds, 4),
         "first_step_wait_s": round(waits[0], 2),
         "worst_waits_s": {step: round(waits[step], 3) for step in worst_steps},
-        "delivered_mib": round(len(samples) * 2 * STRIDE / MIB),
+        "delivered_mib": round(len(samples) * 2 * stride / MIB),
     }
 
 
 def measure_system(system: str, arguments: argparse.Namespace) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as name:
         if system == "local":
-            return summarize_steps(run_job(system, Path(name), arguments, None))
+            return summarize_steps(run_job(system, Path(name), arguments, None), arguments.stride)
         with start_cluster(Path(name), arguments) as cluster:
             before = get_source_counters(cluster)
-            result = summarize_steps(run_job(system, Path(name), arguments, cluster))
+            result = summarize_steps(
+                run_job(system, Path(name), arguments, cluster), arguments.stride
+            )
             after = get_source_counters(cluster)
     return result | {
         "source_read_mib": round((after["read_bytes"] - before["read_bytes"]) / MIB),
@@ -153,7 +156,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeat-count", type=int, default=1)
     parser.add_argument("--rank-count", type=int, default=4)
     parser.add_argument("--worker-count", type=int, default=2)
-    parser.add_argument("--batch-size", type=int, default=512, help="windows of 8 KiB a rank")
+    parser.add_argument("--batch-size", type=int, default=512, help="windows a rank")
+    parser.add_argument("--stride", type=int, default=4096, help="a window has one token more")
     parser.add_argument("--step-count", type=int, default=200)
     parser.add_argument("--step-seconds", type=float, default=0.5)
     parser.add_argument("--shard-count", type=int, default=32, help="shards of 64 MiB")
@@ -167,7 +171,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster.
     with tempfile.TemporaryDirectory() as directory:
         arguments.shard_directory = f"{directory}/shards"
-        write_shards(Path(arguments.shard_directory), arguments.shard_count)
+        write_shards(Path(arguments.shard_directory), arguments.shard_count, arguments.stride)
         for _ in range(arguments.repeat_count):
             local_rate = None
             for system in arguments.systems:

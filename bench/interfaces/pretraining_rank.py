@@ -15,15 +15,13 @@ import torch.distributed as dist
 
 from tidepool.torch import DataLoader, TokenWindowDataset
 
-STRIDE = 4096
-WINDOW_LENGTH = STRIDE + 1
-SHARD_WINDOW_COUNT = 8192
+SHARD_TOKEN_COUNT = 32 << 20
 DATASET = "tokens"
 
 
-def create_windows(indexes: npt.NDArray[np.int64]) -> npt.NDArray[np.uint16]:
-    """Returns the first STRIDE tokens of each window. The first two tokens hold its index."""
-    windows = indexes.astype(np.uint16)[:, None] + np.arange(STRIDE, dtype=np.uint16) * 40503
+def create_windows(indexes: npt.NDArray[np.int64], stride: int) -> npt.NDArray[np.uint16]:
+    """Returns the first `stride` tokens of each window. The first two tokens hold its index."""
+    windows = indexes.astype(np.uint16)[:, None] + np.arange(stride).astype(np.uint16) * 40503
     windows[:, 1] = indexes >> 16
     return windows
 
@@ -31,15 +29,16 @@ def create_windows(indexes: npt.NDArray[np.int64]) -> npt.NDArray[np.uint16]:
 class LocalWindows(torch.utils.data.Dataset[torch.Tensor]):
     """The same windows from memory-mapped files."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, stride: int) -> None:
+        self._stride, self._window_count = stride, SHARD_TOKEN_COUNT // stride
         self._shards = [np.memmap(path, np.uint16, "r") for path in sorted(directory.iterdir())]
 
     def __len__(self) -> int:
-        return len(self._shards) * SHARD_WINDOW_COUNT
+        return len(self._shards) * self._window_count
 
     def __getitem__(self, index: int) -> torch.Tensor:
-        shard_index, window_index = divmod(index, SHARD_WINDOW_COUNT)
-        tokens = self._shards[shard_index][window_index * STRIDE :][:WINDOW_LENGTH]
+        shard_index, window_index = divmod(index, self._window_count)
+        tokens = self._shards[shard_index][window_index * self._stride :][: self._stride + 1]
         return torch.from_numpy(tokens.astype(np.int64))
 
 
@@ -48,13 +47,15 @@ def iterate_batches(arguments: argparse.Namespace) -> Iterator[tuple[int, torch.
     options = {"batch_size": arguments.batch_size, "num_workers": arguments.worker_count}
     loader: Any
     if arguments.system == "local":
-        windows = LocalWindows(Path(arguments.shard_directory))
+        windows = LocalWindows(Path(arguments.shard_directory), arguments.stride)
         sampler = torch.utils.data.DistributedSampler[int](windows)
         loader = torch.utils.data.DataLoader(windows, sampler=sampler, **options)
         set_epoch = sampler.set_epoch
     else:
         order: Any = {"shuffle": "full"} if arguments.system == "tidepool-full" else {}
-        dataset = TokenWindowDataset(DATASET, WINDOW_LENGTH, stride=STRIDE, **order)
+        dataset = TokenWindowDataset(
+            DATASET, arguments.stride + 1, stride=arguments.stride, **order
+        )
         loader = DataLoader(dataset, **options)
         set_epoch = loader.set_epoch
     for epoch in range(arguments.step_count):
@@ -77,7 +78,7 @@ def main() -> None:
         arrival_time = time.monotonic()
         tokens = batch.numpy()
         indexes = tokens[:, 0] + (tokens[:, 1] << 16)
-        is_correct = np.array_equal(tokens[:, :STRIDE], create_windows(indexes))
+        is_correct = np.array_equal(tokens[:, :-1], create_windows(indexes, arguments.stride))
         del batch, tokens
         time.sleep(max(0, arrival_time + arguments.step_seconds - time.monotonic()))
         dist.barrier()
