@@ -33,7 +33,11 @@ class ReaderGroup:
     ) -> None:
         """Returns when the readers wait for their start time. `barrier_index` is unique per run."""
         barrier_address = await self._start_barrier_server(barrier_index)
-        spec = spec | {"host_count": len(self.hosts), "barrier_address": barrier_address}
+        spec = spec | {
+            "host_count": len(self.hosts),
+            "host_names": [host.name for host in self.hosts],
+            "barrier_address": barrier_address,
+        }
         spec_path = self._testbed.write_config(f"{self._name}.json", json.dumps(spec))
 
         async def launch_reader(rank: int, host: Endpoint) -> None:

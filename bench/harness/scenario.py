@@ -75,6 +75,7 @@ class Restore:
     slice_count: int = 1
     range_kib: int | tuple[int, int] = 0
     start_spread_ms: float = 0
+    declares_group: bool = True
 
 
 @dataclass

@@ -231,6 +231,7 @@ void AddHerdOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--source-mib-s", arguments.source_mib_s)->check(CLI::PositiveNumber);
   app.add_option("--regional-nodes", arguments.cluster.regional_count);
   app.add_option("--slices", arguments.restore.slice_count)->check(CLI::PositiveNumber);
+  app.add_flag("--declare", arguments.restore.declares_groups, "Hosts declare their groups");
   app.add_option("--tables", arguments.table_count, "Checksum tables of the checkpoint");
   app.add_option("--concurrency", arguments.restore.concurrency, "Chunks in flight on each host");
   AddMillisecondsOption(app, "--start-spread-ms", arguments.restore.start_spread,

@@ -4,6 +4,7 @@
 #include <iostream>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 #include "reader/host_context.h"
 #include "reader/publisher.h"
@@ -65,7 +66,13 @@ uint64_t FindResumeStep(const HostContext& host) {
 void RestoreSlice(const HostContext& host, const RestoreSpec& spec, uint64_t size_seed) {
   const std::vector<ObjectRange> ranges = host.job.datasets[spec.dataset_index].SplitSlice(
       host.rank % spec.slice_count, spec.slice_count, spec.range_sizes, size_seed);
-  host.issuer.ReadRanges(*host.PinDataset(spec.dataset_index), ranges);
+  const std::unique_ptr<PinnedVersion> version = host.PinDataset(spec.dataset_index);
+  if (spec.declares_group) {
+    version->DeclareReaderGroup(
+        host.job.host_names | std::views::drop(host.rank % spec.slice_count) |
+        std::views::stride(spec.slice_count) | std::ranges::to<std::vector>());
+  }
+  host.issuer.ReadRanges(*version, ranges);
 }
 
 void FollowDataset(const std::stop_token& stop_token, const HostContext& host, FollowSpec spec) {

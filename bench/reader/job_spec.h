@@ -35,6 +35,7 @@ struct RestoreSpec {
   uint64_t slice_count = 1;
   RangeSizes range_sizes;
   double start_spread_ms = 0;
+  bool declares_group = true;
 };
 
 struct PublishSpec {
@@ -66,6 +67,7 @@ struct JobSpec {
   uint64_t job_index = 0;
   uint64_t seed = 0;
   uint64_t host_count = 1;
+  std::vector<std::string> host_names;  // By rank.
   std::string barrier_address;
   std::vector<Dataset> datasets;
   std::vector<Incarnation> earlier_incarnations;

@@ -44,6 +44,9 @@ class PinnedVersion {
   // Discloses a read that starts after `delay`. Systems without such an interface ignore it.
   virtual void AnnounceRead(ObjectRange /*range*/, Duration /*delay*/) {}
 
+  // Discloses the hosts that are about to read the same ranges. Other systems ignore it likewise.
+  virtual void DeclareReaderGroup(const std::vector<std::string>& /*host_names*/) {}
+
  private:
   const Dataset& dataset_;
   VersionLabel label_;

@@ -39,6 +39,10 @@ class TidepoolVersion final : public PinnedVersion {
                         .needed_in = delay}});
   }
 
+  void DeclareReaderGroup(const std::vector<std::string>& host_names) override {
+    std::ignore = version_.DeclareReaderGroup(host_names);  // The reads report a closed version.
+  }
+
  private:
   Version version_;
 };

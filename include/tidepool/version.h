@@ -178,6 +178,14 @@ class Version {
   // Announces future reads and returns at once. It is a hint: errors surface in the later read.
   void Prefetch(std::vector<PrefetchRange> ranges) const;
 
+  // Returns the name of this host's cache node, or an empty string if no node served the open.
+  [[nodiscard]] Result<std::string> GetNodeName() const;
+
+  // Declares that the hosts of `node_names`, including this one, are about to read the same bytes
+  // in the same order, so that they relay them from the first chunk. One process of each host calls
+  // it just before the reads. It is a hint: a wrong declaration only costs time.
+  Status DeclareReaderGroup(std::vector<std::string> node_names) const;
+
   // Loads the objects that `key` selects into the cluster's caches, which retain what fits.
   [[nodiscard]] Status Warm(std::string_view key = {}, const ProgressCallback& on_progress = {},
                             KeyMatch match = KeyMatch::kPrefix) const;

@@ -287,6 +287,14 @@ void BindVersion(nb::module_& module) {
       .def("start_read_into", StartRead<nb::handle>, "key"_a, "offset"_a, "buffer"_a,
            "timeout"_a.none(), nb::keep_alive<0, 1>())
       .def("prefetch", PrefetchRanges, "ranges"_a, "to_this_host"_a = true)
+      .def("get_node_name",
+           [](const Version& version) {
+             return CallBlocking([&] { return version.GetNodeName(); });
+           })
+      .def("declare_reader_group",
+           [](const Version& version, std::vector<std::string> node_names) {
+             CallBlocking([&] { return version.DeclareReaderGroup(std::move(node_names)); });
+           })
       .def("count_cached_bytes", CountCachedBytes)
       .def("warm", WarmObjects)
       .def("close", [](Version& version) { CallBlocking([&] { return version.Close(); }); });

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import batched, islice
 from typing import TYPE_CHECKING, Any, Self
 
@@ -129,6 +129,17 @@ class Version:
         self._native.prefetch(
             [(*item, needed_in) for item in _convert_ranges(ranges)], to_this_host
         )
+
+    def get_node_name(self) -> str | None:
+        """Return the name of this host's cache node, or `None` if no node served the open."""
+        return self._native.get_node_name() or None
+
+    def declare_reader_group(self, node_names: Sequence[str]) -> None:
+        """Declare that the hosts of `node_names` are about to read the same bytes in one order.
+
+        One process of each host calls it just before the reads. A wrong group only costs time.
+        """
+        self._native.declare_reader_group(node_names)
 
     def stream(
         self, ranges: Iterable[RangeLike], *, concurrency: int = 2, prefetch_count: int = 4

@@ -252,6 +252,16 @@ void Version::Prefetch(std::vector<PrefetchRange> ranges) const {
   }
 }
 
+Result<std::string> Version::GetNodeName() const {
+  return impl_->GetReader().transform(
+      [](const OpenReader& open) { return open.reader->node_name(); });
+}
+
+Status Version::DeclareReaderGroup(std::vector<std::string> node_names) const {
+  return impl_->Run(
+      [&](VersionReader& reader) { return reader.DeclareReaderGroup(std::move(node_names)); });
+}
+
 Status Version::Warm(std::string_view key, const ProgressCallback& on_progress,
                      KeyMatch match) const {
   return impl_->GetReader().and_then([&](const OpenReader& open) {

@@ -57,6 +57,7 @@ VersionReader::VersionReader(const ClientContext& context, const ReadPlan& plan,
     : context_(context),
       info_(plan.version),
       pin_(plan.pin),
+      node_name_(plan.node_name),
       job_id_(job_id),
       manifest_(context.MakeManifestReader({.dataset = info_.dataset, .version = info_.number},
                                            std::move(root), job_id)),
@@ -251,6 +252,14 @@ void VersionReader::Prefetch(std::vector<PrefetchRange> ranges) {
 
 ObjectSet VersionReader::SelectObjects(std::string key, KeyMatch match) {
   return {manifest_, std::bind_front(&VersionReader::List, this), std::move(key), match};
+}
+
+Task<Status> VersionReader::DeclareReaderGroup(std::vector<std::string> node_names) {
+  context_.engine.DeclareReaderGroup(
+      {.dataset_id = MakeChunkPrototype(info_.dataset, info_.number, 0).dataset_id,
+       .version = info_.number,
+       .host_names = std::move(node_names)});
+  co_return Status{};
 }
 
 Task<Status> VersionReader::Warm(std::string key, KeyMatch match, ProgressCounters& progress) {

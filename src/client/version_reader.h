@@ -32,6 +32,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
 
   [[nodiscard]] const VersionInfo& info() const { return info_; }
   [[nodiscard]] const std::string& pin() const { return pin_; }
+  [[nodiscard]] const std::string& node_name() const { return node_name_; }
 
   // Returns nullopt unless the key's page is cached. Thread-safe.
   [[nodiscard]] std::optional<ObjectInfo> StatCached(std::string_view key) const;
@@ -51,6 +52,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
                             ReadOptions options = {});
 
   void Prefetch(std::vector<PrefetchRange> ranges);
+  Task<Status> DeclareReaderGroup(std::vector<std::string> node_names);
   Task<Status> Warm(std::string key, KeyMatch match, ProgressCounters& progress);
   Task<Status> Verify(std::string key, KeyMatch match, DamageReport& report,
                       ProgressCounters& progress);
@@ -77,6 +79,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   ClientContext context_;
   VersionInfo info_;
   std::string pin_;
+  std::string node_name_;
   uint64_t job_id_;
   ManifestReader manifest_;
   ReadAheadPolicy read_ahead_;

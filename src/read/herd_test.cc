@@ -77,6 +77,44 @@ TEST_P(HerdTest, HostsOfASliceFormTreesOfTheirOwn) {
   EXPECT_EQ(cluster_->GetSourceBytes(), 128 * kMiB);
 }
 
+TEST_P(HerdTest, DeclaredGroupsUseTreesFromTheFirstChunk) {
+  for (const size_t slice_count : {1, 3}) {
+    SCOPED_TRACE(slice_count);
+    StartCluster(12 * kMiB, {.host_count = 48});  // Too few chunks for a census.
+    ExpectSuccess(
+        RunRestore(*cluster_, chunks_, {.slice_count = slice_count, .declares_groups = true}));
+    EXPECT_LE(cluster_->SumCounter(&ReadStats::redirected_requests), chunks_.size());
+    EXPECT_LT(cluster_->SumCounter(&ReadStats::peer_received_bytes),
+              48 * 12 * kMiB / slice_count * 11 / 10);
+    EXPECT_EQ(cluster_->GetSourceBytes(), 12 * kMiB);
+  }
+}
+
+TEST_P(HerdTest, DeclaredGroupRoutesAroundKilledAndPausedRelays) {
+  StartHerd(RelayMode::kTree);
+  cluster_->hosts()[7].node.reset();  // The root of one tree.
+  faults_.Spawn(PauseNode(*cluster_, cluster_->hosts()[2], 900ms, 1h));
+  EXPECT_LT(
+      ExpectSuccess(RunRestore(*cluster_, chunks_, {.concurrency = 12, .declares_groups = true})),
+      5s);
+  EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * 11 / 10);
+}
+
+TEST_P(HerdTest, WrongDeclarationsOnlyCostTime) {
+  StartHerd(RelayMode::kTree);
+  for (ClusterMachine& host : cluster_->hosts()) {
+    wire::ReaderGroupT group{.dataset_id = chunks_[0]->dataset_id,
+                             .version = chunks_[0]->version,
+                             .host_names = {"unknown", "", host.member.name, host.member.name}};
+    for (const ClusterMachine& other : cluster_->hosts()) {
+      if (cluster_->simulator().random()() % 2 == 0) group.host_names.push_back(other.member.name);
+    }
+    host.client->engine.DeclareReaderGroup(group);
+  }
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 3})), 5s);
+  EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * 11 / 10);
+}
+
 TEST_P(HerdTest, HostsLeaveACohortWhenTheirReadsDiverge) {
   constexpr size_t kHostCount = 8;
   StartCluster(16 * kMiB, {.host_count = kHostCount, .memory_size = 16 * kMiB});

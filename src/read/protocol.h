@@ -22,6 +22,8 @@ inline constexpr Method kRepairMethod{kReadMethodBase + 4};
 inline constexpr Method kCensusMethod{kReadMethodBase + 5};
 // AnnouncementBatch.
 inline constexpr Method kAnnounceMethod{kReadMethodBase + 6};
+// ReaderGroup.
+inline constexpr Method kDeclareReaderGroupMethod{kReadMethodBase + 11};
 // A ChunkDescriptor, answered by a ResidencyReply.
 inline constexpr Method kGetResidencyMethod{kReadMethodBase + 10};
 

@@ -176,6 +176,13 @@ void ReadEngine::Announce(std::span<const Announcement> announcements) {
   components_->Announce(announcements);
 }
 
+void ReadEngine::DeclareReaderGroup(const wire::ReaderGroupT& group) {
+  const Buffer header = Serialize(group);
+  for (const Address& address : components_->routing.router().host_node_addresses()) {
+    components_->hints.SendHint(address, kDeclareReaderGroupMethod, header);
+  }
+}
+
 void ReadEngine::ReportLocalHits(std::span<const std::pair<ChunkPtr, BlockMask>> hits,
                                  uint64_t byte_count) {
   const Router& router = components_->routing.router();

@@ -92,6 +92,10 @@ class ReadEngine {
   // Tells the owners of future reads to load them into their caches. A loss only costs time.
   void Announce(std::span<const Announcement> announcements);
 
+  // Tells the host's node which hosts are about to read the same bytes as this client, so that they
+  // use relay trees from the first chunk. A wrong or lost declaration only costs time.
+  void DeclareReaderGroup(const wire::ReaderGroupT& group);
+
   // Tells the host's node that these blocks were read from its shared memory, so that it releases
   // their prefetch buffers. `byte_count` is added to the node's count of memory hits.
   void ReportLocalHits(std::span<const std::pair<ChunkPtr, BlockMask>> hits,

@@ -1,3 +1,4 @@
+import dataclasses
 import os
 import signal
 import subprocess
@@ -193,6 +194,39 @@ def test_ranks_with_different_versions_are_refused(dataset):
         plans.append(reader.prepare_local_plan(dcp.LoadPlan([])))
     with pytest.raises(tidepool.ConflictError, match=r"@1.*@2"):
         reader.prepare_global_plan(plans)
+
+
+def test_hosts_whose_ranks_read_the_same_slices_form_a_group(dataset):
+    state = {"left": torch.ones(4), "right": torch.ones(4)}
+    dcp.save(state, storage_writer=CheckpointWriter(dataset))
+    reader = CheckpointReader(dataset)
+
+    def create_plan(node_name, key):
+        planner = dcp.DefaultLoadPlanner()
+        planner.set_up_planner({key: state[key]}, reader.read_metadata())
+        plan = reader.prepare_local_plan(planner.create_local_plan())
+        assert plan.storage_data.node_name == reader.version.get_node_name() is not None
+        return dataclasses.replace(
+            plan, storage_data=plan.storage_data._replace(node_name=node_name)
+        )
+
+    ranks = [
+        ("a", "left"),
+        ("a", "right"),
+        ("b", "right"),
+        ("b", "left"),
+        ("c", "left"),
+        (None, "left"),
+    ]
+    plans = reader.prepare_global_plan([create_plan(*rank) for rank in ranks])
+    assert [plan.storage_data for plan in plans] == [
+        ["a", "b"],
+        None,
+        ["a", "b"],
+        None,
+        ["c"],
+        None,
+    ]
 
 
 def test_file_system_checkpoint_loads_through_fsspec(client, dataset, tmp_path):

@@ -5,7 +5,7 @@ import io
 import math
 import os
 import uuid
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -32,6 +32,33 @@ class _PendingItem(NamedTuple):
     read: PendingRead[Any]
     byte_count: int
     complete: Callable[[], None]  # Waits for `read` and passes the item to the planner.
+
+
+class _RankLocation(NamedTuple):
+    version_path: str
+    node_name: str | None
+
+
+def _assign_reader_groups(plans: list[LoadPlan]) -> list[LoadPlan]:
+    """Give the first rank of each host the nodes of all hosts whose ranks read the same slices."""
+    ranks_by_node: defaultdict[str, list[int]] = defaultdict(list)
+    for rank, plan in enumerate(plans):
+        if node_name := plan.storage_data.node_name:
+            ranks_by_node[node_name].append(rank)
+    nodes_by_hash: defaultdict[int, list[str]] = defaultdict(list)
+    groups_by_rank: dict[int, list[str]] = {}
+    for node_name, ranks in ranks_by_node.items():
+        slices = frozenset(
+            (item.storage_index, item.storage_offsets, item.lengths)
+            for rank in ranks
+            for item in plans[rank].items
+        )
+        groups_by_rank[ranks[0]] = nodes_by_hash[hash(slices)]
+        groups_by_rank[ranks[0]].append(node_name)
+    return [
+        dataclasses.replace(plan, storage_data=groups_by_rank.get(rank))
+        for rank, plan in enumerate(plans)
+    ]
 
 
 def _split_checkpoint_path(path: str) -> tuple[str, str]:
@@ -226,20 +253,23 @@ class CheckpointReader(StorageReader):
         self._ranges = metadata.storage_data
 
     def prepare_local_plan(self, plan: LoadPlan) -> LoadPlan:
-        return dataclasses.replace(plan, storage_data=self.version.info.path)
+        location = _RankLocation(self.version.info.path, self.version.get_node_name())
+        return dataclasses.replace(plan, storage_data=location)
 
     def prepare_global_plan(self, plans: list[LoadPlan]) -> list[LoadPlan]:
-        paths = sorted({plan.storage_data for plan in plans})
+        paths = sorted({plan.storage_data.version_path for plan in plans})
         if len(paths) > 1:
             raise ConflictError(
                 f"ranks opened different versions {paths}: pass a version number or a named pin"
             )
-        return plans
+        return _assign_reader_groups(plans)
 
     def read_data(self, plan: LoadPlan, planner: LoadPlanner) -> Future[None]:
         items = [(item, self._ranges[item.storage_index]) for item in plan.items]
         # In storage order, ranks that need the same bytes request them at the same time.
         items.sort(key=lambda pair: (pair[1].relative_path, pair[1].offset))
+        if isinstance(plan.storage_data, list):
+            self.version.declare_reader_group(plan.storage_data)
         _PlanLoader(self.version, self._prefix, planner).load_items(items)
         future: Future[None] = Future()
         future.set_result(None)

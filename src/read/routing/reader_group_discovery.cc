@@ -42,7 +42,7 @@ void ReaderGroupDiscovery::SampleChunk(const Chunk& chunk, uint64_t byte_count, 
 }
 
 Task<> ReaderGroupDiscovery::FindCohort(Chunk chunk, std::vector<uint32_t> sample) {
-  auto cohort = std::make_shared<Cohort>(router_.placement());
+  const PlacementPtr placement = router_.placement();
   const std::optional<size_t> own_index = router_.host_index();
   if (!own_index) co_return;
   Report report{router_.GetHostStripeKey(chunk), std::move(sample), HostSet(router_.host_count())};
@@ -53,9 +53,27 @@ Task<> ReaderGroupDiscovery::FindCohort(Chunk chunk, std::vector<uint32_t> sampl
                              : MergeReport(std::move(report));
   const HostSet hosts = co_await census;
   LogDebug("counted a herd", {{"node", router_.node_name()}, {"host_count", hosts.count()}});
+  if (!tracker_.IsClusterHerd(chunk, clock_.Now())) JoinGroup(chunk, hosts, placement);
+}
 
-  const TimePoint now = clock_.Now();
-  if (hosts.count() < kMinCohortSize || tracker_.IsClusterHerd(chunk, now)) co_return;
+Task<Result<Message>> ReaderGroupDiscovery::HandleDeclaration(ServerCall& call) {
+  const auto group = Deserialize<wire::ReaderGroupT>(call.request().header.span());
+  if (!group) co_return std::unexpected(group.error());
+  if (!UsesTrees(router_.relay_mode(), router_.host_count())) co_return Message();
+  HostSet hosts(router_.host_count());
+  for (const std::string& name : group->host_names) {
+    if (const auto index = router_.placement()->FindHostIndex(name)) hosts.set(*index);
+  }
+  JoinGroup({.dataset_id = group->dataset_id, .version = group->version}, hosts,
+            router_.placement());
+  co_return Message();
+}
+
+void ReaderGroupDiscovery::JoinGroup(const Chunk& chunk, const HostSet& hosts,
+                                     const PlacementPtr& placement) {
+  const std::optional<size_t> own_index = placement->FindHostIndex(router_.node_name());
+  if (!own_index || !hosts.test(*own_index) || hosts.count() < kMinCohortSize) return;
+  auto cohort = std::make_shared<Cohort>(placement);
   if (IsMostOfCluster(hosts.count(), hosts.size())) {
     cohort = nullptr;
   } else {
@@ -64,7 +82,7 @@ Task<> ReaderGroupDiscovery::FindCohort(Chunk chunk, std::vector<uint32_t> sampl
       cohort->hosts.push_back(cohort->placement->hosts()[index]);
     }
   }
-  tracker_.RecordHerd(chunk, std::move(cohort), now);
+  tracker_.RecordHerd(chunk, std::move(cohort), clock_.Now());
 }
 
 Task<ReaderGroupDiscovery::HostSet> ReaderGroupDiscovery::SendReport(Address address, Report report,

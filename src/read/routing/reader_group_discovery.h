@@ -34,6 +34,8 @@ class ReaderGroupDiscovery {
 
   // Answers a CensusRequest.
   Task<Result<Message>> HandleRequest(ServerCall& call);
+  // Handles a ReaderGroup, which takes the place of a census.
+  Task<Result<Message>> HandleDeclaration(ServerCall& call);
 
  private:
   using HostSet = boost::dynamic_bitset<uint8_t>;  // Indexed like Placement::hosts().
@@ -52,6 +54,7 @@ class ReaderGroupDiscovery {
   using BatchPtr = std::shared_ptr<Batch>;
 
   Task<> FindCohort(Chunk chunk, std::vector<uint32_t> sample);
+  void JoinGroup(const Chunk& chunk, const HostSet& hosts, const PlacementPtr& placement);
   // Each returns the hosts whose samples overlap that of `report`. The first returns `report.hosts`
   // if the node at `address` fails.
   Task<HostSet> SendReport(Address address, Report report, Duration timeout);

@@ -139,6 +139,7 @@ class Router {
   [[nodiscard]] std::optional<NodeRole> node_role() const { return node_role_; }
   [[nodiscard]] RelayMode relay_mode() const { return relay_mode_; }
   [[nodiscard]] bool has_host_node() const { return !host_node_addresses_.empty(); }
+  [[nodiscard]] const auto& host_node_addresses() const { return host_node_addresses_; }
   [[nodiscard]] size_t host_count() const { return placement_->hosts().size(); }
   [[nodiscard]] std::optional<size_t> host_index() const { return host_index_; }
   [[nodiscard]] uint32_t rack_id() const { return rack_id_; }

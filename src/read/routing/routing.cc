@@ -30,6 +30,8 @@ Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats&
 void Routing::RegisterMethods(RpcServer& server) {
   server.RegisterUnary(kCensusMethod, {Role::kNode},
                        std::bind_front(&ReaderGroupDiscovery::HandleRequest, &discovery_));
+  server.RegisterUnary(kDeclareReaderGroupMethod, kAllRoles,
+                       std::bind_front(&ReaderGroupDiscovery::HandleDeclaration, &discovery_));
 }
 
 bool Routing::IsOwnerRequest(const FetchRequest& request) const {

@@ -15,6 +15,14 @@ Task<Result<Duration>> RunRestore(ReadCluster& cluster, std::span<const ChunkPtr
     std::uniform_int_distribution<Duration::rep> delay(0, options.start_spread.count());
     co_await clock.Sleep(Duration(delay(cluster.simulator().random())));
     ClusterMachine& host = cluster.hosts()[host_index];
+    if (options.declares_groups) {
+      wire::ReaderGroupT group{.dataset_id = chunks[0]->dataset_id, .version = chunks[0]->version};
+      for (size_t index = host_index % options.slice_count; index < host_count;
+           index += options.slice_count) {
+        group.host_names.push_back(cluster.hosts()[index].member.name);
+      }
+      host.client->engine.DeclareReaderGroup(group);
+    }
     std::vector<bool> is_table_loaded(tables.size());
     const auto read_chunk = [&](size_t index) -> Task<Status> {
       index += host_index % options.slice_count * slice_size;

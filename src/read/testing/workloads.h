@@ -12,6 +12,7 @@ struct RestoreOptions {
   size_t slice_count = 1;  // The host with index i reads slice i modulo this count.
   size_t concurrency = 32;
   Duration start_spread = 300ms;
+  bool declares_groups = false;  // Each host first names the readers of its slice.
   // Each covers an equal run of the chunks, and a host reads it before the first of them.
   std::vector<ChunkPtr> checksum_tables;
 };
