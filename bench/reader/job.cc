@@ -82,6 +82,7 @@ void FollowDataset(const std::stop_token& stop_token, const HostContext& host, F
   const auto read_new_version = [&] {
     if (host.GetLatestLabel(spec.dataset_index) == label) return;
     const std::unique_ptr<PinnedVersion> version = host.PinDataset(spec.dataset_index);
+    version->DeclareReaderGroup(host.job.host_names);
     host.issuer.ReadRanges(*version, ranges);
     label = version->GetLabel();
     host.recorder.RecordEvent("followed", {{"generation", label->generation},

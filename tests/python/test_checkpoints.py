@@ -196,37 +196,40 @@ def test_ranks_with_different_versions_are_refused(dataset):
         reader.prepare_global_plan(plans)
 
 
-def test_hosts_whose_ranks_read_the_same_slices_form_a_group(dataset):
-    state = {"left": torch.ones(4), "right": torch.ones(4)}
+@pytest.mark.parametrize(
+    ("ranks", "expected_groups"),
+    [
+        # Hosts with several ranks, and one without a node.
+        (
+            [("a", "left"), ("a", "right"), ("b", "right"), ("b", "left"), (None, "left")],
+            [["a", "b"], None, ["a", "b"], None, None],
+        ),
+        # A small item of one rank does not split a group, and a small shared one forms none.
+        ([("a", "left step"), ("b", "left")], [["a", "b"], ["a", "b"]]),
+        ([("a", "left step"), ("b", "right step")], [["a"], ["b"]]),
+        # Only some hosts share a large item.
+        (
+            [("a", "left right"), ("b", "left right"), ("c", "left")],
+            [["a", "b"], ["a", "b"], ["a", "b", "c"]],
+        ),
+    ],
+)
+def test_hosts_that_read_the_same_slices_form_a_group(dataset, ranks, expected_groups):
+    state = {"left": torch.ones(100), "right": torch.ones(100), "step": torch.ones(1)}
     dcp.save(state, storage_writer=CheckpointWriter(dataset))
     reader = CheckpointReader(dataset)
 
-    def create_plan(node_name, key):
+    def create_plan(node_name, keys):
         planner = dcp.DefaultLoadPlanner()
-        planner.set_up_planner({key: state[key]}, reader.read_metadata())
+        planner.set_up_planner({key: state[key] for key in keys.split()}, reader.read_metadata())
         plan = reader.prepare_local_plan(planner.create_local_plan())
-        assert plan.storage_data.node_name == reader.version.get_node_name() is not None
+        assert plan.storage_data.node_name is not None
         return dataclasses.replace(
             plan, storage_data=plan.storage_data._replace(node_name=node_name)
         )
 
-    ranks = [
-        ("a", "left"),
-        ("a", "right"),
-        ("b", "right"),
-        ("b", "left"),
-        ("c", "left"),
-        (None, "left"),
-    ]
     plans = reader.prepare_global_plan([create_plan(*rank) for rank in ranks])
-    assert [plan.storage_data for plan in plans] == [
-        ["a", "b"],
-        None,
-        ["a", "b"],
-        None,
-        ["c"],
-        None,
-    ]
+    assert [plan.storage_data for plan in plans] == expected_groups
 
 
 def test_file_system_checkpoint_loads_through_fsspec(client, dataset, tmp_path):

@@ -5,7 +5,7 @@ import io
 import math
 import os
 import uuid
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -26,6 +26,8 @@ from tidepool.version import Version
 
 _MAX_PENDING_ITEM_COUNT = 256
 _MAX_PENDING_BYTES = 256 << 20
+# Of the elements that a host reads. Smaller items, such as a step counter, decide no reader group.
+_MIN_GROUP_FRACTION = 0.05
 
 
 class _PendingItem(NamedTuple):
@@ -39,25 +41,39 @@ class _RankLocation(NamedTuple):
     node_name: str | None
 
 
-def _assign_reader_groups(plans: list[LoadPlan]) -> list[LoadPlan]:
-    """Give the first rank of each host the nodes of all hosts whose ranks read the same slices."""
-    ranks_by_node: defaultdict[str, list[int]] = defaultdict(list)
-    for rank, plan in enumerate(plans):
+def _count_elements_by_readers(plans: list[LoadPlan]) -> Counter[frozenset[str]]:
+    """Return, for each set of nodes, the size of the slices that exactly their hosts read."""
+    nodes_by_slice: defaultdict[tuple[Any, ...], set[str]] = defaultdict(set)
+    for plan in plans:
         if node_name := plan.storage_data.node_name:
-            ranks_by_node[node_name].append(rank)
-    nodes_by_hash: defaultdict[int, list[str]] = defaultdict(list)
-    groups_by_rank: dict[int, list[str]] = {}
-    for node_name, ranks in ranks_by_node.items():
-        slices = frozenset(
-            (item.storage_index, item.storage_offsets, item.lengths)
-            for rank in ranks
-            for item in plans[rank].items
-        )
-        groups_by_rank[ranks[0]] = nodes_by_hash[hash(slices)]
-        groups_by_rank[ranks[0]].append(node_name)
+            for item in plan.items:
+                key = (item.storage_index, item.storage_offsets, item.lengths)
+                nodes_by_slice[key].add(node_name)
+    element_counts: Counter[frozenset[str]] = Counter()
+    for (_, _, lengths), node_names in nodes_by_slice.items():
+        element_counts[frozenset(node_names)] += math.prod(lengths)
+    return element_counts
+
+
+def _assign_reader_groups(plans: list[LoadPlan]) -> list[LoadPlan]:
+    """Give the first rank of each host its reader group, as the plan's `storage_data`.
+
+    It is the smallest set of hosts that share a significant fraction of the host's reads. Larger
+    sets usually contain it, so its members relay few bytes that they do not read.
+    """
+    element_counts = _count_elements_by_readers(plans)
+    totals: Counter[str] = Counter()
+    for node_names, element_count in element_counts.items():
+        totals.update(dict.fromkeys(node_names, element_count))
+    groups: dict[str, list[str]] = {}
+    for node_names in sorted(element_counts, key=len):
+        group = sorted(node_names)
+        for name in group:
+            if element_counts[node_names] >= _MIN_GROUP_FRACTION * totals[name]:
+                groups.setdefault(name, group)
     return [
-        dataclasses.replace(plan, storage_data=groups_by_rank.get(rank))
-        for rank, plan in enumerate(plans)
+        dataclasses.replace(plan, storage_data=groups.pop(plan.storage_data.node_name, None))
+        for plan in plans
     ]
 
 
