@@ -70,7 +70,8 @@ TEST_P(HerdTest, HostsDoNotRelayOtherSlices) {
 
 TEST_P(HerdTest, HostsOfASliceFormTreesOfTheirOwn) {
   StartCluster(128 * kMiB, {.host_count = 24, .link_rates = {25 * kMiB}, .memory_size = 64 * kMiB});
-  ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 2, .start_spread = 100ms}));
+  ExpectSuccess(RunRestore(*cluster_, chunks_,
+                           {.slice_count = 2, .start_spread = 100ms, .declares_groups = true}));
   // Without trees, 10 of the 12 readers of each chunk are redirected.
   EXPECT_LT(cluster_->SumCounter(&ReadStats::redirected_requests), 4 * chunks_.size());
   EXPECT_LT(cluster_->SumCounter(&ReadStats::peer_received_bytes), 24 * 64 * kMiB * 11 / 10);
@@ -80,7 +81,7 @@ TEST_P(HerdTest, HostsOfASliceFormTreesOfTheirOwn) {
 TEST_P(HerdTest, DeclaredGroupsUseTreesFromTheFirstChunk) {
   for (const size_t slice_count : {1, 3}) {
     SCOPED_TRACE(slice_count);
-    StartCluster(12 * kMiB, {.host_count = 48});  // Too few chunks for a census.
+    StartCluster(12 * kMiB, {.host_count = 48});
     ExpectSuccess(
         RunRestore(*cluster_, chunks_, {.slice_count = slice_count, .declares_groups = true}));
     EXPECT_LE(cluster_->SumCounter(&ReadStats::redirected_requests), chunks_.size());

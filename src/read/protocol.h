@@ -18,14 +18,12 @@ inline constexpr Method kProbeMethod{kReadMethodBase + 2};
 inline constexpr Method kReportLocalHitsMethod{kReadMethodBase + 3};
 // A ChunkDescriptor whose blocks, as this server sent them, failed verification.
 inline constexpr Method kRepairMethod{kReadMethodBase + 4};
-// CensusRequest, answered by a CensusReply.
-inline constexpr Method kCensusMethod{kReadMethodBase + 5};
 // AnnouncementBatch.
 inline constexpr Method kAnnounceMethod{kReadMethodBase + 6};
-// ReaderGroup.
-inline constexpr Method kDeclareReaderGroupMethod{kReadMethodBase + 11};
 // A ChunkDescriptor, answered by a ResidencyReply.
 inline constexpr Method kGetResidencyMethod{kReadMethodBase + 10};
+// ReaderGroup.
+inline constexpr Method kDeclareReaderGroupMethod{kReadMethodBase + 11};
 
 // The update that answers a reply with `needs_acknowledgement`.
 inline constexpr std::string_view kAcknowledgement = "received";

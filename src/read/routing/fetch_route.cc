@@ -54,7 +54,6 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
   if (!relay_plan_.uses_tree && max_level_ >= kFirstTreeLevel) {
     relay_plan_ =
         routing_.tracker_.PlanFetch(chunk_, CountMaskBytes(blocks_), routing_.clock_.Now());
-    routing_.discovery_.SampleChunk(chunk_, CountMaskBytes(blocks_), /*is_shared=*/false);
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
   if (max_level_ >= kFirstTreeLevel && !relay_plan_.uses_tree) {
@@ -176,7 +175,6 @@ void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
     hops_.push_back(std::move(*hop));
     routing_.tracker_.RecordRedirect(chunk_, relay->name, now);
   }
-  routing_.discovery_.SampleChunk(chunk_, CountMaskBytes(blocks_), /*is_shared=*/true);
 }
 
 void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,

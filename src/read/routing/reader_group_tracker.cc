@@ -16,8 +16,6 @@ constexpr uint64_t kMinBulkBytes = kChunkSize / 4;
 // This many of a version's first metadata fetches, and of its first bulk fetches, ask the group's
 // directory.
 constexpr size_t kInitialFetchCount = 32;
-// Hosts that meet only at a hot object form a useless cohort. This bounds how often they do.
-constexpr size_t kMaxCensusCount = 3;
 constexpr size_t kMaxExcessDeclineCount = 32;
 // Shuffled reads meet by chance. A version is hot only if one in so many of about the last
 // kRecentFetchCount fetches was redirected.
@@ -36,8 +34,13 @@ RelayPlan ReaderGroupTracker::PlanFetch(const Chunk& chunk, uint64_t byte_count,
   const bool is_metadata = chunk.kind == ChunkKind::kMetadata;
   if (!is_metadata && byte_count < kMinBulkBytes) return {};
   size_t& fetch_count = is_metadata ? version.metadata_fetch_count : version.bulk_fetch_count;
-  const bool expects_herd = now < std::min(version.census_expiry, version.redirect_expiry);
-  return {.uses_directory = ++fetch_count <= kInitialFetchCount || expects_herd};
+  return {.uses_directory = ++fetch_count <= kInitialFetchCount || now < version.redirect_expiry};
+}
+
+void ReaderGroupTracker::RecordDeclaration(VersionId id, RelayPlan plan, TimePoint now) {
+  if (plan.uses_tree) {
+    RecordHerd({.dataset_id = id.first, .version = id.second}, std::move(plan.cohort), now);
+  }
 }
 
 void ReaderGroupTracker::RecordHerd(const Chunk& chunk, CohortPtr cohort, TimePoint now) {
@@ -96,27 +99,6 @@ void ReaderGroupTracker::RecordHotRequest(const Chunk& chunk, TimePoint now) {
 bool ReaderGroupTracker::IsServingRestore(const Chunk& chunk, TimePoint now) const {
   const VersionState* version = FindVersion(chunk);
   return version != nullptr && now < version->hot_request_expiry;
-}
-
-std::optional<std::vector<uint32_t>> ReaderGroupTracker::SampleChunk(const Chunk& chunk,
-                                                                     uint64_t byte_count,
-                                                                     bool is_shared,
-                                                                     TimePoint now) {
-  if (byte_count < kMinBulkBytes) return std::nullopt;
-  VersionState& version = UseVersion(chunk, now);
-  if (now < std::max(version.herd_expiry, version.census_expiry) ||
-      version.census_count >= (is_shared ? kMaxCensusCount : 1)) {
-    return std::nullopt;
-  }
-  std::vector<uint32_t>& sample = version.sample;
-  if (now >= version.sample_expiry) sample.clear();
-  if (sample.empty()) version.sample_expiry = now + kHerdLifetime;
-  const auto chunk_hash = static_cast<uint32_t>(chunk.key.low);
-  if (!std::ranges::contains(sample, chunk_hash)) sample.push_back(chunk_hash);
-  if (sample.size() < kCensusSampleSize) return std::nullopt;
-  ++version.census_count;
-  version.census_expiry = now + kCensusTimeout;
-  return std::exchange(sample, {});
 }
 
 void ReaderGroupTracker::RecordLocalRead(const ChunkKey& key, TimePoint now) {

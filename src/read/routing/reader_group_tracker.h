@@ -8,16 +8,12 @@
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
-#include <vector>
 
 #include "base/time.h"
 #include "format/chunk.h"
 #include "read/routing/router.h"
 
 namespace tidepool {
-
-inline constexpr size_t kCensusSampleSize = 16;
-inline constexpr Duration kCensusTimeout = 2s;
 
 enum class RelayDecision : uint8_t {
   kDecline,
@@ -29,6 +25,8 @@ enum class RelayDecision : uint8_t {
 // should fetch a chunk for a child in a relay tree. It performs no I/O.
 class ReaderGroupTracker {
  public:
+  using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
+
   // A host with reads of its own relays at most `max_unread_bytes` that it has not read itself.
   explicit ReaderGroupTracker(uint64_t max_unread_bytes)
       : max_unread_count_(max_unread_bytes / kChunkSize) {}
@@ -36,6 +34,8 @@ class ReaderGroupTracker {
   // Records a fetch of `byte_count` bytes of `chunk`, and returns how to route it.
   RelayPlan PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePoint now);
 
+  // Replaces the plan of a version with that of a declared group.
+  void RecordDeclaration(VersionId id, RelayPlan plan, TimePoint now);
   // Records that `cohort`, or the whole cluster if it is null, reads the version of `chunk`. The
   // herd expires unless it is renewed.
   void RecordHerd(const Chunk& chunk, CohortPtr cohort, TimePoint now);
@@ -55,12 +55,6 @@ class ReaderGroupTracker {
   void RecordHotRequest(const Chunk& chunk, TimePoint now);
   [[nodiscard]] bool IsServingRestore(const Chunk& chunk, TimePoint now) const;
 
-  // Records a transfer of `byte_count` bytes of `chunk`. Returns a sample of chunk hashes when the
-  // host should ask for its cohort. The first sample holds the first bulk fetches of the version,
-  // and later ones only chunks that another host also fetches, which `is_shared` marks.
-  std::optional<std::vector<uint32_t>> SampleChunk(const Chunk& chunk, uint64_t byte_count,
-                                                   bool is_shared, TimePoint now);
-
   void RecordLocalRead(const ChunkKey& key, TimePoint now);
 
   // Decides whether to fetch an absent chunk for a child. The host refuses if it has read and
@@ -69,8 +63,6 @@ class ReaderGroupTracker {
   RelayDecision DecideRelay(const Chunk& chunk, TimePoint now);
 
  private:
-  using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
-
   // It starts afresh when the host reads the version again after a long pause.
   struct VersionState {
     TimePoint last_use_time;
@@ -80,10 +72,6 @@ class ReaderGroupTracker {
     size_t recent_redirect_count = 0;
     TimePoint redirect_expiry;
     TimePoint hot_request_expiry;
-    std::vector<uint32_t> sample;
-    TimePoint sample_expiry;
-    size_t census_count = 0;
-    TimePoint census_expiry;
     TimePoint herd_expiry;
     CohortPtr cohort;
     size_t excess_decline_count = 0;  // Each renewal cancels one.

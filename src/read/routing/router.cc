@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "read/routing/relay_tree.h"
@@ -19,6 +20,8 @@ constexpr double kGroupRedirectDistance = 0.7;
 constexpr double kDistancePerRedirect = 0.025;
 constexpr double kLeafDistance = 0.85;
 
+// An owner serves fewer hosts without a redirect.
+constexpr size_t kMinReaderCount = 3;
 constexpr size_t kMinGroupSize = 32;
 // With fewer rows, a host soon has a connection to every other one.
 constexpr size_t kMinGridRowCount = 8;
@@ -73,6 +76,24 @@ std::vector<Hop> Router::PlanPeerHops(const Chunk& chunk, int max_level,
   std::erase_if(route, [&](const Hop& hop) { return hop.level >= max_level; });
   for (Hop& hop : route) hop.source_distance = node_role_ ? node_distance : 1;
   return route;
+}
+
+RelayPlan Router::PlanGroup(std::span<const std::string> host_names) const {
+  std::set<size_t> indices;
+  for (const std::string& name : host_names) {
+    if (const auto index = placement_->FindHostIndex(name)) indices.insert(*index);
+  }
+  if (!UsesTrees(relay_mode_, host_count()) || indices.size() < kMinReaderCount || !host_index_ ||
+      !indices.contains(*host_index_)) {
+    return {};
+  }
+  if (IsMostOfCluster(indices.size(), host_count())) return {.uses_tree = true};
+  auto cohort = std::make_shared<Cohort>(placement_);
+  for (const size_t index : indices) {
+    if (index == host_index_) cohort->own_index = cohort->hosts.size();
+    cohort->hosts.push_back(placement_->hosts()[index]);
+  }
+  return {.uses_tree = true, .cohort = std::move(cohort)};
 }
 
 std::vector<Hop> Router::PlanRoute(const Chunk& chunk) const {
@@ -186,30 +207,19 @@ std::optional<Hop> Router::FindFormerOwnerHop(const Chunk& chunk) const {
 // A directory waits for no fetch, so it has the lowest level of a node.
 std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& stripe_key) const {
   if (!host_index_) return std::nullopt;
-  const size_t first_index = *host_index_ - (*host_index_ % GetGroupSize(host_count()));
-  return ResolvePeerHop(
-      FindAvailableHost(first_index), MakeShardSelector(stripe_key),
-      {.kind = HopKind::kDirectory, .level = kRegionalLevel, .accepts_redirect = true});
-}
-
-std::optional<Hop> Router::FindCoordinatorHop(const ChunkKey& stripe_key) const {
-  return ResolvePeerHop(FindAvailableHost(0), MakeShardSelector(stripe_key),
-                        {.kind = HopKind::kDirectory});
-}
-
-const Member* Router::FindAvailableHost(size_t first_index) const {
-  const auto hosts = placement_->hosts().subspan(first_index);
+  const auto hosts =
+      placement_->hosts().subspan(*host_index_ - (*host_index_ % GetGroupSize(host_count())));
   const auto host = std::ranges::find_if(hosts, &Member::is_available);
-  return host == hosts.end() ? nullptr : *host;
+  return ResolvePeerHop(
+      host == hosts.end() ? nullptr : *host, MakeShardSelector(stripe_key),
+      {.kind = HopKind::kDirectory, .level = kRegionalLevel, .accepts_redirect = true});
 }
 
 std::vector<const Member*> Router::GetTreeNeighbors() const {
   std::vector<const Member*> hosts;
   if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree)
     return hosts;
-  if (auto hop = FindDirectoryHop({}).or_else([&] { return FindCoordinatorHop({}); })) {
-    hosts.push_back(placement_->FindMember(hop->node_name));
-  }
+  if (auto hop = FindDirectoryHop({})) hosts.push_back(placement_->FindMember(hop->node_name));
   for (const uint64_t offset : {0U, kChunkSize}) {
     const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
     if (!parents.empty()) hosts.push_back(placement_->hosts()[parents.front().host_index]);

@@ -79,8 +79,7 @@ struct RelayPlan {
 
 // Chooses the hops of a fetch. It performs no I/O.
 //
-// Consecutive hosts form groups. The first available host of a group is its directory, and that of
-// the cluster is the coordinator of each ReaderGroupDiscovery.
+// Consecutive hosts form groups. The first available host of a group is its directory.
 class Router {
  public:
   // `node_role` is empty in a client, where `node_name` names the node of the client's host.
@@ -92,6 +91,8 @@ class Router {
   // Returns the hops to other machines' nodes below `max_level`, in the order in which to try them.
   [[nodiscard]] std::vector<Hop> PlanPeerHops(const Chunk& chunk, int max_level,
                                               const RelayPlan& plan) const;
+  // Returns how this host reads together with `host_names`. Names without a node are ignored.
+  [[nodiscard]] RelayPlan PlanGroup(std::span<const std::string> host_names) const;
   // Returns every hop of a read that is not relayed, from the host's node to the source.
   [[nodiscard]] std::vector<Hop> PlanRoute(const Chunk& chunk) const;
 
@@ -103,7 +104,6 @@ class Router {
   // These also return nothing if the node is this host's.
   [[nodiscard]] std::optional<Hop> FindAlternateHop(const Chunk& chunk) const;
   [[nodiscard]] std::optional<Hop> FindDirectoryHop(const ChunkKey& stripe_key) const;
-  [[nodiscard]] std::optional<Hop> FindCoordinatorHop(const ChunkKey& stripe_key) const;
 
   // If this host's node owns `chunk`, returns the host that owned it before this one joined. It
   // returns nothing with a grid, where a new host takes over a negligible share.
@@ -141,7 +141,6 @@ class Router {
   [[nodiscard]] bool has_host_node() const { return !host_node_addresses_.empty(); }
   [[nodiscard]] const auto& host_node_addresses() const { return host_node_addresses_; }
   [[nodiscard]] size_t host_count() const { return placement_->hosts().size(); }
-  [[nodiscard]] std::optional<size_t> host_index() const { return host_index_; }
   [[nodiscard]] uint32_t rack_id() const { return rack_id_; }
   [[nodiscard]] const PlacementPtr& placement() const { return placement_; }
 
@@ -150,7 +149,6 @@ class Router {
   [[nodiscard]] RankedMembers RankMembers(const Chunk& chunk, NodeRole role) const {
     return placement_->RankMembers(placement_->GetPlacementKey(chunk, role), role);
   }
-  [[nodiscard]] const Member* FindAvailableHost(size_t first_index) const;
   // Both ignore a `member` that is null, unavailable or this host's node.
   std::optional<Hop> ResolvePeerHop(const Member* member, const Chunk& chunk, Hop hop) const;
   void AppendHop(std::vector<Hop>& route, const Member* member, const Chunk& chunk, Hop hop) const;

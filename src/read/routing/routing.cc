@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "base/serialization.h"
+
 namespace tidepool {
 namespace {
 
@@ -22,16 +24,21 @@ Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats&
       stats_(stats),
       router_(options.relay_mode, options.node_name, options.node_role),
       tracker_(options.max_unread_relay_bytes),
-      discovery_(clock_, rpc, router_, tracker_),
       owner_redirector_(options.relay_mode, runtime.random()),
       directory_redirector_(options.relay_mode, runtime.random()),
       grid_(clock_, rpc, hints, router_, options.shard_index) {}
 
 void Routing::RegisterMethods(RpcServer& server) {
-  server.RegisterUnary(kCensusMethod, {Role::kNode},
-                       std::bind_front(&ReaderGroupDiscovery::HandleRequest, &discovery_));
   server.RegisterUnary(kDeclareReaderGroupMethod, kAllRoles,
-                       std::bind_front(&ReaderGroupDiscovery::HandleDeclaration, &discovery_));
+                       std::bind_front(&Routing::HandleDeclaration, this));
+}
+
+Task<Result<Message>> Routing::HandleDeclaration(ServerCall& call) {
+  const auto declaration = Deserialize<wire::ReaderGroupT>(call.request().header.span());
+  if (!declaration) co_return std::unexpected(declaration.error());
+  tracker_.RecordDeclaration({declaration->dataset_id, declaration->version},
+                             router_.PlanGroup(declaration->host_names), clock_.Now());
+  co_return Message();
 }
 
 bool Routing::IsOwnerRequest(const FetchRequest& request) const {
@@ -45,9 +52,7 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
   const TimePoint now = clock_.Now();
   switch (request.fields.mode) {
     case wire::FetchMode::Join:
-      if (!availability.is_covered) return Refuse(wire::ReplyKind::Declined);
-      discovery_.SampleChunk(chunk, CountMaskBytes(request.fields.blocks), /*is_shared=*/true);
-      return {};
+      return availability.is_covered ? Admission{} : Refuse(wire::ReplyKind::Declined);
     case wire::FetchMode::Locate:
       if (tracker_.IsClusterHerd(chunk, now)) return Refuse(wire::ReplyKind::Herd);
       return {directory_redirector_.RouteRequest(request, router_.host_count(), now)

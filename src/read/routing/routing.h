@@ -9,12 +9,12 @@
 #include "read/read_stats.h"
 #include "read/routing/fetch_route.h"
 #include "read/routing/neighbor_grid.h"
-#include "read/routing/reader_group_discovery.h"
 #include "read/routing/reader_group_tracker.h"
 #include "read/routing/redirector.h"
 #include "read/routing/router.h"
 #include "read/routing/tree_edges.h"
 #include "read/scoped_count.h"
+#include "rpc/rpc_server.h"
 
 namespace tidepool {
 
@@ -77,6 +77,7 @@ class Routing {
     uint64_t hit_count = 0;
   };
 
+  Task<Result<Message>> HandleDeclaration(ServerCall& call);
   Admission AdmitRelay(const FetchRequest& request, bool is_covered);
 
   // Returns whether the requester should read the source instead of this regional node.
@@ -88,7 +89,6 @@ class Routing {
   ReadStats& stats_;
   Router router_;
   ReaderGroupTracker tracker_;
-  ReaderGroupDiscovery discovery_;
   Redirector owner_redirector_;
   Redirector directory_redirector_;
   TreeEdges tree_edges_;

@@ -4,6 +4,16 @@
 
 namespace tidepool {
 
+void DeclareReaderGroup(ReadCluster& cluster, const Chunk& chunk, size_t host_index,
+                        size_t slice_count) {
+  wire::ReaderGroupT group{.dataset_id = chunk.dataset_id, .version = chunk.version};
+  for (size_t index = host_index % slice_count; index < cluster.hosts().size();
+       index += slice_count) {
+    group.host_names.push_back(cluster.hosts()[index].member.name);
+  }
+  cluster.hosts()[host_index].client->engine.DeclareReaderGroup(group);
+}
+
 Task<Result<Duration>> RunRestore(ReadCluster& cluster, std::span<const ChunkPtr> chunks,
                                   RestoreOptions options) {
   Clock& clock = cluster.clock();
@@ -16,12 +26,7 @@ Task<Result<Duration>> RunRestore(ReadCluster& cluster, std::span<const ChunkPtr
     co_await clock.Sleep(Duration(delay(cluster.simulator().random())));
     ClusterMachine& host = cluster.hosts()[host_index];
     if (options.declares_groups) {
-      wire::ReaderGroupT group{.dataset_id = chunks[0]->dataset_id, .version = chunks[0]->version};
-      for (size_t index = host_index % options.slice_count; index < host_count;
-           index += options.slice_count) {
-        group.host_names.push_back(cluster.hosts()[index].member.name);
-      }
-      host.client->engine.DeclareReaderGroup(group);
+      DeclareReaderGroup(cluster, *chunks.front(), host_index, options.slice_count);
     }
     std::vector<bool> is_table_loaded(tables.size());
     const auto read_chunk = [&](size_t index) -> Task<Status> {

@@ -8,6 +8,10 @@
 
 namespace tidepool {
 
+// Makes a host declare that the hosts of its slice read the version of `chunk`.
+void DeclareReaderGroup(ReadCluster& cluster, const Chunk& chunk, size_t host_index,
+                        size_t slice_count = 1);
+
 struct RestoreOptions {
   size_t slice_count = 1;  // The host with index i reads slice i modulo this count.
   size_t concurrency = 32;

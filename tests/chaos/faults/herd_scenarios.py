@@ -14,7 +14,7 @@ _SLICE_SIZE = 64 * MIB
 
 
 def _draw_fault(cluster):
-    """Half of the draws include the first host, which is a directory and the census coordinator."""
+    """Half of the draws include the first host, which is the tracker of its group."""
     first_host, *other_hosts = cluster.hosts
     targets = cluster.random.sample(other_hosts, cluster.random.randint(1, len(cluster.hosts) // 2))
     targets += [first_host] if cluster.random.random() < 0.5 else []
@@ -28,7 +28,7 @@ def _draw_fault(cluster):
 
 
 async def _restore_under_fault(cluster, slice_count):
-    """The fault begins before the first read, during the census or after the trees have formed."""
+    """The fault begins before the first read, at the start or in the middle of the reads."""
     async with publish_temporary_dataset(cluster, size=slice_count * _SLICE_SIZE) as dataset:
 
         def start_reader(host):
