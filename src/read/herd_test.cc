@@ -17,8 +17,10 @@ class HerdTest : public ReadFixture {
   }
 
   // Returns the bytes that hosts received, divided by those that they read.
-  double RestoreCheckpoint(size_t slice_count = 1) {
-    ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = slice_count, .concurrency = 12}));
+  double RestoreCheckpoint(bool declares_groups, size_t slice_count = 1) {
+    ExpectSuccess(RunRestore(
+        *cluster_, chunks_,
+        {.slice_count = slice_count, .concurrency = 12, .declares_groups = declares_groups}));
     EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * 102 / 100);
     uint64_t received_bytes = 0;
     for (ClusterMachine& host : cluster_->hosts()) {
@@ -33,7 +35,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HerdTest, testing::Values(1, 2));
 TEST_P(HerdTest, EveryRelayModeDeliversOneCopyToEachHost) {
   for (const RelayMode mode : {RelayMode::kTree, RelayMode::kRedirect}) {
     StartHerd(mode);
-    EXPECT_LT(RestoreCheckpoint(), 1.15);
+    EXPECT_LT(RestoreCheckpoint(/*declares_groups=*/true), 1.15);
   }
 }
 
@@ -52,6 +54,7 @@ TEST_P(HerdTest, RootsReadWholeStripesFromTheSource) {
   constexpr size_t kRunLength = kMaxStripeSize / kChunkSize;
   const size_t stripe_count = chunks_.size() / kRunLength;
   ExpectSuccess(ForEachConcurrently(8, 8, [&](size_t host_index) {
+    DeclareReaderGroup(*cluster_, *chunks_.front(), host_index);
     return ForEachConcurrently(stripe_count, 4, [this, host_index](size_t stripe) {
       return ForEachConcurrently(kRunLength, kRunLength, [this, host_index, stripe](size_t index) {
         return cluster_->Read(cluster_->hosts()[host_index],
@@ -64,8 +67,11 @@ TEST_P(HerdTest, RootsReadWholeStripesFromTheSource) {
 }
 
 TEST_P(HerdTest, HostsDoNotRelayOtherSlices) {
-  StartHerd(RelayMode::kTree);
-  EXPECT_LT(RestoreCheckpoint(3), 1.25);  // The owners' copies add up to 3 / 13.
+  for (const bool declares_groups : {false, true}) {
+    SCOPED_TRACE(declares_groups);
+    StartHerd(RelayMode::kTree);
+    EXPECT_LT(RestoreCheckpoint(declares_groups, 3), 1.25);  // The owners' copies add up to 3 / 13.
+  }
 }
 
 TEST_P(HerdTest, HostsOfASliceFormTreesOfTheirOwn) {
@@ -116,7 +122,7 @@ TEST_P(HerdTest, WrongDeclarationsOnlyCostTime) {
   EXPECT_LE(cluster_->GetSourceBytes(), kCheckpointSize * 11 / 10);
 }
 
-TEST_P(HerdTest, HostsLeaveACohortWhenTheirReadsDiverge) {
+TEST_P(HerdTest, HostsLeaveAGroupWhenTheirReadsDiverge) {
   constexpr size_t kHostCount = 8;
   StartCluster(16 * kMiB, {.host_count = kHostCount, .memory_size = 16 * kMiB});
   // Half of the hosts read the same 16 chunks, and then 32 chunks each of the same version.
@@ -126,12 +132,14 @@ TEST_P(HerdTest, HostsLeaveACohortWhenTheirReadsDiverge) {
     copy.dataset_id = chunks_[0]->dataset_id;
     chunk = MakeChunk(std::move(copy)).value();
   }
-  ExpectSuccess(ForEachConcurrently(
-      4, 4, [&](size_t index) { return ReadAllChunks(cluster_->hosts()[index], 16); }));
+  ExpectSuccess(ForEachConcurrently(4, 4, [&](size_t index) {
+    DeclareReaderGroup(*cluster_, *chunks_.front(), 2 * index, 2);
+    return ReadAllChunks(cluster_->hosts()[2 * index], 16);
+  }));
   cluster_->simulator().RunFor(500ms);
   const uint64_t earlier_bytes = cluster_->GetPeerTraffic().byte_count;
   ExpectSuccess(ForEachConcurrently(own_chunks.size(), 4, [&](size_t index) {
-    return cluster_->Read(cluster_->hosts()[index / 2 % 4], own_chunks[index]);
+    return cluster_->Read(cluster_->hosts()[2 * (index / 2 % 4)], own_chunks[index]);
   }));
   EXPECT_LT(cluster_->GetPeerTraffic().byte_count - earlier_bytes, 140 * kMiB);
 }
@@ -171,11 +179,15 @@ TEST_P(HerdTest, HostThatCannotReachAnOwnerOrTheSourceReadsThroughANeighbor) {
   EXPECT_EQ(cluster_->GetSourceBytes(), 2 * kMiB);
 }
 
-TEST_P(HerdTest, RestoresWithAPausedDirectoryAndCoordinator) {
-  StartCluster(24 * kMiB, {.host_count = 40, .memory_size = 64 * kMiB});
-  cluster_->hosts().front().node->process.SetPaused(true);
-  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_)), 2500ms);
-  EXPECT_LE(cluster_->GetSourceBytes(), 26 * kMiB);
+TEST_P(HerdTest, RestoresWithAPausedGroupTracker) {
+  for (const bool declares_groups : {false, true}) {
+    SCOPED_TRACE(declares_groups);
+    StartCluster(24 * kMiB, {.host_count = 40, .memory_size = 64 * kMiB});
+    cluster_->hosts().front().node->process.SetPaused(true);
+    EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.declares_groups = declares_groups})),
+              2500ms);
+    EXPECT_LE(cluster_->GetSourceBytes(), 26 * kMiB);
+  }
 }
 
 TEST_P(HerdTest, RackLabelsKeepRedirectsInsideRacks) {
@@ -191,41 +203,55 @@ TEST_P(HerdTest, RackLabelsKeepRedirectsInsideRacks) {
 }
 
 TEST_P(HerdTest, ChildrenOfASlowRelayUseOtherHosts) {
-  StartCluster(96 * kMiB, {.memory_size = 64 * kMiB});
-  // This host needs 4.8 s to send half of the checkpoint to each of its two children.
-  cluster_->hosts()[5].machine.link().uplink.set_rate(20 * kMiB);
-  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.start_spread = 0ms})), 4s);
-  EXPECT_EQ(cluster_->GetSourceBytes(), 96 * kMiB);
+  for (const bool declares_groups : {false, true}) {
+    SCOPED_TRACE(declares_groups);
+    StartCluster(96 * kMiB, {.memory_size = 64 * kMiB});
+    // This host needs 4.8 s to send half of the checkpoint to each of its two children.
+    cluster_->hosts()[5].machine.link().uplink.set_rate(20 * kMiB);
+    EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_,
+                                       {.start_spread = 0ms, .declares_groups = declares_groups})),
+              4s);
+    EXPECT_EQ(cluster_->GetSourceBytes(), 96 * kMiB);
+  }
 }
 
 TEST_P(HerdTest, RoutesAroundKilledAndPausedRelays) {
-  StartHerd(RelayMode::kTree);
-  ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.
-  faults_.Spawn(PauseNode(*cluster_, cluster_->hosts()[2], 900ms, 1h));
-  EXPECT_LT(RestoreCheckpoint(), 1.25);
+  for (const bool declares_groups : {false, true}) {
+    SCOPED_TRACE(declares_groups);
+    StartHerd(RelayMode::kTree);
+    ScheduleFault(800ms, [&] { cluster_->hosts()[7].node.reset(); });  // The root of one tree.
+    faults_.Spawn(PauseNode(*cluster_, cluster_->hosts()[2], 900ms, 1h));
+    EXPECT_LT(RestoreCheckpoint(declares_groups), 1.25);
+  }
 }
 
 TEST_P(HerdTest, HostsThatAreShortOfCpuRarelyReadTheSource) {
-  StartCluster(32 * kMiB, {.host_count = 32,
-                           .memory_size = 128 * kMiB,
-                           .network = {.segment_size = 256 * kKiB},
-                           .shares_host_memory = true});
-  for (ClusterMachine& host : cluster_->hosts()) faults_.Spawn(StarveNode(*cluster_, host));
-  ExpectSuccess(RunRestore(*cluster_, chunks_));
-  EXPECT_LT(cluster_->GetSourceBytes(), 1.25 * 32 * kMiB);
+  for (const bool declares_groups : {false, true}) {
+    SCOPED_TRACE(declares_groups);
+    StartCluster(32 * kMiB, {.host_count = 32,
+                             .memory_size = 128 * kMiB,
+                             .network = {.segment_size = 256 * kKiB},
+                             .shares_host_memory = true});
+    for (ClusterMachine& host : cluster_->hosts()) faults_.Spawn(StarveNode(*cluster_, host));
+    ExpectSuccess(RunRestore(*cluster_, chunks_, {.declares_groups = declares_groups}));
+    EXPECT_LT(cluster_->GetSourceBytes(), 1.25 * 32 * kMiB);
+  }
 }
 
 TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {
-  StartHerd(RelayMode::kTree);
-  for (ClusterMachine& host : cluster_->hosts()) {
-    auto view = std::make_shared<MemberList>();
-    for (const ClusterMachine& other : cluster_->hosts()) {
-      view->members.emplace_back(other.member).rack = GenerateId(cluster_->simulator().random());
+  for (const bool declares_groups : {false, true}) {
+    SCOPED_TRACE(declares_groups);
+    StartHerd(RelayMode::kTree);
+    for (ClusterMachine& host : cluster_->hosts()) {
+      auto view = std::make_shared<MemberList>();
+      for (const ClusterMachine& other : cluster_->hosts()) {
+        view->members.emplace_back(other.member).rack = GenerateId(cluster_->simulator().random());
+      }
+      view->members.push_back(cluster_->regional().member);
+      host.node->engine.SetPlacement(std::make_shared<Placement>(view));
     }
-    view->members.push_back(cluster_->regional().member);
-    host.node->engine.SetPlacement(std::make_shared<Placement>(view));
+    EXPECT_LT(RestoreCheckpoint(declares_groups), 1.5);
   }
-  EXPECT_LT(RestoreCheckpoint(), 1.5);
 }
 
 // Herds on 128 hosts, in which some hosts cannot reach the source.
@@ -267,7 +293,7 @@ TEST_P(IsolatedRelayTest, MeetsTheFailoverBoundAtTheStartOfAHerd) {
     SCOPED_TRACE(ancestor_count);
     StartHerd(5);
     ExpectSuccess(RunRestore(*cluster_, std::span(chunks_).first(4),
-                             {.concurrency = 1, .start_spread = 0ms}));
+                             {.concurrency = 1, .start_spread = 0ms, .declares_groups = true}));
     EXPECT_LE(ReadLastChunk(ancestor_count), (ancestor_count + 2) * kMiB);
   }
 }
@@ -276,6 +302,9 @@ TEST_P(IsolatedRelayTest, MeetsTheFailoverBoundInADeepTree) {
   for (const size_t ancestor_count : {0, 7}) {
     SCOPED_TRACE(ancestor_count);
     StartHerd(25);
+    for (size_t index = 0; index < kHostCount; ++index) {
+      DeclareReaderGroup(*cluster_, *chunks_.front(), index);
+    }
     for (const ChunkPtr& chunk : std::span(chunks_).first(24)) {
       ExpectSuccess(ForEachConcurrently(kHostCount, kHostCount, [&](size_t index) {
         return cluster_->Read(cluster_->hosts()[index], chunk, 0, kChunkSize / 4);

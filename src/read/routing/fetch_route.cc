@@ -20,7 +20,7 @@ wire::FetchMode GetFetchMode(HopKind kind) {
   switch (kind) {
     case HopKind::kTreeParent:
       return wire::FetchMode::Relay;
-    case HopKind::kDirectory:
+    case HopKind::kGroupTracker:
       return wire::FetchMode::Locate;
     case HopKind::kRedirectParent:
       return wire::FetchMode::Join;
@@ -51,9 +51,8 @@ std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
 }
 
 void FetchRoute::PlanHops(uint64_t download_backlog) {
-  if (!relay_plan_.uses_tree && max_level_ >= kFirstTreeLevel) {
-    relay_plan_ =
-        routing_.tracker_.PlanFetch(chunk_, CountMaskBytes(blocks_), routing_.clock_.Now());
+  if (max_level_ >= kFirstTreeLevel) {
+    relay_plan_ = routing_.herds_.PlanFetch(chunk_, CountMaskBytes(blocks_), routing_.clock_.Now());
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
   if (max_level_ >= kFirstTreeLevel && !relay_plan_.uses_tree) {
@@ -81,7 +80,7 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
 // for more while half of its requests are hits. Before the first hit, it opens no connection.
 void FetchRoute::PrependFormerOwner() {
   if (chunk_.kind != ChunkKind::kData || max_level_ <= kRegionalLevel ||
-      (relay_plan_.uses_tree && !relay_plan_.cohort)) {
+      relay_plan_.IsClusterHerd()) {
     return;
   }
   std::optional<Hop> hop = routing_.router_.FindFormerOwnerHop(chunk_);
@@ -122,7 +121,7 @@ void FetchRoute::Restart() {
 
 bool FetchRoute::IsHot() const {
   const TimePoint now = routing_.clock_.Now();
-  return routing_.tracker_.IsHot(chunk_, now) || routing_.tracker_.IsServingRestore(chunk_, now);
+  return routing_.herds_.IsHot(chunk_, now) || routing_.herds_.IsServingRestore(chunk_, now);
 }
 
 std::optional<Hop> FetchRoute::FindAlternateHop() const {
@@ -131,7 +130,7 @@ std::optional<Hop> FetchRoute::FindAlternateHop() const {
 }
 
 bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) {
-  if (reply.kind == wire::ReplyKind::Redirect || reply.kind == wire::ReplyKind::Herd) {
+  if (reply.kind == wire::ReplyKind::Redirect) {
     FollowRedirect(server, reply);
     return true;
   }
@@ -145,7 +144,7 @@ bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) 
   }
   if (reply.kind != wire::ReplyKind::Declined) return false;
   if (server.kind == HopKind::kTreeParent) {
-    routing_.tracker_.RecordDecline(chunk_, routing_.clock_.Now());
+    routing_.herds_.RecordDecline(chunk_, routing_.clock_.Now());
   }
   return true;
 }
@@ -153,27 +152,20 @@ bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) 
 void FetchRoute::RecordCompletion(const Hop& server) {
   if (server.is_former_owner) ++routing_.former_owner_counts_[GetDatasetTag(chunk_)].hit_count;
   if (server.kind == HopKind::kTreeParent) {
-    routing_.tracker_.RenewHerd(chunk_, routing_.clock_.Now());
+    routing_.herds_.RenewGroup(chunk_, routing_.clock_.Now());
   }
 }
 
 void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
-  if (max_level_ < kFirstTreeLevel) return;
-  const TimePoint now = routing_.clock_.Now();
-  if (reply.kind == wire::ReplyKind::Herd) {
-    routing_.tracker_.RecordHerd(chunk_, nullptr, now);
-    if (!std::exchange(relay_plan_, {.uses_tree = true}).uses_tree) stage_ = Stage::kUnplanned;
-    return;
-  }
-  if (!std::exchange(server.accepts_redirect, false)) return;
+  if (max_level_ < kFirstTreeLevel || !std::exchange(server.accepts_redirect, false)) return;
   const HopKind server_kind = server.kind;
-  if (server_kind != HopKind::kDirectory) hops_.push_back(std::move(server));
+  if (server_kind != HopKind::kGroupTracker) hops_.push_back(std::move(server));
   for (const auto& relay :
        reply.relays | std::views::take(kMaxRedirectHopCount) | std::views::reverse) {
     auto hop = routing_.router_.FindRedirectHop(chunk_, server_kind, relay->name, relay->depth);
     if (!hop) continue;
     hops_.push_back(std::move(*hop));
-    routing_.tracker_.RecordRedirect(chunk_, relay->name, now);
+    routing_.herds_.RecordRedirect(chunk_, relay->name, routing_.clock_.Now());
   }
 }
 
@@ -185,22 +177,21 @@ void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,
     routing_.tree_edges_.AddRequest(edge);
   }
 
-  const ReaderGroupTracker& tracker = routing_.tracker_;
+  const HerdMonitor& herds = routing_.herds_;
   const TimePoint now = routing_.clock_.Now();
   request.level = static_cast<uint8_t>(hop.level);
   request.mode = GetFetchMode(hop.kind);
-  request.knows_herd = relay_plan_.uses_tree;
-  request.is_cohort = relay_plan_.cohort != nullptr;
-  request.is_hot = tracker.IsHot(chunk_, now);
+  request.is_cluster_herd =
+      (hop.accepts_bypass ? herds.GetGroupPlan(chunk_, now) : relay_plan_).IsClusterHerd();
+  request.is_hot = herds.IsHot(chunk_, now);
   if (hop.accepts_bypass) {
     request.accepts_bypass = true;
-    request.is_hot |= tracker.IsServingRestore(chunk_, now);
-    request.knows_herd = tracker.IsClusterHerd(chunk_, now);
+    request.is_hot |= herds.IsServingRestore(chunk_, now);
   }
   if (hop.accepts_redirect) {
     request.accepts_redirect = true;
     if (routing_.router_.node_role()) request.relay_name = routing_.router_.node_name();
-    request.preferred_relay = tracker.latest_relay();
+    request.preferred_relay = herds.latest_relay();
     request.upload_backlog = routing_.upload_backlog_;
     request.rack_id = routing_.router_.rack_id();
     request.is_tree_root = hop.is_tree_root;

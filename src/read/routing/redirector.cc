@@ -46,17 +46,7 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
   if (!fields.accepts_redirect) return std::nullopt;
   ChunkRecord& record = GetRecord(request.chunk->key, now);
   const uint64_t byte_count = CountMaskBytes(fields.blocks);
-  record.requested_bytes += byte_count;
-
-  // Short chunks are excluded because every host also reads the small index of a sliced checkpoint.
-  record.is_herd |=
-      fields.is_tree_root || IsMostOfCluster(record.requested_bytes / kChunkSize, host_count);
-  std::optional<wire::FetchReplyT> reply;
-  if (record.is_herd && !fields.knows_herd && UsesTrees(mode_, host_count) &&
-      request.chunk->kind == ChunkKind::kData) {
-    reply.emplace().kind = wire::ReplyKind::Herd;
-    return reply;
-  }
+  record.has_tree_root |= fields.is_tree_root;
 
   const bool is_first_request = (record.requested_blocks & fields.blocks) == 0;
   record.requested_blocks |= fields.blocks;
@@ -73,6 +63,7 @@ std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& re
                             (record.served_count < max_served_count || fields.is_tree_root);
   Requester* parent = is_for_owner ? nullptr : SelectRelay(record, fields, nullptr);
   const int depth = parent == nullptr ? 0 : parent->depth + 1;
+  std::optional<wire::FetchReplyT> reply;
   if (parent == nullptr && state == OwnerState::kPrefersBypass && is_first_request) {
     reply = MakeReply(wire::ReplyKind::Bypass);
     record.bypassed_blocks |= fields.blocks;
@@ -116,7 +107,7 @@ const std::string* Redirector::FindBypassingHost(const ChunkKey& key, BlockMask 
 
 bool Redirector::ChunkRecord::HasExpired(TimePoint now) const {
   return now - last_request_time >
-         (is_herd && bypassed_blocks != 0 ? kMaxTreeLag : kRecordLifetime);
+         (has_tree_root && bypassed_blocks != 0 ? kMaxTreeLag : kRecordLifetime);
 }
 
 Redirector::ChunkRecord& Redirector::GetRecord(const ChunkKey& key, TimePoint now) {

@@ -9,20 +9,19 @@
 
 #include "base/random.h"
 #include "read/protocol.h"
-#include "read/read_config.h"
 
 namespace tidepool {
 
 enum class OwnerState : uint8_t { kHasBlocks, kFetchesBlocks, kPrefersBypass };
 
 // Protects the uplink of a chunk's owner. It remembers who recently requested each chunk, lets the
-// owner serve the first few, and sends later ones to earlier ones. A group's directory does the
+// owner serve the first few, and sends later ones to earlier ones. A group's tracker does the
 // same, and passes on one requester. It performs no I/O.
 class Redirector {
  public:
-  Redirector(RelayMode mode, Random& random) : mode_(mode), random_(random) {}
+  explicit Redirector(Random& random) : random_(random) {}
 
-  // Records `request`, and returns a Redirect or Herd reply, or nothing if it is for the owner.
+  // Records `request`, and returns a Redirect reply, or nothing if it is for the owner.
   // With OwnerState::kPrefersBypass, the first requester of the blocks gets a Bypass reply, and
   // later ones are redirected to it.
   std::optional<wire::FetchReplyT> RouteRequest(const FetchRequest& request, size_t host_count,
@@ -48,9 +47,8 @@ class Redirector {
 
     TimePoint last_request_time;
     TimePoint renewal_time;
-    uint64_t requested_bytes = 0;
     uint32_t served_count = 0;
-    bool is_herd = false;
+    bool has_tree_root = false;
     BlockMask requested_blocks = 0;
     BlockMask bypassed_blocks = 0;  // Those that a requester fetched past the owner.
     std::string bypassing_host;     // The latest of those requesters.
@@ -62,7 +60,6 @@ class Redirector {
   Requester* SelectRelay(ChunkRecord& record, const wire::FetchRequestT& request,
                          const Requester* primary);
 
-  RelayMode mode_;
   Random& random_;
   std::unordered_map<ChunkKey, ChunkRecord> records_;
   std::deque<ChunkKey> insertion_order_;

@@ -25,7 +25,7 @@ class RedirectorTest : public testing::Test {
   }
 
   Random random_{1};
-  Redirector redirector_{RelayMode::kTree, random_};
+  Redirector redirector_{random_};
 };
 
 TEST_F(RedirectorTest, RedirectsABurstOfSmallRequests) {

@@ -20,13 +20,15 @@ constexpr double kGroupRedirectDistance = 0.7;
 constexpr double kDistancePerRedirect = 0.025;
 constexpr double kLeafDistance = 0.85;
 
+// In a smaller cluster, owners share the uploads evenly enough.
+constexpr size_t kMinTreeHostCount = 8;
 // An owner serves fewer hosts without a redirect.
 constexpr size_t kMinReaderCount = 3;
 constexpr size_t kMinGroupSize = 32;
 // With fewer rows, a host soon has a connection to every other one.
 constexpr size_t kMinGridRowCount = 8;
 
-// In a large cluster, a directory has as many members as there are groups.
+// In a large cluster, a tracker has as many members as there are groups.
 size_t GetGroupSize(size_t host_count) {
   return std::max(kMinGroupSize, static_cast<size_t>(std::sqrt(host_count)));
 }
@@ -83,17 +85,18 @@ RelayPlan Router::PlanGroup(std::span<const std::string> host_names) const {
   for (const std::string& name : host_names) {
     if (const auto index = placement_->FindHostIndex(name)) indices.insert(*index);
   }
-  if (!UsesTrees(relay_mode_, host_count()) || indices.size() < kMinReaderCount || !host_index_ ||
-      !indices.contains(*host_index_)) {
+  if (relay_mode_ != RelayMode::kTree || host_count() < kMinTreeHostCount ||
+      indices.size() < kMinReaderCount || !host_index_ || !indices.contains(*host_index_)) {
     return {};
   }
-  if (IsMostOfCluster(indices.size(), host_count())) return {.uses_tree = true};
-  auto cohort = std::make_shared<Cohort>(placement_);
+  // The other hosts then relay too, as do those that have yet to declare the group.
+  if (indices.size() > host_count() * 3 / 4) return {.uses_tree = true};
+  auto group = std::make_shared<ReaderGroup>(placement_);
   for (const size_t index : indices) {
-    if (index == host_index_) cohort->own_index = cohort->hosts.size();
-    cohort->hosts.push_back(placement_->hosts()[index]);
+    if (index == host_index_) group->own_index = group->hosts.size();
+    group->hosts.push_back(placement_->hosts()[index]);
   }
-  return {.uses_tree = true, .cohort = std::move(cohort)};
+  return {.uses_tree = true, .group = std::move(group)};
 }
 
 std::vector<Hop> Router::PlanRoute(const Chunk& chunk) const {
@@ -109,7 +112,7 @@ double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int 
   const auto [owner, alternate] =
       max_level > kOwnerLevel ? RankMembers(chunk, NodeRole::kHost) : RankedMembers{};
   if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
-    const std::optional<double> tree_depth = owner != nullptr && plan.uses_tree && !plan.cohort
+    const std::optional<double> tree_depth = owner != nullptr && plan.IsClusterHerd()
                                                  ? AppendTreeHops(route, chunk, nullptr)
                                                  : std::nullopt;
     AppendHop(route, regional, chunk,
@@ -121,15 +124,15 @@ double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int 
 
   const bool accepts_redirect = max_level >= kFirstTreeLevel;
   const std::optional<double> tree_depth =
-      plan.uses_tree ? AppendTreeHops(route, chunk, plan.cohort.get()) : std::nullopt;
-  if (plan.uses_directory && accepts_redirect && host_count() > kMinGroupSize) {
-    if (auto hop = FindDirectoryHop(GetHostStripeKey(chunk))) route.push_back(std::move(*hop));
+      plan.uses_tree ? AppendTreeHops(route, chunk, plan.group.get()) : std::nullopt;
+  if (plan.uses_tracker && accepts_redirect && host_count() > kMinGroupSize) {
+    if (auto hop = FindGroupTrackerHop(GetHostStripeKey(chunk))) route.push_back(std::move(*hop));
   }
   AppendHop(route, owner, chunk,
             {.kind = HopKind::kOwner,
              .level = kOwnerLevel,
              .accepts_redirect = accepts_redirect,
-             .is_tree_root = tree_depth == 0.0 && !plan.cohort});
+             .is_tree_root = tree_depth == 0.0 && !plan.group});
   Hop fallback{
       .kind = HopKind::kRegional, .level = kRegionalLevel, .accepts_redirect = accepts_redirect};
   AppendHop(route, regional, chunk, fallback);
@@ -139,10 +142,10 @@ double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int 
 }
 
 std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
-                                             const Cohort* cohort) const {
+                                             const ReaderGroup* group) const {
   if (!host_index_) return std::nullopt;
-  const auto hosts = cohort != nullptr ? std::span(cohort->hosts) : placement_->hosts();
-  const size_t own_index = cohort != nullptr ? cohort->own_index : *host_index_;
+  const auto hosts = group != nullptr ? std::span(group->hosts) : placement_->hosts();
+  const size_t own_index = group != nullptr ? group->own_index : *host_index_;
   // A root that reads whole stripes makes large source requests. Hosts with small caches, and blobs
   // with one stripe, need shorter runs to keep both trees busy.
   const bool alternates_stripes =
@@ -178,7 +181,7 @@ std::optional<Hop> Router::FindOwnerHop(const Chunk& chunk, NodeRole role) const
 
 std::optional<Hop> Router::FindRedirectHop(const Chunk& chunk, HopKind server_kind,
                                            std::string_view name, int depth) const {
-  const bool is_in_group = server_kind == HopKind::kDirectory;
+  const bool is_in_group = server_kind == HopKind::kGroupTracker;
   const int first_level = is_in_group ? kFirstGroupRedirectLevel : kFirstRedirectLevel;
   const double distance = std::min(
       (is_in_group ? kGroupRedirectDistance : kRedirectDistance) + (depth * kDistancePerRedirect),
@@ -204,22 +207,22 @@ std::optional<Hop> Router::FindFormerOwnerHop(const Chunk& chunk) const {
       {.kind = HopKind::kRedirectParent, .level = kRegionalLevel, .is_former_owner = true});
 }
 
-// A directory waits for no fetch, so it has the lowest level of a node.
-std::optional<Hop> Router::FindDirectoryHop(const ChunkKey& stripe_key) const {
+// A tracker waits for no fetch, so it has the lowest level of a node.
+std::optional<Hop> Router::FindGroupTrackerHop(const ChunkKey& stripe_key) const {
   if (!host_index_) return std::nullopt;
   const auto hosts =
       placement_->hosts().subspan(*host_index_ - (*host_index_ % GetGroupSize(host_count())));
   const auto host = std::ranges::find_if(hosts, &Member::is_available);
   return ResolvePeerHop(
       host == hosts.end() ? nullptr : *host, MakeShardSelector(stripe_key),
-      {.kind = HopKind::kDirectory, .level = kRegionalLevel, .accepts_redirect = true});
+      {.kind = HopKind::kGroupTracker, .level = kRegionalLevel, .accepts_redirect = true});
 }
 
 std::vector<const Member*> Router::GetTreeNeighbors() const {
   std::vector<const Member*> hosts;
   if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree)
     return hosts;
-  if (auto hop = FindDirectoryHop({})) hosts.push_back(placement_->FindMember(hop->node_name));
+  if (auto hop = FindGroupTrackerHop({})) hosts.push_back(placement_->FindMember(hop->node_name));
   for (const uint64_t offset : {0U, kChunkSize}) {
     const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
     if (!parents.empty()) hosts.push_back(placement_->hosts()[parents.front().host_index]);
@@ -260,7 +263,7 @@ std::vector<Hop> Router::FindForwardingHops(const Chunk& chunk, std::string_view
     const size_t index = (row_host / width * width) + (column_host % width);
     if (index >= host_count() || index == owner_index) continue;
     AppendHop(hops, placement_->hosts()[index], chunk,
-              {.kind = HopKind::kForwarder,
+              {.kind = HopKind::kAlternate,
                .level = kFirstRedirectLevel,
                .source_distance = kRedirectDistance});
   }

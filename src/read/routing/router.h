@@ -29,12 +29,11 @@ inline constexpr int kMaxRedirectDepth = kFirstTreeLevel - kFirstGroupRedirectLe
 enum class HopKind : uint8_t {
   kHostNode,
   kTreeParent,
-  kDirectory,  // Sends no blocks: it names a host of the same group that requested them earlier.
+  kGroupTracker,  // Sends no blocks: it names a host of the same group that requested them earlier.
   kRedirectParent,
-  kForwarder,  // A neighbor that asks the owner on behalf of this host.
   kOwner,
   kRegional,
-  kAlternate,  // The second-ranked host, which coalesces if the owner and regional node fail.
+  kAlternate,  // A host that fetches in the owner's place: the second-ranked one, or a neighbor.
   kSource,
 };
 
@@ -52,34 +51,27 @@ struct Hop {
 };
 
 // Hosts that read the same bytes at the same time, and have relay trees of their own.
-struct Cohort {
+struct ReaderGroup {
   PlacementPtr placement;            // Owns the members.
   std::vector<const Member*> hosts;  // In tree order.
   size_t own_index = 0;
 };
 
-using CohortPtr = std::shared_ptr<const Cohort>;
-
-// With fewer than 8 hosts, owners share the uploads evenly enough.
-constexpr bool UsesTrees(RelayMode mode, size_t host_count) {
-  return mode == RelayMode::kTree && host_count >= 8;
-}
-
-// Returns whether so many readers use the trees of the whole cluster, with the others as relays.
-constexpr bool IsMostOfCluster(size_t reader_count, size_t host_count) {
-  return reader_count > host_count * 3 / 4;
-}
+using ReaderGroupPtr = std::shared_ptr<const ReaderGroup>;
 
 // The hops that precede the owner.
 struct RelayPlan {
-  bool uses_directory = false;
+  [[nodiscard]] bool IsClusterHerd() const { return uses_tree && !group; }
+
+  bool uses_tracker = false;
   bool uses_tree = false;
-  CohortPtr cohort;  // The hosts of the tree; null for the whole cluster.
+  ReaderGroupPtr group;  // The hosts of the tree; null for the whole cluster.
 };
 
 // Chooses the hops of a fetch. It performs no I/O.
 //
-// Consecutive hosts form groups. The first available host of a group is its directory.
+// Consecutive hosts form groups. The first available host of a group is its tracker, which
+// redirects the members of a herd that has declared no ReaderGroup to each other.
 class Router {
  public:
   // `node_role` is empty in a client, where `node_name` names the node of the client's host.
@@ -103,7 +95,7 @@ class Router {
   [[nodiscard]] std::optional<Hop> FindHostNodeHop(const Chunk& chunk) const;
   // These also return nothing if the node is this host's.
   [[nodiscard]] std::optional<Hop> FindAlternateHop(const Chunk& chunk) const;
-  [[nodiscard]] std::optional<Hop> FindDirectoryHop(const ChunkKey& stripe_key) const;
+  [[nodiscard]] std::optional<Hop> FindGroupTrackerHop(const ChunkKey& stripe_key) const;
 
   // If this host's node owns `chunk`, returns the host that owned it before this one joined. It
   // returns nothing with a grid, where a new host takes over a negligible share.
@@ -137,7 +129,6 @@ class Router {
   [[nodiscard]] bool IsOwner(const Chunk& chunk) const;
   [[nodiscard]] const std::string& node_name() const { return node_name_; }
   [[nodiscard]] std::optional<NodeRole> node_role() const { return node_role_; }
-  [[nodiscard]] RelayMode relay_mode() const { return relay_mode_; }
   [[nodiscard]] bool has_host_node() const { return !host_node_addresses_.empty(); }
   [[nodiscard]] const auto& host_node_addresses() const { return host_node_addresses_; }
   [[nodiscard]] size_t host_count() const { return placement_->hosts().size(); }
@@ -154,7 +145,7 @@ class Router {
   void AppendHop(std::vector<Hop>& route, const Member* member, const Chunk& chunk, Hop hop) const;
   // Returns this host's depth in the chunk's tree as a fraction of the height, if it has one.
   std::optional<double> AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
-                                       const Cohort* cohort) const;
+                                       const ReaderGroup* group) const;
   // Returns the source distance of a node with this route.
   double AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
                          const RelayPlan& plan) const;

@@ -23,9 +23,9 @@ Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats&
       rpc_(rpc),
       stats_(stats),
       router_(options.relay_mode, options.node_name, options.node_role),
-      tracker_(options.max_unread_relay_bytes),
-      owner_redirector_(options.relay_mode, runtime.random()),
-      directory_redirector_(options.relay_mode, runtime.random()),
+      herds_(options.max_unread_relay_bytes),
+      owner_redirector_(runtime.random()),
+      tracker_redirector_(runtime.random()),
       grid_(clock_, rpc, hints, router_, options.shard_index) {}
 
 void Routing::RegisterMethods(RpcServer& server) {
@@ -36,8 +36,8 @@ void Routing::RegisterMethods(RpcServer& server) {
 Task<Result<Message>> Routing::HandleDeclaration(ServerCall& call) {
   const auto declaration = Deserialize<wire::ReaderGroupT>(call.request().header.span());
   if (!declaration) co_return std::unexpected(declaration.error());
-  tracker_.RecordDeclaration({declaration->dataset_id, declaration->version},
-                             router_.PlanGroup(declaration->host_names), clock_.Now());
+  herds_.JoinGroup({.dataset_id = declaration->dataset_id, .version = declaration->version},
+                   router_.PlanGroup(declaration->host_names), clock_.Now());
   co_return Message();
 }
 
@@ -54,8 +54,7 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
     case wire::FetchMode::Join:
       return availability.is_covered ? Admission{} : Refuse(wire::ReplyKind::Declined);
     case wire::FetchMode::Locate:
-      if (tracker_.IsClusterHerd(chunk, now)) return Refuse(wire::ReplyKind::Herd);
-      return {directory_redirector_.RouteRequest(request, router_.host_count(), now)
+      return {tracker_redirector_.RouteRequest(request, router_.host_count(), now)
                   .value_or(MakeReply(wire::ReplyKind::Declined))};
     case wire::FetchMode::Relay:
       return AdmitRelay(request, availability.is_covered);
@@ -64,13 +63,13 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
   }
 
   if (IsOwnerRequest(request)) {
-    if (request.fields.is_hot) tracker_.RecordHotRequest(chunk, now);
+    if (request.fields.is_hot) herds_.RecordHotRequest(chunk, now);
     if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
   }
   // A cold range that this host would not keep takes one hop less, unless it is part of a restore.
   // The root of a tree also skips this host, which then receives its copy through the tree.
   const bool is_hot =
-      request.fields.is_hot || tracker_.IsHot(chunk, now) || tracker_.IsServingRestore(chunk, now);
+      request.fields.is_hot || herds_.IsHot(chunk, now) || herds_.IsServingRestore(chunk, now);
   OwnerState state = availability.is_covered ? OwnerState::kHasBlocks : OwnerState::kFetchesBlocks;
   if (request.fields.accepts_bypass && !availability.is_covered &&
       (request.fields.is_tree_root || (!availability.is_retained && !is_hot))) {
@@ -85,13 +84,9 @@ Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
   const Chunk& chunk = *request.chunk;
   const TimePoint now = clock_.Now();
   const RelayDecision decision =
-      is_covered ? RelayDecision::kForward : tracker_.DecideRelay(chunk, now);
+      is_covered ? RelayDecision::kForward : herds_.DecideRelay(chunk, now);
   if (decision == RelayDecision::kDecline) return Refuse(wire::ReplyKind::Declined);
-  if (request.fields.is_cohort) {
-    tracker_.RenewHerd(chunk, now);
-  } else {
-    tracker_.RecordHerd(chunk, nullptr, now);
-  }
+  herds_.RecordRelay(chunk, request.fields.is_cluster_herd, now);
   return {.expects_local_read = decision == RelayDecision::kForwardAndHold};
 }
 
@@ -101,14 +96,9 @@ bool Routing::ShouldBeBypassed(const FetchRequest& request, BlockAvailability av
     return false;
   }
   const uint64_t max_backlog =
-      request.fields.knows_herd ? kMaxClusterHerdBacklog : kMaxRestoreBacklog;
-  return !availability.is_retained || (upload_backlog_ >= max_backlog &&
-                                       tracker_.IsServingRestore(*request.chunk, clock_.Now()));
-}
-
-bool Routing::ShouldMoveToTree(const FetchRequest& request) const {
-  return request.fields.mode == wire::FetchMode::Join && !request.fields.knows_herd &&
-         tracker_.IsClusterHerd(*request.chunk, clock_.Now());
+      request.fields.is_cluster_herd ? kMaxClusterHerdBacklog : kMaxRestoreBacklog;
+  return !availability.is_retained ||
+         (upload_backlog_ >= max_backlog && herds_.IsServingRestore(*request.chunk, clock_.Now()));
 }
 
 }  // namespace tidepool

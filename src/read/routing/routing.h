@@ -8,8 +8,8 @@
 #include "read/protocol.h"
 #include "read/read_stats.h"
 #include "read/routing/fetch_route.h"
+#include "read/routing/herd_monitor.h"
 #include "read/routing/neighbor_grid.h"
-#include "read/routing/reader_group_tracker.h"
 #include "read/routing/redirector.h"
 #include "read/routing/router.h"
 #include "read/routing/tree_edges.h"
@@ -57,17 +57,14 @@ class Routing {
   Admission AdmitRequest(const FetchRequest& request, BlockAvailability availability);
 
   [[nodiscard]] bool IsHerd(const Chunk& chunk) const {
-    return tracker_.IsHerd(chunk, clock_.Now());
+    return herds_.GetGroupPlan(chunk, clock_.Now()).uses_tree;
   }
-
-  // The first hosts of a herd get most redirects, so they pass their children on to the tree.
-  [[nodiscard]] bool ShouldMoveToTree(const FetchRequest& request) const;
 
   // Counts the bytes of an admitted request, which make this node a costlier relay.
   [[nodiscard]] ScopedCount TrackUpload(uint64_t byte_count) {
     return {upload_backlog_, byte_count};
   }
-  void RecordLocalRead(const ChunkKey& key) { tracker_.RecordLocalRead(key, clock_.Now()); }
+  void RecordLocalRead(const ChunkKey& key) { herds_.RecordLocalRead(key, clock_.Now()); }
 
  private:
   friend class FetchRoute;
@@ -88,9 +85,9 @@ class Routing {
   RpcClient& rpc_;
   ReadStats& stats_;
   Router router_;
-  ReaderGroupTracker tracker_;
+  HerdMonitor herds_;
   Redirector owner_redirector_;
-  Redirector directory_redirector_;
+  Redirector tracker_redirector_;
   TreeEdges tree_edges_;
   uint64_t upload_backlog_ = 0;
   TimePoint bypass_resume_time_;  // Until then this host doubts that it can reach the source.

@@ -113,10 +113,6 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
   std::optional<UploadMonitor::Transfer> transfer;
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const TimePoint now = clock_.Now();
-    if (routing_.ShouldMoveToTree(request)) {
-      call.SetLastReply({Serialize(MakeReply(wire::ReplyKind::Herd))}, kNoDeadline);
-      co_return Status{};
-    }
     const Result<BlockMask> missing = subscription.StartMissingFetches();
     if (!missing) co_return std::unexpected(missing.error());
     BlockMask available = unsent & ~*missing;

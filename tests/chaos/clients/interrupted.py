@@ -19,11 +19,12 @@ def read_after_pause(context, dataset):
         version.read_all_objects()
 
 
-def read_slice_after_pause(context, dataset, offset, length):
+def read_slice_after_pause(context, dataset, offset, length, *node_names):
     """Stops until SIGCONT, and then reads a range of the only object for about 3 s."""
     with context.client.open_version(dataset) as version:
         signal.raise_signal(signal.SIGSTOP)
         (key,) = version.list_objects()
+        version.declare_reader_group(node_names)
 
         def read_chunk(chunk_offset):
             version.read_range(key, chunk_offset, MIB)

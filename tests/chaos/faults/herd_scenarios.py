@@ -29,11 +29,14 @@ def _draw_fault(cluster):
 
 async def _restore_under_fault(cluster, slice_count):
     """The fault begins before the first read, at the start or in the middle of the reads."""
+    declares_groups = cluster.random.random() < 2 / 3
     async with publish_temporary_dataset(cluster, size=slice_count * _SLICE_SIZE) as dataset:
 
         def start_reader(host):
             offset = host.index % slice_count * _SLICE_SIZE
-            arguments = (dataset, str(offset), str(_SLICE_SIZE))
+            group = cluster.hosts[host.index % slice_count :: slice_count]
+            node_names = [member.name for member in group if declares_groups]
+            arguments = (dataset, str(offset), str(_SLICE_SIZE), *node_names)
             return start_paused_worker(cluster, host, "slice_reader", *arguments)
 
         workers = await asyncio.gather(*map(start_reader, cluster.hosts))

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <optional>
 #include <string>
 #include <unordered_map>
 #include <unordered_set>
@@ -23,33 +22,30 @@ enum class RelayDecision : uint8_t {
 
 // One host's view of which other hosts read a dataset version together with it, and of whether it
 // should fetch a chunk for a child in a relay tree. It performs no I/O.
-class ReaderGroupTracker {
+class HerdMonitor {
  public:
-  using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
-
   // A host with reads of its own relays at most `max_unread_bytes` that it has not read itself.
-  explicit ReaderGroupTracker(uint64_t max_unread_bytes)
+  explicit HerdMonitor(uint64_t max_unread_bytes)
       : max_unread_count_(max_unread_bytes / kChunkSize) {}
 
   // Records a fetch of `byte_count` bytes of `chunk`, and returns how to route it.
   RelayPlan PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePoint now);
 
-  // Replaces the plan of a version with that of a declared group.
-  void RecordDeclaration(VersionId id, RelayPlan plan, TimePoint now);
-  // Records that `cohort`, or the whole cluster if it is null, reads the version of `chunk`. The
-  // herd expires unless it is renewed.
-  void RecordHerd(const Chunk& chunk, CohortPtr cohort, TimePoint now);
-  void RenewHerd(const Chunk& chunk, TimePoint now);
-  // Records that a tree parent declined `chunk`. The host leaves a cohort whose members decline
-  // most of its requests, since they no longer read what it reads.
+  // Makes the fetches of a version use `plan`, until its trees are unused for some time.
+  void JoinGroup(const Chunk& chunk, RelayPlan plan, TimePoint now);
+  void RenewGroup(const Chunk& chunk, TimePoint now);
+  // Records a child's request. A host without a group of its own joins the cluster's trees.
+  void RecordRelay(const Chunk& chunk, bool is_cluster_herd, TimePoint now);
+  // Records that a tree parent declined `chunk`. The host leaves a group whose members decline most
+  // of its requests, since they do not read what it reads.
   void RecordDecline(const Chunk& chunk, TimePoint now);
-  [[nodiscard]] bool IsHerd(const Chunk& chunk, TimePoint now) const;
-  [[nodiscard]] bool IsClusterHerd(const Chunk& chunk, TimePoint now) const;
+  [[nodiscard]] RelayPlan GetGroupPlan(const Chunk& chunk, TimePoint now) const;
 
   // Records that a request for `chunk` was redirected to the host named `relay`.
   void RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now);
   [[nodiscard]] const std::string& latest_relay() const { return latest_relay_; }
-  // Returns whether the version of `chunk` has a herd or had many of its recent fetches redirected.
+  // Returns whether the version of `chunk` has a reader group or had many of its recent fetches
+  // redirected.
   [[nodiscard]] bool IsHot(const Chunk& chunk, TimePoint now) const;
   // A node counts as serving a restore for some time after each request with `is_hot`.
   void RecordHotRequest(const Chunk& chunk, TimePoint now);
@@ -63,6 +59,8 @@ class ReaderGroupTracker {
   RelayDecision DecideRelay(const Chunk& chunk, TimePoint now);
 
  private:
+  using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
+
   // It starts afresh when the host reads the version again after a long pause.
   struct VersionState {
     TimePoint last_use_time;
@@ -72,21 +70,19 @@ class ReaderGroupTracker {
     size_t recent_redirect_count = 0;
     TimePoint redirect_expiry;
     TimePoint hot_request_expiry;
-    TimePoint herd_expiry;
-    CohortPtr cohort;
+    TimePoint group_expiry;
+    RelayPlan group_plan;
     size_t excess_decline_count = 0;  // Each renewal cancels one.
   };
 
   VersionState& UseVersion(const Chunk& chunk, TimePoint now);
   [[nodiscard]] const VersionState* FindVersion(const Chunk& chunk) const;
-  void ExtendHerd(VersionState& version, TimePoint now);
-  void ForgetEndedHerds(TimePoint now);
 
   size_t max_unread_count_;
   std::map<VersionId, VersionState> versions_;
   std::string latest_relay_;
-  std::optional<TimePoint> latest_herd_expiry_;  // Of any version.
-  TimePoint idle_time_;  // When the host counts as having no reads of its own.
+  TimePoint latest_group_expiry_;  // Of any version.
+  TimePoint idle_time_;            // When the host counts as having no reads of its own.
   std::unordered_map<ChunkKey, TimePoint> expiry_by_unread_chunk_;
   std::unordered_set<ChunkKey> read_chunks_;
   std::deque<ChunkKey> read_order_;
