@@ -24,7 +24,7 @@ def read_slice_after_pause(context, dataset, offset, length, *node_names):
     with context.client.open_version(dataset) as version:
         signal.raise_signal(signal.SIGSTOP)
         (key,) = version.list_objects()
-        version.declare_reader_group(node_names)
+        version.handle.declare_reader_group(node_names)
 
         def read_chunk(chunk_offset):
             version.read_range(key, chunk_offset, MIB)
