@@ -14,12 +14,15 @@ constexpr Duration kBatchInterval = 2ms;
 
 }  // namespace
 
-Announcer::Announcer(const ClientContext& context, ManifestReader& manifest, uint64_t job_id)
-    : context_(context), manifest_(manifest), job_id_(job_id) {}
+Announcer::Announcer(const ClientContext& context, ManifestReader& manifest, uint64_t job_id,
+                     const uint64_t& read_backlog)
+    : context_(context), manifest_(manifest), job_id_(job_id), read_backlog_(read_backlog) {}
 
 void Announcer::Announce(std::string key, ByteRange range, TimePoint needed_at) {
   if (range.empty() || queue_.size() == Prefetcher::kMaxQueuedRangeCount) return;
-  queue_.emplace(needed_at, QueuedRange{std::move(key), range});
+  const TimePoint now = context_.runtime.clock().Now();
+  const Duration max_delay = std::min((needed_at - now) / 2, kDueLeadTime);
+  queue_.emplace(needed_at, QueuedRange{std::move(key), range, now + max_delay});
   queue_changed_.NotifyAll();
   if (resolver_.empty()) resolver_.Spawn(ResolveRanges());
 }
@@ -31,6 +34,11 @@ Task<> Announcer::ResolveRanges() {
     const TimePoint send_time = queue_.empty() ? kNoDeadline : queue_.begin()->first - kMaxLeadTime;
     if (send_time > clock.Now()) {
       co_await WaitUntil(clock, send_time, queue_changed_);
+      continue;
+    }
+    // No queue orders the work of processors, which the job's first step would have to share.
+    if (read_backlog_ > 0 && clock.Now() < queue_.begin()->second.latest_start_time) {
+      co_await clock.Sleep(kPollInterval);
       continue;
     }
     auto next = queue_.extract(queue_.begin());

@@ -14,7 +14,9 @@ namespace tidepool {
 // deadline first. The owners load them into their caches; the Prefetcher makes the last hop.
 class Announcer {
  public:
-  Announcer(const ClientContext& context, ManifestReader& manifest, uint64_t job_id);
+  // `read_backlog` is nonzero while the version has unfinished reads, and must outlive this object.
+  Announcer(const ClientContext& context, ManifestReader& manifest, uint64_t job_id,
+            const uint64_t& read_backlog);
 
   // Ranges beyond Prefetcher::kMaxQueuedRangeCount waiting ones are ignored.
   void Announce(std::string key, ByteRange range, TimePoint needed_at);
@@ -23,6 +25,7 @@ class Announcer {
   struct QueuedRange {
     std::string key;
     ByteRange range;
+    TimePoint latest_start_time;  // Until then, it waits for unfinished reads.
   };
 
   Task<> ResolveRanges();
@@ -32,6 +35,7 @@ class Announcer {
   ClientContext context_;
   ManifestReader& manifest_;
   uint64_t job_id_;
+  const uint64_t& read_backlog_;
   std::multimap<TimePoint, QueuedRange> queue_;
   std::vector<Announcement> batch_;
   Signal queue_changed_;

@@ -87,9 +87,9 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   std::string leaves_requested_after_;
   Event closed_;
   PrefetchSchedule schedule_;
+  uint64_t backlog_ = 0;                    // The cost of the unfinished reads.
   std::unique_ptr<Prefetcher> prefetcher_;  // Null once closed.
   std::unique_ptr<Announcer> announcer_;    // Likewise.
-  uint64_t backlog_ = 0;                    // The cost of the unfinished reads.
   TimePoint latest_deadline_;
   TaskGroup page_loads_;
 };
