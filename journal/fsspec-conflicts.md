@@ -53,7 +53,7 @@ The service checks a key from the draft's beginning. The read is earlier.
 | No bound | The first attempt: 403 bytes for each distinct file, or 13 GB for a version of 32 million |
 | Keep the oldest version that was read, pinned | A thread would hold a version until it exits, and a change that is later reverted hides a stale read |
 | Evict, and keep the number of the evicted reads' version | The second attempt. A later write compares the file in that version. With several versions, or a deleted one, it conflicts until the file is read again. Reading 20,000 and 200,000 files peaked at 10.4 and 12.6 MB. It had to allow every creation, so a write brought back a file that another process had removed |
-| **The same, and a 64-bit hash of each evicted file** | Chosen. Files that were never read no longer conflict, and the set of written files is gone. Memory grows by 8 bytes a file. A Bloom filter would be bounded, but refuses new files at random, and all of them once it is full |
+| The same, and a 64-bit hash of each evicted file | The third attempt, which [two hashes for every file](write-and-upgrade-check.md#writes) replaced. Files that were never read no longer conflict, and the set of written files is gone. Memory grows by 8 bytes a file. A Bloom filter would be bounded, but refuses new files at random, and all of them once it is full |
 
 Old and new alternately, three runs each, at a load average of 37 to 46 on 32 cores, 1,000-byte files:
 
