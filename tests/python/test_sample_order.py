@@ -195,7 +195,17 @@ def test_samples_of_blocks_are_announced_only_for_their_last_hop(
         log.now += step_seconds
     announcements = log.list_announcements(is_block=False)
     distances = {(end - start) / step_seconds for _, start, end in announcements if start > 5}
-    assert distances == ({step_count - 1} if step_count else set())
+    assert distances == ({step_count} if step_count else set())
+
+
+def test_first_batch_of_the_next_epoch_is_announced_despite_the_queues(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 2)
+    sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, 2, 2)
+    order, schedule = sampler.start_pass()
+    for _ in sampler.iterate_batches(order, schedule):
+        log.now += 2
+    announced = [index for index, _, _ in log.list_announcements(is_block=False)]
+    assert announced[-4:] == order.map_positions(1, np.arange(4, dtype=np.uint64)).tolist()
 
 
 def test_mixture_announces_samples_without_blocks_early(version, monkeypatch):

@@ -99,8 +99,10 @@ class _Stream:
                 self._announce_blocks(batches, step_seconds, includes_started=False)
             target_count = -(-target_count // _BLOCK_TO_SAMPLE_LOOKAHEAD_RATIO)
         if self._order.is_covered_by_blocks:
-            last_hop_count = math.ceil(_LAST_HOP_SECONDS / step_seconds)
-            target_count = min(target_count, last_hop_count - self._queued_batch_count)
+            last_hop_count = math.ceil(_LAST_HOP_SECONDS / step_seconds) + 1
+            if batch_index + 1 < schedule.count_batches():  # The next pass starts without a queue.
+                last_hop_count -= self._queued_batch_count
+            target_count = min(target_count, last_hop_count)
         target_count = min(target_count, -(-self._max_sample_count // schedule.batch_size))
         for source, first_index, batch_count, distance in self._samples.extend_batches(
             schedule, batch_index, target_count, step_seconds
