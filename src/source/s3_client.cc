@@ -38,18 +38,13 @@ Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto credentials = co_await credentials_->GetCredentials();
     if (!credentials) co_return std::unexpected(credentials.error());
-    const SigningContext context{*credentials, client_.options().host, region_,
-                                 runtime_.clock().GetWallTime()};
-    auto response = co_await client_.OpenStream(
-        {operation.method, FormatHttpTarget(operation.target),
-         SignRequest(operation.method, operation.target, operation.headers, context),
-         operation.body},
-        operation.send_options);
+    auto response = co_await SendSigned(operation, *credentials);
     if (!response || response->status() < 300) co_return response;
     S3Error error = co_await ReadError(*response);
-    // The response to HEAD has no body that names the error.
-    if (error.status == 400 && error.code.empty() && !credentials->session_token.empty()) {
-      error = {400, "ExpiredToken", "the session token has probably expired"};
+    if (operation.method == "HEAD" && error.status == 400) {
+      Result<S3Error> cause = co_await FetchHeadError(operation, *credentials);
+      if (!cause) co_return std::unexpected(cause.error());
+      error = std::move(*cause);
     }
     if (is_first_attempt && MayRejectCredentials(error)) {
       const Result<bool> is_replaced = co_await credentials_->ReplaceCredentials(*credentials);
@@ -58,6 +53,26 @@ Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
     }
     co_return std::unexpected(error.ToError());
   }
+}
+
+Task<Result<HttpResponseStream>> S3Client::SendSigned(const S3Operation& operation,
+                                                      const S3Credentials& credentials) {
+  const SigningContext context{credentials, client_.options().host, region_,
+                               runtime_.clock().GetWallTime()};
+  return client_.OpenStream(
+      {operation.method, FormatHttpTarget(operation.target),
+       SignRequest(operation.method, operation.target, operation.headers, context), operation.body},
+      operation.send_options);
+}
+
+Task<Result<S3Error>> S3Client::FetchHeadError(S3Operation operation, S3Credentials credentials) {
+  operation.method = "GET";
+  operation.headers.Add("range", "bytes=0-0");
+  auto response = co_await SendSigned(operation, credentials);
+  if (!response) co_return std::unexpected(response.error());
+  // Status 416 means that the object is empty.
+  if (response->status() >= 300 && response->status() != 416) co_return co_await ReadError(*response);
+  co_return MakeError(ErrorCode::kUnavailable, "HEAD had HTTP status 400, but a later GET did not");
 }
 
 }  // namespace tidepool

@@ -6,6 +6,7 @@
 
 #include "http/http_client.h"
 #include "http/syntax.h"
+#include "s3/s3_error.h"
 #include "source/credentials.h"
 
 namespace tidepool {
@@ -32,6 +33,12 @@ class S3Client {
   [[nodiscard]] TimePoint last_receive_time() const { return client_.last_receive_time(); }
 
  private:
+  Task<Result<HttpResponseStream>> SendSigned(const S3Operation& operation,
+                                              const S3Credentials& credentials);
+  // Status 400 can be a throttle, an expired token or a permanent error, and the response to HEAD
+  // has no body that says which. Repeats `operation` as a GET of one byte, and returns its error.
+  Task<Result<S3Error>> FetchHeadError(S3Operation operation, S3Credentials credentials);
+
   Runtime& runtime_;
   std::string region_;
   std::unique_ptr<CredentialsCache> credentials_;

@@ -215,6 +215,27 @@ def test_every_throttling_code_of_botocore_is_retried(start_cluster, minio):
         assert not pending_codes
 
 
+def test_a_throttled_head_request_is_retried(start_cluster, minio):
+    """The response to HEAD has no body, so only a GET shows the error code."""
+    throttled_paths, recovered_paths = set(), set()
+
+    def throttle_request(request):
+        if request.command == "HEAD" and "/datasets/" in request.path:
+            throttled_paths.add(request.path)
+        if request.path not in throttled_paths - recovered_paths:
+            return None
+        if request.command == "GET":
+            recovered_paths.add(request.path)
+        return 400, "ThrottlingException"
+
+    with run_s3_proxy(minio, throttle_request) as environment:
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": b"text"})
+        assert recovered_paths
+        assert cluster.run("cat", "model/weights").stdout == b"text"
+
+
 @pytest.mark.parametrize("drops_connections", [True, False])
 def test_an_unresponsive_address_does_not_block_reads(
     start_cluster, minio, tmp_path, drops_connections
