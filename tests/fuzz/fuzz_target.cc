@@ -1,5 +1,6 @@
 #include "fuzz_target.h"
 
+#include <cassert>
 #include <filesystem>
 #include <fstream>
 
@@ -32,6 +33,12 @@ extern "C" int LLVMFuzzerInitialize(const int* argument_count, char*** arguments
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   RunInput(Buffer::Copy(std::as_bytes(std::span(data, size))).span());
   return 0;
+}
+
+void CheckFilesAreBelow(SimMachine& machine, std::string_view directory) {
+  for (const auto& [path, inode] : machine.file_system().ListFiles()) {
+    assert(path.starts_with(directory) && !path.contains("/../") && !path.contains('\0'));
+  }
 }
 
 }  // namespace tidepool

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
 #include "io/network.h"
+#include "sim/simulator.h"
 
 namespace tidepool {
 
@@ -16,5 +18,8 @@ void RunInput(MutableByteView input);
 
 // Writes `bytes` to `stream` and discards what it receives, until the other end closes it.
 Task<Status> ExchangeBytes(Stream& stream, ByteView bytes);
+
+// Asserts that no file of `machine` is outside `directory`, which ends with a slash.
+void CheckFilesAreBelow(SimMachine& machine, std::string_view directory);
 
 }  // namespace tidepool

@@ -1,6 +1,4 @@
 // Feeds a byte stream to the source server as requests, and to the S3 client as responses.
-#include <cassert>
-
 #include "fuzz_target.h"
 #include "io/serve.h"
 #include "sim/simulator.h"
@@ -24,8 +22,12 @@ Task<Status> ReceiveResponses(Runtime& runtime, ByteView input) {
                                   std::ignore = co_await WithTimeout(runtime.clock(), 1ms,
                                                                      ExchangeBytes(stream, input));
                                 }));
-  const auto store =
-      OpenSourceStore(runtime, {.endpoints = {"host:2"}, .retry_timeout = 1ms}, {}).value();
+  const auto store = OpenSourceStore(runtime, {.url = "s3://bucket",
+                                               .s3 = {.endpoint = "http://host:2",
+                                                      .access_key_id = "id",
+                                                      .secret_access_key = "secret"},
+                                               .retry_timeout = 1ms})
+                         .value();
   const BlobLocation blob{.key = "a"};
   SourceListing listing;
   std::ignore = co_await store->List(listing);
@@ -56,9 +58,7 @@ void RunInput(MutableByteView input) {
   SimProcess& process = machine.AddProcess();
   const auto run = AsString(input).starts_with("HTTP") ? ReceiveResponses : SendRequests;
   std::ignore = simulator.Run(WithTimeout(process.clock(), 300ms, run(process, input)));
-  for (const auto& [path, inode] : machine.file_system().ListFiles()) {
-    assert(path.starts_with("/source/") && !path.contains("/../") && !path.contains('\0'));
-  }
+  CheckFilesAreBelow(machine, "/source/");
 }
 
 }  // namespace tidepool
