@@ -81,6 +81,7 @@ class ObjectVerifier {
 
 Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgency,
                            DamageReport& report, ProgressCounters& progress) {
+  urgency.priority = Priority::kPrefetch;  // No training step waits for these bytes.
   ObjectVerifier verifier(engine, urgency, report);
   co_return co_await ForEachChunk(std::move(objects), progress,
                                   std::bind_front(&ObjectVerifier::VerifySlices, &verifier),

@@ -21,19 +21,20 @@ std::vector<Buffer> SerializeRequest(const HttpRequest& request, std::string_vie
 
 HttpResponseStream::HttpResponseStream(HttpClient& client,
                                        std::unique_ptr<HttpConnection> connection,
-                                       std::optional<uint64_t> expected_body_size)
+                                       const HttpSendOptions& options)
     : client_(client),
+      pool_(client.SelectPool(options)),
       connection_(std::move(connection)),
-      expected_body_size_(expected_body_size) {}
+      expected_body_size_(options.expected_body_size) {}
 
 HttpResponseStream::HttpResponseStream(HttpResponseStream&& other) noexcept = default;
 
 HttpResponseStream::~HttpResponseStream() {
   if (!connection_) return;
   if (connection_->IsReusable()) {
-    client_.pool_.Release(std::move(connection_));
+    pool_.Release(std::move(connection_));
   } else if (expected_body_size_ && !connection_->has_failed()) {
-    client_.pool_.Drain(std::move(connection_), *expected_body_size_);
+    pool_.Drain(std::move(connection_), *expected_body_size_);
   }
 }
 
@@ -53,7 +54,8 @@ Task<Result<std::string>> HttpResponseStream::ReadWholeBody() {
 HttpClient::HttpClient(Runtime& runtime, HttpClientOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
-      pool_(runtime, [this] { return Connect(); }) {
+      pool_(runtime, [this] { return Connect(/*has_small_window=*/false); }),
+      small_window_pool_(runtime, [this] { return Connect(/*has_small_window=*/true); }) {
   if (options_.host.empty()) options_.host = options_.address;
 }
 
@@ -69,26 +71,32 @@ Task<Result<HttpResponse>> HttpClient::Send(HttpRequest request) {
 
 Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request,
                                                         HttpSendOptions options) {
-  if (auto connection = options.needs_new_connection ? nullptr : pool_.TakeIdleConnection()) {
+  ConnectionPool& pool = SelectPool(options);
+  if (auto connection = options.needs_new_connection ? nullptr : pool.TakeIdleConnection()) {
     const TimePoint start_time = runtime_.clock().Now();
     auto response = co_await SendOnConnection(std::move(connection), request, options);
     // A connection that nobody has needed during a whole timeout may be just as dead.
     if (GetErrorCode(response) == ErrorCode::kDeadlineExceeded)
-      pool_.CloseConnectionsIdleSince(start_time);
+      pool.CloseConnectionsIdleSince(start_time);
     if (GetErrorCode(response) != ErrorCode::kUnavailable) co_return response;
   }
-  auto connection = co_await (options.needs_new_connection ? Connect() : pool_.WaitForConnection());
+  auto connection = co_await (options.needs_new_connection ? Connect(options.has_small_window)
+                                                           : pool.WaitForConnection());
   if (!connection) co_return std::unexpected(connection.error());
   co_return co_await SendOnConnection(std::move(*connection), request, options);
 }
 
-Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect() {
+ConnectionPool& HttpClient::SelectPool(const HttpSendOptions& options) {
+  return options.has_small_window ? small_window_pool_ : pool_;
+}
+
+Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect(bool has_small_window) {
   Clock& clock = runtime_.clock();
   Network& network = runtime_.network();
   auto connect =
       options_.proxy
           ? ConnectThroughProxy(network, *options_.proxy, options_.address, options_.security)
-          : network.ConnectWithRotation(options_.address, {}, connect_count_++);
+          : network.ConnectWithOptions(options_.address, {}, {connect_count_++, has_small_window});
   auto stream = co_await WithTimeout(clock, options_.connect_timeout, std::move(connect));
   if (!stream) co_return std::unexpected(stream.error());
   if (options_.security.tls && !options_.proxy) {
@@ -108,7 +116,7 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
     const HttpSendOptions& options) {
   if (options.on_send) options.on_send();
   const TimePoint send_time = runtime_.clock().Now();
-  HttpResponseStream response(*this, std::move(connection), options.expected_body_size);
+  HttpResponseStream response(*this, std::move(connection), options);
   // A server may send a refusal before it reads the body.
   response.connection_->StartWrite(SerializeRequest(request, options_.host));
   const auto kind =
@@ -117,7 +125,7 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
     const Status status = co_await response.connection_->ReadHead(kind);
     if (!status) co_return std::unexpected(status.error());
   } while (response.status() < 200);
-  if (options.expected_body_size) pool_.RecordLatency(runtime_.clock().Now() - send_time);
+  if (options.expected_body_size) response.pool_.RecordLatency(runtime_.clock().Now() - send_time);
   co_return response;
 }
 

@@ -35,6 +35,8 @@ struct HttpSendOptions {
   // If set, a cancelled request keeps its connection if the rest of a response of this size costs
   // less than a handshake. Otherwise a cancellation closes the connection.
   std::optional<uint64_t> expected_body_size;
+  // See ConnectOptions. It has no effect through a proxy.
+  bool has_small_window = false;
 };
 
 // A response whose body has not been read. Destroying it returns the connection to the pool, or
@@ -42,7 +44,7 @@ struct HttpSendOptions {
 class HttpResponseStream {
  public:
   HttpResponseStream(HttpClient& client, std::unique_ptr<HttpConnection> connection,
-                     std::optional<uint64_t> expected_body_size);
+                     const HttpSendOptions& options);
   HttpResponseStream(HttpResponseStream&& other) noexcept;
   ~HttpResponseStream();
 
@@ -59,6 +61,7 @@ class HttpResponseStream {
   friend class HttpClient;
 
   HttpClient& client_;
+  ConnectionPool& pool_;
   std::unique_ptr<HttpConnection> connection_;
   std::optional<uint64_t> expected_body_size_;
 };
@@ -86,7 +89,8 @@ class HttpClient {
  private:
   friend class HttpResponseStream;
 
-  Task<Result<std::unique_ptr<HttpConnection>>> Connect();
+  ConnectionPool& SelectPool(const HttpSendOptions& options);
+  Task<Result<std::unique_ptr<HttpConnection>>> Connect(bool has_small_window);
   Task<Result<HttpResponseStream>> SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                                     const HttpRequest& request,
                                                     const HttpSendOptions& options);
@@ -98,6 +102,7 @@ class HttpClient {
   size_t connect_count_ = 0;
   uint64_t opened_connection_count_ = 0;
   ConnectionPool pool_;
+  ConnectionPool small_window_pool_;
 };
 
 }  // namespace tidepool

@@ -206,6 +206,28 @@ TEST_F(EventLoopTest, ReportsAnEndOfStreamThatArrivesWithTheLastBytes) {
   }
 }
 
+TEST_F(EventLoopTest, ASmallWindowBoundsTheUnreadBytes) {
+  const auto listener = loop_->network().Listen("127.0.0.1:0", {}).value();
+  const auto client = loop_
+                          ->Run(loop_->network().ConnectWithOptions(listener->address(), {},
+                                                                    {.has_small_window = true}))
+                          .value();
+  const auto server = loop_->Run(listener->Accept());
+  const std::string sent(100 * kSmallReceiveWindow, 'x');
+  TaskGroup writer;
+  writer.Spawn([&]() -> Task<> { EXPECT_TRUE(co_await server->Write(AsBytes(sent))); });
+  const Buffer received = Buffer::Allocate(sent.size());
+  for (MutableByteView rest = received.span(); !rest.empty();) {
+    const size_t count = loop_->Run(client->ReadSome(rest)).value();
+    ASSERT_GT(count, 0);
+    rest = rest.subspan(count);
+    loop_->Run(loop_->clock().Sleep(1ms));
+    EXPECT_LE(client->GetUnreadInput().size, 2 * kSmallReceiveWindow);
+  }
+  loop_->Run(writer.Join());
+  EXPECT_EQ(AsString(received.span()), sent);
+}
+
 // A low-water mark above the bytes that are still to come would make a read wait forever.
 TEST_F(EventLoopTest, ExpectedReadsEndWhereverTheWriterPauses) {
   for (const Security& security :

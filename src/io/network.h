@@ -108,6 +108,16 @@ struct ListenOptions {
   Duration peer_timeout = kDefaultPeerTimeout;
 };
 
+// The sender divides it into two segments, whose acknowledgement is not delayed.
+inline constexpr int kSmallReceiveWindow = 2 << 10;
+
+struct ConnectOptions {
+  // The host's address with this index, modulo their count, is tried first.
+  size_t rotation = 0;
+  // Limits the bytes that the TCP peer keeps in flight to kSmallReceiveWindow.
+  bool has_small_window = false;
+};
+
 // Above this Network::GetConnectionLoad(), pools close their idle connections.
 inline constexpr double kMaxIdleConnectionLoad = 0.5;
 
@@ -118,10 +128,9 @@ class Network {
 
   // Resolves `address`, connects and performs the handshake, with no timeout of its own.
   virtual Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) = 0;
-  // Like Connect(), but first tries the host's address with index `rotation` modulo their count.
-  virtual Task<Result<std::unique_ptr<Stream>>> ConnectWithRotation(Address address,
-                                                                    Security security,
-                                                                    size_t /*rotation*/) {
+  virtual Task<Result<std::unique_ptr<Stream>>> ConnectWithOptions(Address address,
+                                                                   Security security,
+                                                                   ConnectOptions /*options*/) {
     return Connect(std::move(address), std::move(security));
   }
   // Refuses an address other than loopback unless `options.security` has TLS or is insecure.

@@ -169,14 +169,14 @@ class SocketNetwork final : public Network {
   SocketNetwork(Reactor& reactor, Clock& clock) : reactor_(reactor), clock_(clock) {}
 
   Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
-    return ConnectWithRotation(std::move(address), std::move(security), 0);
+    return ConnectWithOptions(std::move(address), std::move(security), {});
   }
 
-  Task<Result<std::unique_ptr<Stream>>> ConnectWithRotation(Address address, Security security,
-                                                            size_t rotation) override {
+  Task<Result<std::unique_ptr<Stream>>> ConnectWithOptions(Address address, Security security,
+                                                           ConnectOptions options) override {
     ConnectionSlot slot = TryAcquireConnectionSlot();
     for (; !slot; slot = TryAcquireConnectionSlot()) co_await clock_.Sleep(kRetryDelay);
-    auto socket = co_await ConnectAddress(address, rotation);
+    auto socket = co_await ConnectAddress(address, options);
     if (!socket) co_return std::unexpected(socket.error());
     (*socket)->HoldSlot(std::move(slot));
     auto stream =
@@ -201,23 +201,24 @@ class SocketNetwork final : public Network {
   [[nodiscard]] double GetConnectionLoad() const override { return GetConnectionSlotUsage(); }
 
  private:
-  Task<Result<SocketPtr>> ConnectAddress(const Address& address, size_t rotation) {
+  Task<Result<SocketPtr>> ConnectAddress(const Address& address, ConnectOptions options) {
     if (address.starts_with(kUnixAddressPrefix)) {
       const auto resolved = ResolveUnixAddress(address);
       if (!resolved) co_return std::unexpected(resolved.error());
-      co_return co_await ConnectEndpoint(resolved->endpoint, address);
+      co_return co_await ConnectEndpoint(resolved->endpoint, address, options);
     }
     auto endpoints = co_await ResolveAddress(address);
     if (!endpoints) co_return std::unexpected(endpoints.error());
-    if (endpoints->size() == 1) co_return co_await ConnectEndpoint(endpoints->front(), address);
+    if (endpoints->size() == 1)
+      co_return co_await ConnectEndpoint(endpoints->front(), address, options);
     // IPv6 remains the fallback.
     const std::span preferred =
         std::span(*endpoints)
             .first(std::ranges::count(*endpoints, endpoints->front().protocol(),
                                       &TcpEndpoint::protocol));
-    std::ranges::rotate(preferred, preferred.subspan(rotation % preferred.size()).begin());
+    std::ranges::rotate(preferred, preferred.subspan(options.rotation % preferred.size()).begin());
     co_return co_await RaceConnections(clock_, endpoints->size(), [&](size_t index) {
-      return ConnectEndpoint((*endpoints)[index], address);
+      return ConnectEndpoint((*endpoints)[index], address, options);
     });
   }
 
@@ -234,11 +235,17 @@ class SocketNetwork final : public Network {
     co_return std::move(*endpoints);
   }
 
-  Task<Result<SocketPtr>> ConnectEndpoint(Endpoint endpoint, const Address& address) {
+  Task<Result<SocketPtr>> ConnectEndpoint(Endpoint endpoint, const Address& address,
+                                          ConnectOptions options) {
     CloseOnForkDescriptor descriptor = OpenSocket(endpoint);
     if (!descriptor) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot open a socket to {}: {}", address,
                           std::generic_category().message(errno));
+    }
+    // After connect(), the peer's segments could already exceed the window.
+    if (options.has_small_window) {
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_RCVBUF, &kSmallReceiveWindow,
+                 sizeof(kSmallReceiveWindow));
     }
     int error_number = 0;
     // EAGAIN means that the backlog of a Unix listener is full.

@@ -31,6 +31,9 @@ constexpr Duration kSlowIncreaseDuration = 5s;  // After a decrease.
 // An older limit or congestion says nothing about the store's present state.
 constexpr Duration kMemoryDuration = 15s;
 
+// With one small window on each node, some hosts of the job would complete almost no read.
+constexpr size_t kMinBacklogCapacity = 2;
+
 // Four retransmission timeouts in a row, which double each time.
 constexpr Duration kMaxCongestedSilence = 5s;
 
@@ -52,18 +55,28 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Deman
   }
   const std::pair key(urgency.job_id, GetSizeClass(byte_count));
   Flow& flow = flows_.try_emplace(key, clock_).first->second;
-  ++flow.read_count;
+  if (++flow.read_count > kInitialLimit) flow.has_backlog = true;
   UpdateCapacity(flow);
   const boost::scope::defer_guard on_exit([&] {
     --flow.read_count;
     UpdateCapacity(flow);
     if (flow.read_count == 0) flows_.erase(key);
   });
-  const FairQueue::Permit permit = co_await flow.queue.Acquire(urgency, 1, demanded);
-  Sample sample{.byte_count = byte_count};
+  Sample sample{.byte_count = byte_count, .flow = &flow};
+  co_await RequeueRead(sample, urgency, demanded);
   const Status status = co_await read(sample);
   if (status) RecordCompletion(sample, flow.queue.waiting_count() > 0);
   co_return status;
+}
+
+Task<> CongestionWindow::RequeueRead(Sample& sample, Urgency urgency, Demand* demanded) {
+  sample = {.byte_count = sample.byte_count, .flow = sample.flow};
+  sample.permit = co_await sample.flow->queue.Acquire(urgency, 1, demanded);
+}
+
+void CongestionWindow::RecordSlowLink() {
+  last_decrease_time_ = clock_.Now();
+  SetLimit(1);
 }
 
 // Every store has a tail of slow responses, but only a standing queue delays all of them.
@@ -120,6 +133,11 @@ TimePoint CongestionWindow::ExtendActivityTime(TimePoint activity_time) const {
                                           congestion_time_ + kMemoryDuration));
 }
 
+std::optional<Duration> CongestionWindow::GetBaseLatency() const {
+  if (response_count_ < kSampleCount) return std::nullopt;
+  return FromSeconds(base_latency_s_);
+}
+
 void CongestionWindow::RecordCompletion(Sample& sample, bool is_limit_reached) {
   CheckProgress(sample, /*is_stalled=*/false);
   const TimePoint now = clock_.Now();
@@ -146,8 +164,8 @@ void CongestionWindow::SetLimit(double limit) {
 }
 
 void CongestionWindow::UpdateCapacity(Flow& flow) const {
-  flow.queue.SetCapacity(
-      std::max(static_cast<size_t>(limit_), flow.read_count <= kInitialLimit ? kInitialLimit : 1));
+  flow.queue.SetCapacity(std::max(static_cast<size_t>(limit_),
+                                  flow.has_backlog ? kMinBacklogCapacity : kInitialLimit));
 }
 
 double CongestionWindow::GetMaxRunningCount() const {

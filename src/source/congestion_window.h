@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "source/fair_queue.h"
@@ -15,11 +16,14 @@ namespace tidepool {
 // when they are delayed, because a congested link or a queuing store gives no errors.
 //
 // TCP shares a link by connection, so a job that floods it must end up with the fewest. Only a job
-// with more than kInitialLimit reads of similar size therefore waits, and a small read never waits
+// with a backlog of reads of similar size therefore waits, and a small read never waits
 // for a large one. See journal/s3-connections.md.
 //
 // Not thread-safe.
 class CongestionWindow {
+ private:
+  struct Flow;
+
  public:
   static constexpr size_t kInitialLimit = 8;
 
@@ -29,6 +33,8 @@ class CongestionWindow {
     TimePoint send_time = kNoDeadline;      // Set by the caller.
     TimePoint response_time = kNoDeadline;  // Of the head.
     bool is_body_delayed = false;
+    Flow* flow = nullptr;
+    FairQueue::Permit permit;
   };
 
   explicit CongestionWindow(Clock& clock) : clock_(clock) {}
@@ -37,6 +43,15 @@ class CongestionWindow {
   Task<Status> RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
                        std::function<Task<Status>(Sample&)> read);
 
+  // Returns the slot of a running read to its queue, and waits for another. The limit may have
+  // fallen since the read began.
+  static Task<> RequeueRead(Sample& sample, Urgency urgency, Demand* demanded);
+  // Returns whether the job has had more than kInitialLimit reads of this size since it last had
+  // none.
+  [[nodiscard]] static bool HasBacklog(const Sample& sample) { return sample.flow->has_backlog; }
+
+  // Lowers the limit to its minimum at once. Halving it would take a round of slow reads each time.
+  void RecordSlowLink();
   void RecordResponse(Sample& sample);
   // Called periodically while a read runs. `is_stalled` reports a retransmission timeout.
   void CheckProgress(Sample& sample, bool is_stalled);
@@ -44,6 +59,8 @@ class CongestionWindow {
   // Returns the time until which congestion explains a silence since `activity_time`. A reader that
   // failed over meanwhile would only add a connection to the same link.
   [[nodiscard]] TimePoint ExtendActivityTime(TimePoint activity_time) const;
+  // Returns the time to a response head while the store has no queue, once that is known.
+  [[nodiscard]] std::optional<Duration> GetBaseLatency() const;
 
  private:
   // One job's reads of similar size. Exists only while it has a read.
@@ -52,6 +69,7 @@ class CongestionWindow {
 
     FairQueue queue;
     size_t read_count = 0;
+    bool has_backlog = false;
   };
 
   void RecordCompletion(Sample& sample, bool is_limit_reached);

@@ -14,6 +14,7 @@
 #include "source/congestion_window.h"
 #include "source/s3_client.h"
 #include "source/s3_endpoint.h"
+#include "source/slow_link_detector.h"
 #include "source/stall_policy.h"
 #include "source/starvation_detector.h"
 
@@ -31,6 +32,10 @@ struct RangeTransfer {
   void ReportSilence(TimePoint start_time) const {
     if (read.silence_start != nullptr) *read.silence_start = start_time;
   }
+  void CancelRequests() {
+    original_request.CancelAll();
+    reissued_request.CancelAll();
+  }
   void CancelOtherRequest(bool is_reissue) {
     (is_reissue ? original_request : reissued_request).CancelAll();
   }
@@ -40,7 +45,11 @@ struct RangeTransfer {
   size_t filled_size = 0;
   StarvationDetector::Interval interval;
   TimePoint activity_time;  // When the read was sent or last received anything.
-  Status status;
+  bool has_small_window = false;
+  // What the SlowLinkDetector has been told. The time is unset before the response head.
+  size_t reported_size = 0;
+  TimePoint report_time = kNoDeadline;
+  std::optional<Status> status;  // Unset if the transfer was stopped to change its window.
   Signal finished;
   // At most one request writes to the destination: whichever receives anything cancels the other.
   TaskGroup original_request;
@@ -215,14 +224,47 @@ class S3Backend final : public SourceBackend {
   Task<Status> RunTransfer(BackendRead read, CongestionWindow::Sample& sample) {
     RangeTransfer transfer{.read = std::move(read), .sample = sample};
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
-    transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
-    co_await transfer.finished.Wait();
-    if (transfer.status)
+    while (true) {
+      transfer.has_small_window = ShouldYieldLink(transfer);
+      transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
+      co_await transfer.finished.Wait();
+      if (transfer.status) break;
+      transfer.ReportSilence(kNoDeadline);
+      transfer.interval = {.start_size = transfer.filled_size};
+      transfer.report_time = kNoDeadline;
+      transfer.read.on_reissue();
+      if (ShouldYieldLink(transfer)) window_.RecordSlowLink();
+      co_await CongestionWindow::RequeueRead(sample, transfer.read.urgency, transfer.read.demanded);
+    }
+    if (!*transfer.status) co_return std::move(*transfer.status);
+    ReportBodyProgress(transfer);
+    if (!transfer.has_small_window)
       starvation_.RecordCompletion(transfer.interval, transfer.filled_size, runtime_.clock().Now());
     // A caller that has every byte cancels the read. The last bytes are therefore reported only
     // here, from where the success reaches the RequestScheduler without a suspension.
-    if (transfer.status) transfer.read.on_progress(transfer.filled_size);
-    co_return std::move(transfer.status);
+    transfer.read.on_progress(transfer.filled_size);
+    co_return {};
+  }
+
+  // A slow link belongs to the reads that someone waits for, of jobs without a backlog. Without a
+  // base latency the cause may be a long round trip, so a backlog then keeps its window.
+  [[nodiscard]] bool ShouldYieldLink(const RangeTransfer& transfer) const {
+    const std::optional<Duration> base_latency = window_.GetBaseLatency();
+    if (!slow_link_.IsLinkSlow(base_latency.value_or(0s), runtime_.clock().Now())) return false;
+    const BackendRead& read = transfer.read;
+    const bool is_demanded = read.urgency.priority == Priority::kDemand ||
+                             (read.demanded != nullptr && read.demanded->is_set());
+    return !is_demanded || (CongestionWindow::HasBacklog(transfer.sample) && base_latency);
+  }
+
+  void ReportBodyProgress(RangeTransfer& transfer) {
+    if (transfer.report_time == kNoDeadline) return;
+    const TimePoint now = runtime_.clock().Now();
+    slow_link_.RecordProgress({transfer.filled_size - transfer.reported_size,
+                               now - transfer.report_time, transfer.has_small_window},
+                              window_.GetBaseLatency().value_or(0s), now);
+    transfer.reported_size = transfer.filled_size;
+    transfer.report_time = now;
   }
 
   void RecordActivity(RangeTransfer& transfer) {
@@ -231,7 +273,8 @@ class S3Backend final : public SourceBackend {
   }
 
   // Reports the progress of `transfer` to the window. Requests its missing bytes on a new
-  // connection if it starves, or stalls while the store responds to other requests.
+  // connection if it starves, or stalls while the store responds to other requests. Stops it if it
+  // needs another receive window.
   Task<> MonitorTransfer(RangeTransfer& transfer) {
     for (bool is_reissued = false;;) {
       co_await runtime_.clock().Sleep(kStallCheckInterval);
@@ -239,6 +282,12 @@ class S3Backend final : public SourceBackend {
       // If no connection receives anything, the store or this process is paused.
       window_.CheckProgress(transfer.sample, client_.last_receive_time() >
                                                  transfer.activity_time + kMinStallDuration);
+      ReportBodyProgress(transfer);
+      if (ShouldYieldLink(transfer) != transfer.has_small_window) {
+        transfer.CancelRequests();
+        transfer.finished.NotifyAll();
+        co_return;
+      }
       const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
       const TimePoint explained_time = window_.ExtendActivityTime(transfer.activity_time);
       transfer.ReportSilence(std::max(stall_time, explained_time));
@@ -246,10 +295,10 @@ class S3Backend final : public SourceBackend {
           transfer.sample.response_time != kNoDeadline && now < explained_time;
       const TimePoint reissue_time =
           std::max(stall_time, transfer.activity_time + StallPolicy::kMinReissueDelay);
-      if (starvation_.CheckStarvation(transfer.interval, transfer.filled_size, now)) {
+      if (!transfer.has_small_window &&
+          starvation_.CheckStarvation(transfer.interval, transfer.filled_size, now)) {
         // The new connection replaces the old one, so the link gets no additional flow.
-        transfer.original_request.CancelAll();
-        transfer.reissued_request.CancelAll();
+        transfer.CancelRequests();
       } else if (is_reissued || is_body_congested || now < reissue_time ||
                  client_.last_receive_time() <= stall_time || !stall_policy_.TrySpendBudget()) {
         continue;
@@ -299,13 +348,14 @@ class S3Backend final : public SourceBackend {
       RecordActivity(transfer);
       if (transfer.stall_monitor.empty()) transfer.stall_monitor.Spawn(MonitorTransfer(transfer));
     };
-    operation.send_options = {start_monitor, is_reissue, end - begin};
+    operation.send_options = {start_monitor, is_reissue, end - begin, transfer.has_small_window};
     auto response = co_await client_.OpenStream(std::move(operation));
     if (!response) co_return std::unexpected(response.error());
     const TimePoint now = runtime_.clock().Now();
     record_activity();
     if (transfer.sample.response_time == kNoDeadline) window_.RecordResponse(transfer.sample);
     transfer.interval.start_time = std::min(transfer.interval.start_time, now);
+    transfer.report_time = std::min(transfer.report_time, now);
     stall_policy_.RecordResponse(now - send_time, now);
     const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
     if (!range.starts_with(std::format("bytes {}-", begin))) {
@@ -335,6 +385,7 @@ class S3Backend final : public SourceBackend {
   S3Client client_;
   StallPolicy stall_policy_;
   StarvationDetector starvation_;
+  SlowLinkDetector slow_link_;
   CongestionWindow window_{runtime_.clock()};
 };
 

@@ -71,7 +71,8 @@ Task<Result<S3Error>> S3Client::FetchHeadError(S3Operation operation, S3Credenti
   auto response = co_await SendSigned(operation, credentials);
   if (!response) co_return std::unexpected(response.error());
   // Status 416 means that the object is empty.
-  if (response->status() >= 300 && response->status() != 416) co_return co_await ReadError(*response);
+  if (response->status() >= 300 && response->status() != 416)
+    co_return co_await ReadError(*response);
   co_return MakeError(ErrorCode::kUnavailable, "HEAD had HTTP status 400, but a later GET did not");
 }
 

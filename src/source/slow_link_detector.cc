@@ -1,0 +1,46 @@
+#include "source/slow_link_detector.h"
+
+#include <utility>
+
+#include "base/units.h"
+#include "io/network.h"
+
+namespace tidepool {
+namespace {
+
+constexpr Duration kIntervalDuration = 500ms;
+// An interval with fewer bytes counts only if its bodies were arriving during half of it.
+constexpr size_t kMinIntervalSize = 64 * kKiB;
+constexpr Duration kMinQueueDelay = 4ms;
+// The base latency may be unknown or outdated, so ordinary connections are then measured again.
+constexpr Duration kMaxSlowDuration = 30s;
+
+}  // namespace
+
+void SlowLinkDetector::RecordProgress(Progress progress, Duration base_latency, TimePoint now) {
+  const bool was_slow = IsLinkSlow(base_latency, now);
+  if (progress.has_small_window != was_slow) return;
+  if (interval_total_.has_small_window != was_slow ||
+      now - interval_start_time_ > 2 * kIntervalDuration) {
+    interval_start_time_ = now;
+    interval_total_ = {.has_small_window = was_slow};
+  }
+  interval_total_.byte_count += progress.byte_count;
+  interval_total_.duration += progress.duration;
+  if (now - interval_start_time_ < kIntervalDuration) return;
+
+  interval_start_time_ = now;
+  const Progress total = std::exchange(interval_total_, {.has_small_window = was_slow});
+  // Neither a silent store nor a few small bodies show the state of the link.
+  if (total.byte_count == 0) return;
+  if (total.byte_count < kMinIntervalSize && total.duration < kIntervalDuration / 2) return;
+  window_duration_ = total.duration * kSmallReceiveWindow / static_cast<int64_t>(total.byte_count);
+  if (!was_slow) expiry_time_ = now + kMaxSlowDuration;
+}
+
+// A connection receives one window in each round trip.
+bool SlowLinkDetector::IsLinkSlow(Duration base_latency, TimePoint now) const {
+  return now < expiry_time_ && window_duration_ > base_latency + kMinQueueDelay;
+}
+
+}  // namespace tidepool
