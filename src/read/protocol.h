@@ -37,6 +37,8 @@ inline constexpr Duration kStatusInterval = 100ms;
 inline constexpr Duration kPollInterval = 20ms;
 // How long the evidence of a slow node or tier affects later requests at most.
 inline constexpr Duration kFaultMemoryTime = 8s;
+// Fewer bytes say nothing about the rate of a connection, so a trickle counts as a stall.
+inline constexpr uint64_t kMinActivityBytes = 64 << 10;
 // The largest payload of a reply on a slow connection, and so the unit of cut-through.
 inline constexpr uint32_t kMaxReplyBlocks = 16;
 

@@ -11,9 +11,6 @@
 
 namespace tidepool {
 
-// A connection counts as active only in steps of this size, so a trickle counts as a stall.
-inline constexpr uint64_t kMinActivityBytes = 64 << 10;
-
 struct NodeReply {
   wire::FetchReplyT fields;
   Buffer payload;

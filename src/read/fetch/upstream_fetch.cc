@@ -223,9 +223,7 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   request.chunk->sectors = EncodeSectors(sectors_);
   route_.PrepareRequest(hop, request, attempt.edge);
-  // A small transfer measures only latency, and is not worth an acknowledgement.
-  if (hop.level <= kOwnerLevel && !IsRestore() &&
-      CountMaskBytes(request.blocks) >= kMinActivityBytes) {
+  if (hop.level <= kOwnerLevel && !IsRestore()) {
     request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
   }
   if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {

@@ -130,10 +130,10 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
-    if (!transfer && request.fields.min_rate > 0 && *missing == 0) {
+    if (!transfer && *missing == 0 && uploads_.ShouldMeasure(request)) {
       transfer.emplace(uploads_, request, &call.peer());
     }
-    if (!transfer) uploads_.RecordSentBytes(run.bytes.size());
+    if (request.fields.min_rate == 0) uploads_.RecordSentBytes(run.bytes.size());
     // Socket buffers accept most of a chunk at once, so only the requester knows when it arrives.
     // On a slow link, the bytes in those buffers would also delay this host's own requests.
     const bool needs_acknowledgement = transfer && (unsent == 0 || uploads_.is_slow());

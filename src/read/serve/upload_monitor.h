@@ -20,6 +20,7 @@ class UploadMonitor {
     const FetchRequest& request;
     const void* connection;
     ScopedCount queued{monitor.queued_bytes_, CountMaskBytes(request.fields.blocks)};
+    uint64_t queued_bytes = monitor.queued_bytes_;  // At the start, with its own.
     TimePoint start_time = monitor.clock_.Now();
     uint64_t start_bytes = monitor.sent_bytes_;
     std::shared_ptr<Event> completed;  // Set when the requester acknowledges the last block.
@@ -27,10 +28,13 @@ class UploadMonitor {
 
   explicit UploadMonitor(Clock& clock) : clock_(clock) {}
 
-  // Counts bytes that belong to no Transfer.
+  // Returns whether `request` needs a Transfer. Small requests are only sampled.
+  bool ShouldMeasure(const FetchRequest& request);
+  // Counts the bytes of a request without `min_rate`.
   void RecordSentBytes(uint64_t byte_count) { sent_bytes_ += byte_count; }
 
-  // At growing intervals it admits one request, which measures the slow link again.
+  // A slow node serves only as many bytes at once as it has delivered in time, and at growing
+  // intervals one more request, which measures the link again.
   bool ShouldDecline(const FetchRequest& request, const void* connection);
   [[nodiscard]] bool is_slow() const { return slow_period_ && !slow_period_->only_connection; }
 
@@ -41,6 +45,7 @@ class UploadMonitor {
     TimePoint start_time;
     TimePoint measurement_time;
     double rate = 0;  // In bytes per second.
+    uint64_t window = 0;  // The limit of `queued_bytes_`.
   };
 
   void RecordTransfer(const Transfer& transfer);
@@ -48,6 +53,7 @@ class UploadMonitor {
   Clock& clock_;
   uint64_t queued_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
+  uint64_t unmeasured_bytes_ = 0;
   std::optional<SlowPeriod> slow_period_;
 };
 

@@ -42,8 +42,10 @@ Task<> PeerHealth::ProbeUntilHealthy(Address address, PeerState& state,
                                      TimePoint stall_start_time) {
   const TimePoint start_time = clock_.Now();
   const TimePoint failure_time = stall_start_time + kFailoverDelay;
-  bool has_answered = start_time < failure_time &&
-                      co_await rpc_.CallUnary(address, kProbeMethod, {}, failure_time - start_time);
+  bool has_answered = false;
+  if (const Duration timeout = failure_time - start_time; timeout > 0s) {
+    has_answered = (co_await rpc_.CallUnary(address, kProbeMethod, {}, timeout)).has_value();
+  }
   if (has_answered) {
     state.stall = std::max(GetRecentStall(address), clock_.Now() - stall_start_time);
     state.stall_expiry_time = clock_.Now() + kFaultMemoryTime;
