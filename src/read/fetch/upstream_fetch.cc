@@ -111,7 +111,10 @@ void UpstreamFetch::StartNextAttempt() {
   }
   StallDetector& stalls = dependencies_.stalls;
   while (std::optional<Hop> hop = route_.PopHop(stalls.download_backlog())) {
-    if (stalls.health().IsSuspected(hop->address)) continue;
+    if (stalls.health().IsSuspected(hop->address)) {
+      if (hop->kind == HopKind::kOwner && !IsRestore()) tasks_.Spawn(RetrySlowNode(*hop));
+      continue;
+    }
     StartNodeAttempt(std::move(*hop));
     return;
   }
@@ -289,10 +292,10 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
   co_return Status{};
 }
 
-// The next tier may be slower than the node that declined, as when all links are slow.
+// The next tier may be slower than a node that declined or was skipped, as when all links are slow.
 Task<> UpstreamFetch::RetrySlowNode(Hop hop) {
   co_await dependencies_.stalls.WaitForNextTier();
-  StartNodeAttempt(std::move(hop));
+  if (!dependencies_.stalls.health().IsSuspected(hop.address)) StartNodeAttempt(std::move(hop));
 }
 
 void UpstreamFetch::HandleProgress() {
