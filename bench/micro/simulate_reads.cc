@@ -3,7 +3,7 @@
 //
 //   simulate_reads herd --hosts 4096 --read 'relay = "redirect"'
 //   simulate_reads pause --hosts 4096 --read 'hedging = "none"'
-//   simulate_reads slow-links --hosts 40 --steps 100 --source-mib-s 150 --link-mib-s 1 5
+//   simulate_reads slow-links --hosts 40 --steps 100 --read-size 1MiB --link-mib-s 1 5
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
@@ -147,6 +147,8 @@ Status SimulatePause(const Arguments& arguments) {
   for (const Duration delay : {1200ms, 6500ms}) {
     faults.Spawn(PauseNode(cluster, cluster.GetOwner(*chunks.front()), delay, 2s));
   }
+  PerturbHosts(cluster, arguments, 2s, faults);
+  const uint64_t warm_bytes = cluster.GetSourceBytes();
   const auto latencies = cluster.simulator().Run(RunSteps(cluster, chunks, steps));
   if (!latencies) return std::unexpected(latencies.error());
 
@@ -154,45 +156,51 @@ Status SimulatePause(const Arguments& arguments) {
     const auto index = static_cast<size_t>(quantile * static_cast<double>(latencies->size() - 1));
     return 1000 * ToSeconds((*latencies)[index]);
   };
+  const double delivered_mib = ToMiB(latencies->size() * steps.read_size);
   std::println(
-      "hosts={} p50_ms={:.1f} p99.9_ms={:.1f} p99.99_ms={:.1f} max_ms={:.1f} hedged={:.3f}%",
+      "hosts={} p50_ms={:.1f} p99.9_ms={:.1f} p99.99_ms={:.1f} max_ms={:.1f} hedged={:.3f}% "
+      "source={:.3f}%",
       arguments.cluster.host_count, get_quantile_ms(0.5), get_quantile_ms(0.999),
       get_quantile_ms(0.9999), get_quantile_ms(1),
-      100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) /
-          ToMiB(latencies->size() * steps.read_size));
+      100 * ToMiB(cluster.SumCounter(&ReadStats::hedged_bytes)) / delivered_mib,
+      100 * ToMiB(cluster.GetSourceBytes() - warm_bytes) / delivered_mib);
   return {};
 }
 
-// The job of bench/scenarios/slow_links.toml, whose reads have one step to arrive.
+// A job like that of bench/scenarios/slow_links.toml, whose reads have one step to arrive.
 Status SimulateSlowLinks(Arguments arguments) {
   constexpr Duration kStepTime = 300ms;
   ReadClusterOptions& options = arguments.cluster;
   options.link_rates = {150 * kMiB};
   options.regional_count = 0;
-  options.memory_size = 384 * kMiB;
+  options.memory_size = 160 * kMiB;
   options.source_limits = {
       .read_rate = arguments.source_mib_s * kMiB, .latency_median = 20ms, .latency_p99 = 120ms};
   ReadCluster cluster(options);
-  const std::vector<ChunkPtr> chunks = AddOverlappingChunks(cluster, 256 * options.host_count);
+  const std::vector<ChunkPtr> chunks = AddOverlappingChunks(cluster, 64 * options.host_count);
   if (Status status = cluster.simulator().Run(WarmChunks(cluster, chunks)); !status) return status;
   const uint64_t warm_bytes = cluster.GetSourceBytes();
 
   constexpr size_t kFaultStep = 10;
   const size_t step_count = arguments.steps.step_count;
+  StepOptions single_step = arguments.steps;
+  single_step.step_count = 1;
+  single_step.compute_time = 0s;
+  TaskGroup faults;
+  PerturbHosts(cluster, arguments, step_count * kStepTime / 3, faults);
   Duration stall{};
   for (size_t step = 0; step < step_count; ++step) {
     for (auto [host, rate] :
          std::views::zip(std::views::reverse(cluster.hosts()), arguments.link_mib_s)) {
       if (step == kFaultStep) host.machine.link().uplink.set_rate(rate * kMiB);
     }
-    const auto latencies = cluster.simulator().Run(RunSteps(
-        cluster, chunks,
-        {.step_count = 1, .compute_time = 0s, .reads_per_step = 3, .read_size = kChunkSize}));
+    const auto latencies = cluster.simulator().Run(RunSteps(cluster, chunks, single_step));
     if (!latencies) return std::unexpected(latencies.error());
     stall += std::max(latencies->back() - kStepTime, Duration::zero());
     cluster.simulator().RunFor(std::max(kStepTime - latencies->back(), Duration::zero()));
   }
-  const double delivered_mib = ToMiB(step_count * options.host_count * 3 * kChunkSize);
+  const double delivered_mib = 
+      ToMiB(step_count * options.host_count * single_step.reads_per_step * single_step.read_size);
   std::println("stall={:.2f}% source={:.2f}% hedged={:.2f}%",
                100 * ToSeconds(stall) / ToSeconds(stall + (step_count * kStepTime)),
                100 * ToMiB(cluster.GetSourceBytes() - warm_bytes) / delivered_mib,
@@ -270,6 +278,9 @@ int RunMain(int argument_count, char** argument_values) {
   CLI::App& pause = *app.add_option_group("pause");
   pause.add_option("--steps", arguments.steps.step_count)->check(CLI::PositiveNumber);
   pause.add_option("--reads-per-step", arguments.steps.reads_per_step)->check(CLI::PositiveNumber);
+  pause.add_option("--read-size", arguments.steps.read_size)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->check(CLI::Range(uint32_t{1}, kChunkSize));
   CLI11_PARSE(app, argument_count, argument_values);
 
   arguments.cluster.memory_size = memory_mib * kMiB;
