@@ -123,8 +123,8 @@ void UpstreamFetch::StartNextAttempt() {
   StartSourceAttempt();
 }
 
-void UpstreamFetch::StartNodeAttempt(Hop hop) {
-  Attempt& attempt = attempts_.emplace_back(std::move(hop), dependencies_.clock.Now());
+void UpstreamFetch::StartNodeAttempt(Hop hop, bool is_retry) {
+  Attempt& attempt = attempts_.emplace_back(std::move(hop), dependencies_.clock.Now(), is_retry);
   attempt.latency_class = dependencies_.stalls.ClassifyHop(attempt.hop);
   monitor_.RecordQueueStart(attempt.hop, attempt.start_time);
   SendRequest(attempt);
@@ -226,7 +226,8 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   request.chunk->sectors = EncodeSectors(sectors_);
   route_.PrepareRequest(hop, request, attempt.edge);
-  if (hop.level <= kOwnerLevel && !IsRestore()) {
+  // A tree has its own rule for a slow edge, and a root that is declined costs a second copy.
+  if (!attempt.is_retry && !route_.uses_tree()) {
     request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
   }
   if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {
@@ -288,14 +289,18 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     HandleProgress();
   }
   dependencies_.stalls.health().RecordSuccess(hop.address);
+  if (attempt.is_retry) dependencies_.stalls.SuspendDeclines();
   route_.RecordCompletion(hop);
   co_return Status{};
 }
 
 // The next tier may be slower than a node that declined or was skipped, as when all links are slow.
 Task<> UpstreamFetch::RetrySlowNode(Hop hop) {
-  co_await dependencies_.stalls.WaitForNextTier();
-  if (!dependencies_.stalls.health().IsSuspected(hop.address)) StartNodeAttempt(std::move(hop));
+  do {
+    co_await dependencies_.clock.Sleep(dependencies_.stalls.GetNextTierTimeout());
+  } while (dependencies_.clock.Now() < urgency_.needed_at);
+  if (dependencies_.stalls.health().IsSuspected(hop.address)) co_return;
+  StartNodeAttempt(std::move(hop), /*is_retry=*/true);
 }
 
 void UpstreamFetch::HandleProgress() {

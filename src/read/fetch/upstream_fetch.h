@@ -39,6 +39,7 @@ class UpstreamFetch {
   struct Attempt {
     Hop hop;
     TimePoint start_time;
+    bool is_retry = false;  // The node declined or was skipped earlier, and may not decline.
     LatencyClass latency_class = LatencyClass::kPeer;
     std::optional<NodeRequest> request;  // Set while the attempt runs.
     TreeEdges::Request edge;
@@ -59,7 +60,7 @@ class UpstreamFetch {
   }
   [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
   void StartNextAttempt();
-  void StartNodeAttempt(Hop hop);
+  void StartNodeAttempt(Hop hop, bool is_retry = false);
   void StartSourceAttempt();
   void Finish(Status status);
   void InformUnreachedOwner(const Hop& hop);

@@ -13,6 +13,12 @@ constexpr Duration kAbandonedFetchTimeout = 5s;
 // With a bandwidth limit, small replies keep every requester supplied.
 constexpr uint32_t kMaxLimitedReplyBlocks = 4;
 
+wire::FetchReplyT MakeLateReply() {
+  wire::FetchReplyT reply = MakeReply(wire::ReplyKind::Declined);
+  reply.is_late = true;
+  return reply;
+}
+
 std::shared_ptr<Event> ExpectAcknowledgement(ServerCall& call) {
   const auto acknowledged = std::make_shared<Event>();
   call.SetUpdateHandler([acknowledged](ByteView header) {
@@ -57,7 +63,7 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
       request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),
                 .is_retained = transfer.is_retained()});
   if (!admission.refusal && uploads_.ShouldDecline(request, &call.peer())) {
-    admission.refusal.emplace(MakeReply(wire::ReplyKind::Declined)).is_late = true;
+    admission.refusal = MakeLateReply();
   }
   if (admission.refusal) {
     call.SetLastReply({Serialize(*admission.refusal)}, kNoDeadline);
@@ -79,7 +85,14 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
         queue->window, subscription.urgency(), requested_bytes, &subscription.demanded()));
   }
   if (request.fields.mode == wire::FetchMode::Warm) co_return co_await subscription.WaitForBlocks();
-  co_return co_await StreamBlocks(call, request, subscription, registration);
+  std::optional<UploadMonitor::Transfer> measurement;
+  const Status status =
+      co_await StreamBlocks(call, request, subscription, registration, measurement);
+  queued_request.reset();
+  if (measurement && measurement->completed) {
+    co_await WaitUntil(clock_, clock_.Now() + kAbandonedFetchTimeout, *measurement->completed);
+  }
+  co_return status;
 }
 
 void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscription& ended) {
@@ -109,40 +122,46 @@ PeerServer::LoadQueue* PeerServer::SelectQueue(const FetchRequest& request,
 
 Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& request,
                                       Subscription& subscription,
-                                      StatusReporter::Registration& registration) {
-  std::optional<UploadMonitor::Transfer> transfer;
+                                      StatusReporter::Registration& registration,
+                                      std::optional<UploadMonitor::Transfer>& measurement) {
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const TimePoint now = clock_.Now();
     const Result<BlockMask> missing = subscription.StartMissingFetches();
     if (!missing) co_return std::unexpected(missing.error());
     BlockMask available = unsent & ~*missing;
-    if (available == 0) {
+    // On a slow link, the bytes in socket buffers would delay this host's own requests and a later
+    // refusal. One reply is therefore in flight, and each is as large as all earlier ones together.
+    const bool is_paced = uploads_.is_slow() && request.fields.min_rate > 0;
+    if (available == 0 || (is_paced && *missing != 0)) {
       registration.ReportWaiting();
       co_await subscription.transfer()->changed().Wait();
       continue;
     }
     registration.RecordSend();
+    if (!measurement && *missing == 0 && uploads_.ShouldMeasure(request)) {
+      measurement.emplace(uploads_, request, &call.peer());
+    }
     const uint32_t max_block_count =
-        uploads_.is_slow() ? kMaxReplyBlocks : GetReplyBlockLimit(call);
+        is_paced ? std::max(kMaxLimitedReplyBlocks, CountSetBlocks(subscription.blocks() & ~unsent))
+                 : GetReplyBlockLimit(call);
     BlockRun run = subscription.PopRun(
         available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : max_block_count);
     unsent &= ~ToBlockMask(run.blocks);
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
     if (send_time > now) co_await clock_.SleepUntil(send_time);
     stats_.peer_sent_bytes.Add(run.bytes.size());
-    if (!transfer && *missing == 0 && uploads_.ShouldMeasure(request)) {
-      transfer.emplace(uploads_, request, &call.peer());
-    }
-    if (request.fields.min_rate == 0) uploads_.RecordSentBytes(run.bytes.size());
+    if (!measurement) uploads_.RecordSentBytes(run.bytes.size());
     // Socket buffers accept most of a chunk at once, so only the requester knows when it arrives.
-    // On a slow link, the bytes in those buffers would also delay this host's own requests.
-    const bool needs_acknowledgement = transfer && (unsent == 0 || uploads_.is_slow());
+    const bool needs_acknowledgement = is_paced || (measurement && unsent == 0);
     const auto acknowledged = needs_acknowledgement ? ExpectAcknowledgement(call) : nullptr;
-    if (transfer && unsent == 0) transfer->completed = acknowledged;
+    if (measurement && unsent == 0) measurement->completed = acknowledged;
     co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency(),
                      needs_acknowledgement);
-    if (acknowledged)
-      co_await WaitUntil(clock_, clock_.Now() + kAbandonedFetchTimeout, *acknowledged);
+    if (is_paced && measurement && unsent != 0 &&
+        !co_await WaitUntil(clock_, measurement->start_time + kMaxTransferTime, *acknowledged)) {
+      call.SetLastReply({Serialize(MakeLateReply())}, kNoDeadline);
+      break;
+    }
   }
   co_return Status{};
 }

@@ -34,7 +34,9 @@ class PeerServer {
   LoadQueue* SelectQueue(const FetchRequest& request, const Subscription& subscription);
   // Sends the blocks of `subscription` as they become available.
   Task<Status> StreamBlocks(ServerCall& call, const FetchRequest& request,
-                            Subscription& subscription, StatusReporter::Registration& registration);
+                            Subscription& subscription, StatusReporter::Registration& registration,
+                            std::optional<UploadMonitor::Transfer>& measurement);
+
   Clock& clock_;
   Fetcher& fetcher_;
   AnnouncementLoader& loader_;

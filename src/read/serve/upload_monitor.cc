@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace tidepool {
 
 // The rate counts the bytes of all connections, so a busy link is not a slow one. A slow period
@@ -10,30 +12,37 @@ void UploadMonitor::RecordTransfer(const Transfer& transfer) {
   const TimePoint now = clock_.Now();
   const Duration elapsed = now - transfer.start_time;
   const bool is_complete = transfer.completed && transfer.completed->is_set();
-  const uint64_t byte_count =
-      sent_bytes_ - transfer.start_bytes + (is_complete ? queued_bytes_ : 0);
-  const double rate = static_cast<double>(byte_count) / ToSeconds(elapsed + 1ns);
+  if (!is_complete && elapsed < kPollInterval) return;  // Cancelled for another reason.
+  const bool is_timely = is_complete && elapsed < kMaxTransferTime;
   if (is_complete) sent_bytes_ += CountMaskBytes(transfer.request.fields.blocks);
-  const bool is_timely = is_complete && elapsed < kStatusInterval / 2;
-  // A few packets cross even a slow link at once.
-  const bool is_fast = (is_timely && (transfer.queued_bytes >= kChunkSize / 2 || !is_slow())) ||
-                       (elapsed >= kPollInterval && rate >= transfer.request.fields.min_rate);
-  if (is_fast) {
+  const uint64_t sent_bytes = sent_bytes_ - transfer.start_bytes;
+  const double min_bytes = transfer.request.fields.min_rate * ToSeconds(elapsed);
+  // Concurrent transfers end together, so a link that is not known to be slow is also credited with
+  // the unfinished ones. A few packets cross even a slow link at once, and prove no recovery.
+  const uint64_t credited_bytes = sent_bytes + (is_complete && !is_slow() ? queued_bytes_ : 0);
+  const bool is_fast = (is_timely && !is_slow()) ||
+                       (static_cast<double>(credited_bytes) >= min_bytes &&
+                        credited_bytes >= kChunkSize / 2);
+  if (is_fast || (is_timely && now > slow_period_->late_time + kFaultMemoryTime)) {
     slow_period_.reset();
   } else if (is_timely) {
-    slow_period_->window = std::max(slow_period_->window, 2 * transfer.queued_bytes);
+    slow_period_->window = std::max(slow_period_->window, 2 * sent_bytes);
   } else if (slow_period_) {
-    if (transfer.connection != slow_period_->only_connection) slow_period_->only_connection = {};
+    if (!is_slow() && transfer.connection != slow_period_->only_connection) {
+      slow_period_->only_connection = {};
+      LogInfo("declining peers' requests because the uplink is slow");
+    }
     slow_period_->window = std::min(slow_period_->window, transfer.queued_bytes / 2);
-    slow_period_->rate = rate;
-  } else if (!is_complete && elapsed >= kPollInterval) {
-    slow_period_ = {transfer.connection, now, now, rate};
+    slow_period_->late_time = now;
+  } else if (!is_complete) {
+    slow_period_ = {transfer.connection, now, now, now};
   }
 }
 
 bool UploadMonitor::ShouldMeasure(const FetchRequest& request) {
   const uint64_t byte_count = CountMaskBytes(request.fields.blocks);
-  if (request.fields.min_rate == 0) return false;
+  // In a restore the receivers are congested, so a late transfer is no evidence of a slow uplink.
+  if (request.fields.min_rate == 0 || (request.fields.is_hot && !is_slow())) return false;
   unmeasured_bytes_ += byte_count;
   if (!slow_period_ && unmeasured_bytes_ < kMinActivityBytes) return false;
   unmeasured_bytes_ = 0;
@@ -42,7 +51,7 @@ bool UploadMonitor::ShouldMeasure(const FetchRequest& request) {
 
 bool UploadMonitor::ShouldDecline(const FetchRequest& request, const void* connection) {
   const TimePoint now = clock_.Now();
-  if (!slow_period_ || slow_period_->rate >= request.fields.min_rate) return false;
+  if (!slow_period_ || request.fields.min_rate == 0) return false;
   SlowPeriod& period = *slow_period_;
   if (!is_slow() && connection != period.only_connection) return false;
   if (queued_bytes_ + CountMaskBytes(request.fields.blocks) <= period.window) return false;

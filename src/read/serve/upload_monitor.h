@@ -8,6 +8,9 @@
 
 namespace tidepool {
 
+// A node with a slow uplink accepts only the bytes that it can deliver in this time.
+inline constexpr Duration kMaxTransferTime = kStatusInterval / 2;
+
 // Detects that a node's uplink is slow, and decides which requests the node then declines. See
 // journal/declining-owners.md.
 class UploadMonitor {
@@ -30,8 +33,8 @@ class UploadMonitor {
 
   // Returns whether `request` needs a Transfer. Small requests are only sampled.
   bool ShouldMeasure(const FetchRequest& request);
-  // Counts the bytes of a request without `min_rate`.
-  void RecordSentBytes(uint64_t byte_count) { sent_bytes_ += byte_count; }
+  // Counts the bytes of a request without a Transfer. A slow link has yet to deliver them.
+  void RecordSentBytes(uint64_t byte_count) { sent_bytes_ += is_slow() ? 0 : byte_count; }
 
   // A slow node serves only as many bytes at once as it has delivered in time, and at growing
   // intervals one more request, which measures the link again.
@@ -44,7 +47,7 @@ class UploadMonitor {
     const void* only_connection = nullptr;
     TimePoint start_time;
     TimePoint measurement_time;
-    double rate = 0;  // In bytes per second.
+    TimePoint late_time;  // The end of the latest late transfer.
     uint64_t window = 0;  // The limit of `queued_bytes_`.
   };
 

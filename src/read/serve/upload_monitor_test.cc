@@ -3,7 +3,7 @@
 namespace tidepool {
 namespace {
 
-// In each step, 16 hosts read one chunk each from their warm peers.
+// In each step, 16 hosts read 1 MiB each from their warm peers.
 class UploadMonitorTest : public ReadFixture {
  protected:
   static constexpr size_t kHostCount = 16;
@@ -20,8 +20,9 @@ class UploadMonitorTest : public ReadFixture {
   }
 
   // Returns the duration of the slowest read.
-  Duration ReadSteps(size_t step_count) {
-    const StepOptions steps{.step_count = step_count, .reads_per_step = 1, .read_size = kChunkSize};
+  Duration ReadSteps(size_t step_count, uint32_t read_size = kChunkSize) {
+    const StepOptions steps{
+        .step_count = step_count, .reads_per_step = kChunkSize / read_size, .read_size = read_size};
     return ExpectSuccess(RunSteps(*cluster_, chunks_, steps)).back();
   }
 };
@@ -42,6 +43,18 @@ TEST_P(UploadMonitorTest, SlowOwnerDeclinesUntilItsLinkRecovers) {
   const uint64_t source_bytes = cluster_->GetSourceBytes();
   ReadSteps(10);
   EXPECT_EQ(cluster_->GetSourceBytes(), source_bytes);
+}
+
+TEST_P(UploadMonitorTest, SlowOwnerDeclinesSmallReads) {
+  constexpr uint32_t kReadSize = 32 * kKiB;
+  StartWarmCluster(200 * kMiB);
+  ClusterMachine& owner = cluster_->hosts().back();
+  owner.machine.link().uplink.set_rate(kMiB);
+  ReadSteps(5, kReadSize);
+  const uint64_t sent_bytes = owner.node_stats.peer_sent_bytes.value();
+  EXPECT_LT(ReadSteps(20, kReadSize), 300ms);
+  // The owner has about 20 MiB of these reads.
+  EXPECT_LT(owner.node_stats.peer_sent_bytes.value() - sent_bytes, 5 * kMiB);
 }
 
 TEST_P(UploadMonitorTest, OwnersKeepServingWhenAllLinksAreSlow) {

@@ -50,6 +50,7 @@ void ProgressMonitor::RecordOwnPause(Duration duration, TimePoint progress_time)
 
 void ProgressMonitor::RecordLostAttempt(const Hop& hop, TimePoint stall_start_time) {
   const Duration stall = detector_.clock_.Now() - stall_start_time;
+  detector_.decline_resume_time_ = {};
   if (stall < kMinHedgeDelay) return;
   detector_.health_.Suspect(hop.address, stall, std::exchange(hedged_bytes_, 0));
 }

@@ -39,13 +39,20 @@ Duration StallDetector::GetNormalLatency(LatencyClass latency_class) const {
   return 2 * latencies.value_or(GetNormalLatency(LatencyClass::kFirstContact) / 3);
 }
 
+// With small reads, the measured rate reflects their latency and is far below that of the link.
 double StallDetector::GetMinNodeRate() const {
-  return clock_.Now() < decline_resume_time_ ? 0 : rate_.rate() / 4;
+  if (clock_.Now() < decline_resume_time_) return 0;
+  return std::max(rate_.rate() / 4, kChunkSize / ToSeconds(kStatusInterval));
 }
 
-Task<> StallDetector::WaitForNextTier() {
-  co_await clock_.Sleep(kFailoverDelay + (2 * rate_.GetTransferTime(fetch_backlog_)));
-  decline_resume_time_ = clock_.Now() + kFaultMemoryTime;
+void StallDetector::SuspendDeclines() {
+  const TimePoint now = clock_.Now();
+  decline_resume_time_ =
+      std::min(std::max(now, decline_resume_time_) + kFailoverDelay, now + kFaultMemoryTime);
+}
+
+Duration StallDetector::GetNextTierTimeout() const {
+  return kFailoverDelay + (2 * rate_.GetTransferTime(fetch_backlog_));
 }
 
 }  // namespace tidepool

@@ -40,9 +40,11 @@ class StallDetector {
 
   // Returns the rate in bytes per second below which a node may decline, or 0 if none may.
   [[nodiscard]] double GetMinNodeRate() const;
-  // Waits for as long as the next tier may take for the declined bytes. Unless it is cancelled, no
-  // node may decline for some time afterwards.
-  Task<> WaitForNextTier();
+  // Returns how long the next tier may take for the bytes that a node declined.
+  [[nodiscard]] Duration GetNextTierTimeout() const;
+  // Called when such a node was faster than the next tier. Each call extends the time in which no
+  // node may decline, and a hedge that wins ends it.
+  void SuspendDeclines();
 
  private:
   friend class ProgressMonitor;
