@@ -199,7 +199,7 @@ Status SimulateSlowLinks(Arguments arguments) {
     stall += std::max(latencies->back() - kStepTime, Duration::zero());
     cluster.simulator().RunFor(std::max(kStepTime - latencies->back(), Duration::zero()));
   }
-  const double delivered_mib = 
+  const double delivered_mib =
       ToMiB(step_count * options.host_count * single_step.reads_per_step * single_step.read_size);
   std::println("stall={:.2f}% source={:.2f}% hedged={:.2f}%",
                100 * ToSeconds(stall) / ToSeconds(stall + (step_count * kStepTime)),

@@ -229,6 +229,9 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   // A tree has its own rule for a slow edge, and a root that is declined costs a second copy.
   if (!attempt.is_retry && !route_.uses_tree()) {
     request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
+    request.normal_latency_ms = static_cast<uint16_t>(
+        std::min(dependencies_.stalls.GetNormalLatency(LatencyClass::kPeer), kFaultMemoryTime) /
+        1ms);
   }
   if (hop.kind == HopKind::kHostNode && transfer_->accepts_shared_memory()) {
     request.mode = wire::FetchMode::ReadShared;

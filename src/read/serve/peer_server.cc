@@ -158,7 +158,8 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency(),
                      needs_acknowledgement);
     if (is_paced && measurement && unsent != 0 &&
-        !co_await WaitUntil(clock_, measurement->start_time + kMaxTransferTime, *acknowledged)) {
+        !co_await WaitUntil(clock_, measurement->start_time + measurement->timeout,
+                            *acknowledged)) {
       call.SetLastReply({Serialize(MakeLateReply())}, kNoDeadline);
       break;
     }

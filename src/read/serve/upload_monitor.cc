@@ -7,32 +7,32 @@
 namespace tidepool {
 
 // The rate counts the bytes of all connections, so a busy link is not a slow one. A slow period
-// starts only when a requester leaves, which shows that another tier was faster.
+// starts only when requesters leave, which shows that another tier was faster.
 void UploadMonitor::RecordTransfer(const Transfer& transfer) {
   const TimePoint now = clock_.Now();
   const Duration elapsed = now - transfer.start_time;
   const bool is_complete = transfer.completed && transfer.completed->is_set();
-  if (!is_complete && elapsed < kPollInterval) return;  // Cancelled for another reason.
-  const bool is_timely = is_complete && elapsed < kMaxTransferTime;
+  if (!is_complete && elapsed < transfer.timeout / 2) return;  // The link was not the cause.
+  const bool is_timely = is_complete && elapsed < transfer.timeout;
   if (is_complete) sent_bytes_ += CountMaskBytes(transfer.request.fields.blocks);
   const uint64_t sent_bytes = sent_bytes_ - transfer.start_bytes;
   const double min_bytes = transfer.request.fields.min_rate * ToSeconds(elapsed);
   // Concurrent transfers end together, so a link that is not known to be slow is also credited with
   // the unfinished ones. A few packets cross even a slow link at once, and prove no recovery.
   const uint64_t credited_bytes = sent_bytes + (is_complete && !is_slow() ? queued_bytes_ : 0);
-  const bool is_fast = (is_timely && !is_slow()) ||
-                       (static_cast<double>(credited_bytes) >= min_bytes &&
-                        credited_bytes >= kChunkSize / 2);
+  const bool is_fast =
+      (is_timely && !is_slow()) ||
+      (static_cast<double>(credited_bytes) >= min_bytes && credited_bytes >= kChunkSize / 2);
   if (is_fast || (is_timely && now > slow_period_->late_time + kFaultMemoryTime)) {
     slow_period_.reset();
   } else if (is_timely) {
     slow_period_->window = std::max(slow_period_->window, 2 * sent_bytes);
   } else if (slow_period_) {
-    if (!is_slow() && transfer.connection != slow_period_->only_connection) {
+    if (!is_slow() && !is_complete && transfer.connection != slow_period_->only_connection) {
       slow_period_->only_connection = {};
       LogInfo("declining peers' requests because the uplink is slow");
     }
-    slow_period_->window = std::min(slow_period_->window, transfer.queued_bytes / 2);
+    slow_period_->window /= 2;
     slow_period_->late_time = now;
   } else if (!is_complete) {
     slow_period_ = {transfer.connection, now, now, now};

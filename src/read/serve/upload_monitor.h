@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "io/clock.h"
@@ -7,9 +8,6 @@
 #include "read/scoped_count.h"
 
 namespace tidepool {
-
-// A node with a slow uplink accepts only the bytes that it can deliver in this time.
-inline constexpr Duration kMaxTransferTime = kStatusInterval / 2;
 
 // Detects that a node's uplink is slow, and decides which requests the node then declines. See
 // journal/declining-owners.md.
@@ -23,8 +21,10 @@ class UploadMonitor {
     const FetchRequest& request;
     const void* connection;
     ScopedCount queued{monitor.queued_bytes_, CountMaskBytes(request.fields.blocks)};
-    uint64_t queued_bytes = monitor.queued_bytes_;  // At the start, with its own.
     TimePoint start_time = monitor.clock_.Now();
+    // The transfer is late after this time, which is longer on hosts that are short of CPU.
+    Duration timeout =
+        std::max<Duration>(request.fields.normal_latency_ms * 1ms, kStatusInterval / 2);
     uint64_t start_bytes = monitor.sent_bytes_;
     std::shared_ptr<Event> completed;  // Set when the requester acknowledges the last block.
   };
