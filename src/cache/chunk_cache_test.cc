@@ -86,6 +86,25 @@ TEST_F(ChunkCacheTest, CopiesToScatteredPagesInsteadOfEvictingRetainedBlocks) {
   EXPECT_TRUE(ReadBlocks(retained, kAllBlocks));
 }
 
+TEST_F(ChunkCacheTest, BuffersEvictBlocksOfThePolicyBeforeAnnouncedOnes) {
+  StartCache();
+  const TestChunk announced = MakeTestChunk(9);
+  {
+    const ChunkHandle handle = cache_->Open(announced.chunk);
+    const TimePoint use_time = process_.clock().Now() + 30s;
+    ASSERT_TRUE(
+        handle.RetainAnnounced({~BlockMask{0}, use_time, use_time}, AnnouncedSpace::kSpare));
+    handle.Commit(kAllBlocks, announced.bytes);
+  }
+  ScanChunks(1, 3);
+  std::vector<Buffer> buffers;
+  for (uint64_t seed = 10; seed < 13; ++seed) {
+    buffers.push_back(cache_->Open(MakeTestChunk(seed).chunk).TryAllocate(kAllBlocks));
+    ASSERT_FALSE(buffers.back().empty());
+  }
+  EXPECT_EQ(cache_->Open(announced.chunk).GetPresentBlocks(), ~BlockMask{0});
+}
+
 TEST_F(ChunkCacheTest, BuffersOutliveTheCache) {
   StartCache();
   const TestChunk data = MakeTestChunk(1);

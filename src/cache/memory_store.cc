@@ -92,7 +92,7 @@ bool MemoryStore::AdoptPages(MemoryEntry& entry, BlockRange blocks, const std::b
   return true;
 }
 
-void MemoryStore::SetRetained(const ChunkKey& key, BlockMask retained, uint64_t priority) {
+void MemoryStore::SetRetained(const ChunkKey& key, BlockMask retained, RetentionPriority priority) {
   const auto found = entries_.find(key);
   if (found == entries_.end()) return;
   MemoryEntry& entry = found->second;
@@ -149,7 +149,11 @@ void MemoryStore::MakeSpace(uint32_t page_count) {
   }
   // Without a free run, the bytes arrive on the heap and Commit copies them to scattered pages.
   while (!retained_entries_.empty() && allocator_.free_count() < page_count) {
-    const ChunkKey key = retained_entries_.begin()->second;
+    // An announced block would be read again at once, and one of the policy only in the next epoch.
+    const auto lowest = retained_entries_.lower_bound({{RetentionPool::kPolicy}, {}});
+    const bool has_policy_entry =
+        lowest != retained_entries_.end() && lowest->first.pool == RetentionPool::kPolicy;
+    const ChunkKey key = (has_policy_entry ? lowest : retained_entries_.begin())->second;
     MemoryEntry& entry = entries_.at(key);
     stats_.reclaimed_bytes.Add(entry.pages.size() * kBlockSize);
     EvictBlocks(entry, entry.present);

@@ -13,6 +13,7 @@
 #include "cache/cache_stats.h"
 #include "cache/page_allocator.h"
 #include "cache/recent_reads.h"
+#include "cache/retention_priority.h"
 
 namespace tidepool {
 
@@ -20,8 +21,8 @@ namespace tidepool {
 struct MemoryEntry : ListNode {
   ChunkKey key;
   BlockMask present = 0;
-  BlockMask retained = 0;  // Retained blocks that have no copy on flash.
-  uint64_t priority = 0;   // Orders the entries that have retained blocks.
+  BlockMask retained = 0;      // Retained blocks that have no copy on flash.
+  RetentionPriority priority;  // Orders the entries that have retained blocks.
   boost::container::small_vector<uint32_t, 2> pages;  // Of the present blocks, in block order.
 
   std::weak_ptr<MemoryEntry> pin;
@@ -55,13 +56,14 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   [[nodiscard]] Buffer GetPages(const EntryPin& entry, BlockRange blocks) const;
 
   // Returns uncommitted contiguous pages for a prefix of `blocks`, and none only if all are pinned.
-  // It evicts idle blocks, then retained blocks in ascending priority.
+  // It evicts idle blocks, then those of the policy, then the other retained blocks, each in
+  // ascending priority.
   Buffer AllocatePages(const EntryPin& entry, BlockRange blocks);
   // Makes the absent ones of `blocks` present without a copy. Returns false, and does nothing,
   // unless `bytes` starts at an uncommitted page.
   bool AdoptPages(MemoryEntry& entry, BlockRange blocks, const std::byte* bytes);
 
-  void SetRetained(const ChunkKey& key, BlockMask retained, uint64_t priority);
+  void SetRetained(const ChunkKey& key, BlockMask retained, RetentionPriority priority);
 
   // Returns the most pages that buffers have used at once since the previous call.
   uint32_t TakePeakBufferPageCount();
@@ -95,7 +97,7 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   // Both hold only unpinned entries: those with idle blocks, least recently used first, and those
   // with retained blocks, by priority.
   IntrusiveList<MemoryEntry> idle_entries_;
-  std::set<std::pair<uint64_t, ChunkKey>> retained_entries_;
+  std::set<std::pair<RetentionPriority, ChunkKey>> retained_entries_;
   boost::unordered_node_map<ChunkKey, MemoryEntry, std::hash<ChunkKey>> entries_;
 };
 

@@ -265,11 +265,10 @@ std::optional<CacheExtent> RetainedSet::FindExtent(const ChunkKey& key, BlockMas
       .kind = chunk.pool == Pool::kMetadata ? ChunkKind::kMetadata : ChunkKind::kData};
 }
 
-uint64_t RetainedSet::GetPriority(const ChunkKey& key) const {
+RetentionPriority RetainedSet::GetPriority(const ChunkKey& key) const {
   const auto found = chunks_.find(key);
-  if (found == chunks_.end()) return 0;
-  return (uint64_t{std::to_underlying(found->second.pool)} << 62) |
-         (GetStableRank(found->second.stripe_hash, reverse_rank_) >> 2);
+  if (found == chunks_.end()) return {};
+  return {found->second.pool, GetStableRank(found->second.stripe_hash, reverse_rank_)};
 }
 
 bool RetainedSet::IsTransient(const CacheExtent& extent) {

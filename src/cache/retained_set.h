@@ -11,6 +11,7 @@
 #include "cache/cache_stats.h"
 #include "cache/checkpoint_pool.h"
 #include "cache/eviction_policy.h"
+#include "cache/retention_priority.h"
 
 namespace tidepool {
 
@@ -60,15 +61,13 @@ class RetainedSet {
   }
   // Returns the first extent of `key` that overlaps `blocks`.
   [[nodiscard]] std::optional<CacheExtent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
-  // Returns a number that is highest for the chunks that most deserve to survive a restart.
-  [[nodiscard]] uint64_t GetPriority(const ChunkKey& key) const;
+  [[nodiscard]] RetentionPriority GetPriority(const ChunkKey& key) const;
 
   // Returns whether `extent`, if it were admitted, would probably be evicted before its next read.
   bool IsTransient(const CacheExtent& extent);
 
  private:
-  // Announced blocks come last for flash, since most of them are dropped after one read.
-  enum class Pool : uint8_t { kAnnounced, kPolicy, kCheckpoint, kMetadata };
+  using Pool = RetentionPool;
 
   struct RetainedChunk {
     BlockMask blocks = 0;
