@@ -14,6 +14,26 @@ class RetentionTest : public ReadFixture {
     ExpectSuccess(ReadDatasetOnce(*cluster_, chunks_, ranges));
     return ExpectSuccess(RunEpochs(*cluster_, chunks_, ranges, options));
   }
+
+  // The last of four hosts joins after the others have cached the dataset.
+  void AddHostToWarmCluster() {
+    StartCluster(128 * kMiB, {.host_count = 4, .memory_size = 128 * kMiB, .regional_count = 0});
+    const auto set_member_count = [&](size_t member_count) {
+      auto list = std::make_shared<MemberList>();
+      for (size_t index = 0; index < member_count; ++index) {
+        list->members.push_back(cluster_->hosts()[index].member);
+      }
+      for (ClusterMachine& host : cluster_->hosts()) {
+        host.node->engine.SetPlacement(std::make_shared<Placement>(list));
+      }
+    };
+    set_member_count(3);
+    ExpectSuccess(ReadAllChunks(cluster_->hosts().front(), 8));
+    set_member_count(4);
+    // Its first read makes the new host connect to the others.
+    ExpectSuccess(cluster_->Read(cluster_->hosts().back(), chunks_.front()));
+    cluster_->simulator().RunFor(5s);
+  }
 };
 
 TEST_P(RetentionTest, AnnouncementsOfAPunctualJobCostFewHits) {
@@ -41,26 +61,33 @@ TEST_P(RetentionTest, ReadsThatWaitForTheSourceHoldNoMemoryAndAreAllInFlight) {
 }
 
 TEST_P(RetentionTest, NewHostFetchesItsShareFromTheFormerOwners) {
-  StartCluster(128 * kMiB, {.host_count = 4, .memory_size = 128 * kMiB, .regional_count = 0});
-  const auto set_member_count = [&](size_t member_count) {
-    auto list = std::make_shared<MemberList>();
-    for (size_t index = 0; index < member_count; ++index) {
-      list->members.push_back(cluster_->hosts()[index].member);
-    }
-    for (ClusterMachine& host : cluster_->hosts()) {
-      host.node->engine.SetPlacement(std::make_shared<Placement>(list));
-    }
-  };
-  set_member_count(3);
-  ExpectSuccess(ReadAllChunks(cluster_->hosts().front(), 8));
-  set_member_count(4);
-  // Its first read makes the new host connect to the others.
-  ExpectSuccess(cluster_->Read(cluster_->hosts().back(), chunks_.front()));
-  cluster_->simulator().RunFor(5s);
+  AddHostToWarmCluster();
   const uint64_t earlier_source_bytes = cluster_->GetSourceBytes();
   ExpectSuccess(ReadAllChunks(cluster_->hosts()[1], 8));
   EXPECT_EQ(cluster_->GetSourceBytes(), earlier_source_bytes);
   EXPECT_GT(cluster_->hosts().back().node->cache->stats().retained_bytes.value(), 16 * kMiB);
+}
+
+TEST_P(RetentionTest, BusyNewHostRedirectsReadersToTheFormerOwners) {
+  AddHostToWarmCluster();
+  ClusterMachine& new_host = cluster_->hosts().back();
+  const uint64_t earlier_source_bytes = cluster_->GetSourceBytes();
+  const auto others = std::ranges::partition(
+      chunks_, [&](const ChunkPtr& chunk) { return &cluster_->GetOwner(*chunk) == &new_host; });
+  const std::span owned(chunks_.begin(), others.begin());
+  ASSERT_GT(owned.size(), 16);
+  ExpectSuccess(cluster_->Read(new_host, owned.front()));
+  faults_.Spawn([&]() -> Task<> {
+    std::ignore = co_await ForEachConcurrently(
+        others.size(), 16, [&](size_t index) { return cluster_->Read(new_host, others[index]); });
+  });
+  cluster_->simulator().RunFor(10ms);
+  ExpectSuccess(ForEachConcurrently(owned.size(), 16, [&](size_t index) {
+    return cluster_->Read(cluster_->hosts()[1], owned[index]);
+  }));
+  cluster_->simulator().RunFor(5s);
+  EXPECT_EQ(cluster_->GetSourceBytes(), earlier_source_bytes);
+  EXPECT_LT(new_host.node->cache->stats().retained_bytes.value(), 4 * kMiB);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RetentionTest, testing::Values(1));

@@ -22,6 +22,7 @@ class NeighborGrid {
   // A node that fetches connects to its neighbors in the pauses of its job. The fetch counts as
   // running until the result is destroyed.
   [[nodiscard]] ScopedCount TrackFetch();
+  [[nodiscard]] uint64_t running_fetch_count() const { return running_fetch_count_; }
 
   // Adds a hop through a connected neighbor to `hops`, unless their owner is connected itself. A
   // small fetch tries it first, and a large one if the owner does not answer.

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/serialization.h"
+#include "cache/cache_extent.h"
 
 namespace tidepool {
 namespace {
@@ -65,6 +66,12 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
   if (IsOwnerRequest(request)) {
     if (request.fields.is_hot) herds_.RecordHotRequest(chunk, now);
     if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
+    if (const auto hop = availability.is_covered ? std::nullopt : FindSubstitute(request)) {
+      Admission redirect = Refuse(wire::ReplyKind::Redirect);
+      redirect.refusal->relays.push_back(
+          std::make_unique<wire::RelayT>(wire::RelayT{.name = hop->node_name}));
+      return redirect;
+    }
   }
   // A cold range that this host would not keep takes one hop less, unless it is part of a restore.
   // The root of a tree also skips this host, which then receives its copy through the tree.
@@ -88,6 +95,17 @@ Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
   if (decision == RelayDecision::kDecline) return Refuse(wire::ReplyKind::Declined);
   herds_.RecordRelay(chunk, request.fields.is_cluster_herd, now);
   return {.expects_local_read = decision == RelayDecision::kForwardAndHold};
+}
+
+// A spare that restores its own slice would also receive its share of all others, over one link.
+std::optional<Hop> Routing::FindSubstitute(const FetchRequest& request) const {
+  const auto counts = former_owner_counts_.find(GetDatasetTag(*request.chunk));
+  if (!request.fields.accepts_redirect || request.urgency.priority != Priority::kDemand ||
+      request.chunk->kind != ChunkKind::kData || counts == former_owner_counts_.end() ||
+      counts->second.hit_count == 0 || grid_.running_fetch_count() <= kMaxStripeSize / kChunkSize) {
+    return std::nullopt;
+  }
+  return router_.FindFormerOwnerHop(*request.chunk);
 }
 
 bool Routing::ShouldBeBypassed(const FetchRequest& request, BlockAvailability availability) const {

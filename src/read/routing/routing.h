@@ -77,6 +77,8 @@ class Routing {
   Task<Result<Message>> HandleDeclaration(ServerCall& call);
   Admission AdmitRelay(const FetchRequest& request, bool is_covered);
 
+  // Returns the former owner that should serve `request` instead of this new, busy one.
+  [[nodiscard]] std::optional<Hop> FindSubstitute(const FetchRequest& request) const;
   // Returns whether the requester should read the source instead of this regional node.
   [[nodiscard]] bool ShouldBeBypassed(const FetchRequest& request,
                                       BlockAvailability availability) const;
