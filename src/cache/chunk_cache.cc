@@ -118,7 +118,12 @@ uint64_t ChunkCache::GetTotalCapacity() const {
 void ChunkCache::CreateRetainedSet() {
   const PolicyOptions options = {.capacity = GetTotalCapacity(),
                                  .seed = runtime_.random()(),
-                                 .reverse_rank = shard_.role == NodeRole::kRegional};
+                                 .reverse_rank = shard_.role == NodeRole::kRegional,
+                                 .is_in_use = [this](const CacheExtent& extent) {
+                                   return memory_->IsPinned(extent.key) ||
+                                          retained_->IsAnnouncedAfter(extent.key,
+                                                                      runtime_.clock().Now());
+                                 }};
   retained_ = std::make_unique<RetainedSet>(
       config_, options, stats_, [this](const ChunkKey& key) { SynchronizeStores(key); });
 }
