@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "base/sync.h"
-#include "read/flow/fetch_pacer.h"
 #include "source/fair_queue.h"
 
 namespace tidepool {
@@ -23,12 +22,11 @@ class ReadWindow {
  private:
   struct JobWindow {
     JobWindow(Clock& clock, uint64_t size)
-        : size(size), reads(clock, size), prefetches(clock, size / 2), pacer(clock) {}
+        : size(size), reads(clock, size), prefetches(clock, size / 2) {}
 
     uint64_t size;
     FairQueue reads;
     FairQueue prefetches;  // Half as large, and separate so that demand reads never wait for them.
-    FetchPacer pacer;
   };
 
  public:
@@ -37,7 +35,7 @@ class ReadWindow {
     FairQueue::Permit job_permit;
     FairQueue::Permit total_permit;
     uint64_t byte_count = 0;
-    FetchPacer::Ticket ticket;
+    TimePoint start_time;
   };
 
   ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size);
