@@ -118,12 +118,7 @@ uint64_t ChunkCache::GetTotalCapacity() const {
 void ChunkCache::CreateRetainedSet() {
   const PolicyOptions options = {.capacity = GetTotalCapacity(),
                                  .seed = runtime_.random()(),
-                                 .reverse_rank = shard_.role == NodeRole::kRegional,
-                                 .is_in_use = [this](const CacheExtent& extent) {
-                                   return memory_->IsPinned(extent.key) ||
-                                          retained_->IsAnnouncedAfter(extent.key,
-                                                                      runtime_.clock().Now());
-                                 }};
+                                 .reverse_rank = shard_.role == NodeRole::kRegional};
   retained_ = std::make_unique<RetainedSet>(
       config_, options, stats_, [this](const ChunkKey& key) { SynchronizeStores(key); });
 }

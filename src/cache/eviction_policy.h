@@ -10,15 +10,11 @@
 
 namespace tidepool {
 
-using ExtentPredicate = std::function<bool(const CacheExtent&)>;
-
 struct PolicyOptions {
   uint64_t capacity = 0;  // In bytes. It scales histories and queues; the caller enforces it.
   uint64_t seed = 0;
   // Reverses GetStableRank, so that two tiers retain opposite ends of a scanned dataset.
   bool reverse_rank = false;
-  // Returns whether a resident is being read, or has an announced read.
-  ExtentPredicate is_in_use = [](const CacheExtent&) { return false; };
 };
 
 // What the member list says about the reads that reach one cache.
@@ -34,6 +30,8 @@ struct TierShare {
 constexpr uint64_t GetStableRank(uint64_t stripe_hash, bool reverse_rank) {
   return reverse_rank && stripe_hash != 0 ? ~stripe_hash : stripe_hash;
 }
+
+using ExtentPredicate = std::function<bool(const CacheExtent&)>;
 
 // Decides which extents a cache admits and evicts. It does no I/O and is not thread-safe. On a miss
 // the caller calls RecordMiss, then Evict with the extent until it fits, then Insert if it does.

@@ -43,11 +43,6 @@ const MemoryEntry* MemoryStore::FindBestRetainedEntry() const {
   return retained_entries_.empty() ? nullptr : &entries_.at(retained_entries_.rbegin()->second);
 }
 
-bool MemoryStore::IsPinned(const ChunkKey& key) const {
-  const auto found = entries_.find(key);
-  return found != entries_.end() && found->second.is_pinned;
-}
-
 BlockMask MemoryStore::GetPresentBlocks(const ChunkKey& key) const {
   const auto found = entries_.find(key);
   return found == entries_.end() ? 0 : found->second.present;

@@ -50,7 +50,6 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   EntryPin PinEntry(const ChunkKey& key);
   // Returns the unpinned entry with retained blocks that has the highest priority, or null.
   [[nodiscard]] const MemoryEntry* FindBestRetainedEntry() const;
-  [[nodiscard]] bool IsPinned(const ChunkKey& key) const;
   [[nodiscard]] BlockMask GetPresentBlocks(const ChunkKey& key) const;
 
   // Returns the whole pages of the longest contiguous and present prefix of `blocks`.

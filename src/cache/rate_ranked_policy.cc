@@ -38,9 +38,6 @@ constexpr double kMaxCountWeight = 2;  // All counts are rescaled at this weight
 // The part of their capacity that downstream caches are assumed to retain; buffers take the rest.
 constexpr double kDownstreamRetainedFraction = 0.75;
 
-// A pass since the last read outweighs this much of the stable rank.
-constexpr double kAgeWeight = 8;
-
 double GetRankFraction(const CacheExtent& extent, bool reverse_rank) {
   return static_cast<double>(GetStableRank(extent.stripe_hash, reverse_rank)) * 0x1p-64;
 }
@@ -63,7 +60,6 @@ void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
   if (fraction == 1 || GetAge(resident.reads) > kTickTime)
     UpdateSkew(dataset, resident, byte_count);
   resident.last_read_pass = dataset.pass_count;
-  resident.mean_read_pass = std::lerp(resident.mean_read_pass, dataset.pass_count, fraction);
   resident.reads = {resident.reads.count + static_cast<float>(fraction * count_weight_), GetTick()};
 }
 
@@ -105,24 +101,17 @@ const RateRankedPolicy::Resident* RateRankedPolicy::FindVictim(const CacheExtent
   const bool is_exhaustive = residents_.size() <= kSampleCount;
   for (size_t index = 0; index < std::min(kSampleCount, residents_.size()); ++index) {
     const Resident& resident = residents_[is_exhaustive ? index : random_() % residents_.size()];
-    CompareVictim(resident, victim, lowest_score);
+    const double score = ComputeScore(resident);
+    if (score < lowest_score) {
+      lowest_score = score;
+      victim = &resident;
+    }
   }
   return victim;
 }
 
-void RateRankedPolicy::CompareVictim(const Resident& resident, const Resident*& victim,
-                                     double& lowest_score) const {
-  double score = ComputeScore(resident);
-  if (score < lowest_score && options_.is_in_use(resident.extent))
-    score = ComputeScore(resident, true);
-  if (score >= lowest_score) return;
-  lowest_score = score;
-  victim = &resident;
-}
-
 std::optional<CacheExtent> RateRankedPolicy::EvictIf(const ExtentPredicate& predicate) {
   const Resident* victim = nullptr;
-  double lowest_score = std::numeric_limits<double>::infinity();
   const size_t first_index = random_();
   for (size_t count = 0;
        count < std::min(residents_.size(), victim == nullptr ? kMaxSearchCount : kSampleCount);
@@ -130,7 +119,10 @@ std::optional<CacheExtent> RateRankedPolicy::EvictIf(const ExtentPredicate& pred
     const bool is_exhaustive = residents_.size() <= kMaxSearchCount;
     const Resident& resident =
         residents_[(is_exhaustive ? first_index + count : random_()) % residents_.size()];
-    if (predicate(resident.extent)) CompareVictim(resident, victim, lowest_score);
+    if (predicate(resident.extent) &&
+        (victim == nullptr || ComputeScore(resident) < ComputeScore(*victim))) {
+      victim = &resident;
+    }
   }
   return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
 }
@@ -236,8 +228,7 @@ void RateRankedPolicy::AdvanceTime(double byte_count) {
            [&](const auto& entry) { return time_ - entry.second.last_read_time > kCountHalfLife; });
   for (Resident& resident : residents_) {
     resident.reads.count *= count_factor;
-    if (!datasets_.contains(resident.extent.dataset_tag))
-      resident.last_read_pass = resident.mean_read_pass = 0;
+    if (!datasets_.contains(resident.extent.dataset_tag)) resident.last_read_pass = 0;
   }
   for (auto& [tag, dataset] : datasets_) {
     dataset.read_bytes /= count_weight_;
@@ -303,11 +294,11 @@ bool RateRankedPolicy::IsAbandoned(const Dataset& dataset, const Resident& resid
 
 RateRankedPolicy::Resident RateRankedPolicy::MakeResident(const CacheExtent& extent) const {
   const auto found = datasets_.find(extent.dataset_tag);
-  const double pass_count = found == datasets_.end() ? 0 : found->second.pass_count;
-  return {extent, history_.GetReads(extent.id()), pass_count, pass_count};
+  return {extent, history_.GetReads(extent.id()),
+          found == datasets_.end() ? 0 : found->second.pass_count};
 }
 
-double RateRankedPolicy::ComputeScore(const Resident& resident, bool is_in_use) const {
+double RateRankedPolicy::ComputeScore(const Resident& resident) const {
   const CacheExtent& extent = resident.extent;
   const ExtentReads reads = resident.reads;
   const double rank = GetRankFraction(extent, options_.reverse_rank);
@@ -324,12 +315,8 @@ double RateRankedPolicy::ComputeScore(const Resident& resident, bool is_in_use) 
   const double expected_count = std::clamp(GetTypicalCount(dataset), count - 2, count + 2);
   const bool is_first_pass =
       dataset.prior_count.value < kMaxFirstPassPriorCount && GetMeanCount(dataset) < 1;
-  const double age =
-      is_in_use ? 1 : std::clamp(dataset.pass_count - resident.mean_read_pass, 0.0, 1.0);
-  const double preference = (rank + (kAgeWeight * age)) / (1 + kAgeWeight);
   return GetActivity(dataset) * expected_count * (is_first_pass ? kFirstPassFactor : 1) *
-         (IsAbandoned(dataset, resident) ? kIdleActivityFactor : 1) *
-         (1 + (kRankSpread * preference));
+         (IsAbandoned(dataset, resident) ? kIdleActivityFactor : 1) * (1 + (kRankSpread * rank));
 }
 
 }  // namespace tidepool

@@ -39,7 +39,6 @@ class RateRankedPolicy final : public EvictionPolicy {
     CacheExtent extent;
     ExtentReads reads;          // The count is weighted by `count_weight_`.
     double last_read_pass = 0;  // Dataset::pass_count at its last read or its insertion.
-    double mean_read_pass = 0;  // The same, averaged over its blocks.
   };
 
   // An exponential average over the latest samples whose weights sum to about 1.
@@ -83,9 +82,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   [[nodiscard]] bool IsRetainedDownstream(const CacheExtent& extent) const;
   [[nodiscard]] bool IsAbandoned(const Dataset& dataset, const Resident& resident) const;
   [[nodiscard]] Resident MakeResident(const CacheExtent& extent) const;
-  [[nodiscard]] double ComputeScore(const Resident& resident, bool is_in_use = false) const;
-  // Makes `resident` the `victim` if it scores below `lowest_score`.
-  void CompareVictim(const Resident& resident, const Resident*& victim, double& lowest_score) const;
+  [[nodiscard]] double ComputeScore(const Resident& resident) const;
 
   PolicyOptions options_;
   std::minstd_rand random_;

@@ -59,9 +59,6 @@ class RetainedSet {
   [[nodiscard]] bool IsRestored(const Chunk& chunk) const {
     return checkpoints_.ContainsVersion(GetDatasetTag(chunk));
   }
-  [[nodiscard]] bool IsAnnouncedAfter(const ChunkKey& key, TimePoint time) const {
-    return chunks_.at(key).last_announced_use >= time;
-  }
   // Returns the first extent of `key` that overlaps `blocks`.
   [[nodiscard]] std::optional<CacheExtent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
   [[nodiscard]] RetentionPriority GetPriority(const ChunkKey& key) const;

@@ -37,6 +37,10 @@ class FlowControl {
   // For the reads that originate on this host.
   ReadWindow& read_window() { return read_window_; }
 
+  [[nodiscard]] uint64_t GetUsedBytes(FlowQueue queue) const {
+    return queues_.at(std::to_underlying(queue)).used_cost();
+  }
+
   // Returns how many requests of peers may wait for one queue. A node declines further ones,
   // because the windows of its requesters add up to a bound that grows with the cluster.
   [[nodiscard]] size_t GetMaxPeerRequestCount() const {

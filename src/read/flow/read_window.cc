@@ -26,13 +26,14 @@ Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_co
   FairQueue& queue = urgency.priority == Priority::kDemand ? slot.job->reads : slot.job->prefetches;
   slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded);
   slot.total_permit = co_await total_.Acquire(urgency, byte_count, &demanded);
-  slot.start_time = clock_.Now();
+  slot.ticket = slot.job->pacer.RecordStart();
   co_return slot;
 }
 
 void ReadWindow::RecordCompletion(const Slot& slot) {
   JobWindow& job = *slot.job;
-  const Duration latency = clock_.Now() - slot.start_time;
+  job.pacer.RecordCompletion(slot.ticket, slot.byte_count);
+  const Duration latency = clock_.Now() - slot.ticket.start_time;
   if (latency < kGrowthLatency) job.size = std::min(job.size + slot.byte_count, max_job_size_);
   if (latency > kShrinkLatency) job.size -= std::min(slot.byte_count, job.size - min_job_size_);
   job.reads.SetCapacity(job.size);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/sync.h"
+#include "read/flow/fetch_pacer.h"
 #include "source/fair_queue.h"
 
 namespace tidepool {
@@ -22,11 +23,12 @@ class ReadWindow {
  private:
   struct JobWindow {
     JobWindow(Clock& clock, uint64_t size)
-        : size(size), reads(clock, size), prefetches(clock, size / 2) {}
+        : size(size), reads(clock, size), prefetches(clock, size / 2), pacer(clock) {}
 
     uint64_t size;
     FairQueue reads;
     FairQueue prefetches;  // Half as large, and separate so that demand reads never wait for them.
+    FetchPacer pacer;
   };
 
  public:
@@ -35,7 +37,7 @@ class ReadWindow {
     FairQueue::Permit job_permit;
     FairQueue::Permit total_permit;
     uint64_t byte_count = 0;
-    TimePoint start_time;
+    FetchPacer::Ticket ticket;
   };
 
   ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size);

@@ -56,6 +56,10 @@ class Routing {
   [[nodiscard]] bool IsOwnerRequest(const FetchRequest& request) const;
   Admission AdmitRequest(const FetchRequest& request, BlockAvailability availability);
 
+  [[nodiscard]] bool IsHerd(const Chunk& chunk) const {
+    return herds_.GetGroupPlan(chunk, clock_.Now()).uses_tree;
+  }
+
   // Counts the bytes of an admitted request, which make this node a costlier relay.
   [[nodiscard]] ScopedCount TrackUpload(uint64_t byte_count) {
     return {upload_backlog_, byte_count};

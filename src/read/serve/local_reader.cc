@@ -116,9 +116,15 @@ void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
 Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   const uint64_t missing_bytes = CountMaskBytes(subscription.GetMissingBlocks());
   std::optional<ReadWindow::Slot> slot;
+  TaskGroup pacing;
   if (missing_bytes > 0) {
     slot = co_await flow_.read_window().AcquireSlot(subscription.urgency(), missing_bytes,
                                                     subscription.demanded());
+    // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
+    if (cache_ != nullptr && subscription.urgency().priority == Priority::kDemand &&
+        !routing_.IsHerd(subscription.chunk())) {
+      co_await PaceFetch(subscription, *slot, pacing);
+    }
   }
   if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk())) {
     loader_.RecordOwnerRead(subscription);
@@ -126,6 +132,26 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   const Status status = co_await subscription.WaitForBlocks();
   if (slot && status) flow_.read_window().RecordCompletion(*slot);
   co_return status;
+}
+
+Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot,
+                              TaskGroup& tasks) {
+  const uint64_t allowance = cache_->GetBufferAllowance(subscription.chunk());
+  if (allowance >= slot.job->size) co_return;
+  FetchPacer& pacer = slot.job->pacer;
+  const auto update_usage = [this, &pacer, allowance] {
+    const uint64_t used_bytes = cache_->stats().buffer_bytes.value();
+    const uint64_t prefetched_bytes = flow_.GetUsedBytes(FlowQueue::kPrefetchBuffer);
+    pacer.SetBufferUsage({allowance, used_bytes - std::min(used_bytes, prefetched_bytes)});
+  };
+  update_usage();
+  auto permit = co_await pacer.AcquirePermit(subscription.urgency(), slot.byte_count);
+  slot.ticket = pacer.RecordStart();
+  tasks.Spawn([this, &pacer, update_usage, permit = std::move(permit)]() mutable -> Task<> {
+    co_await clock_.Sleep(pacer.GetPermitDuration());
+    update_usage();
+    permit.reset();
+  });
 }
 
 void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,

@@ -37,6 +37,8 @@ class LocalReader {
   Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
                                      Urgency urgency, bool is_early);
   Task<Status> FetchWithinWindow(Subscription& subscription);
+  // Waits for the turn of `slot`, and spawns in `tasks` the release of its permit.
+  Task<> PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot, TaskGroup& tasks);
   void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
                       TimePoint start_time);
   [[nodiscard]] bool ShouldRecordActivity(const Subscription& subscription) const;
