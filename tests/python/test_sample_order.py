@@ -208,6 +208,17 @@ def test_first_batch_of_the_next_epoch_is_announced_despite_the_queues(version, 
     assert announced[-4:] == order.map_positions(1, np.arange(4, dtype=np.uint64)).tolist()
 
 
+def test_blocks_of_the_next_epoch_are_repeated_before_it_starts(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 1)
+    sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, 2, 2)
+    order, schedule = sampler.start_pass()
+    for _ in sampler.iterate_batches(order, schedule):
+        log.now += 1
+    blocks = log.list_announcements(is_block=True)
+    repeated = {index for index, time, _ in blocks if time >= log.now - 2}
+    assert repeated >= set(order.map_positions(1, np.arange(4, dtype=np.uint64)).tolist())
+
+
 def test_mixture_announces_samples_without_blocks_early(version, monkeypatch):
     log = AnnouncementLog(monkeypatch, 1)
     parts = {

@@ -121,10 +121,11 @@ class _Stream:
             return
         self._next_repeat_time = time.monotonic() + _REPEAT_SECONDS
         batch_count = int(_REPEAT_SECONDS / step_seconds) + 1
-        for distance in range(0, _REPEAT_PERIOD_COUNT * batch_count, batch_count):
-            if batch_index + distance < schedule.count_batches():
-                batches = _Batches(schedule, batch_index + distance, batch_count, distance)
-                self._announce_blocks(batches, step_seconds, includes_started=not distance)
+        target_count = _REPEAT_PERIOD_COUNT * batch_count
+        for batches in _Lookahead().extend_batches(
+            schedule, batch_index, target_count, step_seconds
+        ):
+            self._announce_blocks(batches, step_seconds, includes_started=not batches.distance)
 
     def _announce_blocks(
         self, batches: _Batches, step_seconds: float, *, includes_started: bool
