@@ -157,9 +157,9 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     if (measurement && unsent == 0) measurement->completed = acknowledged;
     co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency(),
                      needs_acknowledgement);
-    if (is_paced && measurement && unsent != 0 &&
-        !co_await WaitUntil(clock_, measurement->start_time + measurement->timeout,
-                            *acknowledged)) {
+    if (!is_paced || !measurement || unsent == 0) continue;
+    const TimePoint late_time = measurement->start_time + measurement->timeout;
+    if (!co_await WaitUntil(clock_, late_time, *acknowledged)) {
       call.SetLastReply({Serialize(MakeLateReply())}, kNoDeadline);
       break;
     }
