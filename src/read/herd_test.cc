@@ -97,6 +97,16 @@ TEST_P(HerdTest, DeclaredGroupsUseTreesFromTheFirstChunk) {
   }
 }
 
+TEST_P(HerdTest, DeclaredGroupOutlastsAPauseOfItsReads) {
+  StartCluster(8 * kMiB, {.host_count = 16});
+  for (size_t index = 0; index < cluster_->hosts().size(); ++index) {
+    DeclareReaderGroup(*cluster_, *chunks_.front(), index);
+  }
+  cluster_->simulator().RunFor(5s);
+  ExpectSuccess(RunRestore(*cluster_, chunks_));
+  EXPECT_EQ(cluster_->SumCounter(&ReadStats::redirected_requests), 0);
+}
+
 TEST_P(HerdTest, DeclaredGroupRoutesAroundKilledAndPausedRelays) {
   StartHerd(RelayMode::kTree);
   cluster_->hosts()[7].node.reset();  // The root of one tree.

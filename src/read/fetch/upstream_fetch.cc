@@ -146,7 +146,7 @@ void UpstreamFetch::Finish(Status status) {
       attempt.request->SampleConnection();
       monitor_.RecordLostAttempt(attempt.hop, attempt.request->GetStallStartTime());
     }
-    attempt.End();
+    attempt.request.reset();
   }
   is_finished_ = true;
   status_ = std::move(status);
@@ -225,7 +225,7 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   wire::FetchRequestT request =
       MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
   request.chunk->sectors = EncodeSectors(sectors_);
-  route_.PrepareRequest(hop, request, attempt.edge);
+  route_.PrepareRequest(hop, request);
   // A tree has its own rule for a slow edge, and a root that is declined costs a second copy.
   if (!attempt.is_retry && !route_.uses_tree()) {
     request.min_rate = static_cast<float>(dependencies_.stalls.GetMinNodeRate());
@@ -249,7 +249,7 @@ Task<> UpstreamFetch::RunNodeAttempt(Attempt& attempt) {
   if (!attempt.request) co_return;
   const Status status = co_await ReceiveReplies(attempt, *attempt.request);
   SampleProgress();
-  attempt.End();
+  attempt.request.reset();
   if (!status) {
     LogDebug("fetch from a node failed",
              {{"address", attempt.hop.address}, {"error", status.error().message}});
@@ -280,8 +280,9 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
     }
     if (fields.is_late && hop.kind != HopKind::kAlternate) tasks_.Spawn(RetrySlowNode(hop));
     if (route_.HandleReply(hop, fields)) co_return Status{};
-    attempt.edge.is_parent_waiting = fields.kind == wire::ReplyKind::Waiting;
-    if (attempt.edge.is_parent_waiting) monitor_.RecordQueueStart(hop, request.GetStallStartTime());
+    if (fields.kind == wire::ReplyKind::Waiting) {
+      monitor_.RecordQueueStart(hop, request.GetStallStartTime());
+    }
     if (fields.block_count > 0) {
       dependencies_.stalls.RecordReceivedBytes(
           transfer_->chunk().GetByteCount(GetReplyBlocks(fields)));

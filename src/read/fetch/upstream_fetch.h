@@ -42,13 +42,7 @@ class UpstreamFetch {
     bool is_retry = false;  // The node declined or was skipped earlier, and may not decline.
     LatencyClass latency_class = LatencyClass::kPeer;
     std::optional<NodeRequest> request;  // Set while the attempt runs.
-    TreeEdges::Request edge;
     bool is_stalled = false;
-
-    void End() {
-      request.reset();
-      edge.unlink();
-    }
   };
 
   [[nodiscard]] BlockMask GetMissingBlocks() const;

@@ -11,6 +11,7 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kMaxRedirectHopCount = 2;
+constexpr uint64_t kMinCongestedBytes = 6 << 20;
 // After the source was silent, a host lets the owners read it for this long.
 constexpr Duration kBypassSuspensionTime = 30s;
 // Bounds the memory of Routing::former_owner_counts_.
@@ -96,17 +97,24 @@ void FetchRoute::PrependFormerOwner() {
   hops_.push_back(std::move(*hop));
 }
 
-// The substitute is asked like a redirect parent, so it declines instead of fetching the chunk.
+// The reads need both trees equally, so the read window collects on the slower edge. The substitute
+// is asked like a redirect parent, so it declines instead of fetching the chunk.
 void FetchRoute::AvoidCongestedEdge(uint64_t download_backlog) {
-  if (hops_.size() < 2 || hops_.back().kind != HopKind::kTreeParent ||
-      !routing_.tree_edges_.IsCongested(hops_.back().node_name, download_backlog)) {
-    return;
-  }
+  if (hops_.size() < 2 || hops_.back().kind != HopKind::kTreeParent) return;
+  const uint64_t queued_bytes = routing_.queued_bytes_by_parent_[hops_.back().node_name];
+  if (queued_bytes < kMinCongestedBytes || queued_bytes <= download_backlog * 2 / 3) return;
   Hop substitute = hops_[hops_.size() - 2];
   if (substitute.level < kOwnerLevel) return;
   substitute.kind = HopKind::kRedirectParent;
   substitute.accepts_redirect = false;
   hops_.push_back(std::move(substitute));
+}
+
+void FetchRoute::SetQueued(const Hop& server, bool is_queued) {
+  queued_bytes_.reset();
+  if (!is_queued || server.kind != HopKind::kTreeParent) return;
+  queued_bytes_.emplace(routing_.queued_bytes_by_parent_[server.node_name],
+                        CountMaskBytes(blocks_));
 }
 
 void FetchRoute::SkipToSource() {
@@ -130,6 +138,8 @@ std::optional<Hop> FetchRoute::FindAlternateHop() const {
 }
 
 bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) {
+  SetQueued(server,
+            reply.kind == wire::ReplyKind::Blocks || reply.kind == wire::ReplyKind::Sending);
   if (reply.kind == wire::ReplyKind::Redirect) {
     FollowRedirect(server, reply);
     return true;
@@ -150,6 +160,7 @@ bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) 
 }
 
 void FetchRoute::RecordCompletion(const Hop& server) {
+  queued_bytes_.reset();
   if (server.is_former_owner) ++routing_.former_owner_counts_[GetDatasetTag(chunk_)].hit_count;
   if (server.kind == HopKind::kTreeParent) {
     routing_.herds_.RenewGroup(chunk_, routing_.clock_.Now());
@@ -169,14 +180,8 @@ void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
   }
 }
 
-void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request,
-                                TreeEdges::Request& edge) const {
-  if (hop.kind == HopKind::kTreeParent) {
-    edge.parent_name = hop.node_name;
-    edge.byte_count = CountMaskBytes(request.blocks);
-    routing_.tree_edges_.AddRequest(edge);
-  }
-
+void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request) {
+  SetQueued(hop, true);
   const HerdMonitor& herds = routing_.herds_;
   const TimePoint now = routing_.clock_.Now();
   request.level = static_cast<uint8_t>(hop.level);

@@ -5,7 +5,6 @@
 
 #include "read/protocol.h"
 #include "read/routing/router.h"
-#include "read/routing/tree_edges.h"
 #include "read/scoped_count.h"
 
 namespace tidepool {
@@ -33,8 +32,8 @@ class FetchRoute {
   // Returns the second-ranked host, unless waiting for it could form a cycle.
   [[nodiscard]] std::optional<Hop> FindAlternateHop() const;
 
-  // Sets the fields of `request` that depend on `hop`, and counts it until `edge` is destroyed.
-  void PrepareRequest(const Hop& hop, wire::FetchRequestT& request, TreeEdges::Request& edge) const;
+  // Sets the fields of `request` that depend on `hop`.
+  void PrepareRequest(const Hop& hop, wire::FetchRequestT& request);
 
   // Applies a `reply` of `server`, and returns whether it is a refusal, which ends the request.
   bool HandleReply(const Hop& server, const wire::FetchReplyT& reply);
@@ -53,6 +52,8 @@ class FetchRoute {
 
   // If the next hop is a congested tree edge, first asks the backup, or the owner if there is none.
   void AvoidCongestedEdge(uint64_t download_backlog);
+  // Counts the fetch as ready at `server` but not yet sent, if that is a tree parent.
+  void SetQueued(const Hop& server, bool is_queued);
   void FollowRedirect(Hop server, const wire::FetchReplyT& reply);
 
   Routing& routing_;
@@ -60,6 +61,7 @@ class FetchRoute {
   BlockMask blocks_;
   int max_level_;
   ScopedCount running_fetch_;
+  std::optional<ScopedCount> queued_bytes_;
   Stage stage_ = Stage::kBeforeHostNode;
   RelayPlan relay_plan_;
   std::vector<Hop> hops_;  // The next one is last.

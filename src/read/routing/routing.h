@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <unordered_map>
 
 #include "io/runtime.h"
 #include "read/hint_sender.h"
@@ -12,7 +13,6 @@
 #include "read/routing/neighbor_grid.h"
 #include "read/routing/redirector.h"
 #include "read/routing/router.h"
-#include "read/routing/tree_edges.h"
 #include "read/scoped_count.h"
 #include "rpc/rpc_server.h"
 
@@ -90,7 +90,7 @@ class Routing {
   HerdMonitor herds_;
   Redirector owner_redirector_;
   Redirector tracker_redirector_;
-  TreeEdges tree_edges_;
+  std::unordered_map<std::string, uint64_t> queued_bytes_by_parent_;
   uint64_t upload_backlog_ = 0;
   TimePoint bypass_resume_time_;  // Until then this host doubts that it can reach the source.
   boost::unordered_flat_map<uint64_t, FormerOwnerCounts> former_owner_counts_;  // By dataset tag.
