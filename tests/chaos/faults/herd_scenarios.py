@@ -29,7 +29,7 @@ def _draw_fault(cluster):
 
 async def _restore_under_fault(cluster, slice_count):
     """The fault begins before the first read, at the start or in the middle of the reads."""
-    declares_groups = cluster.random.random() < 2 / 3
+    declares_groups = cluster.options.seed % 2 == 1  # Even seeds test redirects instead of trees.
     async with publish_temporary_dataset(cluster, size=slice_count * _SLICE_SIZE) as dataset:
 
         def start_reader(host):
