@@ -10,7 +10,6 @@ constexpr Duration kHerdLifetime = 2s;
 constexpr Duration kVersionLifetime = 10s;
 constexpr Duration kIdleDelay = 3s;
 constexpr Duration kUnreadLifetime = 30s;
-constexpr size_t kMaxReadChunkCount = 4096;
 
 // Smaller fetches of data are no sign of a restore.
 constexpr uint64_t kMinBulkBytes = kChunkSize / 4;
@@ -38,16 +37,11 @@ RelayPlan HerdMonitor::PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePo
   return {.uses_tracker = ++fetch_count <= kInitialFetchCount || now < version.redirect_expiry};
 }
 
-// A second restart reads the same chunks again, so their history starts afresh.
 void HerdMonitor::JoinGroup(const Chunk& chunk, RelayPlan plan, TimePoint now) {
   VersionState& version = UseVersion(chunk, now);
   version.group_plan = std::move(plan);
   version.excess_decline_count = 0;
-  version.group_expiry = now;
-  if (!version.group_plan.uses_tree) return;
-  latest_group_expiry_ = version.group_expiry = now + kVersionLifetime;
-  read_chunks_.clear();
-  read_order_.clear();
+  version.group_expiry = version.group_plan.uses_tree ? now + kVersionLifetime : now;
   expiry_by_unread_chunk_.clear();
 }
 
@@ -55,7 +49,7 @@ void HerdMonitor::RenewGroup(const Chunk& chunk, TimePoint now) {
   VersionState& version = UseVersion(chunk, now);
   if (now >= version.group_expiry) return;
   if (version.excess_decline_count > 0) --version.excess_decline_count;
-  latest_group_expiry_ = version.group_expiry = now + kVersionLifetime;
+  version.group_expiry = now + kVersionLifetime;
 }
 
 void HerdMonitor::RecordRelay(const Chunk& chunk, bool is_cluster_herd, TimePoint now) {
@@ -103,18 +97,11 @@ bool HerdMonitor::IsServingRestore(const Chunk& chunk, TimePoint now) const {
 void HerdMonitor::RecordLocalRead(const ChunkKey& key, TimePoint now) {
   idle_time_ = now + kIdleDelay;
   expiry_by_unread_chunk_.erase(key);
-  if (now >= latest_group_expiry_) return;
-  if (read_chunks_.insert(key).second) read_order_.push_back(key);
-  if (read_order_.size() > kMaxReadChunkCount) {
-    read_chunks_.erase(read_order_.front());
-    read_order_.pop_front();
-  }
 }
 
 RelayDecision HerdMonitor::DecideRelay(const Chunk& chunk, TimePoint now) {
   if (chunk.kind == ChunkKind::kMetadata) return RelayDecision::kForward;
   const ChunkKey& key = chunk.key;
-  if (now < latest_group_expiry_ && read_chunks_.contains(key)) return RelayDecision::kDecline;
   std::erase_if(expiry_by_unread_chunk_, [&](const auto& entry) { return entry.second <= now; });
   if (expiry_by_unread_chunk_.size() < max_unread_count_ || expiry_by_unread_chunk_.contains(key)) {
     expiry_by_unread_chunk_.emplace(key, now + kUnreadLifetime);

@@ -1,11 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <string>
 #include <unordered_map>
-#include <unordered_set>
 #include <utility>
 
 #include "base/time.h"
@@ -53,9 +51,8 @@ class HerdMonitor {
 
   void RecordLocalRead(const ChunkKey& key, TimePoint now);
 
-  // Decides whether to fetch an absent chunk for a child. The host refuses if it has read and
-  // evicted the chunk, or if the chunks that it relayed were not useful to it: it is slower than
-  // its children, or they read other slices.
+  // Decides whether to fetch an absent chunk for a child. The host refuses if it has not read the
+  // chunks that it relayed: its children are far ahead or behind, or they read other slices.
   RelayDecision DecideRelay(const Chunk& chunk, TimePoint now);
 
  private:
@@ -81,11 +78,8 @@ class HerdMonitor {
   size_t max_unread_count_;
   std::map<VersionId, VersionState> versions_;
   std::string latest_relay_;
-  TimePoint latest_group_expiry_;  // Of any version.
-  TimePoint idle_time_;            // When the host counts as having no reads of its own.
+  TimePoint idle_time_;  // When the host counts as having no reads of its own.
   std::unordered_map<ChunkKey, TimePoint> expiry_by_unread_chunk_;
-  std::unordered_set<ChunkKey> read_chunks_;
-  std::deque<ChunkKey> read_order_;
 };
 
 }  // namespace tidepool
