@@ -125,7 +125,6 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
                                       StatusReporter::Registration& registration,
                                       std::optional<UploadMonitor::Transfer>& measurement) {
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
-    const TimePoint now = clock_.Now();
     const Result<BlockMask> missing = subscription.StartMissingFetches();
     if (!missing) co_return std::unexpected(missing.error());
     BlockMask available = unsent & ~*missing;
@@ -147,24 +146,34 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     BlockRun run = subscription.PopRun(
         available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : max_block_count);
     unsent &= ~ToBlockMask(run.blocks);
-    const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
-    if (send_time > now) co_await clock_.SleepUntil(send_time);
-    stats_.peer_sent_bytes.Add(run.bytes.size());
-    if (!measurement) uploads_.RecordSentBytes(run.bytes.size());
-    // Socket buffers accept most of a chunk at once, so only the requester knows when it arrives.
-    const bool needs_acknowledgement = is_paced || (measurement && unsent == 0);
-    const auto acknowledged = needs_acknowledgement ? ExpectAcknowledgement(call) : nullptr;
-    if (measurement && unsent == 0) measurement->completed = acknowledged;
-    co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency(),
-                     needs_acknowledgement);
-    if (!is_paced || !measurement || unsent == 0) continue;
-    const TimePoint late_time = measurement->start_time + measurement->timeout;
-    if (!co_await WaitUntil(clock_, late_time, *acknowledged)) {
+    if (!co_await SendReply(call, std::move(run), subscription.urgency(), measurement, unsent == 0,
+                            is_paced)) {
       call.SetLastReply({Serialize(MakeLateReply())}, kNoDeadline);
       break;
     }
   }
   co_return Status{};
+}
+
+Task<bool> PeerServer::SendReply(ServerCall& call, BlockRun run, const Urgency& urgency,
+                                 std::optional<UploadMonitor::Transfer>& measurement, bool is_last,
+                                 bool is_paced) {
+  const TimePoint now = clock_.Now();
+  const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);
+  if (send_time > now) co_await clock_.SleepUntil(send_time);
+  stats_.peer_sent_bytes.Add(run.bytes.size());
+  if (!measurement) uploads_.RecordSentBytes(run.bytes.size());
+  if (!measurement || !(is_last || is_paced)) {
+    co_await SendRun(call, std::move(run), is_last, urgency);
+    co_return true;
+  }
+  // Socket buffers accept most of a chunk at once, so only the requester knows when it arrives.
+  const auto acknowledged = ExpectAcknowledgement(call);
+  if (is_last) measurement->completed = acknowledged;
+  const TimePoint late_time = measurement->start_time + measurement->timeout;
+  co_await SendRun(call, std::move(run), is_last, urgency, /*needs_acknowledgement=*/true);
+  if (is_last) co_return true;
+  co_return co_await WaitUntil(clock_, late_time, *acknowledged);
 }
 
 }  // namespace tidepool

@@ -36,6 +36,11 @@ class PeerServer {
   Task<Status> StreamBlocks(ServerCall& call, const FetchRequest& request,
                             Subscription& subscription, StatusReporter::Registration& registration,
                             std::optional<UploadMonitor::Transfer>& measurement);
+  // Returns false if `is_paced` and the reply was not acknowledged within the measurement's
+  // timeout.
+  Task<bool> SendReply(ServerCall& call, BlockRun run, const Urgency& urgency,
+                       std::optional<UploadMonitor::Transfer>& measurement, bool is_last,
+                       bool is_paced);
 
   Clock& clock_;
   Fetcher& fetcher_;
