@@ -42,7 +42,8 @@ void UploadMonitor::RecordTransfer(const Transfer& transfer) {
 bool UploadMonitor::ShouldMeasure(const FetchRequest& request) {
   const uint64_t byte_count = CountMaskBytes(request.fields.blocks);
   // In a restore the receivers are congested, so a late transfer is no evidence of a slow uplink.
-  if (request.fields.min_rate == 0 || (request.fields.is_hot && !is_slow())) return false;
+  const bool is_restore = request.fields.is_hot && byte_count == kChunkSize;
+  if (request.fields.min_rate == 0 || (is_restore && !is_slow())) return false;
   unmeasured_bytes_ += byte_count;
   if (!slow_period_ && unmeasured_bytes_ < kMinActivityBytes) return false;
   unmeasured_bytes_ = 0;
