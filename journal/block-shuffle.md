@@ -38,6 +38,7 @@ No model was trained to compare losses.
 The training process announces, because it outlives the workers and can look into the next epoch. One rank announces each block,
 45 s ahead. If every rank did, the announcements of a job would grow with the square of its size. Each rank announces its
 own windows a quarter as far ahead, for the last hop. With equal horizons, one rank's windows would race another's block to the source.
+That was still too far: see [pretraining-stalls.md](pretraining-stalls.md).
 
 The lookahead grows by 16 batches a step, so that a look at one batch loads little. The requests with which
 workers fill their queues are not steps: counted as such, they give a step time near zero, and deadlines that have passed on arrival.
@@ -54,6 +55,12 @@ A 3 s pause of the source stalled a step for 2.4 s. Timing each read showed that
 
 A report of a hit named only the chunk, so the node released every prefetch in that chunk, and reported those in flight as
 complete. The first guess, that deadlines of zero made the data expire, was wrong: the first row has such deadlines.
+The commit "Report the blocks of a local hit, not only its chunk" fixed it. The same pause now delays a step by 0.01 to 0.04 s.
+
+## A failed owner
+
+Reads skip a failed owner for the regional node, but its announcements were dropped, so each window of its blocks was a source
+request. They now go to the regional node too. In the simulator, 32 of 32 announced MiB are then loaded ahead, against 28 and 30.
 
 ## Mixtures
 

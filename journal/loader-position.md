@@ -49,3 +49,12 @@ Reading every header would take a request for each of millions of objects: 32 ar
 ## Verification
 
 tests/python/loader_states has states and a Lightning checkpoint that commit 3cccc37 wrote, with the batches that it read afterwards.
+
+31 small programs also ran on the `tidepool.torch` of that commit and on this one, with states of a 150 MiB dataset among them.
+They gave the same samples or the error that names the upgrade step, except:
+
+| Program | Result |
+|---|---|
+| `ChainDataset` | An assertion of PyTorch, because the datasets had become map-style. By the code, a subclass whose `__iter__` is a generator got `None` as each sample. Datasets are an `IterableDataset` again, whose `__iter__` raises |
+| A new shuffled run | The block order, as intended. A run that resumes by skipping batches has no state to show its order, and needs `shuffle="full"` |
+| Two live loaders of one dataset, used in turn | Each continues from its own position, where they shared one. It cannot be told from an evaluation pass, which must not move the training position |
