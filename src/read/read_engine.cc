@@ -177,6 +177,7 @@ void ReadEngine::Announce(std::span<const Announcement> announcements) {
 }
 
 void ReadEngine::DeclareReaderGroup(const wire::ReaderGroupT& group) {
+  components_->routing.JoinGroup(group);  // If its node fails, the client takes its tree parents.
   const Buffer header = Serialize(group);
   for (const Address& address : components_->routing.router().host_node_addresses()) {
     components_->hints.SendHint(address, kDeclareReaderGroupMethod, header);

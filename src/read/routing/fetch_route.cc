@@ -162,7 +162,7 @@ bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) 
 void FetchRoute::RecordCompletion(const Hop& server) {
   queued_bytes_.reset();
   if (server.is_former_owner) ++routing_.former_owner_counts_[GetDatasetTag(chunk_)].hit_count;
-  if (server.kind == HopKind::kTreeParent) {
+  if (server.kind == HopKind::kTreeParent || server.kind == HopKind::kHostNode) {
     routing_.herds_.RenewGroup(chunk_, routing_.clock_.Now());
   }
 }

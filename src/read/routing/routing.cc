@@ -34,11 +34,15 @@ void Routing::RegisterMethods(RpcServer& server) {
                        std::bind_front(&Routing::HandleDeclaration, this));
 }
 
+void Routing::JoinGroup(const wire::ReaderGroupT& group) {
+  herds_.JoinGroup({.dataset_id = group.dataset_id, .version = group.version},
+                   router_.PlanGroup(group.host_names), clock_.Now());
+}
+
 Task<Result<Message>> Routing::HandleDeclaration(ServerCall& call) {
   const auto declaration = Deserialize<wire::ReaderGroupT>(call.request().header.span());
   if (!declaration) co_return std::unexpected(declaration.error());
-  herds_.JoinGroup({.dataset_id = declaration->dataset_id, .version = declaration->version},
-                   router_.PlanGroup(declaration->host_names), clock_.Now());
+  JoinGroup(*declaration);
   co_return Message();
 }
 

@@ -46,6 +46,7 @@ class Routing {
 
   void RegisterMethods(RpcServer& server);
   Router& router() { return router_; }
+  void JoinGroup(const wire::ReaderGroupT& group);
 
   // The route uses only hops below `max_level`. `chunk` must outlive it.
   FetchRoute PlanRoute(const Chunk& chunk, BlockMask blocks, int max_level) {
