@@ -1,5 +1,7 @@
 # Starting a herd, and trees for slices
 
+This entry describes discovery, which [declared groups](declared-groups.md) have since replaced.
+
 **Problem.** On 950 one-core machines the herd took 20 to 30 s, against 5 to 7 s for raw TCP, and read 1.6
 to 1.9 times the checkpoint from the source. A first contact between two machines was slow there. Sliced
 restores, which used only redirects, took 1.57 times their floor on one machine.
