@@ -1,5 +1,7 @@
 # Hedging at the measured rate
 
+The refund and the suspicion for a late request were later replaced by [nodes that decline](declining-owners.md).
+
 **Problem.** Two rules assumed a link of 50 MiB/s. On a fast link, a paused peer was hedged only after 20 ms for each
 MiB in flight. A peer that sent slowly but steadily never counted as stalled, and was hedged after 160 ms for each MiB:
 2.5 s for a 16 MiB batch, five times a usual prefetch.
