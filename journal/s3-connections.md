@@ -88,8 +88,7 @@ flood waited 36.9 s, and its limit is 30 s too. These runs had no trace. The 43.
 mount, and the 47.7 s began 2 s into the overload. Two runs of the earlier code are too few to show a gain in the
 pass rate. The rejected designs were switches in a working tree, and were not committed.
 
-Untried: a read window at the flood's own
-host that shrinks to one read, and limiting the TCP receive window so that no packet is dropped.
+[s3-receive-window.md](s3-receive-window.md) continues from here.
 
 ## Addresses, throttling and keys
 
@@ -97,6 +96,7 @@ host that shrinks to one read, and limiting the TCP receive window so that no pa
   accepts connections, so each one chose it again. An HTTP client therefore also starts each attempt with the next
   address. RPC does not, because a host's addresses may belong to links of different speed.
 - Every code in botocore's list of throttling errors is retryable. A test takes the list from botocore.
+- The response to HEAD has no body that names its error, so after status 400 a GET of one byte asks for it.
 - `TCP_USER_TIMEOUT` also applies to a peer that only does not read. Raising it everywhere would delay the detection
   of dead nodes, so only the gateway's listener has a longer one.
 - A session updates its sending key after 256 GiB. TLS 1.2 has no such message, so that connection closes.
