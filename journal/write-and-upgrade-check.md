@@ -1,6 +1,6 @@
 # Independent check of writes, changed tests, the sweep's bounds and upgrades
 
-The checker had written none of this code. All runs shared one 32-core machine at a load average of 160 to 290.
+The check was separate from the development of this code. All runs shared one 32-core machine at a load average of 160 to 290.
 
 ## Writes
 

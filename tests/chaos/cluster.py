@@ -20,7 +20,7 @@ from tests.chaos.deployment import Deployment, list_roles
 from tests.chaos.history import Recorder
 from tests.support.cluster import send_http_request
 
-# docs/source.md: after a failure, a client backs off from the source for up to 1 s.
+# After a failure, a client backs off from the source for up to 1 s.
 SOURCE_BACKOFF_S = 1
 
 

@@ -3,7 +3,7 @@
 import enum
 from typing import NamedTuple
 
-# docs/versions.md: the pin of a process that opened without its node ends about 10 s after it.
+# The pin of a process that opened without its node ends about 10 s after it.
 RECLAMATION_TIMEOUT_S = 60
 
 

@@ -21,7 +21,7 @@ from tests.chaos.faults.steps import (
 )
 from tests.support.trees import KIB, MIB
 
-# docs/source.md: a client replaces a connection that is silent for 10 s, and backs off for 1 s.
+# A client replaces a connection that is silent for 10 s, and backs off for 1 s.
 _RECONNECT_S = 11
 
 
