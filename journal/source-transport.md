@@ -79,6 +79,10 @@ The peak is the best of several short windows, which favors it on a noisy machin
 shares more system calls than the closed loop of one read for each host. With 32 hosts the burst gets 27,000 to 52,000 reads/s
 without refusals, but the peak varies from 45,000 to 71,000. Smaller batches are the likely cause, which was not isolated.
 
+On an idle machine of 8 cores, three later runs with 32 hosts gave 0.85, 0.82 and 0.81, with peaks of 30,400 to 32,000 reads/s, and
+one with 896 hosts gave 1.12. The ratios by the server's CPU time were the same within 0.01. The figures far below 0.8 were
+therefore noise, but the margin with 32 hosts is small: the second half of one burst had 0.77.
+
 ## Marks must name a job
 
 At first a mark lowered the limit that all jobs of a client share, and every job was marked. `overload_refusing_source` with TLS
