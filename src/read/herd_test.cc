@@ -200,6 +200,31 @@ TEST_P(HerdTest, RestoresWithAPausedGroupTracker) {
   }
 }
 
+TEST_P(HerdTest, HostsReachTheRegionalNodePastAPausedTrackerAndOwner) {
+  StartCluster(32 * kMiB, {.host_count = 40,
+                           .link_rates = {25 * kMiB},
+                           .memory_size = 64 * kMiB,
+                           .regional_size = kGiB,
+                           .shares_host_memory = true});
+  for (ClusterMachine* host : {&cluster_->hosts().front(), &cluster_->GetOwner(*chunks_[20]),
+                               &cluster_->GetOwner(*chunks_[24])}) {
+    faults_.Spawn(PauseNode(*cluster_, *host, 600ms, 1h));
+  }
+  ExpectSuccess(RunRestore(*cluster_, chunks_));
+  EXPECT_LT(cluster_->GetSourceBytes(), 40 * kMiB);
+}
+
+TEST_P(HerdTest, SlowFirstContactsSendFewHostsToTheSource) {
+  StartCluster(16 * kMiB, {.host_count = 96,
+                           .link_rates = {25 * kMiB},
+                           .source_limits = {.latency_median = 20ms, .latency_p99 = 100ms},
+                           .network = {.path_setup_delay = 250ms},
+                           .shares_host_memory = true});
+  cluster_->simulator().RunFor(10s);
+  ExpectSuccess(RunRestore(*cluster_, chunks_));
+  EXPECT_LT(cluster_->GetSourceBytes(), 24 * kMiB);
+}
+
 TEST_P(HerdTest, RackLabelsKeepRedirectsInsideRacks) {
   const auto count_cross_rack_bytes = [&](bool has_rack_labels) {
     StartCluster(8 * kMiB, {.host_count = 32,

@@ -109,6 +109,13 @@ void UpstreamFetch::StartNextAttempt() {
     Finish({});
     return;
   }
+  if (StartNextNodeAttempt()) return;
+  // In a restore, a node that is merely late would read a second copy.
+  has_timed_out_ = HasNodeAttempt() && route_.IsHot();
+  StartSourceAttempt();
+}
+
+bool UpstreamFetch::StartNextNodeAttempt() {
   StallDetector& stalls = dependencies_.stalls;
   while (std::optional<Hop> hop = route_.PopHop(stalls.download_backlog())) {
     if (stalls.health().IsSuspected(hop->address)) {
@@ -116,11 +123,9 @@ void UpstreamFetch::StartNextAttempt() {
       continue;
     }
     StartNodeAttempt(std::move(*hop));
-    return;
+    return true;
   }
-  // In a restore, a node that is merely late would read a second copy.
-  has_timed_out_ = HasNodeAttempt() && route_.IsHot();
-  StartSourceAttempt();
+  return false;
 }
 
 void UpstreamFetch::StartNodeAttempt(Hop hop, bool is_retry) {
@@ -187,8 +192,14 @@ Task<Status> UpstreamFetch::ReadSourceBlocks(BlockMask blocks) {
                                          source_silence_start_);
 }
 
+Task<Status> UpstreamFetch::ReadFirstMissingBlock() {
+  const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
+  return ReadSourceBlocks(ToBlockMask({block, block + 1}));
+}
+
 Task<> UpstreamFetch::ReadSource() {
   if (has_timed_out_ && (monitor_.is_bulk() || route_.IsHot())) co_await WaitForDelayedProgress();
+  if (has_timed_out_ && monitor_.is_bulk() && route_.IsHot()) co_await WaitForFirstContacts();
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
   const Status status = co_await ReadSourceBlocks(blocks_);
   if (status) dependencies_.stalls.RecordReceivedBytes(missing_bytes);
@@ -210,13 +221,40 @@ Task<> UpstreamFetch::WaitForDelayedProgress() {
   is_probing_source_ = true;
   const boost::scope::defer_guard on_exit([&] { is_probing_source_ = false; });
   do {
+    if (route_.IsHot() && std::ranges::none_of(attempts_, is_report_expected)) SkipSilentNodes();
     if (dependencies_.source.TryStartProbe()) {
-      const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
-      if (!co_await ReadSourceBlocks(ToBlockMask({block, block + 1}))) co_return;
+      if (!co_await ReadFirstMissingBlock()) co_return;
     }
     const Duration latency = dependencies_.stalls.GetNormalLatency(LatencyClass::kPeer);
     co_await clock.Sleep(std::clamp(latency * 3 / 2, kPollInterval, kMaxProgressGap));
   } while (GetMissingBlocks() != 0 && std::ranges::any_of(attempts_, is_report_expected));
+}
+
+// Where first contacts are slow, the first host of a chain may still be connecting to its upstream
+// when all hosts behind it time out. Each keeps its progress continuous with single blocks.
+Task<> UpstreamFetch::WaitForFirstContacts() {
+  Clock& clock = dependencies_.clock;
+  const TimePoint end_time = clock.Now() + dependencies_.stalls.GetFirstContactTimeout();
+  is_probing_source_ = true;
+  const boost::scope::defer_guard on_exit([&] { is_probing_source_ = false; });
+  for (TimePoint read_time = clock.Now() + kMaxProgressGap;
+       read_time <= end_time && GetMissingBlocks() != 0 && HasNodeAttempt();
+       read_time = clock.Now() + kMaxProgressGap) {
+    SkipSilentNodes();
+    const Status status = co_await ReadFirstMissingBlock();
+    if (!status || GetMissingBlocks() == 0) co_return;
+    co_await clock.SleepUntil(read_time);
+  }
+}
+
+// Two silent hops use up the timeout, although a later one may have the chunk. Its first block
+// cancels the source attempt.
+void UpstreamFetch::SkipSilentNodes() {
+  SampleProgress();
+  const auto is_responsive = [now = dependencies_.clock.Now()](const Attempt& attempt) {
+    return attempt.request && now < attempt.request->GetStallStartTime() + kPollInterval;
+  };
+  if (std::ranges::none_of(attempts_, is_responsive)) StartNextNodeAttempt();
 }
 
 void UpstreamFetch::SendRequest(Attempt& attempt) {

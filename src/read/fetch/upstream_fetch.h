@@ -54,6 +54,8 @@ class UpstreamFetch {
   }
   [[nodiscard]] bool is_reading_source() const { return !source_attempt_.empty(); }
   void StartNextAttempt();
+  // Returns false if the route has no further node that is not suspected.
+  bool StartNextNodeAttempt();
   void StartNodeAttempt(Hop hop, bool is_retry = false);
   void StartSourceAttempt();
   void Finish(Status status);
@@ -62,7 +64,10 @@ class UpstreamFetch {
   Task<> ReadFlash();
   Task<> ReadSource();
   Task<Status> ReadSourceBlocks(BlockMask blocks);
+  Task<Status> ReadFirstMissingBlock();
   Task<> WaitForDelayedProgress();
+  Task<> WaitForFirstContacts();
+  void SkipSilentNodes();
   void SendRequest(Attempt& attempt);
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);

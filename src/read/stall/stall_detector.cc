@@ -7,6 +7,9 @@ namespace tidepool {
 namespace {
 
 constexpr uint64_t kBulkBacklog = 12 << 20;
+// First contacts have a long tail, and the slowest ones are not yet among the samples.
+constexpr int kFirstContactTimeoutFactor = 8;
+constexpr Duration kMaxFirstContactTimeout = 1100ms;
 
 }  // namespace
 
@@ -28,7 +31,14 @@ LatencyClass StallDetector::ClassifyHop(const Hop& hop) const {
 }
 
 void StallDetector::RecordFirstReply(LatencyClass latency_class, TimePoint request_time) {
-  latencies_[std::to_underlying(latency_class)].AddSample(clock_.Now() - request_time);
+  const Duration latency = clock_.Now() - request_time;
+  latencies_[std::to_underlying(latency_class)].AddSample(latency);
+  if (latency_class == LatencyClass::kFirstContact) median_first_contact_.AddSample(latency);
+}
+
+Duration StallDetector::GetFirstContactTimeout() const {
+  return std::min(kFirstContactTimeoutFactor * median_first_contact_.value_or(0s),
+                  kMaxFirstContactTimeout);
 }
 
 Duration StallDetector::GetNormalLatency(LatencyClass latency_class) const {

@@ -37,6 +37,9 @@ class StallDetector {
   void RecordFirstReply(LatencyClass latency_class, TimePoint request_time);
   // Returns a time to the first reply that few requests to healthy nodes exceed.
   [[nodiscard]] Duration GetNormalLatency(LatencyClass latency_class) const;
+  // Returns how long first contacts may delay another host's fetch. It follows their median, so
+  // that a few paused nodes do not raise it.
+  [[nodiscard]] Duration GetFirstContactTimeout() const;
 
   // Returns the rate in bytes per second below which a node may decline, or 0 if none may.
   [[nodiscard]] double GetMinNodeRate() const;
@@ -61,6 +64,7 @@ class StallDetector {
   TimePoint decline_resume_time_;
   RateEstimator rate_;
   std::array<SlidingQuantile<Duration, 32, 90>, 4> latencies_;  // By LatencyClass.
+  SlidingQuantile<Duration, 32, 49> median_first_contact_;      // Of two samples, the lower.
   PeerHealth health_;
 };
 
