@@ -29,13 +29,16 @@ NeighborGrid::NeighborGrid(Clock& clock, RpcClient& rpc, HintSender& hints, cons
 
 ScopedCount NeighborGrid::TrackFetch() {
   idle_time_ = clock_.Now() + kIdleDelay;
-  if (router_.node_role() == NodeRole::kHost && connector_.empty())
-    connector_.Spawn(ConnectToNeighbors());
   return {running_fetch_count_, 1};
 }
 
 void NeighborGrid::InsertForwardingHop(std::vector<Hop>& hops, const Chunk& chunk,
                                        uint64_t byte_count) {
+  // Not for a restore through trees, whose slowest hosts would get the others' handshakes.
+  if (chunk.kind == ChunkKind::kData && router_.node_role() == NodeRole::kHost &&
+      connector_.empty()) {
+    connector_.Spawn(ConnectToNeighbors());
+  }
   if (!router_.UsesGrid()) return;
   const auto owner = std::ranges::find(hops, HopKind::kOwner, &Hop::kind);
   if (owner == hops.end()) return;

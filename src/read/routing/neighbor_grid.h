@@ -19,13 +19,13 @@ class NeighborGrid {
   NeighborGrid(Clock& clock, RpcClient& rpc, HintSender& hints, const Router& router,
                size_t shard_index);
 
-  // A node that fetches connects to its neighbors in the pauses of its job. The fetch counts as
-  // running until the result is destroyed.
+  // No connection to a neighbor is opened until the result is destroyed.
   [[nodiscard]] ScopedCount TrackFetch();
   [[nodiscard]] uint64_t running_fetch_count() const { return running_fetch_count_; }
 
   // Adds a hop through a connected neighbor to `hops`, unless their owner is connected itself. A
-  // small fetch tries it first, and a large one if the owner does not answer.
+  // small fetch tries it first, and a large one if the owner does not answer. A node that
+  // fetches data from owners also connects to its neighbors, in the pauses of its job.
   void InsertForwardingHop(std::vector<Hop>& hops, const Chunk& chunk, uint64_t byte_count);
 
  private:
