@@ -88,3 +88,15 @@ backlog drained within 10.4 s. These runs had no trace, so the two remaining cau
 - **Reads wait for each other above the connection.** In the third failure, five reads of one job on three hosts, of 790 bytes to
   0.6 MB, ended only with the overload. Earlier in it, four reads of one host, one of 6 bytes, ended at the same instant. Either
   that job was taken for a backlog, which then lasts, or the flood's slower reads held the engine's permits.
+
+An eleventh run passed with 21.8 s. The other overloads passed once each with both sources, except that
+**`overload_cpu_starved_source` fails with MinIO**, with and without small windows:
+
+| Code | Latency of the low-rate job (s), limit 15 | Background client (s), limit 30 |
+|---|---|---|
+| A tuning build with `SlowLinkDetector` turned off | 32.1, 30.2 | 27.3, 36.2 |
+| That build with it | 42.5 | 52.9 |
+| Final | 29.7, 20.1 | 23.2, 19.8 |
+
+In the traces, requests for 16 KiB ran for 8 to 11 s, many without a wait in the `CongestionWindow`, and 18 of 16,000 reads had a
+small window. The queue is therefore probably inside MinIO, where the jobs are not known. That was not isolated further.
