@@ -1,6 +1,8 @@
 """A read, modification and write through fsspec conflicts instead of losing another write."""
 
+import asyncio
 import contextlib
+import pickle
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -45,12 +47,50 @@ def test_zarr_array_that_has_written_its_metadata(dataset, statement):
     array = zarr.open_array(url, mode="r+")
     array.append([1])
     array.append([2])
-    program = f"import zarr; array = zarr.open_array({url!r}, mode='r+'); {statement}"
-    subprocess.run([sys.executable, "-c", program], check=True)
+    run_on_array_elsewhere(url, statement)
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         array.append([4])
     array = zarr.open_array(url)
     assert [*array[:], *array.attrs.values()] == [0, 1, 2, 3]
+
+
+def run_on_array_elsewhere(url, statement):
+    program = f"import zarr; array = zarr.open_array({url!r}, mode='r+'); {statement}"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(
+    ("statement", "change_array"),
+    [
+        ("array.append([3])", lambda array: array.append([4])),
+        ("array.attrs['other'] = 3", lambda array: array.attrs.update(own=4)),
+    ],
+)
+def test_zarr_array_that_has_never_read_its_metadata(dataset, statement, change_array, zarr_format):
+    url = f"tidepool://{dataset}/array"
+    for _ in range(2):  # The second iteration replaces an array that another process has changed.
+        array = zarr.open_array(url, mode="w", shape=(1,), dtype="uint8", zarr_format=zarr_format)
+        run_on_array_elsewhere(url, statement)
+        with pytest.raises(tidepool.ConflictError, match="read it again"):
+            change_array(array)
+        current = zarr.open_array(url)
+        assert [*current[:], *current.attrs.values()] == [0, 3]
+
+
+def test_pickled_zarr_array(dataset):
+    url = f"tidepool://{dataset}/array"
+    zarr.create_array(url, shape=(1,), chunks=(1,), dtype="uint8")
+    pickled = pickle.dumps(array := zarr.open_array(url, mode="r+"))
+    command = [
+        sys.executable,
+        "-c",
+        "import pickle, sys; pickle.load(sys.stdin.buffer).append([3])",
+    ]
+    subprocess.run(command, input=pickled, check=True)
+    stale_copy = subprocess.run(command, input=pickled, capture_output=True)
+    assert stale_copy.returncode == 1 and b"read it again" in stale_copy.stderr
+    assert (array.shape, zarr.open_array(url)[:].tolist()) == ((1,), [0, 3])
 
 
 @pytest.mark.parametrize(
@@ -174,6 +214,73 @@ def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(increment_counter, range(20)))
     assert file_system.cat(path) == b"20"
+
+
+def run_in_new_thread(function):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function).result()
+
+
+def run_in_inherited_context(function):
+    return asyncio.run(asyncio.to_thread(function))
+
+
+@pytest.mark.parametrize("run_in_worker", [run_in_new_thread, run_in_inherited_context])
+class TestWorkerOfTheInstancesCreator:
+    def test_update_is_kept(self, file_system, dataset, run_in_worker):
+        path = f"{dataset}/log"
+        file_system.pipe(path, b"1")
+        content = file_system.cat(path)
+        run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"2"))
+        for _ in range(2):
+            with pytest.raises(tidepool.ConflictError, match="read it again"):
+                file_system.pipe(path, content + b"3")
+        file_system.pipe(path, run_in_worker(lambda: file_system.cat(path)) + b"3")
+        assert file_system.cat(path) == b"123"
+
+    def test_creation_is_kept(self, file_system, dataset, run_in_worker):
+        path = f"{dataset}/a"
+        assert not file_system.exists(path)
+        run_in_worker(lambda: file_system.pipe(path, b"concurrent"))
+        with pytest.raises(tidepool.ConflictError):
+            file_system.pipe(path, b"default")
+        assert file_system.cat(path) == b"concurrent"
+
+    def test_read_hides_no_change(self, file_system, dataset, write_elsewhere, run_in_worker):
+        path = f"{dataset}/a"
+        file_system.pipe(path, b"old")
+        file_system.cat(path)
+        write_elsewhere("a", b"concurrent")
+        file_system.invalidate_cache()
+        assert run_in_worker(lambda: file_system.cat(path)) == b"concurrent"
+        with pytest.raises(tidepool.ConflictError):
+            file_system.pipe(path, b"derived")
+
+    def test_writes_for_the_creator(self, file_system, dataset, run_in_worker):
+        path = f"{dataset}/a"
+        file_system.pipe(path, b"old")
+        file_system.cat(path)
+        run_in_worker(lambda: file_system.pipe(path, b"first"))
+        run_in_worker(lambda: file_system.pipe(path, b"second"))
+        assert file_system.cat(path) == b"second"
+
+
+def test_tasks_lose_no_increment(file_system, dataset):
+    path = f"{dataset}/counter"
+    file_system.pipe(path, b"0")
+
+    async def increment_counter():
+        while True:
+            with contextlib.suppress(tidepool.ConflictError):
+                value = int(file_system.cat(path))
+                await asyncio.sleep(0)
+                return file_system.pipe(path, b"%d" % (value + 1))
+
+    async def run_tasks():
+        await asyncio.gather(*(increment_counter() for _ in range(4)))
+
+    asyncio.run(run_tasks())
+    assert file_system.cat(path) == b"4"
 
 
 @pytest.fixture

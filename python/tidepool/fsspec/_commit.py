@@ -21,7 +21,15 @@ from tidepool.errors import (
 )
 from tidepool.files import DiscardableFile
 from tidepool.fsspec._distributed_checkpoint import is_shard, is_whole_checkpoint
-from tidepool.fsspec._read_set import ABSENT, NOT_FOUND, UNREAD, FileId, ReadSet, get_fingerprint
+from tidepool.fsspec._read_set import (
+    ABSENT,
+    NOT_FOUND,
+    UNREAD,
+    FileId,
+    ReadSet,
+    get_fingerprint,
+    share_private_read,
+)
 from tidepool.version import Version
 
 type ChangeMode = Literal["derived", "append", "independent"]
@@ -113,6 +121,7 @@ class PendingCommit:
         _, dataset, key = file_id
         if not self._is_unchanged(file_id, fingerprint):
             advance_write_stamp(dataset)
+            share_private_read(file_id)
             raise ConflictError(
                 f"{key!r} of dataset {dataset!r} has changed since it was read: read it again, "
                 "and repeat the change"
@@ -133,7 +142,7 @@ class PendingCommit:
             (read_set, file_id)
             for file_id, read_sets in self._changes.items()
             for read_set in read_sets
-            if read_set.get_fingerprint(file_id) != UNREAD
+            if read_set.tracks_writes(file_id)
         }
         preview = draft.preview() if keys or modified_reads else None
         checkpoints = {get_fingerprint(preview, key) for key in keys} - {ABSENT}

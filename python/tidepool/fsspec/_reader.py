@@ -28,8 +28,10 @@ from tidepool.fsspec._read_set import (
     UNREAD,
     FileId,
     ReadSet,
+    ZarrReadSet,
     get_context_read_set,
     get_fingerprint,
+    get_private_read_set,
 )
 from tidepool.fsspec._unsafe_callers import refuse_distributed_load
 from tidepool.records import ObjectInfo, Range
@@ -120,7 +122,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._pin = pin
         self._views: dict[str, _View] = {}  # By `Location.root`.
         # Libraries create an instance for a URL in the caller's thread, and use it in their own.
-        self._read_sets = [ReadSet(), get_context_read_set()]
+        self._read_sets = [ZarrReadSet(), ReadSet(), get_context_read_set()]
         self._is_checked_for_changes = False
 
     def _parse_path(self, path: str) -> Location:
@@ -174,7 +176,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         return root, self._get_version(self._parse_path(path)), key
 
     def _list_read_sets(self) -> list[ReadSet]:
-        return [*self._read_sets, get_context_read_set()]
+        return [*self._read_sets, get_context_read_set(), get_private_read_set()]
 
     def _get_file_id(self, location: Location) -> FileId:
         return self.client.config_path, location.dataset, location.key
@@ -187,12 +189,13 @@ class ReadOnlyFileSystem(AbstractFileSystem):
 
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
         """Make the thread's next write of a file that it has not found expect its absence."""
-        read_set, file_id = get_context_read_set(), self._get_file_id(location)
-        fingerprint = read_set.get_fingerprint(file_id)
-        if is_found and fingerprint == NOT_FOUND:
-            read_set.set_fingerprint(file_id, UNREAD)
-        elif not is_found and fingerprint != ABSENT and not self._find_draft(location):
-            read_set.set_fingerprint(file_id, NOT_FOUND)
+        file_id = self._get_file_id(location)
+        for read_set in (get_context_read_set(), get_private_read_set()):
+            fingerprint = read_set.get_fingerprint(file_id)
+            if is_found and fingerprint == NOT_FOUND:
+                read_set.set_fingerprint(file_id, UNREAD)
+            elif not is_found and fingerprint != ABSENT and not self._find_draft(location):
+                read_set.set_fingerprint(file_id, NOT_FOUND)
 
     def _resolve_read(self, path: str) -> tuple[Version, str]:
         location = self._parse_path(path)
@@ -390,8 +393,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
             if self._is_current(view, self._parse_path(root))
         }
         options = self.storage_options | {"config": self.client.config_path, "pin": self._pin}
-        return make_instance, (type(self), (), options), versions
+        return make_instance, (type(self), (), options), (versions, self._read_sets[0])
 
-    def __setstate__(self, versions: dict[str, Version]) -> None:
+    def __setstate__(self, state: tuple[dict[str, Version], ZarrReadSet]) -> None:
+        versions, self._read_sets[0] = state
         for root, version in versions.items():
             self._views[root] = _View(version, get_write_stamp(version.dataset), time.monotonic())
