@@ -28,7 +28,7 @@ machines. *Loaded* runs had 8 cores of a shared machine with a load average of 1
 | New seeds with `--features slow_links` | 9100 to 9110: ten under 0.9%; 9106 9.6%, then 4.6% | |
 
 The runs span the last few commits of this entry. `slow_peer` also uses about 6% more CPU, and 20% in one run; its cause was not isolated, and
-an acknowledgement for each 128 KiB read is the suspect. `herd_paused_peers` took 25.5 s with the new hedge rule and without
+an acknowledgement for each 128 KiB read was the suspect (but see [restore-timeouts.md](restore-timeouts.md)). `herd_paused_peers` took 25.5 s with the new hedge rule and without
 declared reader groups, on a machine where 3cccc37 took 26.4 s, so the rule is probably not the cause. Seed 8023 stalls because its source is saturated, also without the fault.
 
 ## Measuring the link
