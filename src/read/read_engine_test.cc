@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "read/fetch/chunk_transfer.h"
 #include "read/flow/read_window.h"
 #include "read/testing/read_fixture.h"
 
@@ -120,6 +121,21 @@ TEST_P(ReadEngineTest, OverlappingRangesFetchEachBlockOnce) {
     return cluster_->Read(GetReader(index), chunks_[0], offset, random() % (300 * kKiB));
   }));
   EXPECT_LE(cluster_->GetSourceBytes(), chunks_[0]->length);
+}
+
+TEST_P(ReadEngineTest, WaitingRequestHoldsNoBlocksOfFinishedRequests) {
+  StartCluster(kMiB);
+  TransferTable table(nullptr);
+  const TransferPtr waiting = table.OpenTransfer(chunks_[0], ToBlockMask({2, 3}));
+  TransferPtr first = table.OpenTransfer(chunks_[0], ToBlockMask({0, 2}));
+  TransferPtr overlapping = table.OpenTransfer(chunks_[0], ToBlockMask({1, 2}));
+  const auto memory = std::make_shared<std::vector<std::byte>>(2 * kBlockSize);
+  first->AddRun({.blocks = {0, 2}, .bytes = Buffer(memory, *memory)}, {});
+  first.reset();
+  EXPECT_NE(overlapping->GetAvailableBlocks() & ToBlockMask({1, 2}), 0);
+  overlapping.reset();
+  EXPECT_EQ(waiting->GetAvailableBlocks(), 0);
+  EXPECT_EQ(memory.use_count(), 1);
 }
 
 TEST_P(ReadEngineTest, FetchOutlivesTheReadThatStartedIt) {

@@ -1,6 +1,7 @@
 #include "read/fetch/chunk_transfer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "cache/chunk_cache.h"
@@ -103,11 +104,35 @@ std::vector<std::shared_ptr<UpstreamFetch>> ChunkTransfer::GetFetches() const {
   return fetches;
 }
 
-TransferPtr TransferTable::OpenTransfer(ChunkPtr chunk) {
+class TransferTable::BlockPin {
+ public:
+  BlockPin(TransferPtr transfer, BlockMask blocks)
+      : transfer_(std::move(transfer)), blocks_(blocks) {
+    for (; blocks != 0; blocks &= blocks - 1) {
+      ++transfer_->request_counts_.at(std::countr_zero(blocks));
+    }
+  }
+  BlockPin(BlockPin&&) = delete;
+
+  ~BlockPin() {
+    auto& counts = transfer_->request_counts_;
+    for (; blocks_ != 0; blocks_ &= blocks_ - 1) --counts.at(std::countr_zero(blocks_));
+    std::erase_if(transfer_->runs_, [&](const BlockRun& run) {
+      return std::ranges::all_of(std::span(counts).subspan(run.blocks.begin, run.blocks.size()),
+                                 [](uint32_t count) { return count == 0; });
+    });
+  }
+
+ private:
+  TransferPtr transfer_;
+  BlockMask blocks_;
+};
+
+TransferPtr TransferTable::OpenTransfer(ChunkPtr chunk, BlockMask blocks) {
   std::weak_ptr<ChunkTransfer>& entry = transfers_[chunk->key];
   TransferPtr transfer = entry.lock();
   if (!transfer) entry = transfer = std::make_shared<ChunkTransfer>(*this, std::move(chunk));
-  return transfer;
+  return {std::make_shared<BlockPin>(transfer, blocks), transfer.get()};
 }
 
 }  // namespace tidepool

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,7 +27,7 @@ struct BlockRun {
 
 // A chunk while requests use it: the blocks that are available, and the fetches of the others. It
 // pins the chunk in the cache, and keeps on the heap the blocks for which the cache has no space,
-// so an available block stays available and nothing ever waits for memory.
+// so an available block stays available while a request needs it, and nothing waits for memory.
 class ChunkTransfer {
  public:
   ChunkTransfer(TransferTable& table, ChunkPtr chunk);
@@ -73,10 +74,13 @@ class ChunkTransfer {
   [[nodiscard]] std::vector<std::shared_ptr<UpstreamFetch>> GetFetches() const;
 
  private:
+  friend class TransferTable;
+
   TransferTable& table_;
   ChunkPtr chunk_;
   std::optional<ChunkHandle> handle_;
   std::vector<BlockRun> runs_;
+  std::array<uint32_t, kBlocksPerChunk> request_counts_{};  // By block.
   std::string server_name_;
   BlockMask fetched_blocks_ = 0;
   bool is_retained_ = false;
@@ -93,13 +97,16 @@ class TransferTable {
  public:
   explicit TransferTable(ChunkCache* cache) : cache_(cache) {}
 
-  TransferPtr OpenTransfer(ChunkPtr chunk);
+  // The result and its copies keep `blocks` available. Blocks that no request needs are released,
+  // or a backlog of small reads would hold the bytes of every finished read of the same chunks.
+  TransferPtr OpenTransfer(ChunkPtr chunk, BlockMask blocks);
 
   // Applies to later transfers.
   void set_accepts_shared_memory(bool accepts) { accepts_shared_memory_ = accepts; }
 
  private:
   friend class ChunkTransfer;
+  class BlockPin;
 
   ChunkCache* cache_;
   bool accepts_shared_memory_ = false;

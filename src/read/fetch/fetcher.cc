@@ -8,7 +8,7 @@ namespace tidepool {
 Subscription Fetcher::Subscribe(ChunkPtr chunk, BlockMask blocks, int level, Urgency urgency,
                                 SectorRange sectors) {
   urgency.batch_id = dependencies_.routing.router().GetBatchId(*chunk);
-  return {dependencies_, transfers_.OpenTransfer(std::move(chunk)), blocks, level, urgency,
+  return {dependencies_, transfers_.OpenTransfer(std::move(chunk), blocks), blocks, level, urgency,
           sectors};
 }
 

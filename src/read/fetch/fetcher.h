@@ -28,7 +28,7 @@ class Fetcher {
                                        Duration reply_timeout);
 
   bool HasUncachedBlocks(ChunkPtr chunk) {
-    return transfers_.OpenTransfer(std::move(chunk))->HasUncachedBlocks();
+    return transfers_.OpenTransfer(std::move(chunk), 0)->HasUncachedBlocks();
   }
 
  private:
