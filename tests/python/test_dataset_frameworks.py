@@ -107,11 +107,10 @@ def create_trainer(output_directory, **options):
     return lightning.Trainer(
         accelerator="cpu",
         default_root_dir=output_directory,
-        max_epochs=EPOCH_COUNT,
         logger=False,
         enable_progress_bar=False,
         enable_model_summary=False,
-        **options,
+        **{"max_epochs": EPOCH_COUNT} | options,
     )
 
 
@@ -145,6 +144,31 @@ def test_lightning_resumes_from_every_checkpoint(
     for path in checkpoint_paths:
         step = int(path.stem.removeprefix("step="))
         assert fit_model(path, enable_checkpointing=False) == expected[step:], path.name
+
+
+@pytest.mark.parametrize("has_validation", [False, True])
+@pytest.mark.parametrize(
+    "limits", [{}, {"limit_train_batches": 3}, {"max_epochs": None, "max_steps": 12}], ids=str
+)
+@pytest.mark.parametrize("first_interval", ["every_n_train_steps", "every_n_epochs"])
+def test_lightning_resumes_from_the_checkpoints_of_a_resumed_run(
+    version, tmp_path, first_interval, limits, has_validation
+):
+    def fit_model(name, checkpoint_path=None, interval="every_n_train_steps"):
+        model = RecordingModel()
+        loaders = [DataLoader(TokenWindowDataset(version, 1), 8) for _ in range(1 + has_validation)]
+        callback = ModelCheckpoint(tmp_path / name, "{step}", save_top_k=-1, **{interval: 1})
+        trainer = create_trainer(tmp_path, callbacks=callback, **limits)
+        trainer.fit(model, *loaders, ckpt_path=checkpoint_path)
+        return model.batches
+
+    expected = fit_model("first", interval=first_interval)
+    epoch_length = len(expected) // EPOCH_COUNT
+    assert (
+        fit_model("second", tmp_path / f"first/step={epoch_length}.ckpt") == expected[epoch_length:]
+    )
+    for step in range(epoch_length + 1, len(expected) + 1):
+        assert fit_model(f"third-{step}", tmp_path / f"second/step={step}.ckpt") == expected[step:]
 
 
 class AligningModel(RecordingModel):

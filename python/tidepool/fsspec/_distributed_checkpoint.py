@@ -9,9 +9,9 @@ its rank nor the id of its save, so those come from the call stack.
 import posixpath
 import re
 
+from tidepool._call_stack import find_caller_variables
 from tidepool.draft import Draft
 from tidepool.errors import AlreadyExistsError, ConflictError, InvalidArgumentError
-from tidepool.fsspec._unsafe_callers import find_caller_variables
 from tidepool.version import Version
 
 _SHARD_PATTERN = re.compile(r"(__\d+)_\d+\.distcp")

@@ -3,19 +3,11 @@
 import traceback
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
 
+from tidepool._call_stack import find_caller_variables
 from tidepool.errors import InvalidArgumentError
 
 _LOCAL_STRATEGIES = ("ModelParallelStrategy.", "FSDPStrategy.", "DeepSpeedStrategy.")
-
-
-def find_caller_variables(qualified_name: str) -> dict[str, Any] | None:
-    """Return the local variables of the function `qualified_name`, if it is among the callers."""
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_code.co_qualname == qualified_name:
-            return frame.f_locals
-    return None
 
 
 def refuse_cache_upload(local_paths: Iterable[str]) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 
 import torch.utils.data
 
+from tidepool._call_stack import find_caller_variables
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._progress import Progress
 from tidepool.torch._sampler import Sampler
@@ -19,6 +20,25 @@ _REMEDY = (
     "call tidepool.torch.align_lightning_progress(self.trainer) in on_train_start. Outside "
     "Lightning, call loader.set_epoch instead of loader.sampler.set_epoch"
 )
+
+
+def _start_epoch_after_resume() -> None:
+    """Make Lightning start a new epoch if it has resumed from the end of one.
+
+    After a checkpoint of the last batch, it does not count the next epoch's start. Later
+    checkpoints then look like the end of an epoch, from which it restores no loader. With
+    `max_steps`, it keeps the finished epoch's batch count, and so omits most of the next epoch.
+    """
+    variables = find_caller_variables("_FitLoop.on_advance_start")
+    if not variables or not hasattr(loop := variables["self"], "restarted_on_epoch_end"):
+        return
+    if loop.restarted_on_epoch_end:
+        loop.epoch_progress.increment_completed()
+        loop.epoch_loop.restarting = False
+        loop.epoch_loop.reset_restart_stage()
+    counts = loop.epoch_progress.current
+    if counts.ready == counts.processed:
+        loop.reset_restart_stage()
 
 
 class TrainerSampler(torch.utils.data.Sampler[int]):
@@ -53,6 +73,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
 
     def set_epoch(self, epoch: int) -> None:
         """Apply a framework's epoch counter, which restarts an epoch but never undoes a restore."""
+        _start_epoch_after_resume()
         is_new = not self._sampler.has_progress()
         progress = self._sampler.acquire_progress(is_replaced=True)
         if is_new and progress.has_trainer:  # The restore was for another loader.
