@@ -34,8 +34,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HerdTest, testing::Values(1, 2));
 
 TEST_P(HerdTest, EveryRelayModeDeliversOneCopyToEachHost) {
   for (const RelayMode mode : {RelayMode::kTree, RelayMode::kRedirect}) {
-    StartHerd(mode);
-    EXPECT_LT(RestoreCheckpoint(/*declares_groups=*/true), 1.15);
+    for (const bool declares_groups : {false, true}) {
+      SCOPED_TRACE(declares_groups);
+      StartHerd(mode);
+      EXPECT_LT(RestoreCheckpoint(declares_groups), 1.15);
+    }
   }
 }
 
@@ -329,6 +332,16 @@ TEST_P(IsolatedRelayTest, MeetsTheFailoverBoundAtTheStartOfAHerd) {
     StartHerd(5);
     ExpectSuccess(RunRestore(*cluster_, std::span(chunks_).first(4),
                              {.concurrency = 1, .start_spread = 0ms, .declares_groups = true}));
+    EXPECT_LE(ReadLastChunk(ancestor_count), (ancestor_count + 2) * kMiB);
+  }
+}
+
+TEST_P(IsolatedRelayTest, MeetsTheFailoverBoundInAnUndeclaredHerd) {
+  for (const size_t ancestor_count : {0, 7}) {
+    SCOPED_TRACE(ancestor_count);
+    StartHerd(5);
+    ExpectSuccess(RunRestore(*cluster_, std::span(chunks_).first(4),
+                             {.concurrency = 1, .start_spread = 0ms}));
     EXPECT_LE(ReadLastChunk(ancestor_count), (ancestor_count + 2) * kMiB);
   }
 }
