@@ -15,6 +15,8 @@ constexpr Duration kMinSampleInterval = 100ms;
 // One sample advances the schedule by no more, since it may be of a read that was never announced.
 constexpr int kDelayDivisor = 100;
 constexpr int kAdvanceDivisor = 4;
+// One late step is no evidence: any host's fault delays a whole job.
+constexpr int kMinDeviationCount = 3;
 // While the job is punctual, its lead time decays.
 constexpr Duration kLeadHalfLife = 120s;
 // Without a lead time, a range becomes due when it has been left unread for this long.
@@ -55,18 +57,18 @@ void PrefetchSchedule::RecordProgress(TimePoint position, TimePoint now) {
   const Duration interval = now - *std::exchange(sample_time_, now);
   delay_ += std::max(deviation, -interval / kAdvanceDivisor);
 
-  const bool is_punctual =
-      deviation <= interval / kDelayDivisor && deviation >= -interval / kAdvanceDivisor;
-  std::shift_left(recent_deviations_.begin(), recent_deviations_.end(), 1);
-  recent_deviations_.back() = is_punctual ? Duration::zero() : deviation;
-  if (is_punctual) {
+  if (deviation > interval / kDelayDivisor) {
+    deviation_count_ = std::clamp(deviation_count_ + 1, 1, kMinDeviationCount);
+  } else if (deviation < -interval / kAdvanceDivisor) {
+    deviation_count_ = std::clamp(deviation_count_ - 1, -kMinDeviationCount, -1);
+  } else {
+    deviation_count_ = 0;
     lead_time_ = FromSeconds(ToSeconds(lead_time_) *
                              std::exp2(-ToSeconds(interval) / ToSeconds(kLeadHalfLife)));
   }
-  // It is zero unless the samples are all late or all early.
-  const auto [lowest, highest] = std::ranges::minmax(recent_deviations_);
-  const Duration common_deviation = std::max({lowest, -highest, Duration::zero()});
-  lead_time_ = std::min(lead_time_ + (2 * common_deviation), kMaxLeadTime);
+  if (std::abs(deviation_count_) == kMinDeviationCount) {
+    lead_time_ = std::min(lead_time_ + (2 * std::chrono::abs(deviation)), kMaxLeadTime);
+  }
 }
 
 TimePoint PrefetchSchedule::GetReadTime(TimePoint position) const {

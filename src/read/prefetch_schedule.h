@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -47,10 +46,7 @@ class PrefetchSchedule {
   std::optional<TimePoint> sample_time_;
   Duration delay_{};
   Duration lead_time_{};
-  // Of the latest samples: positive if late, zero if punctual. Only the deviation that they all
-  // have in common raises the lead time, because any host's fault delays single steps of a whole
-  // job.
-  std::array<Duration, 3> recent_deviations_{};
+  int deviation_count_ = 0;  // Consecutive samples that were all late (positive) or all early.
 };
 
 // Prefetches `blocks` as ReadEngine::Prefetch does: early at first, and again once they are due.

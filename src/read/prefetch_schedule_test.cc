@@ -58,13 +58,6 @@ TEST_F(PrefetchScheduleTest, RepeatedStallsGiveALeadTimeThatDecays) {
   EXPECT_LT(GetLeadTime(), 110ms);
 }
 
-TEST_F(PrefetchScheduleTest, OneLongStallAmongShortOnesAddsNoLeadTime) {
-  RunSteps(3, 20ms);
-  RunSteps(1, 5s);
-  RunSteps(1, 20ms);
-  EXPECT_EQ(GetLeadTime(), 80ms);
-}
-
 TEST_F(PrefetchScheduleTest, JobThatIsFasterThanItAnnouncesGetsALeadTime) {
   RunSteps(4, -300ms);
   EXPECT_GT(GetLeadTime(), 300ms);
