@@ -73,6 +73,41 @@ slowest host's step 0.
 The larger cost was dropped: on 23 seeds, run in pairs on one machine, it shortened 10 first steps and lengthened 13, and
 it lowers the concurrency of small reads on a small node to 32.
 
+## Source bytes with a full cache
+
+`bench.sweep` seed 9602 (`--features none`) once read 9,778 MiB from the source, against 5,163 MiB at 3cccc37. There are two causes.
+A figure is one run, some with TLS. All but those two and the 5,909 are from a shared machine.
+
+| Seed 9602, source MiB | Now | 3cccc37 |
+|---|--:|--:|
+| No faults, no announcements | 3,562 | 3,518 |
+| No faults | 4,817 | 3,898 |
+| Faults, no announcements | 4,694 | |
+| Faults, and under 1% stall | 5,735, 5,853, 5,909 | 5,163 |
+| Faults, and 5% stall | 9,778 | 7,946 |
+| No faults but a paused reader, which stalls two steps by 0.8 and 1.2 s | 6,366, 6,689 | 5,084 |
+
+**Announcements cost 35% here, and cost 11% at 3cccc37.** The dataset is a little larger than the caches, so misses are few, and each
+load by an owner evicts a retained extent: 3,890 MiB were evicted instead of 657. Which part of that causes the misses was not isolated.
+Of 16 other seeds that both builds finished, two with announcements read more, by 5 and 16%, and five read less.
+
+**A short fault leaves a long lead time**, in both builds. After three late samples, `PrefetchSchedule` adds twice the latest
+deviation, which has a half-life of 120 s. In a trace with the paused reader, deviations of 16, 13 and 752 ms gave 1.5 s. The prefetch
+buffers then displace retained data: the bad run still read 400 MiB/s after its faults had ended, and a good one about 180.
+Whether the slow link stalls enough steps in a row differs between runs.
+
+Every more cautious rule stalls a job that needs the lead time. The last column is the mean of seeds 1 to 20 of `simulate_epochs
+--hosts 4 --data-mib 1024 --steps 100 --announce-steps 8 --prefetch-steps 0 --sigma 1 --source-p99-ms 400`.
+
+| Increase of the lead time | Paused reader: source MiB | Long latency tail: stall, % |
+|---|--:|--:|
+| **Kept:** twice the latest deviation | 6,366, 6,689 | 6.8 |
+| Twice the median of the three | 6,058 | 8.3 |
+| Twice the latest, but at most the lead time or twice the smallest | 5,638 | 8.8 |
+| Twice the smallest: "Raise the lead time only by the deviation of three samples", reverted by "Raise the lead time by the latest deviation again" | 5,228 | 11.8 |
+
+A faster decay of a lead time that was raised only once was not tried.
+
 ## What is left
 
 `cold_first_step` misses 0.8 s and a fifth of the requests. The source's request limit alone takes 0.5 s, its p99 latency 0.12 s,
