@@ -19,8 +19,18 @@ constexpr double kSlowStartRoundTripCount = 8;
 // How fast the base rate falls while even the smallest limit does not end the delays.
 constexpr Duration kRateHalvingTime = 15s;
 
+// A standing latency above this is a queue even with few reads, which other processes have filled.
+constexpr Duration kMinOverloadDelay = 1s;
+// How fast that threshold rises while even the smallest limit does not end the delays.
+constexpr Duration kOverloadDelayDoublingTime = 30s;
+// Without a bound, the processes would raise each other's thresholds until reads time out.
+constexpr Duration kMaxRaisedOverloadDelay = 3s;
+// A higher limit only halves, so that one pause of a fast store costs little.
+constexpr double kMaxMinimizedLimit = 4 * CongestionWindow::kInitialLimit;
+
 constexpr uint64_t kSampleCount = 16;
 constexpr size_t kStandingQueueCount = 8;  // Consecutive delayed heads.
+constexpr size_t kOverloadHeadCount = 3;   // An overloaded store answers one process rarely.
 // It takes three delays among recent bodies, so isolated ones, which every store has, cost nothing.
 constexpr double kCongestedFraction = 0.15;
 
@@ -30,6 +40,14 @@ constexpr double kSlowIncrease = 0.125;
 constexpr Duration kSlowIncreaseDuration = 5s;  // After a decrease.
 // An older limit or congestion says nothing about the store's present state.
 constexpr Duration kMemoryDuration = 15s;
+
+// How long a burst counts as a backlog without further evidence.
+constexpr Duration kBurstDuration = 4s;
+// The smaller capacity of a backlog lengthens its queue, which must not count as the next burst.
+constexpr size_t kMinRepeatedBurstSize = 3 * CongestionWindow::kInitialLimit;
+// A read that arrives this long after it was needed has waited behind others of its job.
+constexpr Duration kMinBacklogLateness = 2s;
+constexpr size_t kBacklogLateReadCount = 4;  // In a row. One large read has a few late parts.
 
 // With one small window on each node, some hosts of the job would complete almost no read.
 constexpr size_t kMinBacklogCapacity = 2;
@@ -55,8 +73,7 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Deman
   }
   const std::pair key(urgency.job_id, GetSizeClass(byte_count));
   Flow& flow = flows_.try_emplace(key, clock_).first->second;
-  if (++flow.read_count > kInitialLimit) flow.has_backlog = true;
-  UpdateCapacity(flow);
+  RecordArrival(flow, urgency);
   const boost::scope::defer_guard on_exit([&] {
     --flow.read_count;
     UpdateCapacity(flow);
@@ -69,12 +86,33 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Deman
   co_return status;
 }
 
+// The reads of a backlog have waited at their host, so all of them arrive late. Independent readers
+// of one job also cause bursts, but their reads arrive on time. A burst is therefore a backlog only
+// until its first late reads could arrive.
+void CongestionWindow::RecordArrival(Flow& flow, const Urgency& urgency) {
+  const TimePoint now = clock_.Now();
+  const bool is_late = urgency.GetDeadline(now) < now - kMinBacklogLateness;
+  flow.late_read_count = is_late ? flow.late_read_count + 1 : 0;
+  ++flow.read_count;
+  const size_t min_burst_size =
+      flow.burst_end_time == TimePoint::min() ? kInitialLimit : kMinRepeatedBurstSize;
+  if (flow.read_count > min_burst_size) flow.burst_end_time = now + kBurstDuration;
+  const bool is_confirmed =
+      is_late && (HasBacklog(flow) || flow.late_read_count >= kBacklogLateReadCount);
+  flow.backlog_end_time = is_confirmed ? now + kMemoryDuration : flow.burst_end_time;
+  UpdateCapacity(flow);
+}
+
+bool CongestionWindow::HasBacklog(const Flow& flow) const {
+  return flow.backlog_end_time > clock_.Now();
+}
+
 Task<> CongestionWindow::RequeueRead(Sample& sample, Urgency urgency, Demand* demanded) {
   sample = {.byte_count = sample.byte_count, .flow = sample.flow};
   sample.permit = co_await sample.flow->queue.Acquire(urgency, 1, demanded);
 }
 
-void CongestionWindow::RecordSlowLink() {
+void CongestionWindow::MinimizeLimit() {
   last_decrease_time_ = clock_.Now();
   SetLimit(1);
 }
@@ -87,17 +125,23 @@ void CongestionWindow::RecordResponse(Sample& sample) {
   mean_latency_s_ += (ToSeconds(latency) - mean_latency_s_) /
                      static_cast<double>(std::min(response_count_, kSampleCount));
   // The fastest responses arrive first, so the mean of fewer samples is too low.
-  if (response_count_ == kSampleCount) base_latency_s_ = mean_latency_s_;
+  if (response_count_ == kSampleCount) base_latency_s_ = min_latency_s_ = mean_latency_s_;
   base_latency_s_ = std::min(base_latency_s_, mean_latency_s_);
+  min_latency_s_ = std::min(min_latency_s_, mean_latency_s_);
 
   if (sample.send_time < prompt_send_time_) return;
-  if (response_count_ < kSampleCount || !IsDelay(latency, kDelayFactor * base_latency_s_)) {
+  const bool is_overload = IsOverloadDelay(latency);
+  if (response_count_ < kSampleCount ||
+      !(is_overload || IsDelay(latency, kDelayFactor * base_latency_s_))) {
     prompt_send_time_ = sample.send_time;
     delayed_head_count_ = 0;
     return;
   }
-  if (sample.send_time == prompt_send_time_ || ++delayed_head_count_ < kStandingQueueCount) return;
-  if (limit_ > kInitialLimit) {
+  if (sample.send_time == prompt_send_time_) return;
+  if (++delayed_head_count_ < (is_overload ? kOverloadHeadCount : kStandingQueueCount)) return;
+  if (is_overload) {
+    RecordOverload(sample);
+  } else if (limit_ > kInitialLimit) {
     DecreaseLimit(sample, kInitialLimit);
   } else if (sample.send_time > last_decrease_time_ &&
              clock_.Now() > congestion_time_ + kMemoryDuration) {
@@ -107,7 +151,31 @@ void CongestionWindow::RecordResponse(Sample& sample) {
   }
 }
 
+bool CongestionWindow::IsOverloadDelay(Duration latency) const {
+  return response_count_ >= kSampleCount && latency > kMinOverloadDelay &&
+         ToSeconds(latency) > kDelayFactor * min_latency_s_;
+}
+
+void CongestionWindow::RecordOverload(const Sample& sample) {
+  const TimePoint now = clock_.Now();
+  congestion_time_ = now;
+  if (limit_ > kMaxMinimizedLimit) {
+    DecreaseLimit(sample, kInitialLimit);
+    return;
+  }
+  if (sample.send_time <= last_decrease_time_) return;
+  if (limit_ < 2) {
+    const Duration interval = std::min(now - last_decrease_time_, kMemoryDuration);
+    const double delay_s = std::max(kDelayFactor * min_latency_s_, ToSeconds(kMinOverloadDelay)) *
+                           std::exp2(ToSeconds(interval) / ToSeconds(kOverloadDelayDoublingTime));
+    min_latency_s_ = std::max(min_latency_s_,
+                              std::min(delay_s, ToSeconds(kMaxRaisedOverloadDelay)) / kDelayFactor);
+  }
+  MinimizeLimit();
+}
+
 void CongestionWindow::CheckProgress(Sample& sample, bool is_stalled) {
+  UpdateCapacity(*sample.flow);  // Its backlog may have expired.
   if (sample.is_body_delayed || sample.response_time == kNoDeadline) return;
   const TimePoint now = clock_.Now();
   sample.is_body_delayed =
@@ -145,7 +213,10 @@ void CongestionWindow::RecordCompletion(Sample& sample, bool is_limit_reached) {
   base_rate_ = std::max(base_rate_, static_cast<double>(sample.byte_count) / duration_s);
   if (sample.is_body_delayed) return;
   delayed_fraction_ *= 1 - GetSampleWeight();
-  if (!is_limit_reached || delayed_head_count_ >= kStandingQueueCount) return;
+  if (!is_limit_reached || delayed_head_count_ >= kStandingQueueCount ||
+      IsOverloadDelay(sample.response_time - sample.send_time)) {
+    return;
+  }
   last_use_time_ = now;
   const bool is_recovering = now < last_decrease_time_ + kSlowIncreaseDuration;
   SetLimit(limit_ + (is_recovering ? kSlowIncrease : kFastIncrease));
@@ -165,7 +236,7 @@ void CongestionWindow::SetLimit(double limit) {
 
 void CongestionWindow::UpdateCapacity(Flow& flow) const {
   flow.queue.SetCapacity(std::max(static_cast<size_t>(limit_),
-                                  flow.has_backlog ? kMinBacklogCapacity : kInitialLimit));
+                                  HasBacklog(flow) ? kMinBacklogCapacity : kInitialLimit));
 }
 
 double CongestionWindow::GetMaxRunningCount() const {

@@ -61,11 +61,12 @@ class S3ConcurrencyTest : public ::testing::Test {
   }
 
   // Each reader starts its next read when the previous one has ended or timed out.
-  void StartReaders(size_t count, Duration timeout = 1h) {
+  void StartReaders(size_t count, Duration timeout = 1h, Urgency urgency = {}) {
     for (size_t index = 0; index < count; ++index) {
-      tasks_.Spawn([this, timeout]() -> Task<> {
+      tasks_.Spawn([this, timeout, urgency]() -> Task<> {
         while (true) {
-          if (co_await WithTimeout(simulator_.clock(), timeout, ReadObject())) ++completed_count_;
+          if (co_await WithTimeout(simulator_.clock(), timeout, ReadObject(urgency)))
+            ++completed_count_;
         }
       });
     }
@@ -135,6 +136,42 @@ TEST_F(S3ConcurrencyTest, RecoversFromALatencyThatItDidNotCause) {
   EXPECT_GT(MeasureReadRate(6s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
 }
 
+TEST_F(S3ConcurrencyTest, ABacklogAddsLittleToAQueueThatOtherProcessesFill) {
+  latency_ = 20ms;
+  StartReaders(500);
+  simulator_.RunFor(500ms);
+  latency_ = 6s;
+  simulator_.RunFor(200s);
+  MeasureReadRate(20s);
+  EXPECT_EQ(max_pending_count_, 2);
+  // The queue explains a silence, so no reader fails over.
+  simulator_.RunFor(6s);
+  EXPECT_GT(store_->GetLastResponseTime({.key = "key"}), simulator_.clock().Now() - 1s);
+
+  latency_ = 100ms;
+  simulator_.RunFor(12s);
+  EXPECT_GT(MeasureReadRate(1s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
+}
+
+TEST_F(S3ConcurrencyTest, OnePauseOfTheStoreAtMostHalvesTheLimit) {
+  StartReaders(500);
+  simulator_.RunFor(1s);
+  latency_ = 2s;
+  simulator_.RunFor(1s);
+  latency_ = 100ms;
+  simulator_.RunFor(1200ms);
+  EXPECT_GT(MeasureReadRate(500ms), 0.45 * kMaxConcurrency / ToSeconds(latency_));
+}
+
+TEST_F(S3ConcurrencyTest, RecoversFromAPermanentLatencyOfSeconds) {
+  latency_ = 20ms;
+  StartReaders(500);
+  simulator_.RunFor(500ms);
+  latency_ = 2s;
+  simulator_.RunFor(70s);
+  EXPECT_GT(MeasureReadRate(20s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
+}
+
 TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
   workers_.SetCapacity(8);
   StartReaders(500);
@@ -145,7 +182,7 @@ TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
 
 TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
   latency_ = 10ms;
-  StartReaders(16);
+  StartReaders(32);
   simulator_.RunFor(200ms);
   server_.machine().link().uplink.set_rate(kMiB);
   simulator_.RunFor(30s);
@@ -161,7 +198,7 @@ TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
 }
 
 TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
-  StartReaders(16);
+  StartReaders(32);
   simulator_.RunFor(1s);
   server_.machine().link().uplink.set_rate(256 * kKiB);
   simulator_.RunFor(30s);
@@ -180,6 +217,32 @@ TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
   });
   simulator_.RunFor(100ms);
   EXPECT_EQ(pending_count_, backlog_count + 9);
+}
+
+TEST_F(S3ConcurrencyTest, ABurstOfIndependentReadersDoesNotRemainABacklog) {
+  latency_ = 10ms;
+  StartReaders(6);
+  simulator_.RunFor(200ms);
+  server_.machine().link().uplink.set_rate(256 * kKiB);
+  simulator_.RunFor(20s);
+  for (int index = 0; index < 4; ++index) {
+    tasks_.Spawn([&]() -> Task<> { std::ignore = co_await ReadObject(); });
+  }
+  simulator_.RunFor(20s);
+  latency_ = 9s;  // Every running read becomes pending at the store.
+  simulator_.RunFor(5s);
+  EXPECT_GE(pending_count_, 6);
+}
+
+TEST_F(S3ConcurrencyTest, AFewReadsThatAllArriveLateAreABacklog) {
+  latency_ = 10ms;
+  StartReaders(6, /*timeout=*/1h, {.needed_at = simulator_.clock().Now() + 1ms});
+  simulator_.RunFor(200ms);
+  server_.machine().link().uplink.set_rate(256 * kKiB);
+  simulator_.RunFor(30s);
+  latency_ = 9s;  // Every running read becomes pending at the store.
+  simulator_.RunFor(5s);
+  EXPECT_EQ(pending_count_, 2);
 }
 
 TEST_F(S3ConcurrencyTest, AStarvedBodyMovesToANewConnection) {
