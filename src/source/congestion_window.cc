@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <boost/scope/defer.hpp>
+#include <climits>
 #include <cmath>
 #include <ranges>
 
@@ -64,7 +65,8 @@ bool IsDelay(Duration duration, double limit_s) {
 
 }  // namespace
 
-Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
+Task<Status> CongestionWindow::RunRead(Urgency urgency, Duration lateness, size_t byte_count,
+                                       Demand* demanded,
                                        std::function<Task<Status>(Sample&)> read) {
   const TimePoint now = clock_.Now();
   if (now > std::max(last_use_time_, last_decrease_time_) + kMemoryDuration) {
@@ -73,7 +75,7 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Deman
   }
   const std::pair key(urgency.job_id, GetSizeClass(byte_count));
   Flow& flow = flows_.try_emplace(key, clock_).first->second;
-  RecordArrival(flow, urgency);
+  RecordArrival(urgency.job_id, flow, lateness);
   const boost::scope::defer_guard on_exit([&] {
     --flow.read_count;
     UpdateCapacity(flow);
@@ -89,22 +91,29 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Deman
 // The reads of a backlog have waited at their host, so all of them arrive late. Independent readers
 // of one job also cause bursts, but their reads arrive on time. A burst is therefore a backlog only
 // until its first late reads could arrive.
-void CongestionWindow::RecordArrival(Flow& flow, const Urgency& urgency) {
+void CongestionWindow::RecordArrival(uint64_t job_id, Flow& flow, Duration lateness) {
   const TimePoint now = clock_.Now();
-  const bool is_late = urgency.GetDeadline(now) < now - kMinBacklogLateness;
-  flow.late_read_count = is_late ? flow.late_read_count + 1 : 0;
-  ++flow.read_count;
   const size_t min_burst_size =
       flow.burst_end_time == TimePoint::min() ? kInitialLimit : kMinRepeatedBurstSize;
-  if (flow.read_count > min_burst_size) flow.burst_end_time = now + kBurstDuration;
-  const bool is_confirmed =
-      is_late && (HasBacklog(flow) || flow.late_read_count >= kBacklogLateReadCount);
-  flow.backlog_end_time = is_confirmed ? now + kMemoryDuration : flow.burst_end_time;
-  UpdateCapacity(flow);
+  if (++flow.read_count > min_burst_size) flow.burst_end_time = now + kBurstDuration;
+  if (lateness > kMinBacklogLateness) {
+    if (++flow.late_read_count >= kBacklogLateReadCount || HasBacklog(flow)) {
+      flow.backlog_end_time = now + kMemoryDuration;
+    }
+    UpdateCapacity(flow);
+    return;
+  }
+  const std::ranges::subrange job_flows(flows_.lower_bound({job_id, 0}),
+                                        flows_.upper_bound({job_id, INT_MAX}));
+  for (Flow& job_flow : job_flows | std::views::values) {
+    job_flow.late_read_count = 0;
+    job_flow.backlog_end_time = TimePoint::min();
+    UpdateCapacity(job_flow);
+  }
 }
 
 bool CongestionWindow::HasBacklog(const Flow& flow) const {
-  return flow.backlog_end_time > clock_.Now();
+  return std::max(flow.burst_end_time, flow.backlog_end_time) > clock_.Now();
 }
 
 Task<> CongestionWindow::RequeueRead(Sample& sample, Urgency urgency, Demand* demanded) {

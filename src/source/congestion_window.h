@@ -39,8 +39,8 @@ class CongestionWindow {
 
   explicit CongestionWindow(Clock& clock) : clock_(clock) {}
 
-  // Runs `read` once its job is below the limit.
-  Task<Status> RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
+  // Runs `read` once its job is below the limit. See BackendRead for `lateness`.
+  Task<Status> RunRead(Urgency urgency, Duration lateness, size_t byte_count, Demand* demanded,
                        std::function<Task<Status>(Sample&)> read);
 
   // Returns the slot of a running read to its queue, and waits for another. The limit may have
@@ -73,7 +73,7 @@ class CongestionWindow {
     TimePoint backlog_end_time = TimePoint::min();
   };
 
-  void RecordArrival(Flow& flow, const Urgency& urgency);
+  void RecordArrival(uint64_t job_id, Flow& flow, Duration lateness);
   [[nodiscard]] bool HasBacklog(const Flow& flow) const;
   [[nodiscard]] bool IsOverloadDelay(Duration latency) const;
   void RecordOverload(const Sample& sample);

@@ -67,8 +67,8 @@ class S3Backend final : public SourceBackend {
         client_(runtime, std::move(options), endpoint.region, std::move(credentials)) {}
 
   Task<Status> Read(BackendRead read) override {
-    return window_.RunRead(read.urgency, GetTotalSize(read.destinations), read.demanded,
-                           std::bind_front(&S3Backend::RunTransfer, this, read));
+    return window_.RunRead(read.urgency, read.lateness, GetTotalSize(read.destinations),
+                           read.demanded, std::bind_front(&S3Backend::RunTransfer, this, read));
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
