@@ -44,8 +44,6 @@ constexpr Duration kMemoryDuration = 15s;
 
 // How long a burst counts as a backlog without further evidence.
 constexpr Duration kBurstDuration = 4s;
-// The smaller capacity of a backlog lengthens its queue, which must not count as the next burst.
-constexpr size_t kMinRepeatedBurstSize = 3 * CongestionWindow::kInitialLimit;
 // A read that arrives this long after it was needed has waited behind others of its job.
 constexpr Duration kMinBacklogLateness = 2s;
 constexpr size_t kBacklogLateReadCount = 4;  // In a row. One large read has a few late parts.
@@ -93,9 +91,10 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, Duration lateness, size_
 // until its first late reads could arrive.
 void CongestionWindow::RecordArrival(uint64_t job_id, Flow& flow, Duration lateness) {
   const TimePoint now = clock_.Now();
-  const size_t min_burst_size =
-      flow.burst_end_time == TimePoint::min() ? kInitialLimit : kMinRepeatedBurstSize;
-  if (++flow.read_count > min_burst_size) flow.burst_end_time = now + kBurstDuration;
+  // Only the first burst counts, because the smaller capacity of a backlog lengthens its queue.
+  if (++flow.read_count > kInitialLimit && flow.burst_end_time == TimePoint::min()) {
+    flow.burst_end_time = now + kBurstDuration;
+  }
   if (lateness > kMinBacklogLateness) {
     if (++flow.late_read_count >= kBacklogLateReadCount || HasBacklog(flow)) {
       flow.backlog_end_time = now + kMemoryDuration;

@@ -72,6 +72,11 @@ class S3ConcurrencyTest : public ::testing::Test {
     }
   }
 
+  // Every read is needed now, so the later ones arrive late, as after a wait at their host.
+  void StartBacklog(size_t count) {
+    StartReaders(count, /*timeout=*/1h, {.needed_at = simulator_.clock().Now() + 1ms});
+  }
+
   double MeasureReadRate(Duration duration) {
     completed_count_ = 0;
     max_pending_count_ = 0;
@@ -138,7 +143,7 @@ TEST_F(S3ConcurrencyTest, RecoversFromALatencyThatItDidNotCause) {
 
 TEST_F(S3ConcurrencyTest, ABacklogAddsLittleToAQueueThatOtherProcessesFill) {
   latency_ = 20ms;
-  StartReaders(500);
+  StartBacklog(500);
   simulator_.RunFor(500ms);
   latency_ = 6s;
   simulator_.RunFor(200s);
@@ -165,7 +170,7 @@ TEST_F(S3ConcurrencyTest, OnePauseOfTheStoreAtMostHalvesTheLimit) {
 
 TEST_F(S3ConcurrencyTest, RecoversFromAPermanentLatencyOfSeconds) {
   latency_ = 20ms;
-  StartReaders(500);
+  StartBacklog(500);
   simulator_.RunFor(500ms);
   latency_ = 2s;
   simulator_.RunFor(70s);
@@ -182,7 +187,7 @@ TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
 
 TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
   latency_ = 10ms;
-  StartReaders(32);
+  StartBacklog(16);
   simulator_.RunFor(200ms);
   server_.machine().link().uplink.set_rate(kMiB);
   simulator_.RunFor(30s);
@@ -198,7 +203,7 @@ TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
 }
 
 TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
-  StartReaders(32);
+  StartBacklog(16);
   simulator_.RunFor(1s);
   server_.machine().link().uplink.set_rate(256 * kKiB);
   simulator_.RunFor(30s);
@@ -213,7 +218,9 @@ TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
   EXPECT_EQ(pending_count_, backlog_count + 8);
 
   tasks_.Spawn([&]() -> Task<> {
-    std::ignore = co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(100), {});
+    const Urgency urgency{.needed_at = simulator_.clock().Now() - 10s};  // Of the same backlog.
+    std::ignore =
+        co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(100), {.urgency = urgency});
   });
   simulator_.RunFor(100ms);
   EXPECT_EQ(pending_count_, backlog_count + 9);
@@ -236,7 +243,7 @@ TEST_F(S3ConcurrencyTest, ABurstOfIndependentReadersDoesNotRemainABacklog) {
 
 TEST_F(S3ConcurrencyTest, AFewReadsThatAllArriveLateAreABacklog) {
   latency_ = 10ms;
-  StartReaders(6, /*timeout=*/1h, {.needed_at = simulator_.clock().Now() + 1ms});
+  StartBacklog(6);
   simulator_.RunFor(200ms);
   server_.machine().link().uplink.set_rate(256 * kKiB);
   simulator_.RunFor(30s);
