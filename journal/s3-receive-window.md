@@ -100,3 +100,5 @@ An eleventh run passed with 21.8 s. The other overloads passed once each with bo
 
 In the traces, requests for 16 KiB ran for 8 to 11 s, many without a wait in the `CongestionWindow`, and 18 of 16,000 reads had a
 small window. The queue is therefore probably inside MinIO, where the jobs are not known. That was not isolated further.
+
+[s3-overload.md](s3-overload.md) isolates both failures.
