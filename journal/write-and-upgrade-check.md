@@ -31,7 +31,7 @@ names of its reads until it ends. Old and new alternately, three runs each:
 The first attempt also kept the read that protects a shard from PyTorch's cleanup, so a later `put` of that checkpoint
 conflicted. The adapter has 1,378 lines, against 953 in 3cccc37: the goal of less code is missed.
 
-These remain, and the manual states them:
+These remained. [The final check](final-check.md#two-lost-updates-through-fsspec) closed those of zarr and of threads:
 
 | Case | Why it stays |
 |---|---|
