@@ -93,6 +93,9 @@ the middle of a gradient accumulation, just after a resume. The killed job ended
 
 The slowest fetch took 0.84 s. In the herds, the worst had 0.75 s plus 0.27 s of scheduling delay.
 
+The source client's congestion window changed after these runs, up to 3842a2a. There, seed 8117 ran `services`, `network` and `reads` on MinIO with
+7,418 reads and no violation, and simulation seeds 10,000 to 10,999 passed. The overloads were not run again.
+
 ## Simulation
 
 Seeds 0 to 9,999 pass at daa00cb, including 1026, 1108, 4903 and 7739, with 7.1 million reads, 270,000 publishes and 330,000 faults. All 10,000 pass again after the fixes.
