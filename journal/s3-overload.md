@@ -43,17 +43,20 @@ The starved MinIO gets 2 ms in every 100 ms only if it is scheduled at once, so 
 | Halving above 32, and the bound of 3 s | 52-66 | 12.3, **41.2** | 19.5 (**R**) |
 | Three heads | 53-68 | **17.4** (and background 30.0), **29.5**, 9.4, **18.2**, 9.3 | 17.9, 27.7, **30.1**, 25.7 (**R**) |
 | Lateness before the scheduler; an arrival on time ends the backlog | 38-52 | 12.2, **39.9** (and background 30.0, R), **25.6** (and the flood 35.6) | 14.8, 21.0, 18.2 (**R**) |
-| Only the first burst counts (kept) | 36-49 | **16.9**, 7.6 | 25.1 |
+| Only the first burst counts (kept) | 31-49 | **16.9**, 7.6, **16.5** | 25.1, 16.5, 19.7 |
+| The same | 13-33 | 5.1, 12.2, 6.3 | 21.9, 29.1, **34.3** |
 
 R is the mean read latency after recovery. In each such run the flood's 6,000 reads took over 20 s to drain, and so reached the
 measured window. At a load of 35 they took 13 s, before and after this change.
 
 ## What remains
 
-**The starved store still fails in some runs.** In the traced runs with high latency it answered about ten requests a second or fewer. Before any node had seen three
+**The starved store still fails: 2 of the final 6 runs,** both with a read from the first 4 s, at a load above 30. The final runs had no trace.
+In the traced runs with high latency it answered about ten requests a second or fewer. Before any node had seen three
 responses, 34 to 45 reads of the flood were running, and heads took 4 to 7 s for the first 20 to 30 s. The low-rate job sends two reads a
 second through one node, whose eight slots then complete fewer. Some heads also exceed the idle timeout of 10 s, and are requested again.
 Even at its minimum the flood has two reads on each of five nodes, about as many as the low-rate job. A limit for a job across nodes
 would be needed, and was not built.
 
-On the link, ordinary connections still starve: one traced read of 1 MB took 22 s on five connections.
+**The slow link still fails: 1 of the final 6 runs,** at a load of 14, which shows no gain over 3 of 11. That was a read of 1.96 MB through the mount.
+Its cause was not isolated. In traced runs, ordinary connections still starved: one read of 1 MB took 22 s on five connections.
