@@ -45,3 +45,17 @@ The targets, raw TCP's stall plus 2 points and 5% of hedged bytes, are missed. T
 a third, and it doubles the bytes that small reads move.
 
 The other scenarios of these two campaigns are in [separate-machines.md](separate-machines.md#64-and-300-machines-with-tls).
+
+## Does it win by itself?
+
+The grid was suspected of feeding an overload with handshakes, so a build with a switch ran beside it on 52 one-core hosts, alternately.
+
+| Build | `slow_peer`: stall | Median read | `herd`, s | Handshakes in `herd` | CPU s/GiB |
+|---|--:|--:|--:|--:|--:|
+| No grid | 4.1% | 30 ms | 8.2, 7.4, 5.6 | 365 to 437 | 3.4 to 3.8 |
+| The grid, started by any fetch | 2.3% | 18 ms | 6.0, 7.7, 6.0 | 1,094 to 1,626 | 3.8 to 3.9 |
+| **Kept:** started by a fetch of data from an owner (later runs) | 2.4% | 18 ms | 6.5, 5.9, 6.0 | 371 to 389 | 3.5 to 3.7 |
+
+It wins for small reads, in single runs. In a herd the times are too noisy to tell, but hosts that had finished sent their handshakes to
+the slowest ones. A restore through trees now starts none, and a node opens none while it has a fetch running. At this size nothing is
+forwarded, so only the early connections were measured.
