@@ -5,7 +5,7 @@ The designs are in [announced-reads.md](announced-reads.md), [declining-owners.m
 This entry compares their sum with release 3cccc37. All runs use TLS, and builds alternate on one machine unless stated.
 
 The 32-core and 8-core tables and the first sweeps timed daa00cb, the 288 machines and the paired sweep 25bb561, and the baseline comparison and the
-1,000 machines d6e4e68. Later commits changed the control of concurrency for S3 stores, and Python code.
+1,000 machines d6e4e68. Later commits change only Python code.
 
 ## The four scenarios, on 8 cores
 

@@ -1,5 +1,10 @@
 # A queue inside an S3 store, and what a backlog is
 
+**The rules below are not in the product.** They are commits ae056b3, b9973a3 and 3842a2a, which "Restore the backlog rule for S3 stores" reverts.
+They needed two existing tests to use late readers, and an independent review found both weaker: 16 readers that are on time no longer yielded a
+congested link, and one small read on time unthrottled its job's backlog. Neither fault test passed every time with them either. The traced causes stand,
+and the rules are the starting point for a design that keeps both guarantees. The product's figures are those of the row "Before".
+
 ## Problem
 
 With MinIO, `overload_cpu_starved_source` always failed and `overload_refusing_source` failed in 3 of 11 runs

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <boost/scope/defer.hpp>
-#include <climits>
 #include <cmath>
 #include <ranges>
 
@@ -20,18 +19,8 @@ constexpr double kSlowStartRoundTripCount = 8;
 // How fast the base rate falls while even the smallest limit does not end the delays.
 constexpr Duration kRateHalvingTime = 15s;
 
-// A standing latency above this is a queue even with few reads, which other processes have filled.
-constexpr Duration kMinOverloadDelay = 1s;
-// How fast that threshold rises while even the smallest limit does not end the delays.
-constexpr Duration kOverloadDelayDoublingTime = 30s;
-// Without a bound, the processes would raise each other's thresholds until reads time out.
-constexpr Duration kMaxRaisedOverloadDelay = 3s;
-// A higher limit only halves, so that one pause of a fast store costs little.
-constexpr double kMaxMinimizedLimit = 4 * CongestionWindow::kInitialLimit;
-
 constexpr uint64_t kSampleCount = 16;
 constexpr size_t kStandingQueueCount = 8;  // Consecutive delayed heads.
-constexpr size_t kOverloadHeadCount = 3;   // An overloaded store answers one process rarely.
 // It takes three delays among recent bodies, so isolated ones, which every store has, cost nothing.
 constexpr double kCongestedFraction = 0.15;
 
@@ -41,12 +30,6 @@ constexpr double kSlowIncrease = 0.125;
 constexpr Duration kSlowIncreaseDuration = 5s;  // After a decrease.
 // An older limit or congestion says nothing about the store's present state.
 constexpr Duration kMemoryDuration = 15s;
-
-// How long a burst counts as a backlog without further evidence.
-constexpr Duration kBurstDuration = 4s;
-// A read that arrives this long after it was needed has waited behind others of its job.
-constexpr Duration kMinBacklogLateness = 2s;
-constexpr size_t kBacklogLateReadCount = 4;  // In a row. One large read has a few late parts.
 
 // With one small window on each node, some hosts of the job would complete almost no read.
 constexpr size_t kMinBacklogCapacity = 2;
@@ -63,8 +46,7 @@ bool IsDelay(Duration duration, double limit_s) {
 
 }  // namespace
 
-Task<Status> CongestionWindow::RunRead(Urgency urgency, Duration lateness, size_t byte_count,
-                                       Demand* demanded,
+Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
                                        std::function<Task<Status>(Sample&)> read) {
   const TimePoint now = clock_.Now();
   if (now > std::max(last_use_time_, last_decrease_time_) + kMemoryDuration) {
@@ -73,7 +55,8 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, Duration lateness, size_
   }
   const std::pair key(urgency.job_id, GetSizeClass(byte_count));
   Flow& flow = flows_.try_emplace(key, clock_).first->second;
-  RecordArrival(urgency.job_id, flow, lateness);
+  if (++flow.read_count > kInitialLimit) flow.has_backlog = true;
+  UpdateCapacity(flow);
   const boost::scope::defer_guard on_exit([&] {
     --flow.read_count;
     UpdateCapacity(flow);
@@ -86,41 +69,12 @@ Task<Status> CongestionWindow::RunRead(Urgency urgency, Duration lateness, size_
   co_return status;
 }
 
-// The reads of a backlog have waited at their host, so all of them arrive late. Independent readers
-// of one job also cause bursts, but their reads arrive on time. A burst is therefore a backlog only
-// until its first late reads could arrive.
-void CongestionWindow::RecordArrival(uint64_t job_id, Flow& flow, Duration lateness) {
-  const TimePoint now = clock_.Now();
-  // Only the first burst counts, because the smaller capacity of a backlog lengthens its queue.
-  if (++flow.read_count > kInitialLimit && flow.burst_end_time == TimePoint::min()) {
-    flow.burst_end_time = now + kBurstDuration;
-  }
-  if (lateness > kMinBacklogLateness) {
-    if (++flow.late_read_count >= kBacklogLateReadCount || HasBacklog(flow)) {
-      flow.backlog_end_time = now + kMemoryDuration;
-    }
-    UpdateCapacity(flow);
-    return;
-  }
-  const std::ranges::subrange job_flows(flows_.lower_bound({job_id, 0}),
-                                        flows_.upper_bound({job_id, INT_MAX}));
-  for (Flow& job_flow : job_flows | std::views::values) {
-    job_flow.late_read_count = 0;
-    job_flow.backlog_end_time = TimePoint::min();
-    UpdateCapacity(job_flow);
-  }
-}
-
-bool CongestionWindow::HasBacklog(const Flow& flow) const {
-  return std::max(flow.burst_end_time, flow.backlog_end_time) > clock_.Now();
-}
-
 Task<> CongestionWindow::RequeueRead(Sample& sample, Urgency urgency, Demand* demanded) {
   sample = {.byte_count = sample.byte_count, .flow = sample.flow};
   sample.permit = co_await sample.flow->queue.Acquire(urgency, 1, demanded);
 }
 
-void CongestionWindow::MinimizeLimit() {
+void CongestionWindow::RecordSlowLink() {
   last_decrease_time_ = clock_.Now();
   SetLimit(1);
 }
@@ -133,23 +87,17 @@ void CongestionWindow::RecordResponse(Sample& sample) {
   mean_latency_s_ += (ToSeconds(latency) - mean_latency_s_) /
                      static_cast<double>(std::min(response_count_, kSampleCount));
   // The fastest responses arrive first, so the mean of fewer samples is too low.
-  if (response_count_ == kSampleCount) base_latency_s_ = min_latency_s_ = mean_latency_s_;
+  if (response_count_ == kSampleCount) base_latency_s_ = mean_latency_s_;
   base_latency_s_ = std::min(base_latency_s_, mean_latency_s_);
-  min_latency_s_ = std::min(min_latency_s_, mean_latency_s_);
 
   if (sample.send_time < prompt_send_time_) return;
-  const bool is_overload = IsOverloadDelay(latency);
-  if (response_count_ < kSampleCount ||
-      !(is_overload || IsDelay(latency, kDelayFactor * base_latency_s_))) {
+  if (response_count_ < kSampleCount || !IsDelay(latency, kDelayFactor * base_latency_s_)) {
     prompt_send_time_ = sample.send_time;
     delayed_head_count_ = 0;
     return;
   }
-  if (sample.send_time == prompt_send_time_) return;
-  if (++delayed_head_count_ < (is_overload ? kOverloadHeadCount : kStandingQueueCount)) return;
-  if (is_overload) {
-    RecordOverload(sample);
-  } else if (limit_ > kInitialLimit) {
+  if (sample.send_time == prompt_send_time_ || ++delayed_head_count_ < kStandingQueueCount) return;
+  if (limit_ > kInitialLimit) {
     DecreaseLimit(sample, kInitialLimit);
   } else if (sample.send_time > last_decrease_time_ &&
              clock_.Now() > congestion_time_ + kMemoryDuration) {
@@ -159,31 +107,7 @@ void CongestionWindow::RecordResponse(Sample& sample) {
   }
 }
 
-bool CongestionWindow::IsOverloadDelay(Duration latency) const {
-  return response_count_ >= kSampleCount && latency > kMinOverloadDelay &&
-         ToSeconds(latency) > kDelayFactor * min_latency_s_;
-}
-
-void CongestionWindow::RecordOverload(const Sample& sample) {
-  const TimePoint now = clock_.Now();
-  congestion_time_ = now;
-  if (limit_ > kMaxMinimizedLimit) {
-    DecreaseLimit(sample, kInitialLimit);
-    return;
-  }
-  if (sample.send_time <= last_decrease_time_) return;
-  if (limit_ < 2) {
-    const Duration interval = std::min(now - last_decrease_time_, kMemoryDuration);
-    const double delay_s = std::max(kDelayFactor * min_latency_s_, ToSeconds(kMinOverloadDelay)) *
-                           std::exp2(ToSeconds(interval) / ToSeconds(kOverloadDelayDoublingTime));
-    min_latency_s_ = std::max(min_latency_s_,
-                              std::min(delay_s, ToSeconds(kMaxRaisedOverloadDelay)) / kDelayFactor);
-  }
-  MinimizeLimit();
-}
-
 void CongestionWindow::CheckProgress(Sample& sample, bool is_stalled) {
-  UpdateCapacity(*sample.flow);  // Its backlog may have expired.
   if (sample.is_body_delayed || sample.response_time == kNoDeadline) return;
   const TimePoint now = clock_.Now();
   sample.is_body_delayed =
@@ -221,10 +145,7 @@ void CongestionWindow::RecordCompletion(Sample& sample, bool is_limit_reached) {
   base_rate_ = std::max(base_rate_, static_cast<double>(sample.byte_count) / duration_s);
   if (sample.is_body_delayed) return;
   delayed_fraction_ *= 1 - GetSampleWeight();
-  if (!is_limit_reached || delayed_head_count_ >= kStandingQueueCount ||
-      IsOverloadDelay(sample.response_time - sample.send_time)) {
-    return;
-  }
+  if (!is_limit_reached || delayed_head_count_ >= kStandingQueueCount) return;
   last_use_time_ = now;
   const bool is_recovering = now < last_decrease_time_ + kSlowIncreaseDuration;
   SetLimit(limit_ + (is_recovering ? kSlowIncrease : kFastIncrease));
@@ -244,7 +165,7 @@ void CongestionWindow::SetLimit(double limit) {
 
 void CongestionWindow::UpdateCapacity(Flow& flow) const {
   flow.queue.SetCapacity(std::max(static_cast<size_t>(limit_),
-                                  HasBacklog(flow) ? kMinBacklogCapacity : kInitialLimit));
+                                  flow.has_backlog ? kMinBacklogCapacity : kInitialLimit));
 }
 
 double CongestionWindow::GetMaxRunningCount() const {

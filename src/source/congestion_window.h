@@ -17,7 +17,7 @@ namespace tidepool {
 //
 // TCP shares a link by connection, so a job that floods it must end up with the fewest. Only a job
 // with a backlog of reads of similar size therefore waits, and a small read never waits
-// for a large one. See journal/s3-connections.md and journal/s3-overload.md.
+// for a large one. See journal/s3-connections.md.
 //
 // Not thread-safe.
 class CongestionWindow {
@@ -39,18 +39,19 @@ class CongestionWindow {
 
   explicit CongestionWindow(Clock& clock) : clock_(clock) {}
 
-  // Runs `read` once its job is below the limit. See BackendRead for `lateness`.
-  Task<Status> RunRead(Urgency urgency, Duration lateness, size_t byte_count, Demand* demanded,
+  // Runs `read` once its job is below the limit.
+  Task<Status> RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
                        std::function<Task<Status>(Sample&)> read);
 
   // Returns the slot of a running read to its queue, and waits for another. The limit may have
   // fallen since the read began.
   static Task<> RequeueRead(Sample& sample, Urgency urgency, Demand* demanded);
-  // Returns whether the job requests reads of this size faster than they complete.
-  [[nodiscard]] bool HasBacklog(const Sample& sample) const { return HasBacklog(*sample.flow); }
+  // Returns whether the job has had more than kInitialLimit reads of this size since it last had
+  // none.
+  [[nodiscard]] static bool HasBacklog(const Sample& sample) { return sample.flow->has_backlog; }
 
   // Lowers the limit to its minimum at once. Halving it would take a round of slow reads each time.
-  void MinimizeLimit();
+  void RecordSlowLink();
   void RecordResponse(Sample& sample);
   // Called periodically while a read runs. `is_stalled` reports a retransmission timeout.
   void CheckProgress(Sample& sample, bool is_stalled);
@@ -68,15 +69,9 @@ class CongestionWindow {
 
     FairQueue queue;
     size_t read_count = 0;
-    size_t late_read_count = 0;  // Of the latest arrivals in a row.
-    TimePoint burst_end_time = TimePoint::min();
-    TimePoint backlog_end_time = TimePoint::min();
+    bool has_backlog = false;
   };
 
-  void RecordArrival(uint64_t job_id, Flow& flow, Duration lateness);
-  [[nodiscard]] bool HasBacklog(const Flow& flow) const;
-  [[nodiscard]] bool IsOverloadDelay(Duration latency) const;
-  void RecordOverload(const Sample& sample);
   void RecordCompletion(Sample& sample, bool is_limit_reached);
   void DecreaseLimit(const Sample& sample, double min_limit);
   void SetLimit(double limit);
@@ -93,8 +88,7 @@ class CongestionWindow {
   // The time to the response head.
   uint64_t response_count_ = 0;
   double mean_latency_s_ = 0;
-  double base_latency_s_ = 0;      // The lowest mean since the store last became slower.
-  double min_latency_s_ = 0;       // The lowest mean, which rises only slowly.
+  double base_latency_s_ = 0;      // The lowest mean.
   TimePoint prompt_send_time_;     // The latest of a request whose head was not delayed.
   size_t delayed_head_count_ = 0;  // Of the requests sent after `prompt_send_time_`.
 

@@ -67,8 +67,8 @@ class S3Backend final : public SourceBackend {
         client_(runtime, std::move(options), endpoint.region, std::move(credentials)) {}
 
   Task<Status> Read(BackendRead read) override {
-    return window_.RunRead(read.urgency, read.lateness, GetTotalSize(read.destinations),
-                           read.demanded, std::bind_front(&S3Backend::RunTransfer, this, read));
+    return window_.RunRead(read.urgency, GetTotalSize(read.destinations), read.demanded,
+                           std::bind_front(&S3Backend::RunTransfer, this, read));
   }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
@@ -233,7 +233,7 @@ class S3Backend final : public SourceBackend {
       transfer.interval = {.start_size = transfer.filled_size};
       transfer.report_time = kNoDeadline;
       transfer.read.on_reissue();
-      if (ShouldYieldLink(transfer)) window_.MinimizeLimit();
+      if (ShouldYieldLink(transfer)) window_.RecordSlowLink();
       co_await CongestionWindow::RequeueRead(sample, transfer.read.urgency, transfer.read.demanded);
     }
     if (!*transfer.status) co_return std::move(*transfer.status);
@@ -254,7 +254,7 @@ class S3Backend final : public SourceBackend {
     const BackendRead& read = transfer.read;
     const bool is_demanded = read.urgency.priority == Priority::kDemand ||
                              (read.demanded != nullptr && read.demanded->is_set());
-    return !is_demanded || (window_.HasBacklog(transfer.sample) && base_latency);
+    return !is_demanded || (CongestionWindow::HasBacklog(transfer.sample) && base_latency);
   }
 
   void ReportBodyProgress(RangeTransfer& transfer) {

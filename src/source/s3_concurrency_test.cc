@@ -61,20 +61,14 @@ class S3ConcurrencyTest : public ::testing::Test {
   }
 
   // Each reader starts its next read when the previous one has ended or timed out.
-  void StartReaders(size_t count, Duration timeout = 1h, Urgency urgency = {}) {
+  void StartReaders(size_t count, Duration timeout = 1h) {
     for (size_t index = 0; index < count; ++index) {
-      tasks_.Spawn([this, timeout, urgency]() -> Task<> {
+      tasks_.Spawn([this, timeout]() -> Task<> {
         while (true) {
-          if (co_await WithTimeout(simulator_.clock(), timeout, ReadObject(urgency)))
-            ++completed_count_;
+          if (co_await WithTimeout(simulator_.clock(), timeout, ReadObject())) ++completed_count_;
         }
       });
     }
-  }
-
-  // Every read is needed now, so the later ones arrive late, as after a wait at their host.
-  void StartBacklog(size_t count) {
-    StartReaders(count, /*timeout=*/1h, {.needed_at = simulator_.clock().Now() + 1ms});
   }
 
   double MeasureReadRate(Duration duration) {
@@ -141,42 +135,6 @@ TEST_F(S3ConcurrencyTest, RecoversFromALatencyThatItDidNotCause) {
   EXPECT_GT(MeasureReadRate(6s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
 }
 
-TEST_F(S3ConcurrencyTest, ABacklogAddsLittleToAQueueThatOtherProcessesFill) {
-  latency_ = 20ms;
-  StartBacklog(500);
-  simulator_.RunFor(500ms);
-  latency_ = 6s;
-  simulator_.RunFor(200s);
-  MeasureReadRate(20s);
-  EXPECT_EQ(max_pending_count_, 2);
-  // The queue explains a silence, so no reader fails over.
-  simulator_.RunFor(6s);
-  EXPECT_GT(store_->GetLastResponseTime({.key = "key"}), simulator_.clock().Now() - 1s);
-
-  latency_ = 100ms;
-  simulator_.RunFor(12s);
-  EXPECT_GT(MeasureReadRate(1s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
-}
-
-TEST_F(S3ConcurrencyTest, OnePauseOfTheStoreAtMostHalvesTheLimit) {
-  StartReaders(500);
-  simulator_.RunFor(1s);
-  latency_ = 2s;
-  simulator_.RunFor(1s);
-  latency_ = 100ms;
-  simulator_.RunFor(1200ms);
-  EXPECT_GT(MeasureReadRate(500ms), 0.45 * kMaxConcurrency / ToSeconds(latency_));
-}
-
-TEST_F(S3ConcurrencyTest, RecoversFromAPermanentLatencyOfSeconds) {
-  latency_ = 20ms;
-  StartBacklog(500);
-  simulator_.RunFor(500ms);
-  latency_ = 2s;
-  simulator_.RunFor(70s);
-  EXPECT_GT(MeasureReadRate(20s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
-}
-
 TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
   workers_.SetCapacity(8);
   StartReaders(500);
@@ -187,7 +145,7 @@ TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
 
 TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
   latency_ = 10ms;
-  StartBacklog(16);
+  StartReaders(16);
   simulator_.RunFor(200ms);
   server_.machine().link().uplink.set_rate(kMiB);
   simulator_.RunFor(30s);
@@ -203,7 +161,7 @@ TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
 }
 
 TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
-  StartBacklog(16);
+  StartReaders(16);
   simulator_.RunFor(1s);
   server_.machine().link().uplink.set_rate(256 * kKiB);
   simulator_.RunFor(30s);
@@ -218,38 +176,10 @@ TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
   EXPECT_EQ(pending_count_, backlog_count + 8);
 
   tasks_.Spawn([&]() -> Task<> {
-    const Urgency urgency{.needed_at = simulator_.clock().Now() - 10s};  // Of the same backlog.
-    std::ignore =
-        co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(100), {.urgency = urgency});
+    std::ignore = co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(100), {});
   });
   simulator_.RunFor(100ms);
   EXPECT_EQ(pending_count_, backlog_count + 9);
-}
-
-TEST_F(S3ConcurrencyTest, ABurstOfIndependentReadersDoesNotRemainABacklog) {
-  latency_ = 10ms;
-  StartReaders(6);
-  simulator_.RunFor(200ms);
-  server_.machine().link().uplink.set_rate(256 * kKiB);
-  simulator_.RunFor(20s);
-  for (int index = 0; index < 4; ++index) {
-    tasks_.Spawn([&]() -> Task<> { std::ignore = co_await ReadObject(); });
-  }
-  simulator_.RunFor(20s);
-  latency_ = 9s;  // Every running read becomes pending at the store.
-  simulator_.RunFor(5s);
-  EXPECT_GE(pending_count_, 6);
-}
-
-TEST_F(S3ConcurrencyTest, AFewReadsThatAllArriveLateAreABacklog) {
-  latency_ = 10ms;
-  StartBacklog(6);
-  simulator_.RunFor(200ms);
-  server_.machine().link().uplink.set_rate(256 * kKiB);
-  simulator_.RunFor(30s);
-  latency_ = 9s;  // Every running read becomes pending at the store.
-  simulator_.RunFor(5s);
-  EXPECT_EQ(pending_count_, 2);
 }
 
 TEST_F(S3ConcurrencyTest, AStarvedBodyMovesToANewConnection) {

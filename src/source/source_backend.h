@@ -43,8 +43,6 @@ struct BackendRead {
   std::function<void()> on_congestion;  // Called if the store reports a long queue.
   Demand* demanded = nullptr;           // See SourceReadOptions.
   TimePoint* silence_start = nullptr;   // See SourceReadOptions.
-  // How long after its deadline the read reached the SourceStore, whose own queues do not count.
-  Duration lateness{};
 };
 
 // Makes single attempts of SourceStore's operations on one directory, bucket or server.
