@@ -44,11 +44,15 @@ both succeed, and no order of the two gives the result, so they are faults.
 
 | Fault | Fix | Rejected, not built |
 |---|---|---|
-| A worker's read or write replaced the expectation of the thread that had created their instance. Asyncio tasks lost increments in the same way | Each thread or task also has a private read set. A conflict moves its record to the shared set, so that the read can be repeated in a library's threads | Thread-local sets: zarr reads and writes a chunk in different threads |
+| A worker's read or write replaced the expectation of the thread that had created their instance. Asyncio tasks lost increments in the same way | Each thread or task also has a private read set. Only its own read or write replaces a record | Thread-local sets: zarr reads and writes a chunk in different threads |
 | A zarr array created with `mode="w"` or `overwrite=True`, or unpickled, erased another process's append. The creation is an explicit overwrite, but the later `append` is not | An instance and its pickled copies expect the zarr metadata that it has read or written | Expecting every write: two processes could not overwrite one status file |
 
 Twelve new test cases fail without these fixes. A cached `cat_file` took 20.9 to 23.4 µs before and 20.3 to 24.9 µs after, in three alternating runs.
 A thread's memory for each file doubles to 32 bytes.
+
+At first a conflict moved the private record to the shared set, so that the read could be repeated in a library's threads. That lost an update:
+after any worker's read, a stale retry succeeded. The move is removed, so a thread that has read a file must repeat the read itself.
+A retry with pyarrow's `read_table` and `write_table` still succeeds.
 
 One case stays open, and the manual states it: a value is read in one thread or library call's thread and written in another, while a third
 changes the file through the same instance. The writing thread has read nothing, so the file system sees a blind write.

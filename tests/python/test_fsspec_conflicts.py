@@ -235,7 +235,19 @@ class TestWorkerOfTheInstancesCreator:
         for _ in range(2):
             with pytest.raises(tidepool.ConflictError, match="read it again"):
                 file_system.pipe(path, content + b"3")
-        file_system.pipe(path, run_in_worker(lambda: file_system.cat(path)) + b"3")
+        file_system.pipe(path, file_system.cat(path) + b"3")
+        assert file_system.cat(path) == b"123"
+
+    def test_stale_retry_conflicts_after_worker_read(self, file_system, dataset, run_in_worker):
+        path = f"{dataset}/log"
+        file_system.pipe(path, b"1")
+        stale_content = file_system.cat(path)
+        run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"2"))
+        for _ in range(2):
+            with pytest.raises(tidepool.ConflictError, match="read it again"):
+                file_system.pipe(path, stale_content + b"3")
+            assert run_in_worker(lambda: file_system.cat(path)) == b"12"
+        file_system.pipe(path, file_system.cat(path) + b"3")
         assert file_system.cat(path) == b"123"
 
     def test_creation_is_kept(self, file_system, dataset, run_in_worker):

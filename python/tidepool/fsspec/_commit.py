@@ -28,7 +28,6 @@ from tidepool.fsspec._read_set import (
     FileId,
     ReadSet,
     get_fingerprint,
-    share_private_read,
 )
 from tidepool.version import Version
 
@@ -121,7 +120,6 @@ class PendingCommit:
         _, dataset, key = file_id
         if not self._is_unchanged(file_id, fingerprint):
             advance_write_stamp(dataset)
-            share_private_read(file_id)
             raise ConflictError(
                 f"{key!r} of dataset {dataset!r} has changed since it was read: read it again, "
                 "and repeat the change"

@@ -113,11 +113,3 @@ def get_private_read_set() -> ReadSet:
     if entry is None or entry[0] is not caller:
         _private_read_set.set(entry := (caller, ReadSet()))
     return entry[1]
-
-
-def share_private_read(file_id: FileId) -> None:
-    """After a conflict, let the caller repeat its read through a library's threads."""
-    private_set = get_private_read_set()
-    if (fingerprint := private_set.get_fingerprint(file_id)) != UNREAD:
-        get_context_read_set().set_fingerprint(file_id, fingerprint)
-        private_set.set_fingerprint(file_id, UNREAD)
