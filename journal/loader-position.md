@@ -46,6 +46,10 @@ sends it back through a pipe. That replaces the shared file and its locks.
 known names is incomplete, so a listing must have one file extension. Some corpora name raw arrays `.npy`, so the magic bytes decide.
 Reading every header would take a request for each of millions of objects: 32 are inspected at the start, and the others when a window within their first 128 bytes is read.
 
+**An epoch that Lightning stops early is continued, not refused.** Lightning counts an epoch that `max_steps` or `max_time` interrupts as processed, so a resume
+silently omitted its remaining batches; the loader now restores its state and decrements that counter in `_FitLoop.setup_data`. A correction
+in `set_epoch` alone came too late for the last of `max_epochs`, and `estimated_stepping_batches` sets up the loader before the restore, so there it is deferred to the next `setup_data`.
+
 ## Verification
 
 tests/python/loader_states has states and a Lightning checkpoint that commit 3cccc37 wrote, with the batches that it read afterwards.

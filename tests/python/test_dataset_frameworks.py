@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import torch
 from accelerate.data_loader import prepare_data_loader, skip_first_batches
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint
 
 import tidepool
 from tidepool.torch import DataLoader, TokenWindowDataset, align_lightning_progress
@@ -174,6 +174,59 @@ def test_lightning_resumes_from_the_checkpoints_of_a_resumed_run(
 class AligningModel(RecordingModel):
     def on_train_start(self):
         align_lightning_progress(self.trainer)
+
+
+class StepEstimatingModel(RecordingModel):
+    def configure_optimizers(self):
+        # This makes Lightning set up the loader before it restores the loop.
+        assert self.trainer.estimated_stepping_batches
+        return super().configure_optimizers()
+
+
+@pytest.mark.parametrize("model_class", [RecordingModel, AligningModel, StepEstimatingModel])
+@pytest.mark.parametrize("validation_interval", [None, 2])
+@pytest.mark.parametrize(
+    "limits", [{}, {"limit_train_batches": 3}, {"max_epochs": None, "max_steps": 12}], ids=str
+)
+def test_lightning_resumes_a_run_that_max_steps_stopped(
+    version, tmp_path, limits, validation_interval, model_class
+):
+    def fit_model(name, checkpoint_path=None, **options):
+        model = model_class()
+        loader_count = 2 if validation_interval else 1
+        loaders = [DataLoader(TokenWindowDataset(version, 1), 8) for _ in range(loader_count)]
+        trainer = create_trainer(
+            tmp_path / name, val_check_interval=validation_interval, **limits | options
+        )
+        trainer.fit(model, *loaders, ckpt_path=checkpoint_path)
+        trainer.save_checkpoint(tmp_path / name / "after_fit.ckpt")
+        return model.batches
+
+    expected = fit_model("uninterrupted")
+    previous_path = None
+    for step in range(1, len(expected)):
+        assert fit_model(str(step), previous_path, max_steps=step) == expected[step - 1 : step]
+        previous_path = tmp_path / str(step) / "after_fit.ckpt"
+        for path in (previous_path, *(tmp_path / str(step)).glob("checkpoints/*.ckpt")):
+            assert fit_model("resumed", path, enable_checkpointing=False) == expected[step:], path
+
+
+@pytest.mark.parametrize("model_class", [RecordingModel, StepEstimatingModel])
+def test_lightning_resumes_its_only_epoch_after_should_stop(version, tmp_path, model_class):
+    def fit_model(checkpoint_path=None, **options):
+        model = model_class()
+        loader = DataLoader(TokenWindowDataset(version, 1), 8, num_workers=2)
+        trainer = create_trainer(tmp_path, max_epochs=1, **options)
+        trainer.fit(model, loader, ckpt_path=checkpoint_path)
+        return model.batches, trainer.checkpoint_callback.best_model_path
+
+    def request_stop(trainer, *_):
+        trainer.should_stop = True  # As `max_time` does.
+
+    callback = LambdaCallback(on_train_batch_end=request_stop)
+    first_batches, checkpoint_path = fit_model(callbacks=callback)
+    assert len(first_batches) == 1
+    assert first_batches + fit_model(checkpoint_path)[0] == read_reference_batches(version, 8)[:4]
 
 
 @pytest.mark.parametrize("model_class", [RecordingModel, AligningModel])

@@ -22,6 +22,12 @@ _REMEDY = (
 )
 
 
+def _find_fit_loop(method_name: str) -> Any:
+    """Return Lightning's loop if its `method_name` is among the callers, or else None."""
+    variables = find_caller_variables(f"_FitLoop.{method_name}")
+    return variables and variables["self"]
+
+
 def _start_epoch_after_resume() -> None:
     """Make Lightning start a new epoch if it has resumed from the end of one.
 
@@ -29,15 +35,16 @@ def _start_epoch_after_resume() -> None:
     checkpoints then look like the end of an epoch, from which it restores no loader. With
     `max_steps`, it keeps the finished epoch's batch count, and so omits most of the next epoch.
     """
-    variables = find_caller_variables("_FitLoop.on_advance_start")
-    if not variables or not hasattr(loop := variables["self"], "restarted_on_epoch_end"):
+    loop = _find_fit_loop("on_advance_start")
+    if not hasattr(loop, "restarted_on_epoch_end"):
         return
     if loop.restarted_on_epoch_end:
         loop.epoch_progress.increment_completed()
-        loop.epoch_loop.restarting = False
-        loop.epoch_loop.reset_restart_stage()
     counts = loop.epoch_progress.current
     if counts.ready == counts.processed:
+        if loop.restarted_on_epoch_end or loop.epoch_loop.restarted_on_last:
+            loop.epoch_loop.restarting = False
+            loop.epoch_loop.reset_restart_stage()
         loop.reset_restart_stage()
 
 
@@ -70,6 +77,42 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         """Return the count from which the remaining batches end at `len(loader)`."""
         self._batch_count, self._is_aligned = self._count_finished_batches(), True
         return self._batch_count
+
+    def prepare_pass(self) -> None:
+        """Correct Lightning's restored epoch counter before it is compared with `max_epochs`."""
+        if not (loop := _find_fit_loop("setup_data")):
+            return
+        if _find_fit_loop("run"):
+            self._resume_unfinished_epoch(loop)
+            return
+
+        # The caller is `estimated_stepping_batches`, which may precede the restore. `run` calls
+        # `setup_data` again after the restore, but that call does not use the loader.
+        def set_up_and_resume() -> None:
+            loop.setup_data = setup_data
+            setup_data()
+            self._resume_unfinished_epoch(loop)
+
+        setup_data, loop.setup_data = loop.setup_data, set_up_and_resume
+
+    def _resume_unfinished_epoch(self, loop: Any) -> None:
+        """Make `loop` continue the epoch of its checkpoint, if that epoch has batches left.
+
+        Lightning counts an epoch as processed if `max_steps` or `should_stop` interrupts it. It
+        then restores no loader without `max_steps`, nor ever after `estimated_stepping_batches`.
+        """
+        if not getattr(loop, "_loaded_from_state_dict", False):
+            return
+        if loop.epoch_loop.batch_progress.is_last_batch:
+            return
+        if states := loop._combined_loader_states_to_load:
+            loop._combined_loader._load_state_dicts(states)
+            loop._combined_loader_states_to_load = []
+        progress, epochs = self._sampler.get_progress(), loop.epoch_progress
+        if progress.is_restored and progress.epoch == epochs.current.processed - 1:
+            for counts in (epochs.current, epochs.total):
+                counts.processed = counts.completed = counts.processed - 1
+            loop.restarting = True
 
     def set_epoch(self, epoch: int) -> None:
         """Apply a framework's epoch counter, which restarts an epoch but never undoes a restore."""

@@ -117,7 +117,10 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         return self._sampler.create_schedule().count_batches()
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
-        return self._iterate_batches(self._sampler) if self._sampler else super().__iter__()
+        if not self._sampler:
+            return super().__iter__()
+        self._trainer_sampler.prepare_pass()
+        return self._iterate_batches(self._sampler)
 
     def _require_sampler(self) -> Sampler:
         if not self._sampler:
