@@ -10,7 +10,6 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import torch
-from torch.distributed._shard._utils import narrow_tensor_by_index
 from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
 from torch.distributed.checkpoint.filesystem import _StorageInfo
 from torch.distributed.checkpoint.metadata import Metadata, MetadataIndex, StorageMeta
@@ -165,7 +164,9 @@ class _PlanLoader:
                 self._planner.load_bytes(item, content)
             else:
                 tensor = torch.load(content, map_location="cpu", weights_only=True)
-                tensor = narrow_tensor_by_index(tensor, item.storage_offsets, item.lengths)
+                for dimension, length in enumerate(item.lengths):
+                    if length < tensor.size(dimension):  # A sparse tensor has no `narrow`.
+                        tensor = tensor.narrow(dimension, item.storage_offsets[dimension], length)
                 self._copy_to_target(item, tensor)
 
         return _PendingItem(read, item_range.length, complete_read)
