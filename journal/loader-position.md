@@ -30,12 +30,6 @@ while live loaders disagree. Garbage collection thus decides only between an err
 rebuilds the loader, and the wrapper's `rank` and `num_replicas` are the data-parallel ones. The rebuilt loader must share the
 original's position, and inside a hook Lightning passes on no object of ours except the batch size, so that is an `int` subclass with a reference.
 
-**Lightning's batch count needs an adapter.** It ends an epoch when its restored count reaches `len(loader)`. The first idea was a longer
-`len` after a restore, but Lightning fixes its limit before it loads the state. A loader without `len` is read one batch ahead, which breaks the
-state. So `align_lightning_progress` rewrites the count, and the state holds the count so that its absence is
-refused. A test that resumed from every step found a second case: after an epoch's last batch, a count below the new
-`len` is carried into the next epoch. An older state has no count, so there the error comes only when Lightning starts the next epoch.
-
 **Accelerate keeps the interleaved batch sampler**, since `prepare` is in released programs. torchdata loads a state in the workers, so worker 0
 sends it back through a pipe. That replaces the shared file and its locks.
 
@@ -46,9 +40,39 @@ sends it back through a pipe. That replaces the shared file and its locks.
 known names is incomplete, so a listing must have one file extension. Some corpora name raw arrays `.npy`, so the magic bytes decide.
 Reading every header would take a request for each of millions of objects: 32 are inspected at the start, and the others when a window within their first 128 bytes is read.
 
-**An epoch that Lightning stops early is continued, not refused.** Lightning counts an epoch that `max_steps` or `max_time` interrupts as processed, so a resume
-silently omitted its remaining batches; the loader now restores its state and decrements that counter in `_FitLoop.setup_data`. A correction
-in `set_epoch` alone came too late for the last of `max_epochs`, and `estimated_stepping_batches` sets up the loader before the restore, so there it is deferred to the next `setup_data`.
+## Lightning's counters
+
+Lightning restores its own epoch and batch counters, and decides from them whether to restore the loader. Five resumes gave wrong samples:
+
+| Checkpoint | Lightning's behavior |
+|---|---|
+| Within an epoch, resumed with more ranks or a larger batch | It ends the epoch when the old count reaches the new `len(loader)` |
+| After the last batch of an epoch | It does not count the next epoch's start, so later checkpoints look like an epoch's end and restore no loader |
+| At the end of an epoch, with `max_steps` | It keeps the finished epoch's count, and omits most of the next epoch |
+| After `max_steps` or `should_stop` interrupted an epoch | It counts the epoch as processed, and omits the rest |
+| Within a step, as after an exception | It repeats the step, but the loader has moved past its batch |
+
+| Option | Result |
+|---|---|
+| A longer `len` after a restore | Lightning fixes its limit before it loads the state |
+| A loader without `len` | It is read one batch ahead, which breaks the state |
+| A function that the user calls in `on_train_start`, and a refusal without it (1e81097) | It fixed the first row only. In the last of `max_epochs`, Lightning returns before that hook |
+| The loader finds the fit loop on the call stack (7eb9915, a6a26f6) | It fixed the next three rows, with private attributes and a replaced method. Removed |
+| A callback that the user adds | Not built. Every released program would have to change, and the loader cannot refuse a fit that never iterates it |
+| A callback from the entry point `callbacks_factory` | Chosen. It fixes all five, and needs no change to a program |
+
+The callback saves the epoch, batch count and positions of the last trained batch. `on_load_checkpoint` rewrites the checkpoint's counters from them, and
+`on_train_start` restores the loaders. Only then is the new `len` known, so it moves the batch count through `trainer.fit_loop`. No name that it uses
+starts with an underscore, but Lightning does not document the keys of `checkpoint["loops"]` or the members of `fit_loop`. The tests ran with 2.6.6.
+
+The entry point has a cost: every `Trainer` in the environment imports `tidepool` and logs a line. The callback therefore lives outside `tidepool.torch`, whose import
+refuses an older PyTorch. If a program removes it, the loader refuses the resume, which it recognizes by a `set_epoch` between `iter` and the first batch.
+
+A randomized test chains five runs with random hooks, stop points, limits, validation intervals and layouts, and compares them with an independent model. One of the first
+700 seeds failed: after a change of the layout, the count can be 0 within an epoch, which I had taken to mean an epoch's start.
+
+Commit 3cccc37 saved no such point, so it is inferred. 443 checkpoints that its loader wrote between steps, also in resumed runs, all resumed exactly.
+One from within a step continues after that step's batch, as it did before, since the earlier position was not saved.
 
 ## Verification
 

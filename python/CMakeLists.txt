@@ -17,12 +17,16 @@ target_link_libraries(tidepool_python PRIVATE tidepool_client)
 target_link_options(tidepool_python PRIVATE LINKER:--exclude-libs,ALL)
 
 if(NOT SKBUILD)
-  # Makes the source tree importable, with its fsspec entry point, without installing it.
+  # Makes the source tree importable, with its entry points, without installing it.
   set_target_properties(tidepool_python PROPERTIES
     LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/tidepool)
   set(metadata_directory ${CMAKE_CURRENT_BINARY_DIR}/tidepool_checkout-0.dist-info)
   file(WRITE ${metadata_directory}/METADATA
     "Metadata-Version: 2.1\nName: tidepool-checkout\nVersion: 0\n")
   file(WRITE ${metadata_directory}/entry_points.txt
-    "[fsspec.specs]\ntidepool = tidepool.fsspec:TidepoolFileSystem\n")
+    "[fsspec.specs]\ntidepool = tidepool.fsspec:TidepoolFileSystem\n"
+    "[lightning.pytorch.callbacks_factory]\n"
+    "tidepool = tidepool._lightning_callback:create_callback\n"
+    "[pytorch_lightning.callbacks_factory]\n"
+    "tidepool = tidepool._lightning_callback:create_standalone_callback\n")
 endif()

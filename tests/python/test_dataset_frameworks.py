@@ -15,7 +15,7 @@ from accelerate.data_loader import prepare_data_loader, skip_first_batches
 from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint
 
 import tidepool
-from tidepool.torch import DataLoader, TokenWindowDataset, align_lightning_progress
+from tidepool.torch import DataLoader, TokenWindowDataset
 
 JOB_SCRIPT = Path(__file__).with_name("framework_job.py")
 SAMPLE_COUNT = 30
@@ -171,11 +171,6 @@ def test_lightning_resumes_from_the_checkpoints_of_a_resumed_run(
         assert fit_model(f"third-{step}", tmp_path / f"second/step={step}.ckpt") == expected[step:]
 
 
-class AligningModel(RecordingModel):
-    def on_train_start(self):
-        align_lightning_progress(self.trainer)
-
-
 class StepEstimatingModel(RecordingModel):
     def configure_optimizers(self):
         # This makes Lightning set up the loader before it restores the loop.
@@ -183,7 +178,7 @@ class StepEstimatingModel(RecordingModel):
         return super().configure_optimizers()
 
 
-@pytest.mark.parametrize("model_class", [RecordingModel, AligningModel, StepEstimatingModel])
+@pytest.mark.parametrize("model_class", [RecordingModel, StepEstimatingModel])
 @pytest.mark.parametrize("validation_interval", [None, 2])
 @pytest.mark.parametrize(
     "limits", [{}, {"limit_train_batches": 3}, {"max_epochs": None, "max_steps": 12}], ids=str
@@ -229,13 +224,10 @@ def test_lightning_resumes_its_only_epoch_after_should_stop(version, tmp_path, m
     assert first_batches + fit_model(checkpoint_path)[0] == read_reference_batches(version, 8)[:4]
 
 
-@pytest.mark.parametrize("model_class", [RecordingModel, AligningModel])
 @pytest.mark.parametrize("batch_size", [3, 8, 20])
-def test_lightning_resumes_with_another_batch_size_exactly_or_refuses(
-    version, tmp_path, model_class, batch_size
-):
+def test_lightning_resumes_with_another_batch_size(version, tmp_path, batch_size):
     def fit_model(batch_size, checkpoint_path=None, **options):
-        model = model_class()
+        model = RecordingModel()
         loader = DataLoader(TokenWindowDataset(version, 1), batch_size)
         create_trainer(tmp_path, **options).fit(model, loader, ckpt_path=checkpoint_path)
         return model.batches
@@ -243,16 +235,8 @@ def test_lightning_resumes_with_another_batch_size_exactly_or_refuses(
     callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=1)
     expected = fit_model(8, callbacks=callback)
     for step in range(1, 9):
-        try:
-            batches = fit_model(batch_size, tmp_path / f"step={step}.ckpt")
-        except tidepool.ConflictError as error:
-            message = str(error)
-        else:
-            assert list(itertools.chain(*batches)) == list(itertools.chain(*expected[step:])), step
-            continue
-        assert "align_lightning_progress" in message
-        assert model_class is RecordingModel
-        assert batch_size != 8
+        batches = fit_model(batch_size, tmp_path / f"step={step}.ckpt")
+        assert list(itertools.chain(*batches)) == list(itertools.chain(*expected[step:])), step
 
 
 def test_lightning_validates_on_the_training_dataset_without_moving_it(version, tmp_path):

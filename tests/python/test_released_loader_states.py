@@ -9,7 +9,6 @@ import pytest
 import torch.distributed.checkpoint as dcp
 from accelerate.data_loader import prepare_data_loader
 
-import tidepool
 from tests.python.test_dataset_frameworks import RecordingModel, create_trainer, take_batches
 from tidepool.torch import DataLoader, ShardDataset, TokenWindowDataset
 
@@ -68,9 +67,8 @@ def test_lightning_checkpoint_resumes(version, tmp_path):
     assert model.batches == CASES["lightning"]["batches"]
 
 
-def test_lightning_checkpoint_with_a_larger_batch_is_refused(version, tmp_path):
-    loader = DataLoader(create_dataset(version), 5)
-    with pytest.raises(tidepool.ConflictError, match="align_lightning_progress"):
-        create_trainer(tmp_path).fit(
-            RecordingModel(), loader, ckpt_path=DIRECTORY / "lightning.ckpt"
-        )
+def test_lightning_checkpoint_resumes_with_a_larger_batch(version, tmp_path):
+    model, loader = RecordingModel(), DataLoader(create_dataset(version), 5)
+    create_trainer(tmp_path).fit(model, loader, ckpt_path=DIRECTORY / "lightning.ckpt")
+    expected = list(itertools.chain(*CASES["lightning"]["batches"]))
+    assert list(itertools.chain(*model.batches)) == expected

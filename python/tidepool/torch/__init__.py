@@ -1,7 +1,6 @@
 """PyTorch datasets and `torch.distributed.checkpoint` storage on Tidepool."""
 
 from tidepool.torch import _torch_version  # noqa: F401
-from tidepool.torch._lightning import align_lightning_progress
 from tidepool.torch.checkpoint_reader import CheckpointReader
 from tidepool.torch.checkpoint_writer import CheckpointWriter
 from tidepool.torch.datasets import Shard, ShardDataset, TokenWindowDataset
@@ -18,5 +17,4 @@ __all__ = [
     "Shard",
     "ShardDataset",
     "TokenWindowDataset",
-    "align_lightning_progress",
 ]

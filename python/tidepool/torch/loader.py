@@ -104,12 +104,11 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
 
     def state_dict(self) -> dict[str, Any]:
         """Return the position, which is equal on all ranks after equally many steps."""
-        return self._require_sampler().state_dict() | self._trainer_sampler.create_state()
+        return self._require_sampler().state_dict()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Continue from `state`, which may come from another world size or batch size."""
         self._require_sampler().load_state_dict(state)
-        self._trainer_sampler.load_state(state)
 
     def __len__(self) -> int:
         if not self._sampler:
@@ -132,6 +131,9 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
 
     def _iterate_batches(self, sampler: Sampler) -> Iterator[Any]:
         """Start at the first batch, because Lightning selects the epoch after it calls `iter`."""
+        self._trainer_sampler.verify_pass()
+        if self._trainer_sampler.is_exhausted:
+            return
         request_time = time.monotonic()
         self._reader.is_iterated_directly = True
         if self._receiver:
@@ -150,7 +152,6 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
             self._workers, self._receiver = workers, receiver
         batches = sampler.track_batches(schedule, receiver or iter(workers))
         while received := list(itertools.islice(batches, 1)):
-            self._trainer_sampler.count_batch()
             self.wait_seconds = time.monotonic() - request_time
             self.total_wait_seconds += self.wait_seconds
             yield received.pop()
