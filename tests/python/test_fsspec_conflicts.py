@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import zarr
 
@@ -273,8 +275,90 @@ class TestWorkerOfTheInstancesCreator:
         file_system.pipe(path, b"old")
         file_system.cat(path)
         run_in_worker(lambda: file_system.pipe(path, b"first"))
+        with pytest.raises(tidepool.ConflictError, match="use a new instance"):
+            run_in_worker(lambda: file_system.pipe(path, b"derived from old"))
+        assert file_system.cat(path) == b"first"
         run_in_worker(lambda: file_system.pipe(path, b"second"))
         assert file_system.cat(path) == b"second"
+
+
+@pytest.mark.parametrize("run_in_worker", [run_in_new_thread, run_in_inherited_context])
+class TestHandOff:
+    @pytest.mark.parametrize("is_read_after_change", [False, True])
+    @pytest.mark.parametrize(
+        ("change_file", "expected"),
+        [
+            (lambda fs, path: fs.pipe(path, fs.cat(path) + b"2"), [b"12"]),
+            (lambda fs, path: fs.pipe(path, b"2"), [b"2"]),
+            (lambda fs, path: fsspec.filesystem("tidepool").pipe(path, b"2"), [b"2"]),
+            (lambda fs, path: fs.rm(path), []),
+        ],
+    )
+    def test_stale_value_conflicts(
+        self, file_system, dataset, run_in_worker, change_file, expected, is_read_after_change
+    ):
+        def read_files():
+            return [file_system.cat(name) for name in file_system.find(dataset)]
+
+        path = f"{dataset}/log"
+        file_system.pipe(path, b"1")
+        content = run_in_worker(lambda: file_system.cat(path))
+        run_in_worker(lambda: change_file(file_system, path))
+        if is_read_after_change:
+            assert read_files() == expected
+        with pytest.raises(tidepool.ConflictError, match="read it again"):
+            run_in_worker(lambda: file_system.pipe(path, content + b"3"))
+        assert read_files() == expected
+
+    def test_stale_lookup_conflicts(self, file_system, dataset, run_in_worker):
+        path = f"{dataset}/a"
+        file_system.pipe(f"{dataset}/array/zarr.json", b"{}")  # Exempts only its own directory.
+        assert not run_in_worker(lambda: file_system.exists(path))
+        run_in_worker(lambda: file_system.pipe(path, b"concurrent"))
+        with pytest.raises(tidepool.ConflictError):
+            run_in_worker(lambda: file_system.pipe(path, b"default"))
+        assert file_system.cat(path) == b"concurrent"
+
+    def test_retry_loop_ends_with_the_remedies(self, file_system, dataset, run_in_worker):
+        def append_in_two_workers(instance):
+            content = run_in_worker(lambda: instance.cat(path))
+            run_in_worker(lambda: instance.pipe(path, content + b"2"))
+
+        path = f"{dataset}/log"
+        file_system.pipe(path, b"1")
+        append_in_two_workers(file_system)
+        for error_type in (tidepool.ConflictError, tidepool.InvalidArgumentError):
+            with pytest.raises(error_type, match="that writes it, or use a new instance"):
+                append_in_two_workers(file_system)
+        run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"3"))
+        append_in_two_workers(fsspec.filesystem("tidepool"))
+        assert file_system.cat(path) == b"1232"
+
+
+def test_writer_thread_refuses_the_second_value_of_one_read(file_system, dataset):
+    path = f"{dataset}/log"
+    file_system.pipe(path, b"1")
+    content = file_system.cat(path)
+    with ThreadPoolExecutor(1) as writer:
+        writer.submit(file_system.pipe, path, content + b"2").result()
+        with pytest.raises(tidepool.ConflictError):
+            writer.submit(file_system.pipe, path, content + b"3").result()
+        writer.submit(file_system.pipe, path, file_system.cat(path) + b"3").result()
+    assert file_system.cat(path) == b"123"
+
+
+def test_pyarrow_retries_and_writes_again(file_system, client, dataset, write_elsewhere):
+    path = f"{dataset}/table"
+    for key, value in (("table", 1), ("other", 2)):
+        pq.write_table(pa.table({"value": [value]}), f"{dataset}/{key}", filesystem=file_system)
+    table = pq.read_table(path, filesystem=file_system)
+    write_elsewhere("table", client.open(dataset).read("other"))
+    with pytest.raises(tidepool.ConflictError):
+        pq.write_table(table, path, filesystem=file_system)
+    table = pq.read_table(path, filesystem=file_system)
+    for copy_count in (2, 3):
+        pq.write_table(pa.concat_tables([table] * copy_count), path, filesystem=file_system)
+    assert pq.read_table(path, filesystem=file_system)["value"].to_pylist() == [2] * 3
 
 
 def test_tasks_lose_no_increment(file_system, dataset):

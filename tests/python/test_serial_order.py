@@ -1,10 +1,11 @@
 """Concurrent writers of every interface, with delayed commits and faults, must be serializable.
 
-Each operation is a process. The versions are the witness: every change of state must be exactly one
-operation applied to the previous state, in an order that agrees with real time.
+Each operation is a process or a task. The versions are the witness: every change of state must be
+exactly one operation applied to the previous state, in an order that agrees with real time.
 TIDEPOOL_SERIAL_ORDER_SEEDS sets the number of histories for each mix of operations.
 """
 
+import asyncio
 import collections
 import dataclasses
 import itertools
@@ -16,6 +17,7 @@ import signal
 import sys
 import time
 
+import fsspec
 import pytest
 from torch.distributed.checkpoint import CheckpointException
 
@@ -27,6 +29,7 @@ from tests.python.writer_operations import (
     INITIAL_STATE,
     REPLACING_OPERATIONS,
     CheckpointByUrl,
+    FsspecHandOff,
     Operation,
     read_state,
 )
@@ -179,7 +182,37 @@ def test_history_has_a_serial_order(
     monkeypatch.setenv("TIDEPOOL_CONFIG", str(cluster.client_config))
     cluster.publish(dataset, INITIAL_STATE)
     calls = record_history(cluster, dataset, operation_types, seed, tmp_path)
+    assert_serial_order(dataset, calls)
 
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_hand_offs_have_a_serial_order(cluster, dataset, tmp_path, seed):
+    cluster.publish(dataset, INITIAL_STATE)
+    calls = []
+
+    async def run_call(file_system, number):
+        generator = random.Random(seed * OPERATION_COUNT + number)
+        operation = FsspecHandOff(dataset, number, *generator.sample(FILE_KEYS[:2], 2), tmp_path)
+        calls.append(call := Call(operation, time.monotonic()))
+        try:
+            await operation.run(file_system, generator)
+            call.exit_code, call.end_time = 0, time.monotonic()
+        except tidepool.ConflictError:
+            call.exit_code = CONFLICT
+        except tidepool.InvalidArgumentError as error:
+            assert "use a new instance" in str(error)
+            call.exit_code = CONFLICT
+
+    async def run_calls():
+        for numbers in itertools.batched(range(OPERATION_COUNT), CONCURRENCY):
+            file_system = fsspec.filesystem("tidepool")
+            await asyncio.gather(*(run_call(file_system, number) for number in numbers))
+
+    asyncio.run(run_calls())
+    assert_serial_order(dataset, calls)
+
+
+def assert_serial_order(dataset, calls):
     client = tidepool.connect()
     versions = [read_state(client, info.path) for info in client.list_versions(dataset)]
     states = [state for state, _ in itertools.groupby(versions)]

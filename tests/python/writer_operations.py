@@ -3,9 +3,11 @@
 A state maps keys to bytes. Every operation writes its own `token`, so it shows in the state.
 """
 
+import asyncio
 import dataclasses
 import os
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fsspec
@@ -89,6 +91,30 @@ class FsspecReadThenWrite(DraftAppend):
     def run(self):
         file_system, url = fsspec.filesystem("tidepool"), self.get_url(self.key)
         file_system.pipe(url, file_system.cat_file(url) + self.token)
+
+
+async def call_directly(function, *arguments):
+    return function(*arguments)
+
+
+async def call_in_new_task(function, *arguments):
+    return await asyncio.create_task(call_directly(function, *arguments))
+
+
+async def call_in_new_thread(function, *arguments):
+    with ThreadPoolExecutor(1) as pool:
+        return await asyncio.wrap_future(pool.submit(function, *arguments))
+
+
+class FsspecHandOff(DraftAppend):
+    """Reads and writes through a shared instance, each in a random thread or task."""
+
+    async def run(self, file_system, generator):
+        callers = [call_directly, call_in_new_task, call_in_new_thread, asyncio.to_thread]
+        call_reader, call_writer = generator.choices(callers, k=2)
+        content = await call_reader(file_system.cat_file, self.get_url(self.key))
+        await asyncio.sleep(generator.choice([0, 0.01, 0.1]))
+        await call_writer(file_system.pipe, self.get_url(self.key), content + self.token)
 
 
 class DraftDerive(Operation):

@@ -23,11 +23,12 @@ from tidepool.files import DiscardableFile
 from tidepool.fsspec._distributed_checkpoint import is_shard, is_whole_checkpoint
 from tidepool.fsspec._read_set import (
     ABSENT,
-    NOT_FOUND,
     UNREAD,
     FileId,
     ReadSet,
     get_fingerprint,
+    is_unchanged,
+    require_unchanged,
 )
 from tidepool.version import Version
 
@@ -103,33 +104,18 @@ class PendingCommit:
         updated_sets = self._changes.get(file_id, [])
         for read_set in read_sets:
             fingerprint = read_set.get_fingerprint(file_id)
-            if mode == "derived":
-                self._require_unchanged(file_id, fingerprint)
+            if mode == "derived" and self.base is not None:
+                read_set.require_current(file_id, self.base)
             # After an append, the caller still does not know what another writer has changed.
-            if mode != "append" or self._is_unchanged(file_id, fingerprint):
+            if mode != "append" or is_unchanged(self.base, file_id[2], fingerprint):
                 updated_sets.append(read_set)
         self._changes[file_id] = updated_sets
-
-    def _is_unchanged(self, file_id: FileId, fingerprint: int) -> bool:
-        if self.base is None or fingerprint == UNREAD:
-            return True
-        expected = ABSENT if fingerprint == NOT_FOUND else fingerprint
-        return get_fingerprint(self.base, file_id[2]) == expected
-
-    def _require_unchanged(self, file_id: FileId, fingerprint: int) -> None:
-        _, dataset, key = file_id
-        if not self._is_unchanged(file_id, fingerprint):
-            advance_write_stamp(dataset)
-            raise ConflictError(
-                f"{key!r} of dataset {dataset!r} has changed since it was read: read it again, "
-                "and repeat the change"
-            )
 
     def _expect_reads(self, draft: Draft) -> None:
         dataset_id = self._client.config_path, draft.dataset
         file_ids = [file_id for file_id in list(self.reads) if file_id[:2] == dataset_id]
         for file_id in file_ids:
-            self._require_unchanged(file_id, self.reads[file_id])
+            require_unchanged(self.base, file_id, self.reads[file_id])
         draft.expect_unchanged(file_id[2] for file_id in file_ids if file_id not in self._changes)
 
     def _commit_draft(self, draft: Draft) -> None:

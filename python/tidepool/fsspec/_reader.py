@@ -27,8 +27,8 @@ from tidepool.fsspec._read_set import (
     NOT_FOUND,
     UNREAD,
     FileId,
+    InstanceReadSet,
     ReadSet,
-    ZarrReadSet,
     get_context_read_set,
     get_fingerprint,
     get_private_read_set,
@@ -121,8 +121,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self.client = connect(config)
         self._pin = pin
         self._views: dict[str, _View] = {}  # By `Location.root`.
+        self._reads = InstanceReadSet()
         # Libraries create an instance for a URL in the caller's thread, and use it in their own.
-        self._read_sets = [ZarrReadSet(), ReadSet(), get_context_read_set()]
+        self._creator_reads = get_context_read_set()
         self._is_checked_for_changes = False
 
     def _parse_path(self, path: str) -> Location:
@@ -175,8 +176,12 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         root, _, key = self._strip_protocol(path).partition("/")
         return root, self._get_version(self._parse_path(path)), key
 
+    def _list_caller_read_sets(self) -> list[ReadSet]:
+        private_set = get_private_read_set()
+        return [self._reads.get_caller_read_set(private_set), private_set, get_context_read_set()]
+
     def _list_read_sets(self) -> list[ReadSet]:
-        return [*self._read_sets, get_context_read_set(), get_private_read_set()]
+        return [self._reads, self._creator_reads, *self._list_caller_read_sets()]
 
     def _get_file_id(self, location: Location) -> FileId:
         return self.client.config_path, location.dataset, location.key
@@ -190,7 +195,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
         """Make the thread's next write of a file that it has not found expect its absence."""
         file_id = self._get_file_id(location)
-        for read_set in (get_context_read_set(), get_private_read_set()):
+        for read_set in self._list_caller_read_sets():
             fingerprint = read_set.get_fingerprint(file_id)
             if is_found and fingerprint == NOT_FOUND:
                 read_set.set_fingerprint(file_id, UNREAD)
@@ -393,9 +398,15 @@ class ReadOnlyFileSystem(AbstractFileSystem):
             if self._is_current(view, self._parse_path(root))
         }
         options = self.storage_options | {"config": self.client.config_path, "pin": self._pin}
-        return make_instance, (type(self), (), options), (versions, self._read_sets[0])
+        return (
+            make_instance,
+            (type(self), (), options),
+            (versions, self._reads.zarr_metadata.copy()),
+        )
 
-    def __setstate__(self, state: tuple[dict[str, Version], ZarrReadSet]) -> None:
-        versions, self._read_sets[0] = state
+    def __setstate__(self, state: tuple[dict[str, Version], dict[FileId, int]]) -> None:
+        versions, zarr_metadata = state
+        for file_id, fingerprint in zarr_metadata.items():
+            self._reads.set_fingerprint(file_id, fingerprint)
         for root, version in versions.items():
             self._views[root] = _View(version, get_write_stamp(version.dataset), time.monotonic())

@@ -146,7 +146,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         scope._views = {
             root: view for root, view in self._views.copy().items() if "@latest" not in root
         }
-        scope._read_sets = self._read_sets
+        scope._reads, scope._creator_reads = self._reads, self._creator_reads
         with PendingCommit(self.client, name) as scope._pending:
             yield scope, scope._pending
 
