@@ -126,7 +126,39 @@ saves through `CheckpointWriter` instead. To refuse the stock strategies:
 
 A direct `trainer.save_checkpoint(URL)` calls neither a file system nor a callback that sees the path.
 
+Once the loader needed the entry point anyway, its callback replaced that use of the stack. No hook receives the path of a
+direct save, and these strategies bypass `CheckpointIO`, so `setup` wraps the public `save_checkpoint` of the trainer's own
+strategy object. A subclass that overrides the method is trusted, even if it calls the stock one.
+
+## Hand-offs between threads
+
+Through one instance, thread A read a file, C changed it, and B wrote a value from A's read. C's write had replaced the
+instance's expectation, and B had none. Only the chosen option was built.
+
+| Option | Result |
+|---|---|
+| A write does not update the instance's expectation | Any later read still hides A's |
+| Every write expects every caller's last read | One idle reader blocks all retry loops, and pyarrow's threads never repeat a read |
+| A caller's own blind write permits its next one | A single writer thread loses the updates of its readers |
+| **A caller that has not read the file expects every other caller's last read, except those that their caller has followed by a write** | Chosen. A count and a sum of fingerprints for each file replace a list of callers, which would grow with each short-lived task |
+
+Of 24 new or changed cases, 22 fail without the rule, among them the seeded history of hand-offs. One old test asserted the
+fault: after a read by the creator, two workers each replaced the file. The second is now refused.
+
+Two cases remain, because their calls equal those of correct programs. A thread that has read the current content can
+write an older value, which looks like a retry. zarr makes each call in a new task, so two threads that share an array and
+a chunk look like one thread's successive assignments. Keys below zarr metadata therefore expect only the last read.
+
+## The call stack
+
+| Use | Replacement |
+|---|---|
+| Sharded Lightning strategies | The callback |
+| A load of `latest` by several ranks | The key and the process group's size. This also refuses a load by one rank alone |
+| A caching layer's `put` | None. A rule on the hashed local name misses `same_names=True` |
+| A save's marker | None. The metadata has the save's id, but the marker must precede every shard. Until then PyTorch calls only `makedirs` and `exists`, on every rank, as a program that looks for a checkpoint does |
+
 ## Size
 
-The adapter grew from 953 to about 1,265 lines. Removing the backup and the numbered globs saved less than
+The adapter grew from 953 to about 1,500 lines. Removing the backup and the numbered globs saved less than
 the read sets, transactions by URL, directories, listing refresh and refusals added.

@@ -16,6 +16,7 @@ import sys
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from tidepool._lightning_strategies import check_checkpoint_directories, guard_strategy
 from tidepool.errors import ConflictError, InvalidArgumentError
 
 if TYPE_CHECKING:
@@ -100,8 +101,12 @@ class ResumeHooks:
         return create_callback, (self._package_name,)
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
+        guard_strategy(trainer.strategy)
         if stage == "fit":
             self._restore, self._samplers = None, []
+
+    def on_fit_start(self, trainer: Any, *_: Any) -> None:
+        check_checkpoint_directories(trainer)
 
     def on_train_epoch_start(self, trainer: Any, *_: Any) -> None:
         self._attach_samplers(trainer)

@@ -56,8 +56,12 @@ def test_retention_counts_steps_beside_a_csv_log(file_system, client, dataset, s
     assert file_system.cat(f"{log_url}/hparams.yaml") == b"learning_rate: 0.1\n"
 
 
-@pytest.mark.parametrize("is_root_directory", [False, True])
-def test_stock_sharded_strategy_is_refused(client, dataset, is_root_directory, tmp_path):
+@pytest.mark.parametrize(
+    "options",
+    ["callbacks=ModelCheckpoint(url)", "default_root_dir=url", "enable_checkpointing=False"],
+)
+def test_stock_sharded_strategy_is_refused(client, dataset, options, tmp_path, tmp_path_factory):
+    local_path = tmp_path_factory.mktemp("local") / "last.ckpt"
     script = f"""
 import lightning
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -69,16 +73,19 @@ class ShardedModel(BoringModel):
         pass
 
 url = "tidepool://{dataset}"
-options = dict({"default_root_dir=url" if is_root_directory else "callbacks=ModelCheckpoint(url)"})
 strategy = ModelParallelStrategy(data_parallel_size=1, tensor_parallel_size=1)
-lightning.Trainer(
-    accelerator="cpu", strategy=strategy, max_steps=1, logger=False, **options
-).fit(ShardedModel())
+trainer = lightning.Trainer(
+    accelerator="cpu", strategy=strategy, max_steps=1, logger=False, {options}
+)
+trainer.fit(ShardedModel())
+trainer.save_checkpoint("{local_path}")
+trainer.save_checkpoint(url + "/last.ckpt")
 """
     result = subprocess.run(
         [sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True, check=False
     )
     assert "InvalidArgumentError: ModelParallelStrategy.save_checkpoint would" in result.stderr
+    assert (local_path / ".metadata").exists() == (options == "enable_checkpointing=False")
     assert list(tmp_path.iterdir()) == []
 
 

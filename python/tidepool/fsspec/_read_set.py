@@ -84,7 +84,7 @@ class ReadSet:
             bucket[offset : offset + len(record)] = record
 
     def require_current(self, file_id: FileId, version: Version) -> None:
-        """Refuse to replace the file of `version` if the new content may derive from older content."""
+        """Refuse a write that may derive from older content than that of `version`."""
         require_unchanged(version, file_id, self.get_fingerprint(file_id))
 
     def tracks_writes(self, file_id: FileId) -> bool:

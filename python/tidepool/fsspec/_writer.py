@@ -40,7 +40,7 @@ from tidepool.fsspec._reader import (
     created_directories,
     is_normalized_path,
 )
-from tidepool.fsspec._unsafe_callers import refuse_cache_upload, refuse_local_lightning_strategy
+from tidepool.fsspec._unsafe_callers import refuse_cache_upload
 from tidepool.fsspec._writable_file import WritableFile
 from tidepool.version import Version
 
@@ -64,7 +64,6 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     transaction_type = VersionTransaction
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
-        refuse_local_lightning_strategy()
         super().__init__(*arguments, **options)
         # A transaction that this instance was created in or has started, or its one operation.
         self._pending = context_transaction.get()
