@@ -1,7 +1,9 @@
 #pragma once
 
+#include "base/serialization.h"
 #include "base/task_group.h"
 #include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
 
 namespace tidepool {
 
@@ -30,5 +32,17 @@ class HintSender {
   uint64_t pending_bytes_ = 0;
   TaskGroup pending_hints_;
 };
+
+// Passes each hint of `method` to the `handler` of `receiver`.
+template <typename Receiver, typename Hint>
+void RegisterHint(RpcServer& server, Method method, Receiver& receiver,
+                  void (Receiver::*handler)(const Hint&)) {
+  server.RegisterUnary(method, kAllRoles, [&, handler](ServerCall& call) -> Task<Result<Message>> {
+    const Result<Hint> hint = Deserialize<Hint>(call.request().header.span());
+    if (!hint) co_return std::unexpected(hint.error());
+    (receiver.*handler)(*hint);
+    co_return Message();
+  });
+}
 
 }  // namespace tidepool

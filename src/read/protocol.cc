@@ -8,22 +8,6 @@
 #include "read/tier.h"
 
 namespace tidepool {
-namespace {
-
-template <typename T>
-std::vector<uint8_t> PackValues(std::span<const T> values) {
-  const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
-  return {bytes, bytes + values.size_bytes()};
-}
-
-template <typename T>
-std::vector<T> UnpackValues(const std::vector<uint8_t>& bytes) {
-  std::vector<T> values(bytes.size() / sizeof(T));
-  std::copy_n(bytes.data(), values.size() * sizeof(T), reinterpret_cast<uint8_t*>(values.data()));
-  return values;
-}
-
-}  // namespace
 
 wire::SectorRange EncodeSectors(const SectorRange& sectors) {
   return {sectors.begin, sectors.end, sectors.begin_checksum, sectors.end_checksum};
@@ -112,18 +96,6 @@ Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk) {
                      reply->tier);
   }
   return reply;
-}
-
-Buffer SerializeHitReport(const LocalHitReport& report) {
-  return Serialize(wire::LocalHitReportT{.hits = PackValues(std::span(report.hits)),
-                                         .byte_count = report.byte_count});
-}
-
-Result<LocalHitReport> ParseHitReport(ByteView header) {
-  return Deserialize<wire::LocalHitReportT>(header).transform(
-      [](const wire::LocalHitReportT& report) {
-        return LocalHitReport{UnpackValues<LocalHit>(report.hits), report.byte_count};
-      });
 }
 
 }  // namespace tidepool

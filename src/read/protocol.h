@@ -74,13 +74,18 @@ struct LocalHit {
   BlockMask blocks = 0;
 };
 
-struct LocalHitReport {
-  std::vector<LocalHit> hits;
-  uint64_t byte_count = 0;
-};
+template <typename T>
+std::vector<uint8_t> PackValues(std::span<const T> values) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
+  return {bytes, bytes + values.size_bytes()};
+}
 
-Buffer SerializeHitReport(const LocalHitReport& report);
-Result<LocalHitReport> ParseHitReport(ByteView header);
+template <typename T>
+std::vector<T> UnpackValues(const std::vector<uint8_t>& bytes) {
+  std::vector<T> values(bytes.size() / sizeof(T));
+  std::copy_n(bytes.data(), values.size() * sizeof(T), reinterpret_cast<uint8_t*>(values.data()));
+  return values;
+}
 
 inline wire::FetchReplyT MakeReply(wire::ReplyKind kind) {
   wire::FetchReplyT reply;

@@ -37,7 +37,6 @@ struct ReadEngine::Components {
              const ReadEngineDependencies& dependencies)
       : clock(runtime.clock()),
         rpc(dependencies.rpc),
-        hints(rpc),
         flow(clock, config,
              dependencies.cache != nullptr ? dependencies.cache->GetBufferLimit() : 0),
         routing(runtime, rpc, hints, dependencies.stats,
@@ -49,16 +48,13 @@ struct ReadEngine::Components {
                  .shard_index = dependencies.shard_index}),
         stalls(clock, rpc, dependencies.stats, dependencies.activity, config, flow.buffer_limit()),
         source(clock, dependencies.source, flow, dependencies.stats, dependencies.activity),
-        fetcher({clock, rpc, dependencies.stats, hints, routing, stalls, source},
-                dependencies.cache),
-        loader(clock, dependencies.cache, fetcher, flow.max_job_bytes()),
-        local_reader(clock, fetcher, loader, routing, flow, dependencies.cache, dependencies.stats,
-                     dependencies.activity),
-        peer_server(clock, fetcher, loader, routing, flow, local_reader, dependencies.stats,
-                    config.peer_bandwidth) {
-    if (dependencies.cache == nullptr) return;
-    service.emplace(clock, *dependencies.cache, fetcher, source, local_reader, peer_server,
-                    dependencies.stats, dependencies.activity);
+        transfers(dependencies.cache),
+        modules{{clock, rpc, dependencies.stats, hints, routing, stalls, source, transfers},
+                flow,
+                dependencies.cache,
+                dependencies.activity},
+        peer_server(modules, loader, local_reader, config.peer_bandwidth) {
+    if (dependencies.cache != nullptr) service.emplace(modules, local_reader, peer_server);
   }
 
   Result<Hop> FindHealthyOwner(const Chunk& chunk, NodeRole role) {
@@ -69,13 +65,29 @@ struct ReadEngine::Components {
                      chunk.offset);
   }
 
+  // Returns the last reply of the chunk's node with `role`, which is suspected if it is silent.
+  Task<Result<Message>> CallOwner(const Chunk& chunk, NodeRole role, Method method,
+                                  Message request) {
+    const Result<Hop> owner = FindHealthyOwner(chunk, role);
+    if (!owner) co_return std::unexpected(owner.error());
+    ClientCall call = rpc.StartCall(owner->address, method, std::move(request));
+    for (Message last_reply;;) {
+      auto reply = co_await WithTimeout(clock, kSilenceTimeout, call.Receive());
+      if (!reply && reply.error().IsRetryable()) stalls.health().Suspect(owner->address);
+      if (!reply) co_return AddContext(reply.error(), owner->address);
+      std::optional<Message>& message = *reply;
+      if (!message) co_return last_reply;
+      last_reply = std::move(*message);
+    }
+  }
+
   // Sends each announcement one hop on: to the host's node, or else to the first healthy owner.
-  void Announce(std::span<const Announcement> announcements) {
+  void Announce(std::span<const Announcement> announcements, bool is_owner = false) {
     const Router& router = routing.router();
     std::map<Address, wire::AnnouncementBatchT> batches;
     for (const Announcement& announcement : announcements) {
       const auto& [chunk, blocks, urgency] = announcement;
-      if (service && router.IsOwner(*chunk)) {
+      if (is_owner || (service && router.IsOwner(*chunk))) {
         loader.AddAnnouncement(announcement);
         continue;
       }
@@ -96,33 +108,26 @@ struct ReadEngine::Components {
     }
   }
 
-  Task<Result<Message>> HandleAnnouncements(ServerCall& call) {
-    auto batch = Deserialize<wire::AnnouncementBatchT>(call.request().header.span());
-    if (!batch) co_return std::unexpected(batch.error());
+  void ReceiveAnnouncements(const wire::AnnouncementBatchT& batch) {
     std::vector<Announcement> announcements;
-    for (auto& fields : batch->reads) {
+    for (const auto& fields : batch.reads) {
       const Result<FetchRequest> read = DecodeFetchRequest(std::move(*fields), clock.Now());
-      if (!read) co_return std::unexpected(read.error());
-      announcements.push_back({read->chunk, read->fields.blocks, read->urgency});
+      if (read) announcements.push_back({read->chunk, read->fields.blocks, read->urgency});
     }
-    if (!batch->is_for_owner) {
-      Announce(announcements);
-    } else {
-      for (const Announcement& announcement : announcements) loader.AddAnnouncement(announcement);
-    }
-    co_return Message();
+    Announce(announcements, batch.is_for_owner);
   }
 
   Clock& clock;
   RpcClient& rpc;
-  HintSender hints;
+  HintSender hints{rpc};
   FlowControl flow;
   Routing routing;
   StallDetector stalls;
   SourceReader source;
-  Fetcher fetcher;
-  AnnouncementLoader loader;
-  LocalReader local_reader;
+  TransferTable transfers;
+  ServeDependencies modules;
+  AnnouncementLoader loader{modules, modules.cache, flow.max_job_bytes()};
+  LocalReader local_reader{modules, loader};
   PeerServer peer_server;
   std::optional<FetchService> service;  // Empty in a client.
 };
@@ -145,9 +150,7 @@ void ReadEngine::SetHostNode(HostNodeLink link) {
 
 void ReadEngine::RegisterMethods(RpcServer& server) {
   components_->service.value().RegisterMethods(server);
-  components_->routing.RegisterMethods(server);
-  server.RegisterUnary(kAnnounceMethod, kAllRoles,
-                       std::bind_front(&Components::HandleAnnouncements, components_.get()));
+  RegisterHint(server, kAnnounceMethod, *components_, &Components::ReceiveAnnouncements);
 }
 
 Task<Status> ReadEngine::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
@@ -166,10 +169,16 @@ Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgen
   }
   wire::FetchRequestT request = MakeFetchRequest(*chunk, mask, urgency, components_->clock.Now());
   request.mode = wire::FetchMode::Prefetch;
+  request.level = kHostNodeLevel;
   request.is_early = is_early;
   const Duration timeout = (std::max(request.needed_in_ms, 0) * 1ms) + (2 * kSilenceTimeout);
-  co_return co_await components_->fetcher.RunWithoutPayload(*chunk, *host, std::move(request),
-                                                            timeout);
+  const Result<Message> reply = co_await components_->rpc.CallUnary(host->address, kFetchMethod,
+                                                                    {Serialize(request)}, timeout);
+  if (!reply) co_return std::unexpected(reply.error());
+  const auto fields = ParseFetchReply(reply->header.span(), *chunk);
+  if (!fields) co_return std::unexpected(fields.error());
+  if (fields->is_uncached) components_->modules.stats.uncached_datasets.Insert(chunk->dataset_id);
+  co_return static_cast<Tier>(fields->tier);
 }
 
 void ReadEngine::Announce(std::span<const Announcement> announcements) {
@@ -187,69 +196,51 @@ void ReadEngine::DeclareReaderGroup(const wire::ReaderGroupT& group) {
 void ReadEngine::ReportLocalHits(std::span<const std::pair<ChunkPtr, BlockMask>> hits,
                                  uint64_t byte_count) {
   const Router& router = components_->routing.router();
-  std::map<Address, LocalHitReport> reports;
+  std::map<Address, std::vector<LocalHit>> hits_by_shard;
   for (const auto& [chunk, blocks] : hits) {
-    if (const auto host = router.FindHostNodeHop(*chunk)) {
-      reports[host->address].hits.push_back({chunk->key, blocks});
-    }
+    const auto host = router.FindHostNodeHop(*chunk);
+    if (host) hits_by_shard[host->address].push_back({chunk->key, blocks});
   }
-  if (!reports.empty()) {
-    reports.begin()->second.byte_count = byte_count;
-  } else if (const auto host = router.FindHostNodeHop({})) {
-    reports[host->address].byte_count = byte_count;
-  }
-  for (const auto& [address, report] : reports) {
-    components_->hints.SendHint(address, kReportLocalHitsMethod, SerializeHitReport(report));
+  if (hits.empty() && router.has_host_node()) hits_by_shard[router.host_node_addresses()[0]] = {};
+  for (const auto& [address, shard_hits] : hits_by_shard) {
+    const wire::LocalHitReportT report{.hits = PackValues(std::span(shard_hits)),
+                                       .byte_count = std::exchange(byte_count, 0)};
+    components_->hints.SendHint(address, kReportLocalHitsMethod, Serialize(report));
   }
 }
 
 Task<Status> ReadEngine::Warm(ChunkPtr chunk) {
-  Status status;
+  wire::FetchRequestT request =
+      MakeFetchRequest(*chunk, ToBlockMask(chunk->all_blocks()), {.priority = Priority::kPrefetch},
+                       components_->clock.Now());
+  request.mode = wire::FetchMode::Warm;
+  Result<Message> reply;
   for (const NodeRole role : {NodeRole::kHost, NodeRole::kRegional}) {
-    const Result<Hop> owner = components_->FindHealthyOwner(*chunk, role);
-    if (!owner) {
-      if (status) status = std::unexpected(owner.error());
-      continue;
-    }
-    wire::FetchRequestT request =
-        MakeFetchRequest(*chunk, ToBlockMask(chunk->all_blocks()),
-                         {.priority = Priority::kPrefetch}, components_->clock.Now());
-    request.mode = wire::FetchMode::Warm;
-    const Result<Tier> tier = co_await components_->fetcher.RunWithoutPayload(
-        *chunk, *owner, std::move(request), kSilenceTimeout);
-    if (tier) co_return Status{};
-    status = std::unexpected(tier.error());
-    if (!tier.error().IsRetryable()) break;
-    components_->stalls.health().Suspect(owner->address);
+    request.level = role == NodeRole::kHost ? kOwnerLevel : kRegionalLevel;
+    reply = co_await components_->CallOwner(*chunk, role, kFetchMethod, {Serialize(request)});
+    if (reply || !reply.error().IsRetryable()) break;
   }
-  co_return status;
+  co_return reply.transform([](const Message&) {});
 }
 
 Task<BlockMask> ReadEngine::GetResidentBlocks(ChunkPtr chunk) {
+  const Message request{Serialize(EncodeChunk(*chunk))};
   BlockMask blocks = 0;
   for (const NodeRole role : {NodeRole::kHost, NodeRole::kRegional}) {
-    const Result<Hop> owner = components_->FindHealthyOwner(*chunk, role);
-    if (!owner || blocks == ToBlockMask(chunk->all_blocks())) continue;
-    const Result<Message> reply = co_await components_->rpc.CallUnary(
-        owner->address, kGetResidencyMethod, {Serialize(EncodeChunk(*chunk))}, kSilenceTimeout);
-    if (!reply) {
-      if (reply.error().IsRetryable()) components_->stalls.health().Suspect(owner->address);
-    } else if (const auto fields = Deserialize<wire::ResidencyReplyT>(reply->header.span())) {
+    const auto reply = co_await components_->CallOwner(*chunk, role, kGetResidencyMethod, request);
+    if (!reply) continue;
+    if (auto fields = Deserialize<wire::ResidencyReplyT>(reply->header.span())) {
       blocks |= fields->blocks;
     }
+    if (blocks == ToBlockMask(chunk->all_blocks())) break;
   }
   co_return blocks;
 }
 
 Task<Status> ReadEngine::Fill(ChunkPtr chunk, Buffer bytes) {
-  const Result<Hop> owner = components_->FindHealthyOwner(*chunk, NodeRole::kHost);
-  if (!owner) co_return std::unexpected(owner.error());
-  const Result<Message> reply = co_await components_->rpc.CallUnary(
-      owner->address, kFillMethod, {Serialize(EncodeChunk(*chunk)), std::move(bytes)},
-      kSilenceTimeout);
-  if (reply) co_return Status{};
-  if (reply.error().IsRetryable()) components_->stalls.health().Suspect(owner->address);
-  co_return std::unexpected(reply.error());
+  const Message request{Serialize(EncodeChunk(*chunk)), std::move(bytes)};
+  const auto reply = co_await components_->CallOwner(*chunk, NodeRole::kHost, kFillMethod, request);
+  co_return reply.transform([](const Message&) {});
 }
 
 std::vector<RouteHop> ReadEngine::GetRoute(const Chunk& chunk) const {

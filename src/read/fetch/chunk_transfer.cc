@@ -91,48 +91,21 @@ void ChunkTransfer::RejectSharedMemory() {
   changed_.NotifyAll();
 }
 
-void ChunkTransfer::AddFetch(const std::shared_ptr<UpstreamFetch>& fetch) {
-  std::erase_if(fetches_, [](const auto& entry) { return entry.expired(); });
-  fetches_.push_back(fetch);
-}
-
-std::vector<std::shared_ptr<UpstreamFetch>> ChunkTransfer::GetFetches() const {
-  std::vector<std::shared_ptr<UpstreamFetch>> fetches;
-  for (const auto& entry : fetches_) {
-    if (auto fetch = entry.lock()) fetches.push_back(std::move(fetch));
-  }
-  return fetches;
-}
-
-class TransferTable::BlockPin {
- public:
-  BlockPin(TransferPtr transfer, BlockMask blocks)
-      : transfer_(std::move(transfer)), blocks_(blocks) {
-    for (; blocks != 0; blocks &= blocks - 1) {
-      ++transfer_->request_counts_.at(std::countr_zero(blocks));
-    }
-  }
-  BlockPin(BlockPin&&) = delete;
-
-  ~BlockPin() {
-    auto& counts = transfer_->request_counts_;
-    for (; blocks_ != 0; blocks_ &= blocks_ - 1) --counts.at(std::countr_zero(blocks_));
-    std::erase_if(transfer_->runs_, [&](const BlockRun& run) {
-      return std::ranges::all_of(std::span(counts).subspan(run.blocks.begin, run.blocks.size()),
-                                 [](uint32_t count) { return count == 0; });
-    });
-  }
-
- private:
-  TransferPtr transfer_;
-  BlockMask blocks_;
-};
-
 TransferPtr TransferTable::OpenTransfer(ChunkPtr chunk, BlockMask blocks) {
   std::weak_ptr<ChunkTransfer>& entry = transfers_[chunk->key];
   TransferPtr transfer = entry.lock();
   if (!transfer) entry = transfer = std::make_shared<ChunkTransfer>(*this, std::move(chunk));
-  return {std::make_shared<BlockPin>(transfer, blocks), transfer.get()};
+  for (BlockMask rest = blocks; rest != 0; rest &= rest - 1) {
+    ++transfer->request_counts_.at(std::countr_zero(rest));
+  }
+  auto release_blocks = [transfer, blocks](ChunkTransfer*) mutable {
+    auto& counts = transfer->request_counts_;
+    for (; blocks != 0; blocks &= blocks - 1) --counts.at(std::countr_zero(blocks));
+    std::erase_if(transfer->runs_, [&](const BlockRun& run) {
+      return std::ranges::max(std::span(counts).subspan(run.blocks.begin, run.blocks.size())) == 0;
+    });
+  };
+  return {transfer.get(), std::move(release_blocks)};
 }
 
 }  // namespace tidepool

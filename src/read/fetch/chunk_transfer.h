@@ -70,8 +70,8 @@ class ChunkTransfer {
   void RejectSharedMemory();
   [[nodiscard]] bool accepts_shared_memory() const { return accepts_shared_memory_; }
 
-  void AddFetch(const std::shared_ptr<UpstreamFetch>& fetch);
-  [[nodiscard]] std::vector<std::shared_ptr<UpstreamFetch>> GetFetches() const;
+  // Each fetch is listed for its lifetime.
+  std::vector<UpstreamFetch*>& fetches() { return fetches_; }
 
  private:
   friend class TransferTable;
@@ -86,7 +86,7 @@ class ChunkTransfer {
   bool is_retained_ = false;
   bool accepts_flash_ = true;
   bool accepts_shared_memory_;
-  std::vector<std::weak_ptr<UpstreamFetch>> fetches_;
+  std::vector<UpstreamFetch*> fetches_;
   Signal changed_;
 };
 
@@ -106,7 +106,6 @@ class TransferTable {
 
  private:
   friend class ChunkTransfer;
-  class BlockPin;
 
   ChunkCache* cache_;
   bool accepts_shared_memory_ = false;

@@ -8,9 +8,10 @@ class Routing;
 class RpcClient;
 class SourceReader;
 class StallDetector;
+class TransferTable;
 struct ReadStats;
 
-// The modules that a Fetcher calls. They must outlive it.
+// The modules that a Subscription calls. They must outlive it.
 struct FetchDependencies {
   Clock& clock;
   RpcClient& rpc;
@@ -19,6 +20,7 @@ struct FetchDependencies {
   Routing& routing;
   StallDetector& stalls;
   SourceReader& source;
+  TransferTable& transfers;
 };
 
 }  // namespace tidepool

@@ -17,10 +17,7 @@ NodeRequest::NodeRequest(const FetchDependencies& dependencies, const Chunk& chu
       chunk_(chunk),
       hop_(hop),
       sectors_(sectors),
-      download_(dependencies.stalls.TrackDownload(request.mode == wire::FetchMode::Prefetch ||
-                                                          request.mode == wire::FetchMode::Warm
-                                                      ? 0
-                                                      : CountMaskBytes(request.blocks))),
+      download_(dependencies.stalls.TrackDownload(CountMaskBytes(request.blocks))),
       accepts_shared_blocks_(request.mode == wire::FetchMode::ReadShared),
       call_(dependencies.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                        {.allocate_payload = std::move(allocate_payload)})),

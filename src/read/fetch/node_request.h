@@ -22,8 +22,8 @@ class NodeRequest {
  public:
   // `chunk` and `hop` must outlive the request.
   NodeRequest(const FetchDependencies& dependencies, const Chunk& chunk, const Hop& hop,
-              const wire::FetchRequestT& request, PayloadAllocator allocate_payload = {},
-              SectorRange sectors = {});
+              const wire::FetchRequestT& request, PayloadAllocator allocate_payload,
+              SectorRange sectors);
   NodeRequest(NodeRequest&&) = delete;
 
   // Returns the next reply, or nothing after the last.

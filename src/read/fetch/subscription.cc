@@ -1,21 +1,23 @@
 #include "read/fetch/subscription.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "read/fetch/upstream_fetch.h"
+#include "read/routing/routing.h"
 
 namespace tidepool {
 
-Subscription::Subscription(const FetchDependencies& dependencies, TransferPtr transfer,
+Subscription::Subscription(const FetchDependencies& dependencies, const ChunkPtr& chunk,
                            BlockMask blocks, int level, Urgency urgency, SectorRange sectors)
     : dependencies_(dependencies),
-      transfer_(std::move(transfer)),
+      transfer_(dependencies.transfers.OpenTransfer(chunk, blocks)),
       blocks_(blocks),
       sectors_(sectors),
       initial_blocks_(transfer_->GetAvailableBlocks(sectors)),
       level_(level),
-      urgency_(urgency) {}
+      urgency_(urgency) {
+  urgency_.batch_id = dependencies.routing.router().GetBatchId(*chunk);
+}
 
 Result<BlockMask> Subscription::StartMissingFetches() {
   const BlockMask missing = GetMissingBlocks();
@@ -28,11 +30,21 @@ Result<BlockMask> Subscription::StartMissingFetches() {
 
   BlockMask uncovered = missing;
   for (const auto& fetch : fetches_) uncovered &= ~fetch->blocks();
-  if (uncovered != 0) {
-    uncovered = JoinFetches(uncovered);
-    const BlockMask flash_blocks = transfer_->GetFlashBlocks();
-    StartFetch(uncovered & flash_blocks);
-    StartFetch(uncovered & ~flash_blocks);
+  for (UpstreamFetch* fetch : transfer_->fetches()) {
+    if ((fetch->blocks() & uncovered) == 0 || !CanJoin(*fetch, level_)) continue;
+    if (urgency_.priority == Priority::kDemand) {
+      fetch->RaiseToDemand(urgency_.GetDeadline(dependencies_.clock.Now()));
+    }
+    uncovered &= ~fetch->blocks();
+    fetches_.push_back(fetch->shared_from_this());
+    dependencies_.stats.coalesced_requests.Add();
+  }
+  const BlockMask flash_blocks = uncovered == 0 ? 0 : transfer_->GetFlashBlocks();
+  for (BlockMask blocks : {uncovered & flash_blocks, uncovered & ~flash_blocks}) {
+    while (blocks != 0) {
+      fetches_.push_back(std::make_shared<UpstreamFetch>(
+          dependencies_, transfer_, PopFirstRun(blocks), sectors_, level_, urgency_));
+    }
   }
   return missing;
 }
@@ -58,7 +70,7 @@ BlockMask Subscription::GetMissingBlocks() const {
 
 bool Subscription::IsCovered(int level) const {
   BlockMask uncovered = GetMissingBlocks() & ~transfer_->GetFlashBlocks();
-  for (const auto& fetch : transfer_->GetFetches()) {
+  for (const UpstreamFetch* fetch : transfer_->fetches()) {
     if (CanJoin(*fetch, level)) uncovered &= ~fetch->blocks();
   }
   return uncovered == 0;
@@ -90,27 +102,6 @@ TimePoint Subscription::GetProgressTime() const {
 
 bool Subscription::CanJoin(const UpstreamFetch& fetch, int level) const {
   return !fetch.is_finished() && fetch.GetLevel() < level && fetch.sectors().Contains(sectors_);
-}
-
-BlockMask Subscription::JoinFetches(BlockMask blocks) {
-  for (auto& fetch : transfer_->GetFetches()) {
-    if (!CanJoin(*fetch, level_) || (fetch->blocks() & blocks) == 0) continue;
-    if (urgency_.priority == Priority::kDemand) {
-      fetch->RaiseToDemand(urgency_.GetDeadline(dependencies_.clock.Now()));
-    }
-    blocks &= ~fetch->blocks();
-    fetches_.push_back(std::move(fetch));
-    dependencies_.stats.coalesced_requests.Add();
-  }
-  return blocks;
-}
-
-void Subscription::StartFetch(BlockMask blocks) {
-  while (blocks != 0) {
-    fetches_.push_back(std::make_shared<UpstreamFetch>(
-        dependencies_, transfer_, PopFirstRun(blocks), sectors_, level_, urgency_));
-    transfer_->AddFetch(fetches_.back());
-  }
 }
 
 }  // namespace tidepool

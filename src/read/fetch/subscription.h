@@ -16,8 +16,8 @@ class Subscription {
  public:
   // Waits only for fetches below `level`. Nothing is fetched before the first
   // StartMissingFetches().
-  Subscription(const FetchDependencies& dependencies, TransferPtr transfer, BlockMask blocks,
-               int level, Urgency urgency, SectorRange sectors);
+  Subscription(const FetchDependencies& dependencies, const ChunkPtr& chunk, BlockMask blocks,
+               int level, Urgency urgency, SectorRange sectors = {});
 
   // Ensures that every missing block is being fetched, and returns the missing blocks. Call it
   // again after each notification of the transfer.
@@ -45,9 +45,6 @@ class Subscription {
 
  private:
   [[nodiscard]] bool CanJoin(const UpstreamFetch& fetch, int level) const;
-  // Returns the part of `blocks` that no running fetch covers.
-  BlockMask JoinFetches(BlockMask blocks);
-  void StartFetch(BlockMask blocks);
 
   const FetchDependencies& dependencies_;
   TransferPtr transfer_;

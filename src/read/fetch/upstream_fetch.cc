@@ -48,6 +48,7 @@ UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr 
       urgency_(urgency),
       route_(dependencies.routing.PlanRoute(transfer_->chunk(), blocks_, max_level)),
       monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
+  transfer_->fetches().push_back(this);
   if (IsOnFlash()) {
     is_reading_flash_ = true;
     tasks_.Spawn(ReadFlash());

@@ -16,12 +16,13 @@ namespace tidepool {
 // when the last block arrives.
 //
 // The subscriptions that wait for a fetch own it together, so it outlives the one that started it.
-class UpstreamFetch {
+class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
  public:
   // Uses only hops below `max_level`, or flash if it holds all of `blocks`.
   UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer, BlockRange blocks,
                 const SectorRange& needed, int max_level, Urgency urgency);
   UpstreamFetch(UpstreamFetch&&) = delete;
+  ~UpstreamFetch() { std::erase(transfer_->fetches(), this); }
 
   [[nodiscard]] BlockMask blocks() const { return blocks_; }
   [[nodiscard]] const SectorRange& sectors() const { return sectors_; }

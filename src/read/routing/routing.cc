@@ -1,8 +1,5 @@
 #include "read/routing/routing.h"
 
-#include <functional>
-
-#include "base/serialization.h"
 #include "cache/cache_extent.h"
 
 namespace tidepool {
@@ -29,21 +26,9 @@ Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats&
       tracker_redirector_(runtime.random()),
       grid_(clock_, rpc, hints, router_, options.shard_index) {}
 
-void Routing::RegisterMethods(RpcServer& server) {
-  server.RegisterUnary(kDeclareReaderGroupMethod, kAllRoles,
-                       std::bind_front(&Routing::HandleDeclaration, this));
-}
-
 void Routing::JoinGroup(const wire::ReaderGroupT& group) {
   herds_.JoinGroup({.dataset_id = group.dataset_id, .version = group.version},
                    router_.PlanGroup(group.host_names), clock_.Now());
-}
-
-Task<Result<Message>> Routing::HandleDeclaration(ServerCall& call) {
-  const auto declaration = Deserialize<wire::ReaderGroupT>(call.request().header.span());
-  if (!declaration) co_return std::unexpected(declaration.error());
-  JoinGroup(*declaration);
-  co_return Message();
 }
 
 bool Routing::IsOwnerRequest(const FetchRequest& request) const {

@@ -14,7 +14,6 @@
 #include "read/routing/redirector.h"
 #include "read/routing/router.h"
 #include "read/scoped_count.h"
-#include "rpc/rpc_server.h"
 
 namespace tidepool {
 
@@ -44,7 +43,6 @@ class Routing {
   Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
           const RoutingOptions& options);
 
-  void RegisterMethods(RpcServer& server);
   Router& router() { return router_; }
   void JoinGroup(const wire::ReaderGroupT& group);
 
@@ -75,7 +73,6 @@ class Routing {
     uint64_t hit_count = 0;
   };
 
-  Task<Result<Message>> HandleDeclaration(ServerCall& call);
   Admission AdmitRelay(const FetchRequest& request, bool is_covered);
 
   // Returns the former owner that should serve `request` instead of this new, busy one.

@@ -5,7 +5,7 @@
 
 #include "read/fetch/source_reader.h"
 #include "read/flow/read_window.h"
-#include "read/scoped_count.h"
+#include "read/routing/router.h"
 
 namespace tidepool {
 namespace {
@@ -39,11 +39,11 @@ AnnouncedBlocks MergePieces(AnnouncedBlocks merged, std::span<const AnnouncedBlo
 
 }  // namespace
 
-AnnouncementLoader::AnnouncementLoader(Clock& clock, ChunkCache* cache, Fetcher& fetcher,
+AnnouncementLoader::AnnouncementLoader(const FetchDependencies& dependencies, ChunkCache* cache,
                                        uint64_t window_size)
-    : clock_(clock),
+    : clock_(dependencies.clock),
       cache_(cache),
-      fetcher_(fetcher),
+      dependencies_(dependencies),
       window_size_(std::min(window_size, kMaxWindowSize)) {}
 
 void AnnouncementLoader::UpdatePieces(WaitingChunks::iterator entry, const auto& change) {
@@ -122,8 +122,8 @@ bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks 
   RemovePieces(entry, merged.blocks);
   if (blocks == 0) return true;
 
-  auto load = std::make_unique<Subscription>(
-      fetcher_.Subscribe(handle.chunk(), blocks, kOwnerLevel, urgency));
+  auto load =
+      std::make_unique<Subscription>(dependencies_, handle.chunk(), blocks, kOwnerLevel, urgency);
   const uint64_t cost = std::max(CountMaskBytes(blocks), kMinRequestCost);
   loading_bytes_ += cost;
   std::ignore = load->StartMissingFetches();  // At once, so that a read which follows joins them.

@@ -6,7 +6,7 @@
 
 #include "base/task_group.h"
 #include "cache/chunk_cache.h"
-#include "read/fetch/fetcher.h"
+#include "read/fetch/subscription.h"
 #include "read/protocol.h"
 
 namespace tidepool {
@@ -17,7 +17,8 @@ class AnnouncementLoader {
  public:
   // `window_size` bounds the bytes that it loads ahead concurrently. `cache` is null in a client,
   // which gets no announcements.
-  AnnouncementLoader(Clock& clock, ChunkCache* cache, Fetcher& fetcher, uint64_t window_size);
+  AnnouncementLoader(const FetchDependencies& dependencies, ChunkCache* cache,
+                     uint64_t window_size);
 
   void AddAnnouncement(const Announcement& announcement);
   // Counts a read that this node serves as the owner, before `subscription` starts its fetches. If
@@ -44,7 +45,7 @@ class AnnouncementLoader {
 
   Clock& clock_;
   ChunkCache* cache_;
-  Fetcher& fetcher_;
+  const FetchDependencies& dependencies_;
   uint64_t window_size_;
   uint64_t loading_bytes_ = 0;
   WaitingChunks waiting_;

@@ -3,9 +3,6 @@
 #include <functional>
 #include <utility>
 
-#include "base/serialization.h"
-#include "cache/chunk_cache.h"
-#include "read/activity.h"
 #include "read/fetch/source_reader.h"
 #include "read/serve/replies.h"
 #include "source/source_rpc.h"
@@ -18,31 +15,32 @@ constexpr uint32_t kMinSharedBlockCount = 4;
 // How long shared blocks stay pinned for a client that does not end its call.
 constexpr Duration kSharedBlockTimeout = 500ms;
 
-}  // namespace
+// Tells a local client that the blocks are in shared memory, with one reply for each run of a tier.
+void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription) {
+  BlockRun announced;
+  for (BlockMask blocks = subscription.blocks(); blocks != 0;) {
+    const BlockRun run = subscription.PopRun(blocks);
+    if (run.blocks.begin != announced.blocks.end || run.tier != announced.tier) {
+      if (!announced.blocks.empty()) call.Notify(EncodeRun(announced).header);
+      announced = {.blocks = run.blocks, .tier = run.tier, .is_uncached = run.is_uncached};
+    }
+    announced.blocks.end = run.blocks.end;
+  }
+  call.Notify(EncodeRun(announced).header);
+}
 
-FetchService::FetchService(Clock& clock, ChunkCache& cache, Fetcher& fetcher, SourceReader& source,
-                           LocalReader& local_reader, PeerServer& peer_server, ReadStats& stats,
-                           ActivityRecorder* activity)
-    : clock_(clock),
-      cache_(cache),
-      fetcher_(fetcher),
-      source_(source),
-      local_reader_(local_reader),
-      peer_server_(peer_server),
-      stats_(stats),
-      activity_(activity),
-      local_status_(clock) {}
+}  // namespace
 
 void FetchService::RegisterMethods(RpcServer& server) {
   server.RegisterStream(kFetchMethod, kAllRoles, std::bind_front(&FetchService::HandleFetch, this));
   server.RegisterUnary(kFillMethod, {Role::kPublisher, Role::kAdmin},
                        std::bind_front(&FetchService::HandleFill, this));
-  server.RegisterUnary(kReportLocalHitsMethod, kAllRoles,
-                       std::bind_front(&FetchService::HandleLocalHits, this));
   server.RegisterUnary(kRepairMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleRepair, this));
   server.RegisterUnary(kGetResidencyMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleResidencyQuery, this));
+  RegisterHint(server, kReportLocalHitsMethod, *this, &FetchService::RecordLocalHits);
+  RegisterHint(server, kDeclareReaderGroupMethod, dependencies_.routing, &Routing::JoinGroup);
   server.RegisterUnary(kProbeMethod, kAllRoles,
                        [](ServerCall&) static -> Task<Result<Message>> { co_return Message(); });
 }
@@ -51,12 +49,10 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
   const auto request = ParseFetchRequest(call.request().header.span(), clock_.Now());
   if (!request) co_return std::unexpected(request.error());
   const wire::FetchRequestT& fields = request->fields;
-  if (fields.mode == wire::FetchMode::Prefetch) {
-    co_return co_await ServePrefetch(call, *request);
-  }
+  if (fields.mode == wire::FetchMode::Prefetch) co_return co_await ServePrefetch(call, *request);
 
-  Subscription subscription = fetcher_.Subscribe(request->chunk, fields.blocks, fields.level,
-                                                 request->urgency, request->chunk->sectors);
+  Subscription subscription(dependencies_, request->chunk, fields.blocks, fields.level,
+                            request->urgency, request->chunk->sectors);
   call.SetUpdateHandler(
       [&](ByteView header) { subscription.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
   if (fields.level == kHostNodeLevel) {
@@ -71,9 +67,8 @@ Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& r
   if (!tier) co_return std::unexpected(tier.error());
   wire::FetchReplyT reply = MakeReply(wire::ReplyKind::Prefetched);
   reply.tier = std::to_underlying(*tier);
-  reply.is_uncached = fetcher_.HasUncachedBlocks(request.chunk);
-  call.SetLastReply({Serialize(reply)}, kNoDeadline);
-  co_return Status{};
+  reply.is_uncached = dependencies_.transfers.OpenTransfer(request.chunk, 0)->HasUncachedBlocks();
+  co_return EndCall(call, reply);
 }
 
 Task<Status> FetchService::ServeLocalClient(ServerCall& call, Subscription& subscription,
@@ -125,22 +120,19 @@ Task<Result<Message>> FetchService::HandleResidencyQuery(ServerCall& call) {
 Task<Result<Message>> FetchService::HandleRepair(ServerCall& call) {
   const auto chunk = ParseChunk(call.request().header.span());
   if (!chunk) co_return std::unexpected(chunk.error());
-  const Status status = co_await source_.RepairCachedBlocks(cache_.Open(*chunk));
+  const Status status = co_await dependencies_.source.RepairCachedBlocks(cache_.Open(*chunk));
   co_return status.transform([] { return Message(); });
 }
 
-Task<Result<Message>> FetchService::HandleLocalHits(ServerCall& call) {
-  const auto report = ParseHitReport(call.request().header.span());
-  if (!report) co_return std::unexpected(report.error());
-  stats_.delivered_bytes(Tier::kMemory).Add(report->byte_count);
-  if (activity_ != nullptr) {
-    activity_->RecordLocalHits(clock_.Now(), report->byte_count);
+void FetchService::RecordLocalHits(const wire::LocalHitReportT& report) {
+  dependencies_.stats.delivered_bytes(Tier::kMemory).Add(report.byte_count);
+  if (dependencies_.activity != nullptr) {
+    dependencies_.activity->RecordLocalHits(clock_.Now(), report.byte_count);
   }
-  for (const auto& [key, blocks] : report->hits) {
+  for (const auto& [key, blocks] : UnpackValues<LocalHit>(report.hits)) {
     cache_.RecordSharedMemoryHit(key, blocks);
     local_reader_.RecordRead(key, blocks);
   }
-  co_return Message();
 }
 
 }  // namespace tidepool

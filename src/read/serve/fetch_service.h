@@ -10,32 +10,28 @@ namespace tidepool {
 // The server side of the fetch protocol in a node shard.
 class FetchService {
  public:
-  // `activity` is optional.
-  FetchService(Clock& clock, ChunkCache& cache, Fetcher& fetcher, SourceReader& source,
-               LocalReader& local_reader, PeerServer& peer_server, ReadStats& stats,
-               ActivityRecorder* activity);
+  // Requires `dependencies.cache`.
+  FetchService(const ServeDependencies& dependencies, LocalReader& local_reader,
+               PeerServer& peer_server)
+      : dependencies_(dependencies), local_reader_(local_reader), peer_server_(peer_server) {}
 
   void RegisterMethods(RpcServer& server);
 
  private:
   Task<Status> HandleFetch(ServerCall& call);
+  Task<Status> ServePrefetch(ServerCall& call, const FetchRequest& request);
+  Task<Status> ServeLocalClient(ServerCall& call, Subscription& subscription, wire::FetchMode mode);
   Task<Result<Message>> HandleFill(ServerCall& call);
   Task<Result<Message>> HandleResidencyQuery(ServerCall& call);
   Task<Result<Message>> HandleRepair(ServerCall& call);
-  Task<Result<Message>> HandleLocalHits(ServerCall& call);
+  void RecordLocalHits(const wire::LocalHitReportT& report);
 
-  Task<Status> ServePrefetch(ServerCall& call, const FetchRequest& request);
-  Task<Status> ServeLocalClient(ServerCall& call, Subscription& subscription, wire::FetchMode mode);
-
-  Clock& clock_;
-  ChunkCache& cache_;
-  Fetcher& fetcher_;
-  SourceReader& source_;
+  const ServeDependencies& dependencies_;
   LocalReader& local_reader_;
   PeerServer& peer_server_;
-  ReadStats& stats_;
-  ActivityRecorder* activity_;
-  StatusReporter local_status_;
+  Clock& clock_ = dependencies_.clock;
+  ChunkCache& cache_ = *dependencies_.cache;
+  StatusReporter local_status_{clock_};
 };
 
 }  // namespace tidepool

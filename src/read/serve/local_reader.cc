@@ -4,10 +4,6 @@
 #include <boost/scope/scope_exit.hpp>
 #include <utility>
 
-#include "cache/chunk_cache.h"
-#include "read/activity.h"
-#include "read/protocol.h"
-
 namespace tidepool {
 namespace {
 
@@ -18,23 +14,9 @@ Task<Result<Tier>> WaitForRelease(BufferReservation& reservation) {
 
 }  // namespace
 
-LocalReader::LocalReader(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader,
-                         Routing& routing, FlowControl& flow, const ChunkCache* cache,
-                         ReadStats& stats, ActivityRecorder* activity)
-    : clock_(clock),
-      fetcher_(fetcher),
-      loader_(loader),
-      routing_(routing),
-      flow_(flow),
-      cache_(cache),
-      stats_(stats),
-      activity_(activity),
-      early_prefetches_(clock, 0),
-      reservations_(clock) {}
-
 void LocalReader::SetSharedMemoryReader(SharedMemoryReader read_shared) {
   read_shared_ = std::move(read_shared);
-  fetcher_.SetAcceptsSharedMemory(read_shared_ != nullptr);
+  dependencies_.transfers.set_accepts_shared_memory(read_shared_ != nullptr);
 }
 
 Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end) {
@@ -42,8 +24,20 @@ Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin
   const Status status = co_await FetchWithinWindow(subscription);
   RecordRead(subscription.chunk().key, subscription.blocks());
   if (!status) co_return status;
-  RecordDelivery(subscription, begin, end, start_time);
-  RecordActivity(subscription, start_time);
+  const Duration latency = clock_.Now() - start_time;
+  const BlockMask data_blocks =
+      subscription.chunk().kind == ChunkKind::kData ? subscription.blocks() : 0;
+  for (BlockMask blocks = data_blocks; blocks != 0;) {
+    const BlockRun run = subscription.PopRun(blocks);
+    dependencies_.stats.delivered_bytes(run.tier).Add(std::min(end, run.blocks.end * kBlockSize) -
+                                                      std::max(begin, run.blocks.byte_offset()));
+  }
+  if (data_blocks != 0) dependencies_.stats.demand_latency.Record(latency);
+  if (ShouldRecordActivity(subscription)) {
+    dependencies_.activity->RecordRead(clock_.Now(), subscription.GetSlowestTier(),
+                                       subscription.transfer()->server_name(),
+                                       CountMaskBytes(data_blocks), latency);
+  }
   co_return status;
 }
 
@@ -56,8 +50,8 @@ Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView 
   }
   if (destination.empty()) co_return Status{};
   const BlockRange blocks{offset / kBlockSize, static_cast<uint32_t>(CountBlocks(end))};
-  Subscription subscription =
-      fetcher_.Subscribe(chunk, ToBlockMask(blocks), kReaderLevel, urgency, chunk->sectors);
+  Subscription subscription(dependencies_, chunk, ToBlockMask(blocks), kReaderLevel, urgency,
+                            chunk->sectors);
   Status status = co_await FetchBlocks(subscription, offset, end);
   while (status) {
     if (co_await CopyBlocks(subscription, offset, destination)) break;
@@ -84,21 +78,20 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
                                                 Urgency urgency, bool is_early) {
   const BlockMask blocks = reservation.unread_blocks;
   if (blocks == 0) co_return Tier::kMemory;
-  urgency.batch_id = routing_.router().GetBatchId(*chunk);
-  if (is_early && cache_ != nullptr) {
-    early_prefetches_.SetCapacity(cache_->GetBufferAllowance(*chunk));
+  urgency.batch_id = dependencies_.routing.router().GetBatchId(*chunk);
+  if (is_early && dependencies_.cache != nullptr) {
+    early_prefetches_.SetCapacity(dependencies_.cache->GetBufferAllowance(*chunk));
     reservation.early_permit = co_await early_prefetches_.Acquire(urgency, CountMaskBytes(blocks));
   }
-  reservation.permit =
-      co_await flow_.AcquirePermit(FlowQueue::kPrefetchBuffer, urgency, CountMaskBytes(blocks));
-  Subscription subscription =
-      fetcher_.Subscribe(chunk, blocks, kReaderLevel, urgency, chunk->sectors);
+  reservation.permit = co_await dependencies_.flow.AcquirePermit(FlowQueue::kPrefetchBuffer,
+                                                                 urgency, CountMaskBytes(blocks));
+  Subscription subscription(dependencies_, chunk, blocks, kReaderLevel, urgency, chunk->sectors);
   reservation.pin = subscription.transfer();
   const Status status = co_await FetchWithinWindow(subscription);
   if (status && ShouldRecordActivity(subscription) &&
       subscription.chunk().kind == ChunkKind::kData) {
-    activity_->RecordPrefetch(clock_.Now(), subscription.GetSlowestTier(),
-                              CountMaskBytes(reservation.unread_blocks));
+    dependencies_.activity->RecordPrefetch(clock_.Now(), subscription.GetSlowestTier(),
+                                           CountMaskBytes(reservation.unread_blocks));
   }
   co_return status.transform([&] { return subscription.GetSlowestTier(); });
 }
@@ -109,7 +102,7 @@ void LocalReader::ReserveRelayedBlocks(const Subscription& subscription) {
 }
 
 void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
-  routing_.RecordLocalRead(key);
+  dependencies_.routing.RecordLocalRead(key);
   reservations_.RecordRead(key, blocks);
 }
 
@@ -118,30 +111,31 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   std::optional<ReadWindow::Slot> slot;
   TaskGroup pacing;
   if (missing_bytes > 0) {
-    slot = co_await flow_.read_window().AcquireSlot(subscription.urgency(), missing_bytes,
-                                                    subscription.demanded());
+    slot = co_await dependencies_.flow.read_window().AcquireSlot(
+        subscription.urgency(), missing_bytes, subscription.demanded());
     // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
-    if (cache_ != nullptr && subscription.urgency().priority == Priority::kDemand &&
-        !routing_.IsHerd(subscription.chunk())) {
+    if (dependencies_.cache != nullptr && subscription.urgency().priority == Priority::kDemand &&
+        !dependencies_.routing.IsHerd(subscription.chunk())) {
       co_await PaceFetch(subscription, *slot, pacing);
     }
   }
-  if (routing_.router().node_role() && routing_.router().IsOwner(subscription.chunk())) {
+  if (dependencies_.routing.router().node_role() &&
+      dependencies_.routing.router().IsOwner(subscription.chunk())) {
     loader_.RecordOwnerRead(subscription);
   }
   const Status status = co_await subscription.WaitForBlocks();
-  if (slot && status) flow_.read_window().RecordCompletion(*slot);
+  if (slot && status) dependencies_.flow.read_window().RecordCompletion(*slot);
   co_return status;
 }
 
 Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot,
                               TaskGroup& tasks) {
-  const uint64_t allowance = cache_->GetBufferAllowance(subscription.chunk());
+  const uint64_t allowance = dependencies_.cache->GetBufferAllowance(subscription.chunk());
   if (allowance >= slot.job->size) co_return;
   FetchPacer& pacer = slot.job->pacer;
   const auto update_usage = [this, &pacer, allowance] {
-    const uint64_t used_bytes = cache_->stats().buffer_bytes.value();
-    const uint64_t prefetched_bytes = flow_.GetUsedBytes(FlowQueue::kPrefetchBuffer);
+    const uint64_t used_bytes = dependencies_.cache->stats().buffer_bytes.value();
+    const uint64_t prefetched_bytes = dependencies_.flow.GetUsedBytes(FlowQueue::kPrefetchBuffer);
     pacer.SetBufferUsage({allowance, used_bytes - std::min(used_bytes, prefetched_bytes)});
   };
   update_usage();
@@ -154,33 +148,11 @@ Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot
   });
 }
 
-void LocalReader::RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
-                                 TimePoint start_time) {
-  if (subscription.chunk().kind != ChunkKind::kData) return;
-
-  for (BlockMask blocks = subscription.blocks(); blocks != 0;) {
-    const BlockRun run = subscription.PopRun(blocks);
-    stats_.delivered_bytes(run.tier).Add(std::min(end, run.blocks.end * kBlockSize) -
-                                         std::max(begin, run.blocks.byte_offset()));
-  }
-  stats_.demand_latency.Record(clock_.Now() - start_time);
-}
-
 bool LocalReader::ShouldRecordActivity(const Subscription& subscription) const {
   // The host's node records the reads that it serves.
-  return activity_ != nullptr &&
-         (!routing_.router().has_host_node() ||
-          subscription.transfer()->server_name() != routing_.router().node_name());
-}
-
-void LocalReader::RecordActivity(const Subscription& subscription, TimePoint start_time) {
-  if (!ShouldRecordActivity(subscription)) return;
-  const Chunk& chunk = subscription.chunk();
-  const std::string& server = subscription.transfer()->server_name();
-  const TimePoint now = clock_.Now();
-  activity_->RecordRead(now, subscription.GetSlowestTier(), server,
-                        chunk.kind == ChunkKind::kData ? CountMaskBytes(subscription.blocks()) : 0,
-                        now - start_time);
+  return dependencies_.activity != nullptr &&
+         (!dependencies_.routing.router().has_host_node() ||
+          subscription.transfer()->server_name() != dependencies_.routing.router().node_name());
 }
 
 Task<bool> LocalReader::CopyBlocks(const Subscription& subscription, uint32_t offset,

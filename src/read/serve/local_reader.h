@@ -1,12 +1,9 @@
 #pragma once
 
-#include "read/activity.h"
-#include "read/fetch/fetcher.h"
-#include "read/flow/flow_control.h"
 #include "read/flow/reservation_table.h"
 #include "read/read_engine.h"
-#include "read/routing/routing.h"
 #include "read/serve/announcement_loader.h"
+#include "read/serve/serve_dependencies.h"
 
 namespace tidepool {
 
@@ -14,10 +11,8 @@ namespace tidepool {
 // peers never enter it, so a full window cannot deadlock two hosts.
 class LocalReader {
  public:
-  // `cache` and `activity` are optional.
-  LocalReader(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader, Routing& routing,
-              FlowControl& flow, const ChunkCache* cache, ReadStats& stats,
-              ActivityRecorder* activity);
+  LocalReader(const ServeDependencies& dependencies, AnnouncementLoader& loader)
+      : dependencies_(dependencies), loader_(loader) {}
 
   void SetSharedMemoryReader(SharedMemoryReader read_shared);
 
@@ -39,25 +34,17 @@ class LocalReader {
   Task<Status> FetchWithinWindow(Subscription& subscription);
   // Waits for the turn of `slot`, and spawns in `tasks` the release of its permit.
   Task<> PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot, TaskGroup& tasks);
-  void RecordDelivery(const Subscription& subscription, uint32_t begin, uint32_t end,
-                      TimePoint start_time);
   [[nodiscard]] bool ShouldRecordActivity(const Subscription& subscription) const;
-  void RecordActivity(const Subscription& subscription, TimePoint start_time);
   // Returns false if a block is no longer in the shared memory of the host's node.
   Task<bool> CopyBlocks(const Subscription& subscription, uint32_t offset,
                         MutableByteView destination);
 
-  Clock& clock_;
-  Fetcher& fetcher_;
+  const ServeDependencies& dependencies_;
   AnnouncementLoader& loader_;
-  Routing& routing_;
-  FlowControl& flow_;
-  const ChunkCache* cache_;
-  ReadStats& stats_;
-  ActivityRecorder* activity_;
+  Clock& clock_ = dependencies_.clock;
   SharedMemoryReader read_shared_;
-  FairQueue early_prefetches_;  // Within the cache's buffer allowance.
-  ReservationTable reservations_;
+  FairQueue early_prefetches_{clock_, 0};  // Within the cache's buffer allowance.
+  ReservationTable reservations_{clock_};
 };
 
 }  // namespace tidepool

@@ -10,12 +10,16 @@
 
 namespace tidepool {
 
-// Serves the fetch requests of other hosts: as their owner, regional node, directory or relay.
+// Serves the fetch requests of other hosts: as their owner, regional node, tracker or relay.
 class PeerServer {
  public:
   // `bandwidth` is in bytes per second, and 0 is unlimited.
-  PeerServer(Clock& clock, Fetcher& fetcher, AnnouncementLoader& loader, Routing& routing,
-             FlowControl& flow, LocalReader& local_reader, ReadStats& stats, double bandwidth);
+  PeerServer(const ServeDependencies& dependencies, AnnouncementLoader& loader,
+             LocalReader& local_reader, double bandwidth)
+      : dependencies_(dependencies),
+        loader_(loader),
+        local_reader_(local_reader),
+        upload_limit_(bandwidth) {}
 
   Task<Status> Serve(ServerCall& call, const FetchRequest& request, Subscription& subscription);
 
@@ -36,24 +40,16 @@ class PeerServer {
   Task<Status> StreamBlocks(ServerCall& call, const FetchRequest& request,
                             Subscription& subscription, StatusReporter::Registration& registration,
                             std::optional<UploadMonitor::Transfer>& measurement);
-  // Returns false if `is_paced` and the reply was not acknowledged within the measurement's
-  // timeout.
-  Task<bool> SendReply(ServerCall& call, BlockRun run, const Urgency& urgency,
-                       std::optional<UploadMonitor::Transfer>& measurement, bool is_last,
-                       bool is_paced);
 
-  Clock& clock_;
-  Fetcher& fetcher_;
+  const ServeDependencies& dependencies_;
   AnnouncementLoader& loader_;
-  Routing& routing_;
-  FlowControl& flow_;
   LocalReader& local_reader_;
-  ReadStats& stats_;
+  Clock& clock_ = dependencies_.clock;
   TokenBucket upload_limit_;
-  UploadMonitor uploads_;
-  StatusReporter unqueued_status_;
-  LoadQueue flash_queue_;
-  LoadQueue miss_queue_;
+  UploadMonitor uploads_{clock_};
+  StatusReporter unqueued_status_{clock_};
+  LoadQueue flash_queue_{FlowQueue::kPeerFlashHits, StatusReporter(clock_)};
+  LoadQueue miss_queue_{FlowQueue::kPeerMisses, StatusReporter(clock_)};
   TaskGroup abandoned_fetches_;
 };
 

@@ -1,22 +1,33 @@
 // The replies of the fetch protocol's server side.
 #pragma once
 
+#include "base/serialization.h"
 #include "read/fetch/subscription.h"
 #include "read/protocol.h"
 #include "rpc/rpc_server.h"
 
 namespace tidepool {
 
-// Returns how many blocks the next reply of `call` should have at most.
-uint32_t GetReplyBlockLimit(const ServerCall& call);
+inline Message EncodeRun(BlockRun run, bool needs_acknowledgement = false) {
+  wire::FetchReplyT reply =
+      MakeReply(run.bytes.empty() ? wire::ReplyKind::SharedBlocks : wire::ReplyKind::Blocks);
+  reply.first_block = static_cast<uint8_t>(run.blocks.begin);
+  reply.block_count = static_cast<uint8_t>(run.blocks.size());
+  reply.tier = std::to_underlying(run.tier);
+  reply.needs_acknowledgement = needs_acknowledgement;
+  reply.is_uncached = run.is_uncached;
+  return {Serialize(reply), std::move(run.bytes)};
+}
 
 // Sends `run`, with the end of the call if `is_last`, and waits until the socket accepts it.
-// With `needs_acknowledgement`, the call stays open.
-Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency,
-               bool needs_acknowledgement = false);
+inline Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency) {
+  return is_last ? call.SendLast(EncodeRun(std::move(run)), urgency.needed_at)
+                 : call.Send(EncodeRun(std::move(run)), urgency.needed_at);
+}
 
-// Tells a local client that the blocks of `subscription` are in shared memory, with one reply for
-// each run of one tier.
-void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription);
+inline Status EndCall(ServerCall& call, const wire::FetchReplyT& last_reply) {
+  call.SetLastReply({Serialize(last_reply)}, kNoDeadline);
+  return {};
+}
 
 }  // namespace tidepool
