@@ -17,19 +17,6 @@ namespace {
 // For requests that have no failover: warming, filling and remote prefetches.
 constexpr Duration kSilenceTimeout = 3s;
 
-Tier GetHopTier(HopKind kind) {
-  switch (kind) {
-    case HopKind::kHostNode:
-      return Tier::kMemory;
-    case HopKind::kRegional:
-      return Tier::kRegional;
-    case HopKind::kSource:
-      return Tier::kSource;
-    default:
-      return Tier::kPeer;
-  }
-}
-
 }  // namespace
 
 struct ReadEngine::Components {
@@ -39,14 +26,12 @@ struct ReadEngine::Components {
         rpc(dependencies.rpc),
         flow(clock, config,
              dependencies.cache != nullptr ? dependencies.cache->GetBufferLimit() : 0),
-        routing(runtime, rpc, hints, dependencies.stats,
-                {.relay_mode = config.relay,
-                 .node_name = dependencies.node_name,
-                 .node_role = dependencies.cache != nullptr ? std::optional(dependencies.role)
-                                                            : std::nullopt,
-                 .max_unread_relay_bytes = flow.max_job_bytes(),
-                 .shard_index = dependencies.shard_index}),
-        stalls(clock, rpc, dependencies.stats, dependencies.activity, config, flow.buffer_limit()),
+        routing(
+            runtime, rpc, hints, dependencies.stats,
+            Router(config.relay, dependencies.node_name,
+                   dependencies.cache != nullptr ? std::optional(dependencies.role) : std::nullopt),
+            flow.max_job_bytes, dependencies.shard_index),
+        stalls(clock, rpc, dependencies.stats, dependencies.activity, config, flow.buffer_limit),
         source(clock, dependencies.source, flow, dependencies.stats, dependencies.activity),
         transfers(dependencies.cache),
         modules{{clock, rpc, dependencies.stats, hints, routing, stalls, source, transfers},
@@ -126,7 +111,7 @@ struct ReadEngine::Components {
   SourceReader source;
   TransferTable transfers;
   ServeDependencies modules;
-  AnnouncementLoader loader{modules, modules.cache, flow.max_job_bytes()};
+  AnnouncementLoader loader{modules, modules.cache, flow.max_job_bytes};
   LocalReader local_reader{modules, loader};
   PeerServer peer_server;
   std::optional<FetchService> service;  // Empty in a client.
@@ -245,9 +230,15 @@ Task<Status> ReadEngine::Fill(ChunkPtr chunk, Buffer bytes) {
 
 std::vector<RouteHop> ReadEngine::GetRoute(const Chunk& chunk) const {
   std::vector<RouteHop> route;
-  for (Hop& hop : components_->routing.router().PlanRoute(chunk)) {
-    route.push_back({GetHopTier(hop.kind), std::move(hop.node_name), std::move(hop.address)});
+  const Router& router = components_->routing.router();
+  if (const auto hop = router.FindHostNodeHop(chunk)) {
+    route.push_back({Tier::kMemory, hop->node_name, hop->address});
   }
+  for (const Hop& hop : router.PlanPeerHops(chunk, kReaderLevel, {})) {
+    const Tier tier = hop.kind == HopKind::kRegional ? Tier::kRegional : Tier::kPeer;
+    route.push_back({tier, hop.node_name, hop.address});
+  }
+  route.push_back({Tier::kSource});
   return route;
 }
 

@@ -46,8 +46,8 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
                                       const TimePoint*& silence_start) {
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
-  const FairQueue::Permit permit = co_await flow_.AcquirePermit(FlowQueue::kSourceReads, urgency,
-                                                                CountMaskBytes(blocks), &demanded);
+  const FairQueue::Permit permit =
+      co_await flow_.source_reads.Acquire(urgency, CountMaskBytes(blocks), &demanded);
   blocks &= ~transfer.GetAvailableBlocks(sectors);
   if (blocks == 0) co_return Status{};
 

@@ -46,7 +46,7 @@ UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr 
       blocks_(ToBlockMask(blocks)),
       sectors_(transfer_->SelectSectors(blocks_, needed)),
       urgency_(urgency),
-      route_(dependencies.routing.PlanRoute(transfer_->chunk(), blocks_, max_level)),
+      route_(dependencies.routing, transfer_->chunk(), blocks_, max_level),
       monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
   transfer_->fetches().push_back(this);
   if (IsOnFlash()) {

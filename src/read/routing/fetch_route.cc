@@ -18,16 +18,9 @@ constexpr Duration kBypassSuspensionTime = 30s;
 constexpr size_t kMaxVersionCount = 1024;
 
 wire::FetchMode GetFetchMode(HopKind kind) {
-  switch (kind) {
-    case HopKind::kTreeParent:
-      return wire::FetchMode::Relay;
-    case HopKind::kGroupTracker:
-      return wire::FetchMode::Locate;
-    case HopKind::kRedirectParent:
-      return wire::FetchMode::Join;
-    default:
-      return wire::FetchMode::Read;
-  }
+  if (kind == HopKind::kTreeParent) return wire::FetchMode::Relay;
+  if (kind == HopKind::kGroupTracker) return wire::FetchMode::Locate;
+  return kind == HopKind::kRedirectParent ? wire::FetchMode::Join : wire::FetchMode::Read;
 }
 
 }  // namespace
@@ -53,7 +46,7 @@ std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
 
 void FetchRoute::PlanHops(uint64_t download_backlog) {
   if (max_level_ >= kFirstTreeLevel) {
-    relay_plan_ = routing_.herds_.PlanFetch(chunk_, CountMaskBytes(blocks_), routing_.clock_.Now());
+    relay_plan_ = routing_.herds_.PlanFetch(chunk_, CountMaskBytes(blocks_));
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
   if (max_level_ >= kFirstTreeLevel && !relay_plan_.uses_tree) {
@@ -128,8 +121,7 @@ void FetchRoute::Restart() {
 }
 
 bool FetchRoute::IsHot() const {
-  const TimePoint now = routing_.clock_.Now();
-  return routing_.herds_.IsHot(chunk_, now) || routing_.herds_.IsServingRestore(chunk_, now);
+  return routing_.herds_.IsHot(chunk_) || routing_.herds_.IsServingRestore(chunk_);
 }
 
 std::optional<Hop> FetchRoute::FindAlternateHop() const {
@@ -153,9 +145,7 @@ bool FetchRoute::HandleReply(const Hop& server, const wire::FetchReplyT& reply) 
     return true;
   }
   if (reply.kind != wire::ReplyKind::Declined) return false;
-  if (server.kind == HopKind::kTreeParent) {
-    routing_.herds_.RecordDecline(chunk_, routing_.clock_.Now());
-  }
+  if (server.kind == HopKind::kTreeParent) routing_.herds_.RecordDecline(chunk_);
   return true;
 }
 
@@ -163,7 +153,7 @@ void FetchRoute::RecordCompletion(const Hop& server) {
   queued_bytes_.reset();
   if (server.is_former_owner) ++routing_.former_owner_counts_[GetDatasetTag(chunk_)].hit_count;
   if (server.kind == HopKind::kTreeParent || server.kind == HopKind::kHostNode) {
-    routing_.herds_.RenewGroup(chunk_, routing_.clock_.Now());
+    routing_.herds_.RenewGroup(chunk_);
   }
 }
 
@@ -176,22 +166,21 @@ void FetchRoute::FollowRedirect(Hop server, const wire::FetchReplyT& reply) {
     auto hop = routing_.router_.FindRedirectHop(chunk_, server_kind, relay->name, relay->depth);
     if (!hop) continue;
     hops_.push_back(std::move(*hop));
-    routing_.herds_.RecordRedirect(chunk_, relay->name, routing_.clock_.Now());
+    routing_.herds_.RecordRedirect(chunk_, relay->name);
   }
 }
 
 void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request) {
   SetQueued(hop, true);
   const HerdMonitor& herds = routing_.herds_;
-  const TimePoint now = routing_.clock_.Now();
   request.level = static_cast<uint8_t>(hop.level);
   request.mode = GetFetchMode(hop.kind);
   request.is_cluster_herd =
-      (hop.accepts_bypass ? herds.GetGroupPlan(chunk_, now) : relay_plan_).IsClusterHerd();
-  request.is_hot = herds.IsHot(chunk_, now);
+      (hop.accepts_bypass ? herds.GetGroupPlan(chunk_) : relay_plan_).IsClusterHerd();
+  request.is_hot = herds.IsHot(chunk_);
   if (hop.accepts_bypass) {
     request.accepts_bypass = true;
-    request.is_hot |= herds.IsServingRestore(chunk_, now);
+    request.is_hot |= herds.IsServingRestore(chunk_);
   }
   if (hop.accepts_redirect) {
     request.accepts_redirect = true;
@@ -201,7 +190,7 @@ void FetchRoute::PrepareRequest(const Hop& hop, wire::FetchRequestT& request) {
     request.rack_id = routing_.router_.rack_id();
     request.is_tree_root = hop.is_tree_root;
     request.accepts_bypass = hop.kind == HopKind::kOwner && !request.relay_name.empty() &&
-                             now >= routing_.bypass_resume_time_;
+                             routing_.clock_.Now() >= routing_.bypass_resume_time_;
   }
 }
 

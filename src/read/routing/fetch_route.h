@@ -14,7 +14,7 @@ class Routing;
 // The nodes that one fetch has yet to try, as planned by the Router and changed by redirects.
 class FetchRoute {
  public:
-  // See Routing::PlanRoute.
+  // Uses only hops below `max_level`. `chunk` must outlive the route.
   FetchRoute(Routing& routing, const Chunk& chunk, BlockMask blocks, int max_level);
 
   // Removes and returns the next node, or nothing if only the source remains. `download_backlog`

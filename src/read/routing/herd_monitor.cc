@@ -24,95 +24,100 @@ constexpr size_t kRecentFetchCount = 64;
 
 }  // namespace
 
-RelayPlan HerdMonitor::PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePoint now) {
-  VersionState& version = UseVersion(chunk, now);
+RelayPlan HerdMonitor::PlanFetch(const Chunk& chunk, uint64_t byte_count) {
+  VersionState& version = UseVersion(chunk);
   if (++version.recent_fetch_count > kRecentFetchCount) {
     version.recent_fetch_count /= 2;
     version.recent_redirect_count /= 2;
   }
-  if (now < version.group_expiry) return version.group_plan;
+  if (clock_.Now() < version.group_expiry) return version.group_plan;
   const bool is_metadata = chunk.kind == ChunkKind::kMetadata;
   if (!is_metadata && byte_count < kMinBulkBytes) return {};
   size_t& fetch_count = is_metadata ? version.metadata_fetch_count : version.bulk_fetch_count;
-  return {.uses_tracker = ++fetch_count <= kInitialFetchCount || now < version.redirect_expiry};
+  return {.uses_tracker =
+              ++fetch_count <= kInitialFetchCount || clock_.Now() < version.redirect_expiry};
 }
 
-void HerdMonitor::JoinGroup(const Chunk& chunk, RelayPlan plan, TimePoint now) {
-  VersionState& version = UseVersion(chunk, now);
+void HerdMonitor::JoinGroup(const Chunk& chunk, RelayPlan plan) {
+  VersionState& version = UseVersion(chunk);
   version.group_plan = std::move(plan);
   version.excess_decline_count = 0;
-  version.group_expiry = version.group_plan.uses_tree ? now + kVersionLifetime : now;
+  version.group_expiry =
+      version.group_plan.uses_tree ? clock_.Now() + kVersionLifetime : clock_.Now();
   expiry_by_unread_chunk_.clear();
 }
 
-void HerdMonitor::RenewGroup(const Chunk& chunk, TimePoint now) {
-  VersionState& version = UseVersion(chunk, now);
-  if (now >= version.group_expiry) return;
+void HerdMonitor::RenewGroup(const Chunk& chunk) {
+  VersionState& version = UseVersion(chunk);
+  if (clock_.Now() >= version.group_expiry) return;
   if (version.excess_decline_count > 0) --version.excess_decline_count;
-  version.group_expiry = now + kVersionLifetime;
+  version.group_expiry = clock_.Now() + kVersionLifetime;
 }
 
-void HerdMonitor::RecordRelay(const Chunk& chunk, bool is_cluster_herd, TimePoint now) {
-  if (is_cluster_herd && now >= UseVersion(chunk, now).group_expiry) {
-    JoinGroup(chunk, {.uses_tree = true}, now);
+void HerdMonitor::RecordRelay(const Chunk& chunk, bool is_cluster_herd) {
+  if (is_cluster_herd && clock_.Now() >= UseVersion(chunk).group_expiry) {
+    JoinGroup(chunk, {.uses_tree = true});
   }
-  RenewGroup(chunk, now);
+  RenewGroup(chunk);
 }
 
-void HerdMonitor::RecordDecline(const Chunk& chunk, TimePoint now) {
-  VersionState& version = UseVersion(chunk, now);
+void HerdMonitor::RecordDecline(const Chunk& chunk) {
+  VersionState& version = UseVersion(chunk);
   if (version.group_plan.group && ++version.excess_decline_count >= kMaxExcessDeclineCount) {
-    version.group_expiry = now;
+    version.group_expiry = clock_.Now();
   }
 }
 
-RelayPlan HerdMonitor::GetGroupPlan(const Chunk& chunk, TimePoint now) const {
+RelayPlan HerdMonitor::GetGroupPlan(const Chunk& chunk) const {
   const VersionState* version = FindVersion(chunk);
-  return version != nullptr && now < version->group_expiry ? version->group_plan : RelayPlan{};
+  return version != nullptr && clock_.Now() < version->group_expiry ? version->group_plan
+                                                                    : RelayPlan{};
 }
 
-void HerdMonitor::RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now) {
+void HerdMonitor::RecordRedirect(const Chunk& chunk, const std::string& relay) {
   latest_relay_ = relay;
   if (chunk.kind != ChunkKind::kData) return;
-  VersionState& version = UseVersion(chunk, now);
+  VersionState& version = UseVersion(chunk);
   if (++version.recent_redirect_count * kMaxFetchesPerRedirect >= version.recent_fetch_count) {
-    version.redirect_expiry = now + kHerdLifetime;
+    version.redirect_expiry = clock_.Now() + kHerdLifetime;
   }
 }
 
-bool HerdMonitor::IsHot(const Chunk& chunk, TimePoint now) const {
+bool HerdMonitor::IsHot(const Chunk& chunk) const {
   const VersionState* version = FindVersion(chunk);
-  return version != nullptr && now < std::max(version->group_expiry, version->redirect_expiry);
+  return version != nullptr &&
+         clock_.Now() < std::max(version->group_expiry, version->redirect_expiry);
 }
 
-void HerdMonitor::RecordHotRequest(const Chunk& chunk, TimePoint now) {
-  UseVersion(chunk, now).hot_request_expiry = now + kHerdLifetime;
+void HerdMonitor::RecordHotRequest(const Chunk& chunk) {
+  UseVersion(chunk).hot_request_expiry = clock_.Now() + kHerdLifetime;
 }
 
-bool HerdMonitor::IsServingRestore(const Chunk& chunk, TimePoint now) const {
+bool HerdMonitor::IsServingRestore(const Chunk& chunk) const {
   const VersionState* version = FindVersion(chunk);
-  return version != nullptr && now < version->hot_request_expiry;
+  return version != nullptr && clock_.Now() < version->hot_request_expiry;
 }
 
-void HerdMonitor::RecordLocalRead(const ChunkKey& key, TimePoint now) {
-  idle_time_ = now + kIdleDelay;
+void HerdMonitor::RecordLocalRead(const ChunkKey& key) {
+  idle_time_ = clock_.Now() + kIdleDelay;
   expiry_by_unread_chunk_.erase(key);
 }
 
-RelayDecision HerdMonitor::DecideRelay(const Chunk& chunk, TimePoint now) {
+RelayDecision HerdMonitor::DecideRelay(const Chunk& chunk) {
   if (chunk.kind == ChunkKind::kMetadata) return RelayDecision::kForward;
   const ChunkKey& key = chunk.key;
-  std::erase_if(expiry_by_unread_chunk_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(expiry_by_unread_chunk_,
+                [&](const auto& entry) { return entry.second <= clock_.Now(); });
   if (expiry_by_unread_chunk_.size() < max_unread_count_ || expiry_by_unread_chunk_.contains(key)) {
-    expiry_by_unread_chunk_.emplace(key, now + kUnreadLifetime);
+    expiry_by_unread_chunk_.emplace(key, clock_.Now() + kUnreadLifetime);
     return RelayDecision::kForwardAndHold;
   }
-  return now >= idle_time_ ? RelayDecision::kForward : RelayDecision::kDecline;
+  return clock_.Now() >= idle_time_ ? RelayDecision::kForward : RelayDecision::kDecline;
 }
 
-HerdMonitor::VersionState& HerdMonitor::UseVersion(const Chunk& chunk, TimePoint now) {
+HerdMonitor::VersionState& HerdMonitor::UseVersion(const Chunk& chunk) {
   const auto has_expired = [&](const auto& entry) {
-    return entry.second.last_use_time + kVersionLifetime <= now;
+    return entry.second.last_use_time + kVersionLifetime <= clock_.Now();
   };
   const VersionId id(chunk.dataset_id, chunk.version);
   auto entry = versions_.find(id);
@@ -120,7 +125,7 @@ HerdMonitor::VersionState& HerdMonitor::UseVersion(const Chunk& chunk, TimePoint
     std::erase_if(versions_, has_expired);
     entry = versions_.try_emplace(id).first;
   }
-  entry->second.last_use_time = now;
+  entry->second.last_use_time = clock_.Now();
   return entry->second;
 }
 

@@ -6,8 +6,8 @@
 #include <unordered_map>
 #include <utility>
 
-#include "base/time.h"
 #include "format/chunk.h"
+#include "io/clock.h"
 #include "read/routing/router.h"
 
 namespace tidepool {
@@ -23,37 +23,37 @@ enum class RelayDecision : uint8_t {
 class HerdMonitor {
  public:
   // A host with reads of its own relays at most `max_unread_bytes` that it has not read itself.
-  explicit HerdMonitor(uint64_t max_unread_bytes)
-      : max_unread_count_(max_unread_bytes / kChunkSize) {}
+  HerdMonitor(Clock& clock, uint64_t max_unread_bytes)
+      : clock_(clock), max_unread_count_(max_unread_bytes / kChunkSize) {}
 
   // Records a fetch of `byte_count` bytes of `chunk`, and returns how to route it.
-  RelayPlan PlanFetch(const Chunk& chunk, uint64_t byte_count, TimePoint now);
+  RelayPlan PlanFetch(const Chunk& chunk, uint64_t byte_count);
 
   // Makes the fetches of a version use `plan`, until its trees are unused for some time.
-  void JoinGroup(const Chunk& chunk, RelayPlan plan, TimePoint now);
-  void RenewGroup(const Chunk& chunk, TimePoint now);
+  void JoinGroup(const Chunk& chunk, RelayPlan plan);
+  void RenewGroup(const Chunk& chunk);
   // Records a child's request. A host without a group of its own joins the cluster's trees.
-  void RecordRelay(const Chunk& chunk, bool is_cluster_herd, TimePoint now);
+  void RecordRelay(const Chunk& chunk, bool is_cluster_herd);
   // Records that a tree parent declined `chunk`. The host leaves a group whose members decline most
   // of its requests, since they do not read what it reads.
-  void RecordDecline(const Chunk& chunk, TimePoint now);
-  [[nodiscard]] RelayPlan GetGroupPlan(const Chunk& chunk, TimePoint now) const;
+  void RecordDecline(const Chunk& chunk);
+  [[nodiscard]] RelayPlan GetGroupPlan(const Chunk& chunk) const;
 
   // Records that a request for `chunk` was redirected to the host named `relay`.
-  void RecordRedirect(const Chunk& chunk, const std::string& relay, TimePoint now);
+  void RecordRedirect(const Chunk& chunk, const std::string& relay);
   [[nodiscard]] const std::string& latest_relay() const { return latest_relay_; }
   // Returns whether the version of `chunk` has a reader group or had many of its recent fetches
   // redirected.
-  [[nodiscard]] bool IsHot(const Chunk& chunk, TimePoint now) const;
+  [[nodiscard]] bool IsHot(const Chunk& chunk) const;
   // A node counts as serving a restore for some time after each request with `is_hot`.
-  void RecordHotRequest(const Chunk& chunk, TimePoint now);
-  [[nodiscard]] bool IsServingRestore(const Chunk& chunk, TimePoint now) const;
+  void RecordHotRequest(const Chunk& chunk);
+  [[nodiscard]] bool IsServingRestore(const Chunk& chunk) const;
 
-  void RecordLocalRead(const ChunkKey& key, TimePoint now);
+  void RecordLocalRead(const ChunkKey& key);
 
   // Decides whether to fetch an absent chunk for a child. The host refuses if it has not read the
   // chunks that it relayed: its children are far ahead or behind, or they read other slices.
-  RelayDecision DecideRelay(const Chunk& chunk, TimePoint now);
+  RelayDecision DecideRelay(const Chunk& chunk);
 
  private:
   using VersionId = std::pair<uint64_t, uint64_t>;  // The dataset id and version number.
@@ -72,9 +72,10 @@ class HerdMonitor {
     size_t excess_decline_count = 0;  // Each renewal cancels one.
   };
 
-  VersionState& UseVersion(const Chunk& chunk, TimePoint now);
+  VersionState& UseVersion(const Chunk& chunk);
   [[nodiscard]] const VersionState* FindVersion(const Chunk& chunk) const;
 
+  Clock& clock_;
   size_t max_unread_count_;
   std::map<VersionId, VersionState> versions_;
   std::string latest_relay_;

@@ -33,11 +33,6 @@ size_t GetGroupSize(size_t host_count) {
   return std::max(kMinGroupSize, static_cast<size_t>(std::sqrt(host_count)));
 }
 
-// Returns a chunk that every node assigns to the shard of `stripe_key`.
-Chunk MakeShardSelector(const ChunkKey& stripe_key) {
-  return {.kind = ChunkKind::kMetadata, .key = stripe_key};
-}
-
 // Returns `hop` with the name and address of `member`.
 std::optional<Hop> ResolveHop(const Member* member, const Chunk& chunk, Hop hop) {
   if (member == nullptr || !member->is_available) return std::nullopt;
@@ -49,32 +44,49 @@ std::optional<Hop> ResolveHop(const Member* member, const Chunk& chunk, Hop hop)
 
 }  // namespace
 
-Router::Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role)
-    : relay_mode_(relay_mode), node_name_(std::move(node_name)), node_role_(node_role) {}
-
 void Router::SetPlacement(PlacementPtr placement) {
   placement_ = std::move(placement);
-  LocateHost();
+  host_index_ = placement_->FindHostIndex(node_name_);
+  if (!host_index_) return;
+  rack_id_ = static_cast<uint32_t>(ComputeHash64(AsBytes(placement_->hosts()[*host_index_]->rack)));
 }
 
 void Router::SetHostNode(std::string name, std::vector<Address> addresses, uint32_t stripe_size) {
   if (!name.empty()) node_name_ = std::move(name);
   host_node_addresses_ = std::move(addresses);
   host_node_stripe_size_ = stripe_size;
-  LocateHost();
-}
-
-void Router::LocateHost() {
-  host_index_ = placement_->FindHostIndex(node_name_);
-  if (!host_index_) return;
-  rack_id_ = static_cast<uint32_t>(ComputeHash64(AsBytes(placement_->hosts()[*host_index_]->rack)));
+  SetPlacement(placement_);
 }
 
 std::vector<Hop> Router::PlanPeerHops(const Chunk& chunk, int max_level,
                                       const RelayPlan& plan) const {
   std::vector<Hop> route;
   if (node_role_ == NodeRole::kRegional) return route;
-  const double node_distance = AppendCacheHops(route, chunk, max_level, plan);
+  const Member* regional = RankMembers(chunk, NodeRole::kRegional).owner;
+  const auto [owner, alternate] =
+      max_level > kOwnerLevel ? RankMembers(chunk, NodeRole::kHost) : RankedMembers{};
+  const bool is_owner = owner == nullptr || (node_role_ && owner->name == node_name_);
+  const bool uses_tree = owner != nullptr && (is_owner ? plan.IsClusterHerd() : plan.uses_tree);
+  const auto tree_depth = uses_tree ? AppendTreeHops(route, chunk, plan.group.get()) : std::nullopt;
+  const bool accepts_redirect = !is_owner && max_level >= kFirstTreeLevel;
+  const auto append = [&](const Member* member, Hop hop) {
+    hop.accepts_redirect = accepts_redirect;
+    AppendHop(route, member, chunk, std::move(hop));
+  };
+  if (plan.uses_tracker && accepts_redirect) {
+    // A tracker waits for no fetch, so it has the lowest level of a node.
+    append(FindGroupTracker(), {HopKind::kGroupTracker, kRegionalLevel});
+  }
+  if (!is_owner) {
+    const bool is_root = tree_depth == 0.0 && !plan.group;
+    append(owner, {.kind = HopKind::kOwner, .level = kOwnerLevel, .is_tree_root = is_root});
+  }
+  append(regional, {.kind = HopKind::kRegional,
+                    .level = kRegionalLevel,
+                    .accepts_bypass = is_owner && node_role_});
+  if (!is_owner) append(alternate, {HopKind::kAlternate, kRegionalLevel});
+  double node_distance = is_owner ? 0 : kPeerDistance;
+  if (tree_depth) node_distance = std::lerp(kTreeRootDistance, kLeafDistance, *tree_depth);
   std::erase_if(route, [&](const Hop& hop) { return hop.level >= max_level; });
   for (Hop& hop : route) hop.source_distance = node_role_ ? node_distance : 1;
   return route;
@@ -99,48 +111,6 @@ RelayPlan Router::PlanGroup(std::span<const std::string> host_names) const {
   return {.uses_tree = true, .group = std::move(group)};
 }
 
-std::vector<Hop> Router::PlanRoute(const Chunk& chunk) const {
-  std::vector<Hop> route = PlanPeerHops(chunk, kReaderLevel, {});
-  if (auto hop = FindHostNodeHop(chunk)) route.insert(route.begin(), std::move(*hop));
-  route.push_back({.kind = HopKind::kSource});
-  return route;
-}
-
-double Router::AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
-                               const RelayPlan& plan) const {
-  const Member* regional = RankMembers(chunk, NodeRole::kRegional).owner;
-  const auto [owner, alternate] =
-      max_level > kOwnerLevel ? RankMembers(chunk, NodeRole::kHost) : RankedMembers{};
-  if (owner == nullptr || (node_role_ && owner->name == node_name_)) {
-    const std::optional<double> tree_depth = owner != nullptr && plan.IsClusterHerd()
-                                                 ? AppendTreeHops(route, chunk, nullptr)
-                                                 : std::nullopt;
-    AppendHop(route, regional, chunk,
-              {.kind = HopKind::kRegional,
-               .level = kRegionalLevel,
-               .accepts_bypass = node_role_.has_value()});
-    return tree_depth ? std::lerp(kTreeRootDistance, kLeafDistance, *tree_depth) : 0;
-  }
-
-  const bool accepts_redirect = max_level >= kFirstTreeLevel;
-  const std::optional<double> tree_depth =
-      plan.uses_tree ? AppendTreeHops(route, chunk, plan.group.get()) : std::nullopt;
-  if (plan.uses_tracker && accepts_redirect && host_count() > kMinGroupSize) {
-    if (auto hop = FindGroupTrackerHop(GetHostStripeKey(chunk))) route.push_back(std::move(*hop));
-  }
-  AppendHop(route, owner, chunk,
-            {.kind = HopKind::kOwner,
-             .level = kOwnerLevel,
-             .accepts_redirect = accepts_redirect,
-             .is_tree_root = tree_depth == 0.0 && !plan.group});
-  Hop fallback{
-      .kind = HopKind::kRegional, .level = kRegionalLevel, .accepts_redirect = accepts_redirect};
-  AppendHop(route, regional, chunk, fallback);
-  fallback.kind = HopKind::kAlternate;
-  AppendHop(route, alternate, chunk, fallback);
-  return tree_depth ? std::lerp(kTreeRootDistance, kLeafDistance, *tree_depth) : kPeerDistance;
-}
-
 std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
                                              const ReaderGroup* group) const {
   if (!host_index_) return std::nullopt;
@@ -161,22 +131,19 @@ std::optional<double> Router::AppendTreeHops(std::vector<Hop>& route, const Chun
 
 void Router::AppendHop(std::vector<Hop>& route, const Member* member, const Chunk& chunk,
                        Hop hop) const {
-  if (auto resolved = ResolvePeerHop(member, chunk, std::move(hop))) {
-    route.push_back(std::move(*resolved));
-  }
+  auto resolved = ResolveHop(ExcludeOwnNode(member), chunk, std::move(hop));
+  if (resolved) route.push_back(std::move(*resolved));
 }
 
-std::optional<Hop> Router::ResolvePeerHop(const Member* member, const Chunk& chunk, Hop hop) const {
-  const bool has_own_node = node_role_ || !host_node_addresses_.empty();
-  if (member != nullptr && has_own_node && member->name == node_name_) return std::nullopt;
-  return ResolveHop(member, chunk, std::move(hop));
+const Member* Router::ExcludeOwnNode(const Member* member) const {
+  const bool has_own_node = node_role_ || has_host_node();
+  return member != nullptr && has_own_node && member->name == node_name_ ? nullptr : member;
 }
 
 std::optional<Hop> Router::FindOwnerHop(const Chunk& chunk, NodeRole role) const {
   return ResolveHop(RankMembers(chunk, role).owner, chunk,
-                    role == NodeRole::kHost
-                        ? Hop{.kind = HopKind::kOwner, .level = kOwnerLevel}
-                        : Hop{.kind = HopKind::kRegional, .level = kRegionalLevel});
+                    role == NodeRole::kHost ? Hop{HopKind::kOwner, kOwnerLevel}
+                                            : Hop{HopKind::kRegional, kRegionalLevel});
 }
 
 std::optional<Hop> Router::FindRedirectHop(const Chunk& chunk, HopKind server_kind,
@@ -193,8 +160,8 @@ std::optional<Hop> Router::FindRedirectHop(const Chunk& chunk, HopKind server_ki
 }
 
 std::optional<Hop> Router::FindAlternateHop(const Chunk& chunk) const {
-  return ResolvePeerHop(RankMembers(chunk, NodeRole::kHost).alternate, chunk,
-                        {.kind = HopKind::kAlternate, .level = kRegionalLevel});
+  return ResolveHop(ExcludeOwnNode(RankMembers(chunk, NodeRole::kHost).alternate), chunk,
+                    {.kind = HopKind::kAlternate, .level = kRegionalLevel});
 }
 
 // It is asked like a redirect parent, so it declines instead of fetching the chunk.
@@ -207,22 +174,18 @@ std::optional<Hop> Router::FindFormerOwnerHop(const Chunk& chunk) const {
       {.kind = HopKind::kRedirectParent, .level = kRegionalLevel, .is_former_owner = true});
 }
 
-// A tracker waits for no fetch, so it has the lowest level of a node.
-std::optional<Hop> Router::FindGroupTrackerHop(const ChunkKey& stripe_key) const {
-  if (!host_index_) return std::nullopt;
+const Member* Router::FindGroupTracker() const {
+  if (!host_index_ || host_count() <= kMinGroupSize) return nullptr;
   const auto hosts =
       placement_->hosts().subspan(*host_index_ - (*host_index_ % GetGroupSize(host_count())));
   const auto host = std::ranges::find_if(hosts, &Member::is_available);
-  return ResolvePeerHop(
-      host == hosts.end() ? nullptr : *host, MakeShardSelector(stripe_key),
-      {.kind = HopKind::kGroupTracker, .level = kRegionalLevel, .accepts_redirect = true});
+  return host == hosts.end() ? nullptr : ExcludeOwnNode(*host);
 }
 
 std::vector<const Member*> Router::GetTreeNeighbors() const {
+  if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree) return {};
   std::vector<const Member*> hosts;
-  if (!host_index_ || host_count() <= kMinGroupSize || relay_mode_ != RelayMode::kTree)
-    return hosts;
-  if (auto hop = FindGroupTrackerHop({})) hosts.push_back(placement_->FindMember(hop->node_name));
+  if (const Member* tracker = FindGroupTracker()) hosts.push_back(tracker);
   for (const uint64_t offset : {0U, kChunkSize}) {
     const auto parents = GetBinaryTreeParents({.offset = offset}, *host_index_, host_count());
     if (!parents.empty()) hosts.push_back(placement_->hosts()[parents.front().host_index]);

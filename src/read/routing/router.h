@@ -75,7 +75,8 @@ struct RelayPlan {
 class Router {
  public:
   // `node_role` is empty in a client, where `node_name` names the node of the client's host.
-  Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role);
+  Router(RelayMode relay_mode, std::string node_name, std::optional<NodeRole> node_role)
+      : relay_mode_(relay_mode), node_name_(std::move(node_name)), node_role_(node_role) {}
 
   void SetPlacement(PlacementPtr placement);
   void SetHostNode(std::string name, std::vector<Address> addresses, uint32_t stripe_size);
@@ -85,17 +86,14 @@ class Router {
                                               const RelayPlan& plan) const;
   // Returns how this host reads together with `host_names`. Names without a node are ignored.
   [[nodiscard]] RelayPlan PlanGroup(std::span<const std::string> host_names) const;
-  // Returns every hop of a read that is not relayed, from the host's node to the source.
-  [[nodiscard]] std::vector<Hop> PlanRoute(const Chunk& chunk) const;
 
   // Each returns nothing if the node does not exist or is unavailable.
   [[nodiscard]] std::optional<Hop> FindOwnerHop(const Chunk& chunk, NodeRole role) const;
   [[nodiscard]] std::optional<Hop> FindRedirectHop(const Chunk& chunk, HopKind server_kind,
                                                    std::string_view name, int depth) const;
   [[nodiscard]] std::optional<Hop> FindHostNodeHop(const Chunk& chunk) const;
-  // These also return nothing if the node is this host's.
+  // It also returns nothing if the node is this host's.
   [[nodiscard]] std::optional<Hop> FindAlternateHop(const Chunk& chunk) const;
-  [[nodiscard]] std::optional<Hop> FindGroupTrackerHop(const ChunkKey& stripe_key) const;
 
   // If this host's node owns `chunk`, returns the host that owned it before this one joined. It
   // returns nothing with a grid, where a new host takes over a negligible share.
@@ -115,13 +113,9 @@ class Router {
   [[nodiscard]] std::vector<Hop> FindForwardingHops(const Chunk& chunk,
                                                     std::string_view owner_name) const;
 
-  [[nodiscard]] ChunkKey GetHostStripeKey(const Chunk& chunk) const {
-    return placement_->GetPlacementKey(chunk, NodeRole::kHost);
-  }
-
   // Returns Urgency::batch_id for the requests of `chunk`.
   [[nodiscard]] uint64_t GetBatchId(const Chunk& chunk) const {
-    const ChunkKey key = GetHostStripeKey(chunk);
+    const ChunkKey key = placement_->GetPlacementKey(chunk, NodeRole::kHost);
     return key == chunk.key ? 0 : key.low;
   }
 
@@ -136,19 +130,17 @@ class Router {
   [[nodiscard]] const PlacementPtr& placement() const { return placement_; }
 
  private:
-  void LocateHost();
+  // Returns null in a cluster of one group, and if this host is the tracker.
+  [[nodiscard]] const Member* FindGroupTracker() const;
   [[nodiscard]] RankedMembers RankMembers(const Chunk& chunk, NodeRole role) const {
     return placement_->RankMembers(placement_->GetPlacementKey(chunk, role), role);
   }
-  // Both ignore a `member` that is null, unavailable or this host's node.
-  std::optional<Hop> ResolvePeerHop(const Member* member, const Chunk& chunk, Hop hop) const;
+  const Member* ExcludeOwnNode(const Member* member) const;
+  // Ignores a `member` that is null, unavailable or this host's node.
   void AppendHop(std::vector<Hop>& route, const Member* member, const Chunk& chunk, Hop hop) const;
   // Returns this host's depth in the chunk's tree as a fraction of the height, if it has one.
   std::optional<double> AppendTreeHops(std::vector<Hop>& route, const Chunk& chunk,
                                        const ReaderGroup* group) const;
-  // Returns the source distance of a node with this route.
-  double AppendCacheHops(std::vector<Hop>& route, const Chunk& chunk, int max_level,
-                         const RelayPlan& plan) const;
 
   RelayMode relay_mode_;
   std::string node_name_;

@@ -16,19 +16,19 @@ Admission Refuse(wire::ReplyKind kind) { return {.refusal = MakeReply(kind)}; }
 }  // namespace
 
 Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
-                 const RoutingOptions& options)
+                 Router router, uint64_t max_unread_relay_bytes, size_t shard_index)
     : clock_(runtime.clock()),
       rpc_(rpc),
       stats_(stats),
-      router_(options.relay_mode, options.node_name, options.node_role),
-      herds_(options.max_unread_relay_bytes),
+      router_(std::move(router)),
+      herds_(clock_, max_unread_relay_bytes),
       owner_redirector_(runtime.random()),
       tracker_redirector_(runtime.random()),
-      grid_(clock_, rpc, hints, router_, options.shard_index) {}
+      grid_(clock_, rpc, hints, router_, shard_index) {}
 
 void Routing::JoinGroup(const wire::ReaderGroupT& group) {
   herds_.JoinGroup({.dataset_id = group.dataset_id, .version = group.version},
-                   router_.PlanGroup(group.host_names), clock_.Now());
+                   router_.PlanGroup(group.host_names));
 }
 
 bool Routing::IsOwnerRequest(const FetchRequest& request) const {
@@ -53,7 +53,7 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
   }
 
   if (IsOwnerRequest(request)) {
-    if (request.fields.is_hot) herds_.RecordHotRequest(chunk, now);
+    if (request.fields.is_hot) herds_.RecordHotRequest(chunk);
     if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
     if (const auto hop = availability.is_covered ? std::nullopt : FindSubstitute(request)) {
       Admission redirect = Refuse(wire::ReplyKind::Redirect);
@@ -65,7 +65,7 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
   // A cold range that this host would not keep takes one hop less, unless it is part of a restore.
   // The root of a tree also skips this host, which then receives its copy through the tree.
   const bool is_hot =
-      request.fields.is_hot || herds_.IsHot(chunk, now) || herds_.IsServingRestore(chunk, now);
+      request.fields.is_hot || herds_.IsHot(chunk) || herds_.IsServingRestore(chunk);
   OwnerState state = availability.is_covered ? OwnerState::kHasBlocks : OwnerState::kFetchesBlocks;
   if (request.fields.accepts_bypass && !availability.is_covered &&
       (request.fields.is_tree_root || (!availability.is_retained && !is_hot))) {
@@ -78,11 +78,9 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
 
 Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
   const Chunk& chunk = *request.chunk;
-  const TimePoint now = clock_.Now();
-  const RelayDecision decision =
-      is_covered ? RelayDecision::kForward : herds_.DecideRelay(chunk, now);
+  const RelayDecision decision = is_covered ? RelayDecision::kForward : herds_.DecideRelay(chunk);
   if (decision == RelayDecision::kDecline) return Refuse(wire::ReplyKind::Declined);
-  herds_.RecordRelay(chunk, request.fields.is_cluster_herd, now);
+  herds_.RecordRelay(chunk, request.fields.is_cluster_herd);
   return {.expects_local_read = decision == RelayDecision::kForwardAndHold};
 }
 
@@ -105,7 +103,7 @@ bool Routing::ShouldBeBypassed(const FetchRequest& request, BlockAvailability av
   const uint64_t max_backlog =
       request.fields.is_cluster_herd ? kMaxClusterHerdBacklog : kMaxRestoreBacklog;
   return !availability.is_retained ||
-         (upload_backlog_ >= max_backlog && herds_.IsServingRestore(*request.chunk, clock_.Now()));
+         (upload_backlog_ >= max_backlog && herds_.IsServingRestore(*request.chunk));
 }
 
 }  // namespace tidepool

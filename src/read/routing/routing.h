@@ -8,7 +8,6 @@
 #include "read/hint_sender.h"
 #include "read/protocol.h"
 #include "read/read_stats.h"
-#include "read/routing/fetch_route.h"
 #include "read/routing/herd_monitor.h"
 #include "read/routing/neighbor_grid.h"
 #include "read/routing/redirector.h"
@@ -16,14 +15,6 @@
 #include "read/scoped_count.h"
 
 namespace tidepool {
-
-struct RoutingOptions {
-  RelayMode relay_mode = RelayMode::kTree;
-  std::string node_name;
-  std::optional<NodeRole> node_role;  // Empty in a client.
-  uint64_t max_unread_relay_bytes = 0;
-  size_t shard_index = 0;
-};
 
 // What a node has of the blocks that a peer requests.
 struct BlockAvailability {
@@ -40,30 +31,25 @@ struct Admission {
 // placement and all state about hosts that read the same bytes. Not thread-safe.
 class Routing {
  public:
-  Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
-          const RoutingOptions& options);
+  Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats, Router router,
+          uint64_t max_unread_relay_bytes, size_t shard_index);
 
   Router& router() { return router_; }
   void JoinGroup(const wire::ReaderGroupT& group);
-
-  // The route uses only hops below `max_level`. `chunk` must outlive it.
-  FetchRoute PlanRoute(const Chunk& chunk, BlockMask blocks, int max_level) {
-    return {*this, chunk, blocks, max_level};
-  }
 
   // Returns whether `request` asks this node as the chunk's owner in its tier.
   [[nodiscard]] bool IsOwnerRequest(const FetchRequest& request) const;
   Admission AdmitRequest(const FetchRequest& request, BlockAvailability availability);
 
   [[nodiscard]] bool IsHerd(const Chunk& chunk) const {
-    return herds_.GetGroupPlan(chunk, clock_.Now()).uses_tree;
+    return herds_.GetGroupPlan(chunk).uses_tree;
   }
 
   // Counts the bytes of an admitted request, which make this node a costlier relay.
   [[nodiscard]] ScopedCount TrackUpload(uint64_t byte_count) {
     return {upload_backlog_, byte_count};
   }
-  void RecordLocalRead(const ChunkKey& key) { herds_.RecordLocalRead(key, clock_.Now()); }
+  void RecordLocalRead(const ChunkKey& key) { herds_.RecordLocalRead(key); }
 
  private:
   friend class FetchRoute;

@@ -83,8 +83,8 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
     early_prefetches_.SetCapacity(dependencies_.cache->GetBufferAllowance(*chunk));
     reservation.early_permit = co_await early_prefetches_.Acquire(urgency, CountMaskBytes(blocks));
   }
-  reservation.permit = co_await dependencies_.flow.AcquirePermit(FlowQueue::kPrefetchBuffer,
-                                                                 urgency, CountMaskBytes(blocks));
+  reservation.permit =
+      co_await dependencies_.flow.prefetch_buffer.Acquire(urgency, CountMaskBytes(blocks));
   Subscription subscription(dependencies_, chunk, blocks, kReaderLevel, urgency, chunk->sectors);
   reservation.pin = subscription.transfer();
   const Status status = co_await FetchWithinWindow(subscription);
@@ -111,7 +111,7 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
   std::optional<ReadWindow::Slot> slot;
   TaskGroup pacing;
   if (missing_bytes > 0) {
-    slot = co_await dependencies_.flow.read_window().AcquireSlot(
+    slot = co_await dependencies_.flow.read_window.AcquireSlot(
         subscription.urgency(), missing_bytes, subscription.demanded());
     // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
     if (dependencies_.cache != nullptr && subscription.urgency().priority == Priority::kDemand &&
@@ -124,7 +124,7 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
     loader_.RecordOwnerRead(subscription);
   }
   const Status status = co_await subscription.WaitForBlocks();
-  if (slot && status) dependencies_.flow.read_window().RecordCompletion(*slot);
+  if (slot && status) dependencies_.flow.read_window.RecordCompletion(*slot);
   co_return status;
 }
 
@@ -135,7 +135,7 @@ Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot
   FetchPacer& pacer = slot.job->pacer;
   const auto update_usage = [this, &pacer, allowance] {
     const uint64_t used_bytes = dependencies_.cache->stats().buffer_bytes.value();
-    const uint64_t prefetched_bytes = dependencies_.flow.GetUsedBytes(FlowQueue::kPrefetchBuffer);
+    const uint64_t prefetched_bytes = dependencies_.flow.prefetch_buffer.used_cost();
     pacer.SetBufferUsage({allowance, used_bytes - std::min(used_bytes, prefetched_bytes)});
   };
   update_usage();

@@ -50,8 +50,8 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   if (queue != nullptr) {
     queued_request.emplace(queue->request_count, 1);
     registration.ReportWaiting();
-    registration.HoldPermit(co_await dependencies_.flow.AcquirePermit(
-        queue->window, subscription.urgency(), requested_bytes, &subscription.demanded()));
+    registration.HoldPermit(co_await queue->window.Acquire(subscription.urgency(), requested_bytes,
+                                                           &subscription.demanded()));
   }
   if (request.fields.mode == wire::FetchMode::Warm) co_return co_await subscription.WaitForBlocks();
   std::optional<UploadMonitor::Transfer> measurement;
@@ -67,7 +67,7 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
 void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscription& ended) {
   if (request.fields.level != kOwnerLevel || !ended.transfer()->is_retained() ||
       (ended.GetMissingBlocks() & ~ended.transfer()->GetFlashBlocks()) == 0 ||
-      abandoned_fetches_.size() >= dependencies_.flow.max_job_bytes() / kChunkSize) {
+      abandoned_fetches_.size() >= dependencies_.flow.max_job_bytes / kChunkSize) {
     return;
   }
   auto subscription = std::make_shared<Subscription>(

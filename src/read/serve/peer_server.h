@@ -26,7 +26,7 @@ class PeerServer {
  private:
   // Bounds the bytes that are loaded for peers and not yet sent.
   struct LoadQueue {
-    FlowQueue window;
+    FairQueue& window;
     StatusReporter status;
     uint64_t request_count = 0;  // Waiting or running.
   };
@@ -48,8 +48,8 @@ class PeerServer {
   TokenBucket upload_limit_;
   UploadMonitor uploads_{clock_};
   StatusReporter unqueued_status_{clock_};
-  LoadQueue flash_queue_{FlowQueue::kPeerFlashHits, StatusReporter(clock_)};
-  LoadQueue miss_queue_{FlowQueue::kPeerMisses, StatusReporter(clock_)};
+  LoadQueue flash_queue_{dependencies_.flow.peer_flash_hits, StatusReporter(clock_)};
+  LoadQueue miss_queue_{dependencies_.flow.peer_misses, StatusReporter(clock_)};
   TaskGroup abandoned_fetches_;
 };
 
