@@ -74,14 +74,35 @@ Other sizes, one run each within one epoch, before the last change:
 An earlier run of the first row, at load 230, stalled 14%. A reader of such windows then spent 35 µs a window on a CPU and 111 µs
 waiting for one. Three more runs are void, because another program exhausted the machine's memory.
 
+## Batches of half a group
+
+Batches of 2,048 windows with steps of 2 s stalled 3.2% and 13% across an epoch's end, 7.1% without faults, and 1.3% with caches of 95% of
+the data. The source's requests and a host's buffers, sampled for each step, showed two faults in the loader:
+
+1. The initial step time of 0.1 s announced the windows of six batches beyond the queues, whose buffers filled all 86 MiB of a host's memory for 16 s.
+   A loader with workers now waits for a measured step time. The first ten steps fell from 7,503 requests to 2,265, 2,824 and 2,868.
+2. Deadlines assumed one request a step. But the queues drain for five steps at the end of a pass, and the next pass requests five batches at
+   once. The next epoch's first deadlines were 10 s early, and nothing was repeated in that time. Deadlines now follow the queues, and those steps announce too.
+
+| 46 steps on 4 cores, one run each | Faults | Stall | Wait at the epoch's start | Requests |
+|---|---|--:|--:|--:|
+| Before | No | 3.6% | 3.4 s | 11,984 |
+| Both changes | Yes | 2.8% | 2.6 s | 11,802 |
+| Both, without announcing the windows of the next epoch's first batch | No | 2.7% | 2.5 s | 8,624 |
+| The same | Yes | 1.9% | 1.7 s | 9,125 |
+| Local files | | 1.0% | 0.6 s | |
+
+I expected the second change to remove the stall, but these runs do not show a gain beyond the noise. With default arguments, the benchmark
+stalled 0.75% with 5,409 requests, and 0.75% with 5,769 without those windows. They are still announced.
+Three runs at once, two of which repeated the blocks every 0.1 s at the start of a pass, overloaded the 4 cores and stalled 13 to 22%.
+
 ## Misses
 
-- **A batch of half a group stalls when an epoch starts.** The last row stalled 3.2% and 13% across an epoch's end, 7.1% without
-  faults, and 1.3% with caches of 95% of the data. The workers fill their queues with 2.5 groups at once, from full caches, and the
-  source is then saturated with single windows. Which eviction loses their blocks was not isolated.
-- **The first steps announce too many windows**, probably because the step time starts at 0.1 s. In those runs buffers filled the hosts'
-  memory for 25 s, and the queues hid it.
+- **A batch of half a group still stalls when an epoch starts.** The workers request 2.5 groups at once from full caches, and two steps send 2,000 to
+  2,800 requests for under 400 MiB. By the code, an owner keeps no announcement for a block that is resident, and an eviction for a due load ignores that its
+  victim is announced. Each window of that victim is then a request. No experiment has confirmed this.
 - **A full cache loads only its buffer allowance ahead**, which is under a second of this job. A 3 s pause of the source stalled a step
   for 0.83 s in one run, and not at all in another.
-- **Requests average half a MiB here.** Small caches have small stripes, and each fault adds a burst of single windows. A cold scan of
+- **Requests average half a MiB here.** Steps without a fault or an epoch's start average about 0.9 MiB, since a full cache admits one chunk of 1 MiB
+  at a time. Each fault adds a burst of about 700 single windows. A cold scan of
   1 GiB into two caches of 2 GiB took 678 requests, of 1.5 MiB on average, and `top` credited all of it to the source.

@@ -198,22 +198,41 @@ def test_samples_of_blocks_are_announced_only_for_their_last_hop(
     assert distances == ({step_count} if step_count else set())
 
 
-def test_first_batch_of_the_next_epoch_is_announced_despite_the_queues(version, monkeypatch):
-    log = AnnouncementLog(monkeypatch, 2)
+def run_queued_pass(version, log, step_seconds):
+    """Requests batches five steps ahead, as two workers do, and returns the order."""
     sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, 2, 2)
     order, schedule = sampler.start_pass()
-    for _ in sampler.iterate_batches(order, schedule):
-        log.now += 2
+    requests, results = itertools.tee(sampler.iterate_batches(order, schedule))
+    list(itertools.islice(requests, 5))
+    for _ in sampler.track_batches(schedule, itertools.zip_longest(requests, results)):
+        log.now += step_seconds
+    return order
+
+
+def test_deadlines_in_the_next_epoch_allow_for_the_queues(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 2)
+    order = run_queued_pass(version, log, 2)
+    queued = set(order.map_positions(1, np.arange(20, dtype=np.uint64)).tolist())
+    last_deadlines = {index: end for index, _, end in log.list_announcements(is_block=True)}
+    assert all(last_deadlines[index] >= log.now for index in queued)
+
+
+def test_initial_step_time_announces_no_samples_beyond_the_queues(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 2)
+    run_queued_pass(version, log, 2)
+    assert all(time >= log.now - 2 for _, time, _ in log.list_announcements(is_block=False))
+
+
+def test_first_batch_of_the_next_epoch_is_announced_despite_the_queues(version, monkeypatch):
+    log = AnnouncementLog(monkeypatch, 2)
+    order = run_queued_pass(version, log, 2)
     announced = [index for index, _, _ in log.list_announcements(is_block=False)]
     assert announced[-4:] == order.map_positions(1, np.arange(4, dtype=np.uint64)).tolist()
 
 
 def test_blocks_of_the_next_epoch_are_repeated_before_it_starts(version, monkeypatch):
     log = AnnouncementLog(monkeypatch, 1)
-    sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, 2, 2)
-    order, schedule = sampler.start_pass()
-    for _ in sampler.iterate_batches(order, schedule):
-        log.now += 1
+    order = run_queued_pass(version, log, 1)
     blocks = log.list_announcements(is_block=True)
     repeated = {index for index, time, _ in blocks if time >= log.now - 2}
     assert repeated >= set(order.map_positions(1, np.arange(4, dtype=np.uint64)).tolist())

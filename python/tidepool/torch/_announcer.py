@@ -28,6 +28,8 @@ _REPEAT_SECONDS = 2.0
 _REPEAT_PERIOD_COUNT = 3
 _RATE_STEP_COUNT = 256
 _INITIAL_STEP_SECONDS = 0.1
+# Until then the step time is a guess, by which samples beyond the queues could fill the memory.
+_UNMEASURED_STEP_COUNT = 2
 # A block is read from for many steps, so it is worth loading even if its first read has begun.
 _MIN_BLOCK_LEAD_SECONDS = 1.0
 
@@ -36,7 +38,25 @@ class _Batches(NamedTuple):
     schedule: Schedule
     first_index: int
     batch_count: int
-    distance: int  # The number of steps until the first of them.
+
+
+class _Step(NamedTuple):
+    """The step of a pass that is computing, and how far ahead the workers request batches."""
+
+    schedule: Schedule
+    step_index: int
+    seconds: float
+    queued_batch_count: int
+
+    def get_lead_seconds(self, batches: _Batches) -> float:
+        """Return the time until the first of `batches` is requested.
+
+        The queues drain at the end of a pass, and the next pass fills them at once.
+        """
+        step_index = max(0, batches.first_index - self.queued_batch_count)
+        if batches.schedule != self.schedule:
+            step_index += self.schedule.count_batches()
+        return max(0, step_index - self.step_index) * self.seconds
 
 
 class _Lookahead:
@@ -57,34 +77,28 @@ class _Lookahead:
             if first_index >= schedule.count_batches():
                 source, first_index = next_epoch, first_index - schedule.count_batches()
             batch_count = min(group_size, source.count_batches() - first_index)
-            yield _Batches(source, first_index, batch_count, self._batch_count)
+            yield _Batches(source, first_index, batch_count)
             self._batch_count += batch_count
+
+    def record_request(self) -> None:
         self._batch_count = max(0, self._batch_count - 1)
 
 
 class _Stream:
     """What has been announced for a sequence of consecutive batches."""
 
-    def __init__(
-        self,
-        dataset: OrderedDataset[Any],
-        order: Order,
-        max_sample_count: int,
-        queued_batch_count: int,
-    ) -> None:
+    def __init__(self, dataset: OrderedDataset[Any], order: Order, max_sample_count: int) -> None:
         self._dataset = dataset
         self._order = order
         self._max_sample_count = max_sample_count
-        self._queued_batch_count = queued_batch_count
         self._samples, self._blocks = _Lookahead(), _Lookahead()
         self._step_count = 0
         self._next_repeat_time = -math.inf
 
-    def announce_step(
-        self, schedule: Schedule, batch_index: int, step_seconds: float, is_step: bool
-    ) -> None:
-        """`is_step` is false for the requests with which workers fill their queues."""
-        self._step_count += is_step
+    def announce_request(self, step: _Step, batch_index: int) -> None:
+        """Announce what follows the batch `batch_index`, which is requested during `step`."""
+        schedule, step_seconds = step.schedule, step.seconds
+        self._step_count += batch_index >= step.queued_batch_count
         target_count = min(
             int(_HORIZON_SECONDS / step_seconds) + 1, _GROWTH_BATCH_COUNT * (self._step_count + 1)
         )
@@ -92,26 +106,41 @@ class _Stream:
             max_count = -(-_MAX_BLOCK_COUNT * self._order.block_length // schedule.batch_size)
             epoch_batch_count = schedule._replace(start=Cursor(0)).count_batches()
             target_count = min(target_count, max_count, epoch_batch_count)
-            self._repeat_blocks(schedule, batch_index, step_seconds)
+            self._repeat_blocks(step, batch_index)
             for batches in self._blocks.extend_batches(
                 schedule, batch_index, target_count, step_seconds
             ):
-                self._announce_blocks(batches, step_seconds, includes_started=False)
+                self._announce_blocks(batches, step, includes_started=False)
             target_count = -(-target_count // _BLOCK_TO_SAMPLE_LOOKAHEAD_RATIO)
         if self._order.is_covered_by_blocks:
             last_hop_count = math.ceil(_LAST_HOP_SECONDS / step_seconds) + 1
-            if batch_index + 1 < schedule.count_batches():  # The next pass starts without a queue.
-                last_hop_count -= self._queued_batch_count
-            target_count = min(target_count, last_hop_count)
-        target_count = min(target_count, -(-self._max_sample_count // schedule.batch_size))
-        for source, first_index, batch_count, distance in self._samples.extend_batches(
-            schedule, batch_index, target_count, step_seconds
+            if step.queued_batch_count and self._step_count <= _UNMEASURED_STEP_COUNT:
+                last_hop_count = 0
+            target_count = min(target_count, last_hop_count - step.queued_batch_count)
+        self._announce_samples(step, batch_index, target_count)
+        self._blocks.record_request()
+        self._samples.record_request()
+
+    def announce_next_pass(self, step: _Step) -> None:
+        """Announce the start of the next epoch, during a step that requests no batch."""
+        batch_count = step.schedule.count_batches()
+        if self._order.block_length:
+            self._repeat_blocks(step, batch_count)
+        # The next pass starts without a queue.
+        if batch_count - step.step_index <= math.ceil(_LAST_HOP_SECONDS / step.seconds):
+            self._announce_samples(step, batch_count, 1)
+
+    def _announce_samples(self, step: _Step, batch_index: int, target_count: int) -> None:
+        target_count = min(target_count, -(-self._max_sample_count // step.schedule.batch_size))
+        for batches in self._samples.extend_batches(
+            step.schedule, batch_index, target_count, step.seconds
         ):
+            source, first_index, batch_count = batches
             positions = convert_range(source.get_batch_positions(first_index, batch_count))
             indexes = self._order.map_positions(source.start.epoch, positions)
-            self._dataset.announce_samples(indexes, distance * step_seconds)
+            self._dataset.announce_samples(indexes, step.get_lead_seconds(batches))
 
-    def _repeat_blocks(self, schedule: Schedule, batch_index: int, step_seconds: float) -> None:
+    def _repeat_blocks(self, step: _Step, batch_index: int) -> None:
         """Periodically announce the blocks in use and those needed next again.
 
         Their owner may have failed, or dropped them while the job was paused. Each of their samples
@@ -120,18 +149,17 @@ class _Stream:
         if time.monotonic() < self._next_repeat_time:
             return
         self._next_repeat_time = time.monotonic() + _REPEAT_SECONDS
-        batch_count = int(_REPEAT_SECONDS / step_seconds) + 1
-        target_count = _REPEAT_PERIOD_COUNT * batch_count
-        for batches in _Lookahead().extend_batches(
-            schedule, batch_index, target_count, step_seconds
-        ):
-            self._announce_blocks(batches, step_seconds, includes_started=not batches.distance)
+        target_count = _REPEAT_PERIOD_COUNT * (int(_REPEAT_SECONDS / step.seconds) + 1)
+        upcoming = _Lookahead().extend_batches(
+            step.schedule, batch_index, target_count + step.queued_batch_count, step.seconds
+        )
+        for index, batches in enumerate(upcoming):
+            if step.get_lead_seconds(batches) < target_count * step.seconds:
+                self._announce_blocks(batches, step, includes_started=not index)
 
-    def _announce_blocks(
-        self, batches: _Batches, step_seconds: float, *, includes_started: bool
-    ) -> None:
+    def _announce_blocks(self, batches: _Batches, step: _Step, *, includes_started: bool) -> None:
         if blocks := self._order.list_blocks(_create_block_query(batches, includes_started)):
-            needed_in = max(batches.distance * step_seconds, _MIN_BLOCK_LEAD_SECONDS)
+            needed_in = max(step.get_lead_seconds(batches), _MIN_BLOCK_LEAD_SECONDS)
             self._dataset.announce_blocks(blocks, needed_in)
 
 
@@ -160,27 +188,44 @@ class Announcer:
         previous_order, stream = self._next_streams.get(schedule, (None, None))
         self._next_streams.clear()
         if not stream or previous_order != order:
-            stream = _Stream(self._dataset, order, self._max_sample_count, self._queued_batch_count)
+            stream = _Stream(self._dataset, order, self._max_sample_count)
         executor = ThreadPoolExecutor(1, "tidepool-announcer")  # Its thread ends with this frame.
         pending: Future[None] | None = None
         for batch_index in range(batch_count):
             start_time = time.monotonic()
-            is_step = batch_index >= self._queued_batch_count
-            durations = self._step_durations or [_INITIAL_STEP_SECONDS]
-            step_seconds = max(sum(durations) / len(durations), 1e-6)
+            step_index = batch_index - self._queued_batch_count  # Negative while the queues fill.
             if pending:
                 pending.result()
-            pending = executor.submit(
-                stream.announce_step, schedule, batch_index, step_seconds, is_step
-            )
+            step = self._create_step(schedule, max(0, step_index))
+            pending = executor.submit(stream.announce_request, step, batch_index)
             if batch_index in (0, batch_count - 1):
                 pending.result()
             if batch_index == batch_count - 1:
                 next_schedule = schedule._replace(start=Cursor(schedule.start.epoch + 1))
                 self._next_streams[next_schedule] = order, stream
             yield batch_index
-            if is_step:
+            if step_index >= 0:
                 self._step_durations.append(time.monotonic() - start_time)
+
+    def announce_drain(self, schedule: Schedule) -> Iterator[None]:
+        """Yield once a step. Announce the next epoch's start in the steps that request no batch."""
+        batch_count = schedule.count_batches()
+        next_schedule = schedule._replace(start=Cursor(schedule.start.epoch + 1))
+        executor = ThreadPoolExecutor(1, "tidepool-announcer")
+        for step_index in range(batch_count):
+            pending = None
+            _, stream = self._next_streams.get(next_schedule, (None, None))
+            if stream and step_index + self._queued_batch_count >= batch_count:
+                step = self._create_step(schedule, step_index)
+                pending = executor.submit(stream.announce_next_pass, step)
+            yield
+            if pending:
+                pending.result()
+
+    def _create_step(self, schedule: Schedule, step_index: int) -> _Step:
+        durations = self._step_durations.copy() or [_INITIAL_STEP_SECONDS]
+        seconds = max(sum(durations) / len(durations), 1e-6)
+        return _Step(schedule, step_index, seconds, self._queued_batch_count)
 
 
 def _create_block_query(batches: _Batches, includes_started: bool) -> BlockQuery:

@@ -102,7 +102,10 @@ class Sampler:
         It keeps no reference to a batch, whose release would otherwise delay the next one.
         """
         positions = schedule.iterate_job_positions()
+        announcements = self.announcer.announce_drain(schedule)
         while received := list(itertools.islice(batches, 1)):
             self.acquire_progress().move_cursor(Cursor(schedule.start.epoch, next(positions)))
+            next(announcements)
             yield received.pop()
+        next(announcements, None)
         self.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1))
