@@ -8,7 +8,7 @@ hits was not counted at all, because it had no slowest read.
 
 ## Options
 
-Only the last was built.
+The last was built first, and the second was added to it later.
 
 | Option | Why not |
 |---|---|
@@ -17,11 +17,18 @@ Only the last was built.
 | Count every tier where it is read | A cold byte counts as source, peer and memory, so a cold scan shows a third |
 | **Count the source where its bytes arrive; the caches divide the rest** | Chosen |
 
-A prefetch into the reader's host moves its bytes from memory to the tier that served them. The source
-gets the bytes that nodes and clients received from it. If the caches' rates then exceed the rest of the
-throughput, they are scaled down to it.
+The source gets the bytes that nodes and clients received from it. If the caches' rates then exceed the rest of the
+throughput, they are scaled down to it. That showed 83 to 84% of the cold scan for the source.
 
-The source's rate is a measurement. The split among caches is an estimate while owners load in advance,
-since nothing says which cache passed those bytes on. The cold scan now shows 83 to 84% from the source:
-4.15 of 4.93 MB/s. Why the rest shows as memory was not isolated; loads that precede the 5 to 10 s of the
-rates would explain it.
+## Loads that precede the rates
+
+Once owners loaded a minute ahead, the same scan showed 0%: its source was idle after 8 s, and the rates cover 5 to 10 s.
+The guess that the origin of a block needs state in the cache and the protocol was wrong. A node keeps a bounded map from
+chunks that it loads early to their tier. The first read removes the blocks: a peer gets the tier in the reply's existing field, and a
+local read moves its bytes from memory to that tier. The source's row is the larger of what it sent and what was read of that.
+The scan now shows 95% after 12 s.
+
+Crediting the source with any unread bytes of the last minute needs no map, but would show a scan after `warm` as cold.
+
+The result is still an estimate. A chunk has one tier, the slowest of its loads, and a process that did not prefetch a chunk itself
+reports its hits only when it reads the chunk's end.

@@ -41,8 +41,8 @@ class ActivityMerger {
     return true;
   }
 
-  // A reader cannot tell that a cache loaded its bytes for it just before. So the source gets what
-  // it has really sent, and the caches divide the rest of the throughput by what each has served.
+  // The source gets what it has really sent, or what jobs have read of its earlier replies if that
+  // is more. The caches divide the rest of the throughput by what each has served.
   void AttributeBytesToTiers() {
     static_assert(kTiers.back() == Tier::kSource);
     const auto caches = cluster_.tiers | std::views::take(kTiers.size() - 1);
@@ -51,6 +51,9 @@ class ActivityMerger {
       cache.bytes_per_second = std::max(cache.bytes_per_second, 0.0);
       served_rate += cache.bytes_per_second;
     }
+    source_bytes_per_second_ =
+        std::max(source_bytes_per_second_,
+                 std::min(cluster_.tiers.back().bytes_per_second, cluster_.bytes_per_second));
     const double cached_rate = std::max(cluster_.bytes_per_second - source_bytes_per_second_, 0.0);
     if (served_rate > cached_rate) {
       for (TierActivity& cache : caches) cache.bytes_per_second *= cached_rate / served_rate;

@@ -77,6 +77,14 @@ TEST(ClusterActivityTest, AttributesBytesThatAnOwnerLoadedInAdvanceToTheSource) 
   EXPECT_THAT(GetTierRates(reader, owner), testing::ElementsAre(0, 0, 0, 0, 400));
 }
 
+TEST(ClusterActivityTest, AttributesFirstReadsOfEarlierLoadsToAnIdleSource) {
+  ActivityRecorder reader;
+  ActivityRecorder owner;
+  reader.RecordPrefetch(kStart, Tier::kSource, 750);
+  reader.RecordLocalHits(kStart, 1000);
+  EXPECT_THAT(GetTierRates(reader, owner), testing::ElementsAre(50, 0, 0, 0, 150));
+}
+
 TEST(ClusterActivityTest, RemembersTheWaitOfACancelledSourceRead) {
   ActivityRecorder recorder;
   auto source_read = recorder.TrackSourceRead(kStart);

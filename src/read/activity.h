@@ -32,7 +32,7 @@ class ActivityRecorder {
   // Records bytes that clients copied from shared memory, without waiting for the node.
   void RecordLocalHits(TimePoint now, uint64_t byte_count);
 
-  // Records bytes that were loaded from `tier` into the host's memory before a read needed them.
+  // Records the first read of bytes that were loaded from `tier` before it needed them.
   void RecordPrefetch(TimePoint now, Tier tier, uint64_t byte_count);
 
   // Records that `peer` has made no progress for `duration`.

@@ -45,6 +45,18 @@ TEST_P(ReadEngineTest, ReportsTheRoute) {
                   Field(&RouteHop::tier, Tier::kRegional), Field(&RouteHop::tier, Tier::kSource)));
 }
 
+TEST_P(ReadEngineTest, OnlyTheFirstReadOfAnAnnouncedChunkCountsForTheSource) {
+  StartCluster(kMiB, {.regional_count = 0});
+  const Urgency urgency{Priority::kPrefetch, 0, cluster_->clock().Now() + 20s};
+  GetReader().client->engine.Announce({{{chunks_[0], ~BlockMask{0}, urgency}}});
+  cluster_->simulator().RunFor(15s);
+  ASSERT_EQ(cluster_->GetSourceBytes(), kMiB);
+  for (const auto& [index, tier] : {std::pair(0, Tier::kSource), std::pair(1, Tier::kPeer)}) {
+    ExpectSuccess(cluster_->Read(GetReader(index), chunks_[0], 0, kMiB));
+    EXPECT_EQ(GetReader(index).client_stats.delivered_bytes(tier).value(), kMiB);
+  }
+}
+
 TEST_P(ReadEngineTest, SmallUnalignedReadFetchesOnlyItsBlocks) {
   StartCluster(kMiB);
   ExpectSuccess(cluster_->Read(GetReader(), chunks_[0], 100'000, kBlockSize));

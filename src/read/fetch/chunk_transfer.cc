@@ -9,6 +9,8 @@
 namespace tidepool {
 namespace {
 
+constexpr size_t kMaxOriginCount = 65536;
+
 BlockRun SliceRun(const Chunk& chunk, BlockRun run, BlockRange blocks) {
   const size_t offset = blocks.byte_offset() - run.blocks.byte_offset();
   if (!run.bytes.empty()) run.bytes = run.bytes.Slice(offset, chunk.GetByteCount(blocks));
@@ -74,6 +76,9 @@ Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {
 void ChunkTransfer::AddRun(BlockRun run, const std::string& server_name) {
   run.is_uncached = run.tier == Tier::kSource && server_name.empty() && !is_retained_;
   if (handle_ && run.is_uncached) handle_->RecordSourceRead(run.blocks);
+  const auto origin = table_.origins_.find(chunk_->key);
+  if (origin != table_.origins_.end())
+    origin->second.tier = std::max(origin->second.tier, run.tier);
   const BlockRange whole = run.sectors.GetWholeBlocks(run.blocks);
   if (whole != run.blocks) runs_.push_back(run);
   if (!whole.empty()) {
@@ -106,6 +111,20 @@ TransferPtr TransferTable::OpenTransfer(ChunkPtr chunk, BlockMask blocks) {
     });
   };
   return {transfer.get(), std::move(release_blocks)};
+}
+
+void TransferTable::TrackOrigin(const ChunkKey& key, BlockMask blocks) {
+  if (origins_.size() >= kMaxOriginCount) origins_.clear();
+  origins_[key].blocks |= blocks;
+}
+
+BlockOrigin TransferTable::TakeOrigin(const ChunkKey& key, BlockMask blocks) {
+  const auto entry = origins_.find(key);
+  if (entry == origins_.end() || (entry->second.blocks & blocks) == 0) return {};
+  const BlockOrigin origin{entry->second.blocks & blocks, entry->second.tier};
+  entry->second.blocks &= ~blocks;
+  if (entry->second.blocks == 0) origins_.erase(entry);
+  return origin;
 }
 
 }  // namespace tidepool

@@ -92,6 +92,11 @@ class ChunkTransfer {
 
 using TransferPtr = std::shared_ptr<ChunkTransfer>;
 
+struct BlockOrigin {
+  BlockMask blocks = 0;
+  Tier tier = Tier::kMemory;
+};
+
 // Gives concurrent requests for one chunk the same transfer. It must outlive the transfers.
 class TransferTable {
  public:
@@ -100,6 +105,11 @@ class TransferTable {
   // The result and its copies keep `blocks` available. Blocks that no request needs are released,
   // or a backlog of small reads would hold the bytes of every finished read of the same chunks.
   TransferPtr OpenTransfer(ChunkPtr chunk, BlockMask blocks);
+
+  // Called before `blocks` are loaded ahead of their read, which counts for the tier of the load.
+  void TrackOrigin(const ChunkKey& key, BlockMask blocks);
+  // Returns and forgets the tracked ones among `blocks`.
+  BlockOrigin TakeOrigin(const ChunkKey& key, BlockMask blocks);
 
   // Applies to later transfers.
   void set_accepts_shared_memory(bool accepts) { accepts_shared_memory_ = accepts; }
@@ -110,6 +120,7 @@ class TransferTable {
   ChunkCache* cache_;
   bool accepts_shared_memory_ = false;
   std::unordered_map<ChunkKey, std::weak_ptr<ChunkTransfer>> transfers_;
+  std::unordered_map<ChunkKey, BlockOrigin> origins_;
 };
 
 }  // namespace tidepool

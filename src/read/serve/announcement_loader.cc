@@ -122,6 +122,7 @@ bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks 
   RemovePieces(entry, merged.blocks);
   if (blocks == 0) return true;
 
+  dependencies_.transfers.TrackOrigin(handle.chunk()->key, blocks);
   auto load =
       std::make_unique<Subscription>(dependencies_, handle.chunk(), blocks, kOwnerLevel, urgency);
   const uint64_t cost = std::max(CountMaskBytes(blocks), kMinRequestCost);

@@ -131,6 +131,7 @@ void FetchService::RecordLocalHits(const wire::LocalHitReportT& report) {
   }
   for (const auto& [key, blocks] : UnpackValues<LocalHit>(report.hits)) {
     cache_.RecordSharedMemoryHit(key, blocks);
+    local_reader_.RecordOrigin(key, blocks);
     local_reader_.RecordRead(key, blocks);
   }
 }

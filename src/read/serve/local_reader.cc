@@ -21,6 +21,7 @@ void LocalReader::SetSharedMemoryReader(SharedMemoryReader read_shared) {
 
 Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end) {
   const TimePoint start_time = clock_.Now();
+  RecordOrigin(subscription.chunk().key, subscription.blocks());
   const Status status = co_await FetchWithinWindow(subscription);
   RecordRead(subscription.chunk().key, subscription.blocks());
   if (!status) co_return status;
@@ -86,19 +87,21 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
   reservation.permit =
       co_await dependencies_.flow.prefetch_buffer.Acquire(urgency, CountMaskBytes(blocks));
   Subscription subscription(dependencies_, chunk, blocks, kReaderLevel, urgency, chunk->sectors);
+  dependencies_.transfers.TrackOrigin(chunk->key, subscription.GetMissingBlocks());
   reservation.pin = subscription.transfer();
   const Status status = co_await FetchWithinWindow(subscription);
-  if (status && ShouldRecordActivity(subscription) &&
-      subscription.chunk().kind == ChunkKind::kData) {
-    dependencies_.activity->RecordPrefetch(clock_.Now(), subscription.GetSlowestTier(),
-                                           CountMaskBytes(reservation.unread_blocks));
-  }
   co_return status.transform([&] { return subscription.GetSlowestTier(); });
 }
 
 void LocalReader::ReserveRelayedBlocks(const Subscription& subscription) {
   reservations_.AddReservation(subscription.chunk().key, subscription.blocks(), clock_.Now())->pin =
       subscription.transfer();
+}
+
+void LocalReader::RecordOrigin(const ChunkKey& key, BlockMask blocks) {
+  const BlockOrigin origin = dependencies_.transfers.TakeOrigin(key, blocks);
+  if (origin.blocks == 0 || dependencies_.activity == nullptr) return;
+  dependencies_.activity->RecordPrefetch(clock_.Now(), origin.tier, CountMaskBytes(origin.blocks));
 }
 
 void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {

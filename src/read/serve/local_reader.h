@@ -26,6 +26,8 @@ class LocalReader {
 
   // Keeps the blocks that `subscription` relays to a peer, because this host reads them soon.
   void ReserveRelayedBlocks(const Subscription& subscription);
+  // Credits the tier from which `blocks` were loaded, if this is their first read.
+  void RecordOrigin(const ChunkKey& key, BlockMask blocks);
   void RecordRead(const ChunkKey& key, BlockMask blocks);
 
  private:

@@ -93,6 +93,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
                                       Subscription& subscription,
                                       StatusReporter::Registration& registration,
                                       std::optional<UploadMonitor::Transfer>& measurement) {
+  const auto origin = dependencies_.transfers.TakeOrigin(request.chunk->key, subscription.blocks());
   for (BlockMask unsent = subscription.blocks(); unsent != 0;) {
     const Result<BlockMask> missing = subscription.StartMissingFetches();
     if (!missing) co_return std::unexpected(missing.error());
@@ -114,6 +115,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
                  : std::min<uint32_t>(call.GetPreferredPayloadSize() / kBlockSize, kBlocksPerChunk);
     BlockRun run = subscription.PopRun(
         available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : max_block_count);
+    run.tier = std::max(run.tier, origin.tier);
     unsent &= ~ToBlockMask(run.blocks);
     const TimePoint now = clock_.Now();
     const TimePoint send_time = upload_limit_.Reserve(static_cast<double>(run.bytes.size()), now);

@@ -102,12 +102,13 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& hop, AttemptProgress pro
     return {.check_time = std::min({failover_time, now < hedge_time ? hedge_time : poll_time,
                                     std::max(stall_start + latency, poll_time)})};
   }
+  const ConnectionProgress connection = detector_.rpc_.GetProgress(hop.address);
   LogDebug("trying another hop", {{"address", hop.address},
                                   {"level", hop.level},
+                                  {"is_connected", connection.is_connected},
                                   {"stall_ms", (now - stall_start) / 1ms},
                                   {"skips_to_source", now >= timeout_time}});
-  if (now >= stall_start + failover_delay &&
-      detector_.rpc_.GetProgress(hop.address).last_receive_time <= stall_start) {
+  if (now >= stall_start + failover_delay && connection.last_receive_time <= stall_start) {
     detector_.health_.Suspect(hop.address);
   }
   // A node that answers, but whose upstream makes no progress, still serves its hits.
