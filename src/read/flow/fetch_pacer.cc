@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "format/chunk.h"
+#include "format/stripe.h"
 
 namespace tidepool {
 namespace {
@@ -20,8 +20,9 @@ constexpr Duration kMaxPermitDuration = 50ms;
 
 void FetchPacer::SetBufferUsage(BufferUsage usage) {
   allowance_ = std::max(usage.allowance, kMinAllowance);
-  // Other jobs and peers can use the whole allowance, which must not stop this job.
-  starts_.SetCapacity(allowance_ - std::min(usage.used_bytes, allowance_ / 2));
+  // Other jobs and peers can use the whole allowance, which must not split this job's stripes.
+  starts_.SetCapacity(std::max(allowance_ - std::min(usage.used_bytes, allowance_ / 2),
+                               std::min<uint64_t>(usage.allowance, kMaxStripeSize)));
 }
 
 Duration FetchPacer::GetPermitDuration() const {
