@@ -20,7 +20,6 @@ void AnnouncedPool::Add(const CacheExtent& extent, const AnnouncedBlocks& announ
   Entry& entry = found->second;
   if (is_new) {
     byte_count_ += extent.size();
-    untouched_byte_count_ += extent.size();
   } else {
     GetQueue(entry).erase(entry.position);
     entry.unread.last_use = std::max(entry.unread.last_use, announced.last_use);
@@ -34,7 +33,6 @@ bool AnnouncedPool::RecordRead(uint64_t id, BlockMask blocks, TimePoint now) {
   if (found == entries_.end()) return false;
   Entry& entry = found->second;
   const bool is_first_read = std::exchange(entry.is_untouched, false);
-  if (is_first_read) untouched_byte_count_ -= entry.extent.size();
   progress_ = std::max(progress_, std::min(entry.unread.first_use, now));
 
   GetQueue(entry).erase(entry.position);
@@ -54,7 +52,6 @@ std::optional<CacheExtent> AnnouncedPool::Remove(uint64_t id) {
   entries_.erase(found);
   GetQueue(entry).erase(entry.position);
   byte_count_ -= entry.extent.size();
-  if (entry.is_untouched) untouched_byte_count_ -= entry.extent.size();
   return entry.extent;
 }
 

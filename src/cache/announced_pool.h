@@ -17,6 +17,13 @@ struct AnnouncedBlocks {
   TimePoint last_use;
 };
 
+// What announced blocks may displace in a full cache, besides data that no job will read.
+enum class AnnouncedSpace : uint8_t {
+  kSpare,       // As kAllowance until jobs read their dataset, and nothing from then on.
+  kAllowance,   // Other data, while all announced blocks are within the buffer allowance.
+  kDisplacing,  // Anything but checkpoints and metadata.
+};
+
 // The extents that are retained because their reads were announced. It does no I/O and is not
 // thread-safe.
 //
@@ -36,8 +43,6 @@ class AnnouncedPool {
 
   [[nodiscard]] bool Contains(uint64_t id) const { return entries_.contains(id); }
   [[nodiscard]] uint64_t byte_count() const { return byte_count_; }
-  // The size of the extents that have had no read.
-  [[nodiscard]] uint64_t untouched_byte_count() const { return untouched_byte_count_; }
 
  private:
   using IdsByTime = std::multimap<TimePoint, uint64_t>;
@@ -58,7 +63,6 @@ class AnnouncedPool {
   IdsByTime consumed_;                                  // By expiry.
   TimePoint progress_ = TimePoint::min();  // The latest first use of an extent that was read.
   uint64_t byte_count_ = 0;
-  uint64_t untouched_byte_count_ = 0;
 };
 
 }  // namespace tidepool

@@ -105,9 +105,8 @@ void ChunkHandle::RecordAnnouncement(const AnnouncedBlocks& announced) const {
 
 bool ChunkHandle::RetainAnnounced(const AnnouncedBlocks& announced, AnnouncedSpace space) const {
   cache_->UpdateRetainedCapacity();
-  const uint64_t allowance = space == AnnouncedSpace::kSpare ? cache_->GetBufferAllowance(*chunk_)
-                                                             : cache_->GetTotalCapacity();
-  return cache_->retained_->RetainAnnounced(*chunk_, announced, allowance,
+  return cache_->retained_->RetainAnnounced(*chunk_, announced, space,
+                                            cache_->GetBufferAllowance(*chunk_),
                                             cache_->runtime_.clock().Now());
 }
 

@@ -14,12 +14,6 @@ namespace tidepool {
 class ChunkCache;
 struct MemoryEntry;
 
-// What space announced blocks may take in a full cache.
-enum class AnnouncedSpace : uint8_t {
-  kSpare,       // The buffer allowance.
-  kDisplacing,  // Any but that of checkpoints and metadata.
-};
-
 // A copyable reference to a chunk in a ChunkCache. The handle, and each Buffer of arena memory that
 // it returns, pins the chunk: its present blocks stay present. Block ranges must be non-empty and
 // inside the chunk.

@@ -103,15 +103,21 @@ void RetainedSet::RecordAnnouncement(const Chunk& chunk, const AnnouncedBlocks& 
 }
 
 bool RetainedSet::RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& announced,
-                                  uint64_t allowance, TimePoint now) {
+                                  AnnouncedSpace space, uint64_t allowance, TimePoint now) {
   ExpireCheckpoints(now);
   ExpireAnnounced(now);
-  is_announced_space_borrowed_ =
-      announced_.untouched_byte_count() > 2 * std::max<uint64_t>(allowance, kChunkSize);
+  const bool is_required = space == AnnouncedSpace::kDisplacing;
+  // The misses of a running scan are spread evenly, so an early load avoids no burst at the source.
+  // It would add a hop, and a miss for each extent that it displaces.
+  const bool is_scanned =
+      space == AnnouncedSpace::kSpare && active_datasets_.IsActive(GetDatasetTag(chunk), now);
   const bool may_displace =
-      announced_.untouched_byte_count() < allowance && announced_.byte_count() < capacity_ / 2;
+      !is_scanned && announced_.byte_count() < (is_required ? capacity_ / 2 : allowance);
+  // Buffers take the free space of a nearly full cache back, at the expense of the policy.
+  const uint64_t reserved_size =
+      is_scanned && IsNearlyFull() ? capacity_ - std::min(byte_count_, capacity_) : 0;
   BlockMask added = GetAdmissibleBlocks(chunk, announced.blocks);
-  while (!HasSpace(uint64_t{CountSetBlocks(added)} * kBlockSize)) {
+  while (!HasSpace((uint64_t{CountSetBlocks(added)} * kBlockSize) + reserved_size)) {
     std::optional<CacheExtent> victim = checkpoints_.PopStale().or_else(
         [&] { return PopFinished(GetDatasetTag(chunk), announced.first_use, now); });
     if (!victim && may_displace) {
@@ -119,7 +125,7 @@ bool RetainedSet::RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& ann
           policy_->EvictIf([&](const CacheExtent& extent) { return !IsAnnounced(extent, now); });
     }
     // Otherwise each piece that jobs read from these blocks would be a source request.
-    if (!victim && allowance >= capacity_) {
+    if (!victim && is_required) {
       victim = policy_->Evict(nullptr).or_else([&] { return announced_.PopFarthest(); });
     }
     if (!victim) return false;
@@ -161,17 +167,16 @@ std::optional<CacheExtent> RetainedSet::PopFinished(uint64_t dataset_tag, TimePo
   return victim;
 }
 
-// An extent that was read now competes as the miss that it would have been. If the pool has filled
-// space that was free, it leaves that space to the policy instead.
+// An extent that was read now competes as the miss that it would have been.
 void RetainedSet::ExpireAnnounced(TimePoint now) {
   for (int count = 0; count < kMaxExpiredCountPerCall; ++count) {
     const std::optional<CacheExtent> extent = announced_.PopExpired(now);
     if (!extent) break;
-    if (!HasSpace(extent->size()) && !is_announced_space_borrowed_) {
+    if (!HasSpace(extent->size())) {
       const std::optional<CacheExtent> victim = policy_->Evict(&*extent);
       FinishEviction(victim.value_or(*extent));
       if (!victim) continue;
-    } else if (!is_announced_space_borrowed_ && IsTransient(*extent)) {
+    } else if (IsTransient(*extent)) {
       FinishEviction(*extent);
       continue;
     }
@@ -271,9 +276,12 @@ RetentionPriority RetainedSet::GetPriority(const ChunkKey& key) const {
   return {found->second.pool, GetStableRank(found->second.stripe_hash, reverse_rank_)};
 }
 
+bool RetainedSet::IsNearlyFull() const {
+  return byte_count_ > GetShareSize(capacity_, kNearlyFullShare);
+}
+
 bool RetainedSet::IsTransient(const CacheExtent& extent) {
-  return byte_count_ > GetShareSize(capacity_, kNearlyFullShare) &&
-         !policy_->IsLikelyToStay(extent);
+  return IsNearlyFull() && !policy_->IsLikelyToStay(extent);
 }
 
 void RetainedSet::AdmitExtent(const CacheExtent& extent, double read_fraction) {

@@ -36,12 +36,10 @@ class RetainedSet {
   void RecordHits(const ChunkKey& key, BlockMask blocks, TimePoint now);
   // Records that a job will read blocks of `chunk`, which keeps those that are retained.
   void RecordAnnouncement(const Chunk& chunk, const AnnouncedBlocks& announced, TimePoint now);
-  // Retains the `announced` blocks until they are read. It takes free space and that
-  // of data which no job will read. It displaces other data only while the announced extents that
-  // have had no read are smaller than `allowance`, and all of them than half of the capacity.
-  // An `allowance` of the whole capacity, for blocks that a read is waiting for, has neither limit.
-  bool RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& announced, uint64_t allowance,
-                       TimePoint now);
+  // Retains the `announced` blocks until they are read, and returns false if `space` has no room
+  // for them. `allowance` is the shard's buffer allowance in bytes.
+  bool RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& announced, AnnouncedSpace space,
+                       uint64_t allowance, TimePoint now);
   // Retains all of a newly published chunk, and returns false if both the checkpoint share and
   // the cache are full.
   bool AddPublished(const Chunk& chunk, TimePoint now);
@@ -90,6 +88,7 @@ class RetainedSet {
   // Returns the extents that a read of `blocks` adds.
   [[nodiscard]] BlockMask GetAdmissibleBlocks(const Chunk& chunk, BlockMask blocks) const;
   [[nodiscard]] bool HasSpace(uint64_t size) const;
+  [[nodiscard]] bool IsNearlyFull() const;
   [[nodiscard]] bool DoesVersionFit(uint64_t version_size) const;
   [[nodiscard]] bool ExceedsCheckpointShare(uint64_t added_size) const;
   bool MakeSpace(uint64_t size, const CacheExtent* candidate);
@@ -113,7 +112,6 @@ class RetainedSet {
   ExtentQueue metadata_;  // Least recently used first.
   CheckpointPool checkpoints_;
   AnnouncedPool announced_;
-  bool is_announced_space_borrowed_ = false;  // They exceed their allowance.
   ActiveDatasets active_datasets_;
   ActiveDatasets announced_datasets_;
   TimePoint next_search_time_ = TimePoint::min();  // Of PopFinished, after it found nothing.

@@ -53,13 +53,14 @@ struct TestTier {
   }
 
   // Returns how many of the absent `chunks` find space, with an allowance of four.
-  int AnnounceChunks(std::span<const Chunk> chunks, Duration lead_time) {
+  int AnnounceChunks(std::span<const Chunk> chunks, Duration lead_time,
+                     AnnouncedSpace space = AnnouncedSpace::kSpare) {
     const AnnouncedBlocks announced{kAllBlocks, now + lead_time, now + lead_time};
     int count = 0;
     for (const Chunk& chunk : chunks) {
       retained.RecordAnnouncement(chunk, announced, now);
       if (retained.GetBlocks(chunk.key) != 0) continue;
-      if (!retained.RetainAnnounced(chunk, announced, 4 * kMiB, now)) break;
+      if (!retained.RetainAnnounced(chunk, announced, space, 4 * kMiB, now)) break;
       ++count;
     }
     return count;
@@ -302,13 +303,30 @@ TEST_F(RetainedSetTest, StepsThatARestartRepeatsDoNotDisplaceItsCheckpoint) {
   EXPECT_EQ(tier_.CountRetained(checkpoint), 90);
 }
 
-TEST_F(RetainedSetTest, AnnouncedBlocksTakeOnlyTheirAllowanceFromARunningScan) {
+TEST_F(RetainedSetTest, AnnouncedMissesOfARunningScanTakeNoSpaceInANearlyFullCache) {
+  tier_.ReadChunks(tokens_);
+  const std::vector<Chunk> misses = tier_.ReadChunks(tokens_);
+  EXPECT_EQ(tier_.AnnounceChunks(misses, 10s), 0);
+  tier_.retained.SetCapacity(92 * kMiB);
+  tier_.retained.SetCapacity(100 * kMiB);
+  EXPECT_EQ(tier_.AnnounceChunks(misses, 10s), 0);
+  EXPECT_EQ(tier_.CountRetained(tokens_), 92);
+}
+
+TEST_F(RetainedSetTest, AnnouncedMissesOfARunningScanReplaceAFinishedDataset) {
+  tier_.ReadChunks(MakeDataset(2, 1, 100));
+  tier_.now += 5min;
+  tier_.ReadChunks({tokens_.front()});
+  EXPECT_EQ(tier_.AnnounceChunks(std::span(tokens_).subspan(1, 90), 10s), 90);
+}
+
+TEST_F(RetainedSetTest, MergedLoadsTakeOnlyTheirAllowanceFromARunningScan) {
   for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(tokens_);
   const std::vector<Chunk> misses = tier_.ReadChunks(tokens_);
-  EXPECT_EQ(tier_.AnnounceChunks(misses, 10s), 4);
+  EXPECT_EQ(tier_.AnnounceChunks(misses, 10s, AnnouncedSpace::kAllowance), 4);
   tier_.ReadChunks(std::vector(misses.begin(), misses.begin() + 4));
   tier_.now += 1s;
-  EXPECT_EQ(tier_.AnnounceChunks(std::span(misses).subspan(4), 10s), 4);
+  EXPECT_EQ(tier_.AnnounceChunks(std::span(misses).subspan(4), 10s, AnnouncedSpace::kAllowance), 4);
 }
 
 TEST_F(RetainedSetTest, AnnouncedBlocksWaitForAStalledJobButNotForOneThatSkipsThem) {
@@ -317,9 +335,10 @@ TEST_F(RetainedSetTest, AnnouncedBlocksWaitForAStalledJobButNotForOneThatSkipsTh
   ASSERT_EQ(tier_.AnnounceChunks(chunks.first(3), 1s), 3);
   ASSERT_EQ(tier_.AnnounceChunks(chunks.subspan(3, 1), 10s), 1);
   tier_.now += 20s;
-  EXPECT_EQ(tier_.AnnounceChunks(chunks.subspan(4), 1s), 0);
+  EXPECT_EQ(tier_.AnnounceChunks(chunks.subspan(4), 1s, AnnouncedSpace::kAllowance), 0);
   tier_.ReadChunks({chunks[3]});
-  EXPECT_EQ(tier_.AnnounceChunks(chunks.subspan(4), 1s), 4);
+  tier_.now += 1s;
+  EXPECT_EQ(tier_.AnnounceChunks(chunks.subspan(4), 1s, AnnouncedSpace::kAllowance), 4);
 }
 
 TEST_F(RetainedSetTest, AnnouncedDatasetReplacesTheUnannouncedPartOfItsPredecessor) {

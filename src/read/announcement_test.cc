@@ -72,6 +72,22 @@ TEST_P(AnnouncementTest, ChunkThatIsReadInPiecesIsOneRequestEvenInAFullCache) {
   EXPECT_LE(GetRequestCount() - earlier_count, group.size());
 }
 
+TEST_P(AnnouncementTest, FullOwnersLoadMissesOfARunningScanOnlyToMergeThem) {
+  StartCluster(128 * kMiB, {.host_count = 2, .regional_count = 0});
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    cluster_->simulator().RunFor(5s);
+    ExpectSuccess(ReadAllChunks(GetReader(), 1));
+  }
+  const uint64_t earlier_count = GetRequestCount();
+  chunks_.resize(16);
+  AnnounceChunks(chunks_, 20s);
+  cluster_->simulator().RunFor(1s);
+  EXPECT_EQ(GetRequestCount(), earlier_count);
+  AnnounceBlocks(1, 10s);
+  cluster_->simulator().RunFor(1s);
+  EXPECT_GT(GetRequestCount(), earlier_count);
+}
+
 TEST_P(AnnouncementTest, RegionalNodeLoadsForAFailedOwner) {
   StartCluster(32 * kMiB);
   GetOwner().node = nullptr;

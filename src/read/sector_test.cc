@@ -80,6 +80,7 @@ TEST_P(SectorTest, PrefetchedSectorsServeOnlyTheReadsInsideThem) {
 
 TEST_P(SectorTest, OwnerLoadsAnAnnouncedMissOnlyIfItHasNoPartialBlock) {
   FillCaches();
+  cluster_->simulator().RunFor(30s);  // Full owners load nothing for a running scan.
   const Urgency urgency{.priority = Priority::kPrefetch, .needed_at = cluster_->clock().Now() + 5s};
   GetReader().client->engine.Announce(
       std::vector<Announcement>{{SelectSectors(1, 6), ToBlockMask({0, 2}), urgency},

@@ -23,15 +23,18 @@ auto GetOrderKey(const auto& entry) {
   return std::tuple(entry.pieces.front().first_use, chunk.blob_hash, chunk.offset, chunk.key);
 }
 
+bool SavesRequests(BlockMask loaded, BlockMask read) {
+  return (read & ~loaded) == 0 && CountSetBlocks(loaded) > 2 * CountSetBlocks(read);
+}
+
 // Adds those of `pieces` to `merged` that one request can cover with it at little cost.
 AnnouncedBlocks MergePieces(AnnouncedBlocks merged, std::span<const AnnouncedBlocks> pieces) {
   for (BlockMask previous = 0; std::exchange(previous, merged.blocks) != merged.blocks;) {
     for (const AnnouncedBlocks& piece : pieces) {
       const BlockMask blocks = merged.blocks | piece.blocks;
       const uint32_t span = std::bit_width(blocks) - std::countr_zero(blocks);
-      if (IsWorthMerging(CountSetBlocks(blocks), span)) {
-        merged = {blocks, merged.first_use, std::max(merged.last_use, piece.last_use)};
-      }
+      if (!IsWorthMerging(CountSetBlocks(blocks), span)) continue;
+      merged = {blocks, merged.first_use, std::max(merged.last_use, piece.last_use)};
     }
   }
   return merged;
@@ -50,11 +53,8 @@ void AnnouncementLoader::UpdatePieces(WaitingChunks::iterator entry, const auto&
   WaitingChunk& waiting = entry->second;
   if (!waiting.pieces.empty()) order_.erase(GetOrderKey(waiting));
   change(waiting.pieces);
-  if (waiting.pieces.empty()) {
-    waiting_.erase(entry);
-  } else {
-    order_.insert(GetOrderKey(waiting));
-  }
+  if (!waiting.pieces.empty()) order_.insert(GetOrderKey(waiting));
+  if (waiting.pieces.empty()) waiting_.erase(entry);
 }
 
 void AnnouncementLoader::RemovePieces(WaitingChunks::iterator entry, BlockMask blocks) {
@@ -75,10 +75,8 @@ void AnnouncementLoader::AddAnnouncement(const Announcement& announcement) {
   UpdatePieces(waiting_.try_emplace(chunk->key, chunk, urgency.job_id).first, [&](auto& pieces) {
     const auto position =
         std::ranges::upper_bound(pieces, added.first_use, {}, &AnnouncedBlocks::first_use);
-    const auto covering = std::find_if(pieces.begin(), position, [&](const auto& piece) {
-      return (added.blocks & ~piece.blocks) == 0;
-    });
-    if (covering != position) return;
+    const auto covers = [&](const auto& piece) { return (added.blocks & ~piece.blocks) == 0; };
+    if (std::any_of(pieces.begin(), position, covers)) return;
     pieces.insert(position, added);
     if (pieces.size() > kBlocksPerChunk) pieces.pop_back();
   });
@@ -96,10 +94,8 @@ void AnnouncementLoader::RecordOwnerRead(const Subscription& subscription) {
     // A large announcement that jobs read in pieces is loaded by the first of them, or each piece
     // would be a source request. Otherwise only a prefetch has the time to load its neighbors.
     const auto& pieces = entry->second.pieces;
-    const auto containing = std::ranges::find_if(pieces, [&](const AnnouncedBlocks& piece) {
-      return (blocks & ~piece.blocks) == 0 &&
-             CountSetBlocks(piece.blocks) > 2 * CountSetBlocks(blocks);
-    });
+    const auto containing = std::ranges::find_if(
+        pieces, [&](const AnnouncedBlocks& piece) { return SavesRequests(piece.blocks, blocks); });
     const Urgency& urgency = subscription.urgency();
     const bool is_loading =
         !subscription.IsCovered() &&
@@ -116,6 +112,7 @@ bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks 
                                  Urgency urgency, AnnouncedSpace space) {
   const AnnouncedBlocks merged =
       space == AnnouncedSpace::kSpare ? MergePieces(seed, entry->second.pieces) : seed;
+  if (SavesRequests(merged.blocks, seed.blocks)) space = AnnouncedSpace::kAllowance;
   const ChunkHandle handle = cache_->Open(entry->second.chunk);
   const BlockMask blocks = merged.blocks & ~handle.GetResidentBlocks();
   if (blocks != 0 && !handle.RetainAnnounced(merged, space)) return false;
