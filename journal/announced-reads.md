@@ -108,6 +108,58 @@ Every more cautious rule stalls a job that needs the lead time. The last column 
 
 A faster decay of a lead time that was raised only once was not tried.
 
+## Regressions against 3cccc37
+
+These runs used 8 cores of a shared machine.
+
+**Owners loaded the misses of a running scan into full caches.** Each load added a hop and evicted a retained extent. A nearly full
+cache now loads only for a dataset that jobs have yet to read, or to merge requests. That removed the pool's borrowed state and its
+count of untouched bytes.
+
+| Seed 9602 without faults | Source MiB | Received / read | Evicted MiB |
+|---|--:|--:|--:|
+| 3cccc37 | 3,802 | 1.02 | 601 |
+| Before | 4,744, 4,725 | 1.13, 1.14 | 3,900, 3,943 |
+| Loads evict the lowest score, announced or not | 4,640 | 1.12 | 3,620 |
+| Loads evict nothing | 3,993 | 1.04 | 687 |
+| **Kept:** nor do they take the space that buffers have returned | 3,917 | 1.03 | 557 |
+
+The choice of the victim, which was the first guess, explains little. In eight seeds of the simulated job with a long latency tail,
+the stall fell from 8.0 to 7.0% (3cccc37: 6.4%). Without the tail, it rose from 0.68 to 0.76% (1.05%). The exception for merged loads
+was added after these runs, and its own cost was not measured.
+
+**The fetch pacer split stripes.** In `request_limited_source`, 213 of 768 stripes took several requests, most often 7 MiB and then 1 MiB.
+A queue admits a stripe up to twice its capacity, and buffers in use halved the pacer's to 4 MiB. It now keeps a stripe. That alone took one run
+from 33.5 s and 2,423 requests to 29.3 s and 2,131, and changed the simulated source bytes of large reads by 0.1 point.
+
+| Both changes and the next section's | 3cccc37 | Now |
+|---|--:|--:|
+| Seed 9602, alternating: source MiB | 6,915, 8,011, 6,573 | 5,813, 5,550, 8,359 |
+| Its stall, % | 5.4, 7.2, 3.8 | 5.6, 0.7, 7.6 |
+| `request_limited_source`, alternating, s | 31.0, 30.7, 33.4 | 29.5, 28.6, 29.9 |
+| `training_job`, 16 hosts and 44 steps, both at once: source MiB | 3,105 | **3,225** |
+| Its bytes received / read | 1.187 | 1.196 |
+| `cluster/training_job`, 24 hosts, no faults: source MiB (870 and 896 before) | 854 | **896**; 844 with only the kept rule above |
+| Its bytes received / read (1.18 and 1.19 before) | 1.13 | 1.12 |
+
+Both training jobs lost their extra hop, but single runs do not show that their source bytes fell. They still get fewer regional hits
+(638 against 728 MiB, and 119 against 234), which was not isolated. In one run each, `announced_switch` stalled 0.12% beside another job,
+`restart_with_spare` restarted in 2.73 s, and `cold_first_step` took 1.05 s to its first step, 26.8 s in all and 11,095 requests.
+
+## Prefetches delayed the first step
+
+Of seeds 9600, 9601 and 9603 to 9614 without features, 3 met every limit. 10 missed the limit on the first step, 6 that on source bytes and
+1 that on stalls. Nine of the 10 announce reads: announcements waited for unfinished reads, but the host's own prefetches did not.
+They now wait too, until the job reads its first announced range.
+
+| First step, s | Before | After | Limit |
+|---|--:|--:|--:|
+| Seed 9605, 6 steps, alternating | 1.06, 1.35, 0.97 | 0.95, 0.95, 0.93 | 0.66 |
+| Seed 9611, unpaired | 1.80 | 1.30 | 0.88 |
+| Seed 9612, unpaired | 4.03 | 2.59 | 0.73 |
+
+Unpaired runs are weak evidence: seed 9605 took 1.63 s in the sweep. All three still miss, and no new seeds were run.
+
 ## What is left
 
 `cold_first_step` misses 0.8 s and a fifth of the requests. The source's request limit alone takes 0.5 s, its p99 latency 0.12 s,

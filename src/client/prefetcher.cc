@@ -15,8 +15,12 @@ constexpr TimePoint kReadAheadPosition = TimePoint::min();
 }  // namespace
 
 Prefetcher::Prefetcher(const ClientContext& context, ManifestReader& manifest,
-                       PrefetchSchedule& schedule, uint64_t job_id)
-    : context_(context), manifest_(manifest), schedule_(schedule), job_id_(job_id) {
+                       PrefetchSchedule& schedule, uint64_t job_id, const uint64_t& read_backlog)
+    : context_(context),
+      manifest_(manifest),
+      schedule_(schedule),
+      job_id_(job_id),
+      read_backlog_(read_backlog) {
   dispatcher_.Spawn(DispatchRanges());
 }
 
@@ -63,7 +67,12 @@ TimePoint Prefetcher::GetDispatchTime(bool is_inside_stripe) const {
   // Early prefetches can all be waiting for memory, which must not block read-ahead.
   const size_t max_count = (is_read_ahead ? 2 : 1) * kMaxActivePrefetchCount;
   if (!is_inside_stripe && active_prefetches_.size() >= max_count) return kNoDeadline;
-  return is_read_ahead ? position : schedule_.GetStartTime(position);
+  if (is_read_ahead) return position;
+  // No queue orders the work of processors, which the job's first step would have to share.
+  const bool is_starting = read_backlog_ > 0 && !schedule_.HasReadAnnouncedRange();
+  const TimePoint start_time = schedule_.GetStartTime(position);
+  return is_starting ? std::max(start_time, context_.runtime.clock().Now() + kPollInterval)
+                     : start_time;
 }
 
 Task<> Prefetcher::DispatchRanges() {

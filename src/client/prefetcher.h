@@ -20,7 +20,7 @@ class Prefetcher {
   static constexpr size_t kMaxQueuedRangeCount = 65536;
 
   Prefetcher(const ClientContext& context, ManifestReader& manifest, PrefetchSchedule& schedule,
-             uint64_t job_id);
+             uint64_t job_id, const uint64_t& read_backlog);
 
   // Returns the id under which the schedule knows the range of `key` that starts at `offset`.
   static uint64_t GetRangeId(std::string_view key, uint64_t offset) {
@@ -63,6 +63,7 @@ class Prefetcher {
   ManifestReader& manifest_;
   PrefetchSchedule& schedule_;
   uint64_t job_id_;
+  const uint64_t& read_backlog_;  // The size of the version's unfinished reads.
   uint64_t next_sequence_ = 0;
   std::map<Rank, QueuedRange> queue_;
   std::set<std::tuple<std::string_view, uint64_t, Rank>> queue_by_position_;

@@ -63,7 +63,7 @@ VersionReader::VersionReader(const ClientContext& context, const ReadPlan& plan,
                                            std::move(root), job_id)),
       read_ahead_(context.config.read_ahead),
       pack_read_ahead_(context.config.read_ahead / 4),
-      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, schedule_, job_id)),
+      prefetcher_(std::make_unique<Prefetcher>(context, manifest_, schedule_, job_id, backlog_)),
       announcer_(std::make_unique<Announcer>(context, manifest_, job_id, backlog_)) {}
 
 std::optional<ObjectInfo> VersionReader::StatCached(std::string_view key) const {

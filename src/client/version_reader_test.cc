@@ -113,6 +113,18 @@ TEST_F(VersionReaderTest, AnnouncedRangeIsFetchedOnceAndBeforeItsRead) {
   EXPECT_EQ(CountFetchedBytes(), 5 * kMiB);
 }
 
+TEST_F(VersionReaderTest, PrefetchesWaitForTheFirstReadsOfAJob) {
+  OpenVersion({{"shard", GenerateContent(64 * kMiB, 1)}});
+  TaskGroup announcer;
+  announcer.Spawn([this]() -> Task<> {
+    co_await process_.clock().Sleep(1us);
+    reader_->Prefetch({{.key = "shard", .offset = 0, .length = kMiB}});
+  });
+  VerifyRange("shard", 2 * kMiB, 62 * kMiB);
+  EXPECT_LT(stats_.source_received_bytes.value(), 63 * kMiB);
+  EXPECT_GE(CountFetchedBytes(), 63 * kMiB);
+}
+
 TEST_F(VersionReaderTest, ReadThatOvertakesItsAnnouncementsDiscardsThem) {
   OpenVersion({{"shard", GenerateContent(8 * kMiB, 1)}});
   for (size_t offset = 0; offset < 8 * kMiB; offset += kBlockSize) {

@@ -71,6 +71,11 @@ void PrefetchSchedule::RecordProgress(TimePoint position, TimePoint now) {
   }
 }
 
+bool PrefetchSchedule::HasReadAnnouncedRange() const {
+  const std::scoped_lock lock(mutex_);
+  return sample_time_.has_value();
+}
+
 TimePoint PrefetchSchedule::GetReadTime(TimePoint position) const {
   const std::scoped_lock lock(mutex_);
   return position + delay_;
@@ -90,11 +95,8 @@ Task<Result<Tier>> PrefetchOnSchedule(ReadEngine& engine, Clock& clock,
                                       const PrefetchSchedule& schedule, TimePoint position,
                                       ChunkPtr chunk, BlockRange blocks, uint64_t job_id) {
   const auto prefetch = [&](bool is_early) {
-    return engine.Prefetch(chunk, blocks,
-                           {.priority = Priority::kPrefetch,
-                            .job_id = job_id,
-                            .needed_at = schedule.GetReadTime(position)},
-                           is_early);
+    const Urgency urgency{Priority::kPrefetch, job_id, schedule.GetReadTime(position)};
+    return engine.Prefetch(chunk, blocks, urgency, is_early);
   };
   const auto get_remaining_time = [&] { return schedule.GetDueTime(position) - clock.Now(); };
   const auto prefetch_when_due = [&]() -> Task<Result<Tier>> {

@@ -31,6 +31,7 @@ class PrefetchSchedule {
     return has_announcements_.load(std::memory_order_relaxed);
   }
 
+  [[nodiscard]] bool HasReadAnnouncedRange() const;
   // Returns when the range at `position` is now expected to be read.
   [[nodiscard]] TimePoint GetReadTime(TimePoint position) const;
   // Returns when the last hop starts, in memory that the cache can spare.
