@@ -108,7 +108,7 @@ Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect(bool has_small
   ++opened_connection_count_;
   co_return std::make_unique<HttpConnection>(
       clock, std::move(*stream), options_.idle_timeout,
-      [this] { last_receive_time_ = runtime_.clock().Now(); });
+      [this] { last_receive_time_ = runtime_.clock().Now(); }, options_.is_server_overloaded);
 }
 
 Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(

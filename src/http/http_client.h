@@ -26,6 +26,9 @@ struct HttpClientOptions {
   // A request or handshake fails with kDeadlineExceeded once no byte has been sent or received for
   // this long.
   Duration idle_timeout = 10s;
+  // Optional. While it returns true, a request has a multiple of `idle_timeout`, because its retry
+  // would only join the end of the server's queue.
+  std::function<bool()> is_server_overloaded;
   size_t max_body_size = 64 << 20;  // Applies to buffered response bodies.
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kReceiveSize = 4 << 10;
 // A long write is split so that its progress restarts the idle timeout.
 constexpr size_t kWriteBatchSize = 512 << 10;
+// The connection to an overloaded peer can also be dead.
+constexpr int kOverloadTimeoutFactor = 3;
 
 }  // namespace
 
@@ -22,9 +24,11 @@ HttpConnection::HttpConnection(Clock& clock, Stream& stream, Duration idle_timeo
       last_activity_time_(clock.Now()) {}
 
 HttpConnection::HttpConnection(Clock& clock, std::unique_ptr<Stream> stream, Duration idle_timeout,
-                               std::function<void()> on_receive)
+                               std::function<void()> on_receive,
+                               std::function<bool()> is_peer_overloaded)
     : HttpConnection(clock, *stream, idle_timeout, std::move(on_receive)) {
   owned_stream_ = std::move(stream);
+  is_peer_overloaded_ = std::move(is_peer_overloaded);
 }
 
 Task<Status> HttpConnection::ReadHead(HttpMessageKind kind) {
@@ -93,11 +97,15 @@ Task<Status> HttpConnection::WithIdleTimeout(Task<Status> operation) {
 }
 
 Task<Status> HttpConnection::WaitForIdleTimeout() {
-  while (clock_.Now() < last_activity_time_ + idle_timeout_) {
-    co_await clock_.SleepUntil(last_activity_time_ + idle_timeout_);
+  Duration timeout = idle_timeout_;
+  while (clock_.Now() < last_activity_time_ + timeout) {
+    co_await clock_.SleepUntil(
+        std::min(last_activity_time_ + timeout, clock_.Now() + idle_timeout_));
+    const bool is_overloaded = is_peer_overloaded_ && is_peer_overloaded_();
+    timeout = idle_timeout_ * (is_overloaded ? kOverloadTimeoutFactor : 1);
   }
   co_return MakeError(ErrorCode::kDeadlineExceeded, "no traffic with {} for {:.3g} s",
-                      peer().address, ToSeconds(idle_timeout_));
+                      peer().address, ToSeconds(timeout));
 }
 
 Task<Status> HttpConnection::ParseHead() {

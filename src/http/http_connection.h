@@ -20,8 +20,9 @@ class HttpConnection {
   // `on_receive` is optional, and is called whenever bytes arrive.
   HttpConnection(Clock& clock, Stream& stream, Duration idle_timeout,
                  std::function<void()> on_receive = {});
+  // See HttpClientOptions for the optional `is_peer_overloaded`.
   HttpConnection(Clock& clock, std::unique_ptr<Stream> stream, Duration idle_timeout,
-                 std::function<void()> on_receive);
+                 std::function<void()> on_receive, std::function<bool()> is_peer_overloaded);
 
   // Starts the next message, whose head is then available from head().
   Task<Status> ReadHead(HttpMessageKind kind);
@@ -68,6 +69,7 @@ class HttpConnection {
   Stream& stream_;
   Duration idle_timeout_;
   std::function<void()> on_receive_;
+  std::function<bool()> is_peer_overloaded_;
   TimePoint last_activity_time_;
   std::unique_ptr<HttpParser> parser_;
   std::vector<std::byte> input_;

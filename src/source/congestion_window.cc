@@ -2,183 +2,207 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/scope/defer.hpp>
-#include <cmath>
-#include <ranges>
+#include <utility>
 
+#include "base/task_group.h"
 #include "base/units.h"
 
 namespace tidepool {
 namespace {
 
-// A head or body is delayed if it takes this multiple of its base value, and at least the minimum.
-constexpr double kDelayFactor = 4;
-constexpr Duration kMinDelay = 250ms;
-// The body of a new connection takes several round trips, each at most as long as the latency.
-constexpr double kSlowStartRoundTripCount = 8;
-// How fast the base rate falls while even the smallest limit does not end the delays.
-constexpr Duration kRateHalvingTime = 15s;
+constexpr double kInitialWindow = 8;
+constexpr double kMinWindow = 0.5;
+constexpr double kMaxIncreasePerRead = 2;  // Triples the window in one round trip.
+// One slow response does not stop a flow. A lower limit leaves these slots idle between requests.
+constexpr double kMinSlotCount = 2;
+constexpr Duration kMaxPacingDelay = 3s;
 
-constexpr uint64_t kSampleCount = 16;
-constexpr size_t kStandingQueueCount = 8;  // Consecutive delayed heads.
-// It takes three delays among recent bodies, so isolated ones, which every store has, cost nothing.
-constexpr double kCongestedFraction = 0.15;
+constexpr size_t kSmallestClassSize = 32 * kKiB;
+constexpr size_t kReserveSize = kMiB;
+constexpr size_t kMinReserveCount = 8;
+// A backlog of this many reads leaves no reserve.
+constexpr size_t kMaxBacklogCount = 8;
+// A read that arrives later than this has waited behind others of its job.
+constexpr Duration kMaxLateness = 1s;
 
-// For each completed read. The first triples the limit in one round of reads.
-constexpr double kFastIncrease = 2;
-constexpr double kSlowIncrease = 0.125;
-constexpr Duration kSlowIncreaseDuration = 5s;  // After a decrease.
-// An older limit or congestion says nothing about the store's present state.
-constexpr Duration kMemoryDuration = 15s;
+// A response of a given age explains a silence of this multiple of that age.
+constexpr int kSilenceFactor = 4;
+// An older measurement says nothing about the store's present state.
+constexpr Duration kMeasurementLifetime = 15s;
+// A delay that outlasts this time at the minimum window is not one that a window can remove.
+constexpr Duration kTargetRelaxationTime = 30s;
 
-// With one small window on each node, some hosts of the job would complete almost no read.
-constexpr size_t kMinBacklogCapacity = 2;
+// Each class holds sizes up to four times those of the previous one.
+int GetSizeClass(size_t byte_count) {
+  return std::bit_width(2 * (byte_count - 1) / kSmallestClassSize) / 2;
+}
 
-// Four retransmission timeouts in a row, which double each time.
-constexpr Duration kMaxCongestedSilence = 5s;
-
-// The sizes within a class differ by at most a factor of four, except in the smallest.
-int GetSizeClass(size_t byte_count) { return std::bit_width((byte_count - 1) / (16 * kKiB)) / 2; }
-
-bool IsDelay(Duration duration, double limit_s) {
-  return duration > kMinDelay && ToSeconds(duration) > limit_s;
+size_t GetReserveCount(int size_class) {
+  return std::max(kMinReserveCount, (kReserveSize / kSmallestClassSize) >> (2 * size_class));
 }
 
 }  // namespace
 
-Task<Status> CongestionWindow::RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
-                                       std::function<Task<Status>(Sample&)> read) {
+CongestionWindow::Flow::Flow(Clock& clock, FlowKey key, double window)
+    : key(key), window(window), slots(clock, 1) {}
+
+// A backlog is either in this flow, or in the readers' own windows, from where reads arrive late.
+double CongestionWindow::Flow::GetReserveFraction() const {
+  if (!key.is_demanded) return 0;
+  const size_t burst_count = std::max(kMaxBacklogCount, GetReserveCount(key.size_class));
+  const size_t backlog_count =
+      std::max(late_read_count, read_count - std::min(read_count, burst_count));
+  return std::max(0.0, 1 - (static_cast<double>(backlog_count) / kMaxBacklogCount));
+}
+
+double CongestionWindow::Flow::GetLimit() const {
+  return std::max(window,
+                  GetReserveFraction() * static_cast<double>(GetReserveCount(key.size_class)));
+}
+
+Duration CongestionWindow::Flow::GetPacingDelay() const {
+  const double idle_ratio = std::max(0.0, (kMinSlotCount / GetLimit()) - 1);
+  return std::min(kMaxPacingDelay, FromSeconds(idle_ratio * ToSeconds(head_latency)));
+}
+
+void CongestionWindow::Flow::ApplyLimit() {
+  const double limit = GetLimit();
+  slots.SetCapacity(static_cast<size_t>(std::max(limit, kMinSlotCount)));
+  if (limit >= kMinSlotCount) pacing_ended.NotifyAll();
+}
+
+void CongestionWindow::SetWindow(Flow& flow, double window) {
   const TimePoint now = clock_.Now();
-  if (now > std::max(last_use_time_, last_decrease_time_) + kMemoryDuration) {
-    last_use_time_ = now;
-    SetLimit(std::max<double>(kInitialLimit, std::min(limit_, 2 * GetMaxRunningCount())));
+  flow.window = latest_window_ = std::max(window, kMinWindow);
+  latest_window_expiry_time_ = now + kMeasurementLifetime;
+  flow.min_window_start_time =
+      window > kMinWindow ? kNoDeadline : std::min(flow.min_window_start_time, now);
+  flow.ApplyLimit();
+}
+
+CongestionWindow::Read::Read(CongestionWindow& owner, Urgency urgency, Demand* demanded,
+                             size_t byte_count, Duration lateness)
+    : owner_(owner),
+      urgency_(urgency),
+      demanded_(demanded),
+      byte_count_(byte_count),
+      is_late_(lateness > kMaxLateness) {
+  JoinFlow();
+}
+
+CongestionWindow::Read::~Read() { LeaveFlow(); }
+
+bool CongestionWindow::Read::IsDemanded() const {
+  return urgency_.priority == Priority::kDemand || (demanded_ != nullptr && demanded_->is_set());
+}
+
+void CongestionWindow::Read::JoinFlow() {
+  const TimePoint now = owner_.clock_.Now();
+  if (demanded_ != nullptr && demanded_->is_set()) urgency_.RaiseToDemand(demanded_->deadline());
+  // Overdue reads keep their order of arrival. In deadline order, a host whose own window is full
+  // of newer reads would wait for the whole backlog of the other hosts.
+  urgency_.needed_at = std::max(now, urgency_.GetDeadline(now));
+  const FlowKey key{urgency_.job_id, GetSizeClass(byte_count_), IsDemanded()};
+  const double window =
+      now < owner_.latest_window_expiry_time_ ? owner_.latest_window_ : kInitialWindow;
+  flow_ = &owner_.flows_.try_emplace(key, owner_.clock_, key, window).first->second;
+  ++flow_->read_count;
+  if (is_late_) ++flow_->late_read_count;
+  flow_->ApplyLimit();
+}
+
+void CongestionWindow::Read::LeaveFlow() {
+  ReleaseSlot();
+  --flow_->read_count;
+  if (is_late_) --flow_->late_read_count;
+  flow_->ApplyLimit();
+  if (flow_->read_count == 0) owner_.flows_.erase(FlowKey(flow_->key));
+}
+
+void CongestionWindow::Read::ReleaseSlot() {
+  if (std::exchange(send_position_, 0) > 0) --flow_->sent_read_count;
+  slot_.reset();
+}
+
+Task<> CongestionWindow::Read::AcquireSlot() {
+  ReleaseSlot();
+  if (!IsDemanded() && demanded_ != nullptr) {
+    if (co_await WhenAny(WaitForSlot(), WaitForDemand())) co_return;
   }
-  const std::pair key(urgency.job_id, GetSizeClass(byte_count));
-  Flow& flow = flows_.try_emplace(key, clock_).first->second;
-  if (++flow.read_count > kInitialLimit) flow.has_backlog = true;
-  UpdateCapacity(flow);
-  const boost::scope::defer_guard on_exit([&] {
-    --flow.read_count;
-    UpdateCapacity(flow);
-    if (flow.read_count == 0) flows_.erase(key);
-  });
-  Sample sample{.byte_count = byte_count, .flow = &flow};
-  co_await RequeueRead(sample, urgency, demanded);
-  const Status status = co_await read(sample);
-  if (status) RecordCompletion(sample, flow.queue.waiting_count() > 0);
-  co_return status;
+  if (IsPromoted()) {
+    LeaveFlow();
+    JoinFlow();
+  }
+  co_await WaitForSlot();
 }
 
-Task<> CongestionWindow::RequeueRead(Sample& sample, Urgency urgency, Demand* demanded) {
-  sample = {.byte_count = sample.byte_count, .flow = sample.flow};
-  sample.permit = co_await sample.flow->queue.Acquire(urgency, 1, demanded);
+Task<bool> CongestionWindow::Read::WaitForSlot() {
+  slot_ = co_await flow_->slots.Acquire(urgency_);
+  if (const Duration delay = flow_->GetPacingDelay(); delay > 0s) {
+    co_await WaitUntil(owner_.clock_, owner_.clock_.Now() + delay, flow_->pacing_ended);
+  }
+  co_return true;
 }
 
-void CongestionWindow::RecordSlowLink() {
-  last_decrease_time_ = clock_.Now();
-  SetLimit(1);
+Task<bool> CongestionWindow::Read::WaitForDemand() {
+  co_await demanded_->event().Wait();
+  co_return false;
+}
+
+void CongestionWindow::Read::RecordSend() {
+  send_time_ = owner_.clock_.Now();
+  send_window_ = flow_->window;
+  if (send_position_ == 0) send_position_ = ++flow_->sent_read_count;
+}
+
+void CongestionWindow::Read::RecordHead() { flow_->head_latency = GetAge(); }
+
+// Only a response shows that the store is slow, and not unreachable.
+void CongestionWindow::Read::RecordReceive() {
+  if (GetAge() <= owner_.target_.GetTarget(byte_count_)) return;
+  const Duration silence = std::min(kSilenceFactor * GetAge(), kMeasurementLifetime);
+  owner_.congestion_end_time_ =
+      std::max(owner_.congestion_end_time_, owner_.clock_.Now() + silence);
+}
+
+void CongestionWindow::Read::RecordAge() {
+  if (!HasStandingDelay()) return;
+  owner_.slow_start_time_ = owner_.clock_.Now() + kMeasurementLifetime;
+  owner_.SetWindow(*flow_, std::min(flow_->window, send_window_ * GetTargetToAgeRatio()));
+}
+
+void CongestionWindow::Read::RecordCompletion(size_t byte_count) {
+  const TimePoint now = owner_.clock_.Now();
+  DelayTarget& target = owner_.target_;
+  target.RecordRead(byte_count, GetAge());
+  if (GetAge() > target.GetTarget(byte_count_)) {
+    RecordAge();
+    if (now - kTargetRelaxationTime > flow_->min_window_start_time) target.RelaxTarget();
+    return;
+  }
+  flow_->target_met_time = now;
+  if (target.IsQueueEmpty(byte_count, GetAge())) {
+    owner_.congestion_end_time_ = TimePoint::min();
+  }
+  // A window that holds back no read has not been tested, so it does not grow.
+  if (flow_->window >= std::max(kInitialWindow, static_cast<double>(flow_->read_count))) return;
+  double window = flow_->window + kMaxIncreasePerRead;
+  if (now < owner_.slow_start_time_) {
+    // The read may have waited only for those that were sent before it.
+    const double tested_window = std::min(send_window_, static_cast<double>(send_position_ + 1));
+    window = std::clamp(tested_window * GetTargetToAgeRatio(), flow_->window, window);
+  }
+  owner_.SetWindow(*flow_, window);
+}
+
+double CongestionWindow::Read::GetTargetToAgeRatio() const {
+  return ToSeconds(owner_.target_.GetTarget(byte_count_)) /
+         ToSeconds(std::max<Duration>(GetAge(), 1us));
 }
 
 // Every store has a tail of slow responses, but only a standing queue delays all of them.
-void CongestionWindow::RecordResponse(Sample& sample) {
-  sample.response_time = clock_.Now();
-  const Duration latency = sample.response_time - sample.send_time;
-  ++response_count_;
-  mean_latency_s_ += (ToSeconds(latency) - mean_latency_s_) /
-                     static_cast<double>(std::min(response_count_, kSampleCount));
-  // The fastest responses arrive first, so the mean of fewer samples is too low.
-  if (response_count_ == kSampleCount) base_latency_s_ = mean_latency_s_;
-  base_latency_s_ = std::min(base_latency_s_, mean_latency_s_);
-
-  if (sample.send_time < prompt_send_time_) return;
-  if (response_count_ < kSampleCount || !IsDelay(latency, kDelayFactor * base_latency_s_)) {
-    prompt_send_time_ = sample.send_time;
-    delayed_head_count_ = 0;
-    return;
-  }
-  if (sample.send_time == prompt_send_time_ || ++delayed_head_count_ < kStandingQueueCount) return;
-  if (limit_ > kInitialLimit) {
-    DecreaseLimit(sample, kInitialLimit);
-  } else if (sample.send_time > last_decrease_time_ &&
-             clock_.Now() > congestion_time_ + kMemoryDuration) {
-    // So few reads did not cause the latency, so it is the store's own.
-    base_latency_s_ = mean_latency_s_;
-    last_decrease_time_ = {};
-  }
-}
-
-void CongestionWindow::CheckProgress(Sample& sample, bool is_stalled) {
-  if (sample.is_body_delayed || sample.response_time == kNoDeadline) return;
-  const TimePoint now = clock_.Now();
-  sample.is_body_delayed =
-      is_stalled ||
-      (base_rate_ > 0 &&
-       IsDelay(now - sample.response_time,
-               std::max(kDelayFactor * static_cast<double>(sample.byte_count) / base_rate_,
-                        kSlowStartRoundTripCount * base_latency_s_)));
-  if (!sample.is_body_delayed) return;
-  delayed_fraction_ += GetSampleWeight() * (1 - delayed_fraction_);
-  if (delayed_fraction_ < kCongestedFraction) return;
-  delayed_fraction_ = kCongestedFraction;  // So that recovery does not depend on the duration.
-  congestion_time_ = now;
-  if (limit_ < 2 && sample.send_time > last_decrease_time_) {
-    const Duration interval = std::min(now - last_decrease_time_, kMemoryDuration);
-    base_rate_ /= std::exp2(ToSeconds(interval) / ToSeconds(kRateHalvingTime));
-  }
-  DecreaseLimit(sample, 1);
-}
-
-TimePoint CongestionWindow::ExtendActivityTime(TimePoint activity_time) const {
-  return std::max(activity_time, std::min(activity_time + kMaxCongestedSilence,
-                                          congestion_time_ + kMemoryDuration));
-}
-
-std::optional<Duration> CongestionWindow::GetBaseLatency() const {
-  if (response_count_ < kSampleCount) return std::nullopt;
-  return FromSeconds(base_latency_s_);
-}
-
-void CongestionWindow::RecordCompletion(Sample& sample, bool is_limit_reached) {
-  CheckProgress(sample, /*is_stalled=*/false);
-  const TimePoint now = clock_.Now();
-  const double duration_s = ToSeconds(std::max<Duration>(now - sample.send_time, 1us));
-  base_rate_ = std::max(base_rate_, static_cast<double>(sample.byte_count) / duration_s);
-  if (sample.is_body_delayed) return;
-  delayed_fraction_ *= 1 - GetSampleWeight();
-  if (!is_limit_reached || delayed_head_count_ >= kStandingQueueCount) return;
-  last_use_time_ = now;
-  const bool is_recovering = now < last_decrease_time_ + kSlowIncreaseDuration;
-  SetLimit(limit_ + (is_recovering ? kSlowIncrease : kFastIncrease));
-}
-
-void CongestionWindow::DecreaseLimit(const Sample& sample, double min_limit) {
-  // Reads that started before the last decrease belong to the congestion that caused it.
-  if (sample.send_time <= last_decrease_time_) return;
-  last_decrease_time_ = clock_.Now();
-  SetLimit(std::max(min_limit, std::min(limit_, GetMaxRunningCount()) / 2));
-}
-
-void CongestionWindow::SetLimit(double limit) {
-  limit_ = limit;
-  for (Flow& flow : flows_ | std::views::values) UpdateCapacity(flow);
-}
-
-void CongestionWindow::UpdateCapacity(Flow& flow) const {
-  flow.queue.SetCapacity(std::max(static_cast<size_t>(limit_),
-                                  flow.has_backlog ? kMinBacklogCapacity : kInitialLimit));
-}
-
-double CongestionWindow::GetMaxRunningCount() const {
-  size_t count = 0;
-  for (const Flow& flow : flows_ | std::views::values) {
-    count = std::max(count, flow.queue.used_cost());
-  }
-  return static_cast<double>(count);
-}
-
-// The average spans at least one round of reads, whose slowest are the last to be reported.
-double CongestionWindow::GetSampleWeight() const {
-  return 1 / std::max<double>(kSampleCount, limit_);
+bool CongestionWindow::Read::HasStandingDelay() const {
+  return flow_->target_met_time <= send_time_ && GetAge() > owner_.target_.GetTarget(byte_count_);
 }
 
 }  // namespace tidepool

@@ -1,101 +1,125 @@
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <map>
-#include <optional>
-#include <utility>
 
+#include "base/sync.h"
+#include "source/delay_target.h"
 #include "source/fair_queue.h"
 
 namespace tidepool {
 
-// Limits each job's concurrent reads from a store that has no fair queue of its own. The limit
-// starts small, grows while reads are as fast as the store has shown that they can be, and halves
-// when they are delayed, because a congested link or a queuing store gives no errors.
+// Delay-based congestion control for a store that has no fair queue, and gives no errors when it or
+// its link is overloaded. See journal/s3-overload.md.
 //
-// TCP shares a link by connection, so a job that floods it must end up with the fewest. Only a job
-// with a backlog of reads of similar size therefore waits, and a small read never waits
-// for a large one. See journal/s3-connections.md.
+// A flow is one job's reads of similar size. Each read scales its flow's window by the ratio of the
+// DelayTarget to its own duration, or to its age while it runs. The smallest windows are paced.
+// Whatever the delay, a flow of demand reads may also use a reserve, which is fixed in bytes and
+// shrinks with the flow's backlog. The jobs that cause an overload therefore yield to the others,
+// without any message between processes.
 //
-// Not thread-safe.
+// Not thread-safe. It must outlive its reads.
 class CongestionWindow {
  private:
-  struct Flow;
+  struct FlowKey {
+    auto operator<=>(const FlowKey&) const = default;
+
+    uint64_t job_id = 0;
+    int size_class = 0;
+    bool is_demanded = false;
+  };
+
+  // Exists only while it has a read.
+  struct Flow {
+    Flow(Clock& clock, FlowKey key, double window);
+
+    [[nodiscard]] double GetReserveFraction() const;
+    // Returns the mean number of requests that the flow may have at the store.
+    [[nodiscard]] double GetLimit() const;
+    [[nodiscard]] Duration GetPacingDelay() const;
+    void ApplyLimit();
+
+    FlowKey key;
+    double window;  // In reads.
+    FairQueue slots;
+    size_t read_count = 0;
+    size_t late_read_count = 0;
+    size_t sent_read_count = 0;
+    Duration head_latency{};                        // Of the latest response.
+    TimePoint target_met_time = TimePoint::min();   // When a read last ended within the target.
+    TimePoint min_window_start_time = kNoDeadline;  // Unset above the minimum window.
+    Signal pacing_ended;
+  };
 
  public:
-  static constexpr size_t kInitialLimit = 8;
+  // One read, from its arrival to its end.
+  class Read {
+   public:
+    // `lateness` is how long the read was overdue when it reached the SourceStore.
+    Read(CongestionWindow& owner, Urgency urgency, Demand* demanded, size_t byte_count,
+         Duration lateness);
+    Read(Read&&) = delete;
+    ~Read();
 
-  // What one read has shown so far.
-  struct Sample {
-    size_t byte_count = 0;
-    TimePoint send_time = kNoDeadline;      // Set by the caller.
-    TimePoint response_time = kNoDeadline;  // Of the head.
-    bool is_body_delayed = false;
-    Flow* flow = nullptr;
-    FairQueue::Permit permit;
+    // Releases the read's slot if it has one, and waits until it may send a request.
+    Task<> AcquireSlot();
+    void RecordSend();
+    void RecordHead();
+    // Called whenever a part of the response arrives.
+    void RecordReceive();
+    // Called periodically after RecordSend(), so that a delay counts before the read ends.
+    void RecordAge();
+    // `byte_count` is what has arrived since RecordSend().
+    void RecordCompletion(size_t byte_count);
+
+    [[nodiscard]] bool IsDemanded() const;
+    // Returns 1 in a flow of demand reads without a backlog, and 0 in a flow without a reserve.
+    [[nodiscard]] double GetReserveFraction() const { return flow_->GetReserveFraction(); }
+    // Returns whether the next AcquireSlot() moves the read to a flow of demand reads.
+    [[nodiscard]] bool IsPromoted() const { return IsDemanded() && !flow_->key.is_demanded; }
+
+   private:
+    void JoinFlow();
+    void LeaveFlow();
+    void ReleaseSlot();
+    Task<bool> WaitForSlot();
+    Task<bool> WaitForDemand();
+    [[nodiscard]] Duration GetAge() const { return owner_.clock_.Now() - send_time_; }
+    [[nodiscard]] double GetTargetToAgeRatio() const;
+    [[nodiscard]] bool HasStandingDelay() const;
+
+    CongestionWindow& owner_;
+    Urgency urgency_;
+    Demand* demanded_;
+    size_t byte_count_;
+    bool is_late_;
+    Flow* flow_ = nullptr;
+    FairQueue::Permit slot_;
+    TimePoint send_time_;
+    double send_window_ = 0;    // The flow's window at `send_time_`.
+    size_t send_position_ = 0;  // Among the flow's sent reads, from 1. It is 0 until RecordSend().
   };
 
   explicit CongestionWindow(Clock& clock) : clock_(clock) {}
 
-  // Runs `read` once its job is below the limit.
-  Task<Status> RunRead(Urgency urgency, size_t byte_count, Demand* demanded,
-                       std::function<Task<Status>(Sample&)> read);
-
-  // Returns the slot of a running read to its queue, and waits for another. The limit may have
-  // fallen since the read began.
-  static Task<> RequeueRead(Sample& sample, Urgency urgency, Demand* demanded);
-  // Returns whether the job has had more than kInitialLimit reads of this size since it last had
-  // none.
-  [[nodiscard]] static bool HasBacklog(const Sample& sample) { return sample.flow->has_backlog; }
-
-  // Lowers the limit to its minimum at once. Halving it would take a round of slow reads each time.
-  void RecordSlowLink();
-  void RecordResponse(Sample& sample);
-  // Called periodically while a read runs. `is_stalled` reports a retransmission timeout.
-  void CheckProgress(Sample& sample, bool is_stalled);
-
-  // Returns the time until which congestion explains a silence since `activity_time`. A reader that
-  // failed over meanwhile would only add a connection to the same link.
-  [[nodiscard]] TimePoint ExtendActivityTime(TimePoint activity_time) const;
-  // Returns the time to a response head while the store has no queue, once that is known.
-  [[nodiscard]] std::optional<Duration> GetBaseLatency() const;
+  // The time until which the store's queue explains a silence. A failover or a second request would
+  // meanwhile only add to that queue.
+  [[nodiscard]] TimePoint congestion_end_time() const { return congestion_end_time_; }
 
  private:
-  // One job's reads of similar size. Exists only while it has a read.
-  struct Flow {
-    explicit Flow(Clock& clock) : queue(clock, 1) {}
-
-    FairQueue queue;
-    size_t read_count = 0;
-    bool has_backlog = false;
-  };
-
-  void RecordCompletion(Sample& sample, bool is_limit_reached);
-  void DecreaseLimit(const Sample& sample, double min_limit);
-  void SetLimit(double limit);
-  void UpdateCapacity(Flow& flow) const;
-  [[nodiscard]] double GetMaxRunningCount() const;
-  [[nodiscard]] double GetSampleWeight() const;
+  void SetWindow(Flow& flow, double window);
 
   Clock& clock_;
-  std::map<std::pair<uint64_t, int>, Flow> flows_;  // By job id and size class.
-  double limit_ = kInitialLimit;
-  TimePoint last_use_time_;  // When the limit last held back a read.
-  TimePoint last_decrease_time_;
-
-  // The time to the response head.
-  uint64_t response_count_ = 0;
-  double mean_latency_s_ = 0;
-  double base_latency_s_ = 0;      // The lowest mean.
-  TimePoint prompt_send_time_;     // The latest of a request whose head was not delayed.
-  size_t delayed_head_count_ = 0;  // Of the requests sent after `prompt_send_time_`.
-
-  // The time for the response body.
-  double base_rate_ = 0;                          // The highest bytes per second of one read.
-  double delayed_fraction_ = 0;                   // A moving average over reads.
-  TimePoint congestion_time_ = TimePoint::min();  // Of the last delay that showed congestion.
+  DelayTarget target_;
+  std::map<FlowKey, Flow> flows_;
+  // A new flow starts with the window that was set last, until that expires.
+  double latest_window_ = 0;
+  TimePoint latest_window_expiry_time_ = TimePoint::min();
+  // From this time until the next standing delay, windows grow at the maximum rate.
+  TimePoint slow_start_time_ = TimePoint::min();
+  TimePoint congestion_end_time_ = TimePoint::min();
 };
 
 }  // namespace tidepool

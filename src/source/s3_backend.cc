@@ -22,9 +22,9 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kStallCheckInterval = 50ms;
-// A response body that is silent for this long has had a retransmission timeout, which is at least
-// 200 ms on Linux.
-constexpr Duration kMinStallDuration = 200ms;
+// On a congested link, a live connection often has two retransmission timeouts in a row.
+constexpr Duration kMinCongestedReissueDelay = 1s;
+constexpr uint64_t kMinResponseCount = 16;
 constexpr size_t kVersionPageSize = 16;
 
 // The state of one read, shared by its original request and a reissued one.
@@ -41,7 +41,7 @@ struct RangeTransfer {
   }
 
   BackendRead read;
-  CongestionWindow::Sample& sample;
+  CongestionWindow::Read& window_read;
   size_t filled_size = 0;
   StarvationDetector::Interval interval;
   TimePoint activity_time;  // When the read was sent or last received anything.
@@ -64,12 +64,10 @@ class S3Backend final : public SourceBackend {
       : runtime_(runtime),
         bucket_path_(endpoint.bucket_path),
         removes_versions_(removes_versions),
-        client_(runtime, std::move(options), endpoint.region, std::move(credentials)) {}
+        client_(runtime, AddOverloadCheck(std::move(options)), endpoint.region,
+                std::move(credentials)) {}
 
-  Task<Status> Read(BackendRead read) override {
-    return window_.RunRead(read.urgency, GetTotalSize(read.destinations), read.demanded,
-                           std::bind_front(&S3Backend::RunTransfer, this, read));
-  }
+  Task<Status> Read(BackendRead read) override { return RunTransfer(std::move(read)); }
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     HttpHeaders headers = co_await MakeChecksumHeaders(parts, options);
@@ -155,10 +153,19 @@ class S3Backend final : public SourceBackend {
 
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return std::min(runtime_.clock().Now(),
-                    window_.ExtendActivityTime(client_.last_receive_time()));
+                    std::max(client_.last_receive_time(), window_.congestion_end_time()));
   }
 
  private:
+  [[nodiscard]] bool IsCongested() const {
+    return runtime_.clock().Now() < window_.congestion_end_time();
+  }
+
+  HttpClientOptions AddOverloadCheck(HttpClientOptions options) {
+    options.is_server_overloaded = [this] { return IsCongested(); };
+    return options;
+  }
+
   [[nodiscard]] HttpTarget GetObjectTarget(const std::string& key) const {
     return {.path = bucket_path_ + "/" + key};
   }
@@ -221,10 +228,15 @@ class S3Backend final : public SourceBackend {
     co_return headers;
   }
 
-  Task<Status> RunTransfer(BackendRead read, CongestionWindow::Sample& sample) {
-    RangeTransfer transfer{.read = std::move(read), .sample = sample};
+  Task<Status> RunTransfer(BackendRead read) {
+    CongestionWindow::Read window_read(window_, read.urgency, read.demanded,
+                                       GetTotalSize(read.destinations), read.lateness);
+    RangeTransfer transfer{.read = std::move(read), .window_read = window_read};
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });
+    size_t start_size = 0;
     while (true) {
+      co_await window_read.AcquireSlot();
+      start_size = transfer.filled_size;
       transfer.has_small_window = ShouldYieldLink(transfer);
       transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
       co_await transfer.finished.Wait();
@@ -233,10 +245,9 @@ class S3Backend final : public SourceBackend {
       transfer.interval = {.start_size = transfer.filled_size};
       transfer.report_time = kNoDeadline;
       transfer.read.on_reissue();
-      if (ShouldYieldLink(transfer)) window_.RecordSlowLink();
-      co_await CongestionWindow::RequeueRead(sample, transfer.read.urgency, transfer.read.demanded);
     }
     if (!*transfer.status) co_return std::move(*transfer.status);
+    window_read.RecordCompletion(transfer.filled_size - start_size);
     ReportBodyProgress(transfer);
     if (!transfer.has_small_window)
       starvation_.RecordCompletion(transfer.interval, transfer.filled_size, runtime_.clock().Now());
@@ -246,15 +257,21 @@ class S3Backend final : public SourceBackend {
     co_return {};
   }
 
-  // A slow link belongs to the reads that someone waits for, of jobs without a backlog. Without a
-  // base latency the cause may be a long round trip, so a backlog then keeps its window.
+  // TCP shares a link by connection, so a flow that has lost most of its reserve also gets a small
+  // receive window. A read keeps that until the whole reserve is back, as each change costs a
+  // request. Without a base latency the cause may be a long round trip, so no demand read yields.
   [[nodiscard]] bool ShouldYieldLink(const RangeTransfer& transfer) const {
-    const std::optional<Duration> base_latency = window_.GetBaseLatency();
-    if (!slow_link_.IsLinkSlow(base_latency.value_or(0s), runtime_.clock().Now())) return false;
-    const BackendRead& read = transfer.read;
-    const bool is_demanded = read.urgency.priority == Priority::kDemand ||
-                             (read.demanded != nullptr && read.demanded->is_set());
-    return !is_demanded || (CongestionWindow::HasBacklog(transfer.sample) && base_latency);
+    const CongestionWindow::Read& read = transfer.window_read;
+    if (!slow_link_.IsLinkSlow(GetBaseLatency(), runtime_.clock().Now()) || read.IsPromoted() ||
+        (read.IsDemanded() && response_count_ < kMinResponseCount)) {
+      return false;
+    }
+    return read.GetReserveFraction() < (transfer.has_small_window ? 1 : 0.5);
+  }
+
+  // Returns the lowest time to a response head, or 0 while too few are known.
+  [[nodiscard]] Duration GetBaseLatency() const {
+    return response_count_ < kMinResponseCount ? 0s : min_head_latency_;
   }
 
   void ReportBodyProgress(RangeTransfer& transfer) {
@@ -262,14 +279,19 @@ class S3Backend final : public SourceBackend {
     const TimePoint now = runtime_.clock().Now();
     slow_link_.RecordProgress({transfer.filled_size - transfer.reported_size,
                                now - transfer.report_time, transfer.has_small_window},
-                              window_.GetBaseLatency().value_or(0s), now);
+                              GetBaseLatency(), now);
     transfer.reported_size = transfer.filled_size;
     transfer.report_time = now;
   }
 
+  [[nodiscard]] TimePoint GetSilenceStart(const RangeTransfer& transfer) const {
+    return std::max(stall_policy_.GetStallTime(transfer.activity_time),
+                    window_.congestion_end_time());
+  }
+
   void RecordActivity(RangeTransfer& transfer) {
     transfer.activity_time = runtime_.clock().Now();
-    transfer.ReportSilence(stall_policy_.GetStallTime(transfer.activity_time));
+    transfer.ReportSilence(GetSilenceStart(transfer));
   }
 
   // Reports the progress of `transfer` to the window. Requests its missing bytes on a new
@@ -279,28 +301,25 @@ class S3Backend final : public SourceBackend {
     for (bool is_reissued = false;;) {
       co_await runtime_.clock().Sleep(kStallCheckInterval);
       const TimePoint now = runtime_.clock().Now();
-      // If no connection receives anything, the store or this process is paused.
-      window_.CheckProgress(transfer.sample, client_.last_receive_time() >
-                                                 transfer.activity_time + kMinStallDuration);
+      transfer.window_read.RecordAge();
       ReportBodyProgress(transfer);
       if (ShouldYieldLink(transfer) != transfer.has_small_window) {
         transfer.CancelRequests();
         transfer.finished.NotifyAll();
         co_return;
       }
+      transfer.ReportSilence(GetSilenceStart(transfer));
       const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
-      const TimePoint explained_time = window_.ExtendActivityTime(transfer.activity_time);
-      transfer.ReportSilence(std::max(stall_time, explained_time));
-      const bool is_body_congested =
-          transfer.sample.response_time != kNoDeadline && now < explained_time;
-      const TimePoint reissue_time =
-          std::max(stall_time, transfer.activity_time + StallPolicy::kMinReissueDelay);
+      const TimePoint reissue_time = std::max(
+          stall_time, transfer.activity_time + (IsCongested() ? kMinCongestedReissueDelay
+                                                              : StallPolicy::kMinReissueDelay));
       if (!transfer.has_small_window &&
-          starvation_.CheckStarvation(transfer.interval, transfer.filled_size, now)) {
+          starvation_.CheckStarvation(transfer.interval, transfer.filled_size,
+                                      slow_link_.GetSmallWindowRate(GetBaseLatency(), now), now)) {
         // The new connection replaces the old one, so the link gets no additional flow.
         transfer.CancelRequests();
-      } else if (is_reissued || is_body_congested || now < reissue_time ||
-                 client_.last_receive_time() <= stall_time || !stall_policy_.TrySpendBudget()) {
+      } else if (is_reissued || now < reissue_time || client_.last_receive_time() <= stall_time ||
+                 !stall_policy_.TrySpendBudget()) {
         continue;
       }
       is_reissued = true;
@@ -336,6 +355,7 @@ class S3Backend final : public SourceBackend {
     const uint64_t end = read.offset + GetTotalSize(read.destinations);
     const auto record_activity = [&] {
       transfer.CancelOtherRequest(is_reissue);
+      transfer.window_read.RecordReceive();
       RecordActivity(transfer);
     };
     S3Operation operation = MakeRangeOperation(read, begin, end);
@@ -344,7 +364,7 @@ class S3Backend final : public SourceBackend {
     const auto start_monitor = [&] {
       send_time = runtime_.clock().Now();
       if (is_reissue) return;
-      transfer.sample.send_time = send_time;
+      transfer.window_read.RecordSend();
       RecordActivity(transfer);
       if (transfer.stall_monitor.empty()) transfer.stall_monitor.Spawn(MonitorTransfer(transfer));
     };
@@ -353,7 +373,9 @@ class S3Backend final : public SourceBackend {
     if (!response) co_return std::unexpected(response.error());
     const TimePoint now = runtime_.clock().Now();
     record_activity();
-    if (transfer.sample.response_time == kNoDeadline) window_.RecordResponse(transfer.sample);
+    if (transfer.report_time == kNoDeadline) transfer.window_read.RecordHead();
+    ++response_count_;
+    min_head_latency_ = std::min(min_head_latency_, now - send_time);
     transfer.interval.start_time = std::min(transfer.interval.start_time, now);
     transfer.report_time = std::min(transfer.report_time, now);
     stall_policy_.RecordResponse(now - send_time, now);
@@ -383,6 +405,8 @@ class S3Backend final : public SourceBackend {
   bool removes_versions_;
   std::optional<bool> is_versioned_;  // Of the bucket. Deletions find it out.
   S3Client client_;
+  uint64_t response_count_ = 0;  // Of reads.
+  Duration min_head_latency_ = Duration::max();
   StallPolicy stall_policy_;
   StarvationDetector starvation_;
   SlowLinkDetector slow_link_;

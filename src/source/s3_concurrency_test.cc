@@ -200,5 +200,19 @@ TEST_F(S3ConcurrencyTest, CancellationsAddNeitherConnectionsNorPendingRequests) 
   EXPECT_LE(max_pending_count_, 8);
 }
 
+TEST_F(S3ConcurrencyTest, AQueueAboveTheIdleTimeoutCausesNoRetryAndNoSilence) {
+  ASSERT_TRUE(simulator_.Run(ReadObject()));
+  workers_.SetCapacity(1);
+  latency_ = 2s;
+  StartReaders(8);
+  simulator_.RunFor(3s);
+  for (int index = 0; index < 100; ++index) {
+    simulator_.RunFor(500ms);
+    ASSERT_EQ(store_->GetLastResponseTime({.key = "key"}), simulator_.clock().Now());
+  }
+  EXPECT_EQ(store_->statistics().retry_count.value(), 0);
+  EXPECT_LE(max_pending_count_, 8);
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -35,12 +35,18 @@ void SlowLinkDetector::RecordProgress(Progress progress, Duration base_latency, 
   if (total.byte_count == 0) return;
   if (total.byte_count < kMinIntervalSize && total.duration < kIntervalDuration / 2) return;
   window_duration_ = total.duration * kSmallReceiveWindow / static_cast<int64_t>(total.byte_count);
+  is_small_window_measured_ = was_slow;
   if (!was_slow) expiry_time_ = now + kMaxSlowDuration;
 }
 
 // A connection receives one window in each round trip.
 bool SlowLinkDetector::IsLinkSlow(Duration base_latency, TimePoint now) const {
   return now < expiry_time_ && window_duration_ > base_latency + kMinQueueDelay;
+}
+
+double SlowLinkDetector::GetSmallWindowRate(Duration base_latency, TimePoint now) const {
+  if (!is_small_window_measured_ || !IsLinkSlow(base_latency, now)) return 0;
+  return kSmallReceiveWindow / ToSeconds(window_duration_);
 }
 
 }  // namespace tidepool

@@ -27,6 +27,9 @@ class SlowLinkDetector {
   // unknown.
   void RecordProgress(Progress progress, Duration base_latency, TimePoint now);
   [[nodiscard]] bool IsLinkSlow(Duration base_latency, TimePoint now) const;
+  // Returns the bytes per second of one connection with a small window on the slow link, or 0 if
+  // the link is not slow or no such connection was measured.
+  [[nodiscard]] double GetSmallWindowRate(Duration base_latency, TimePoint now) const;
 
  private:
   TimePoint interval_start_time_;
@@ -34,6 +37,7 @@ class SlowLinkDetector {
       interval_total_;  // Of the bodies with a small window if the link is slow, else the others.
   // The time in which a connection received the bytes of one small window, in the last interval.
   Duration window_duration_{};
+  bool is_small_window_measured_ = false;  // In the last interval.
   TimePoint expiry_time_ = TimePoint::min();
 };
 

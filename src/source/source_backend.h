@@ -43,6 +43,7 @@ struct BackendRead {
   std::function<void()> on_congestion;  // Called if the store reports a long queue.
   Demand* demanded = nullptr;           // See SourceReadOptions.
   TimePoint* silence_start = nullptr;   // See SourceReadOptions.
+  Duration lateness{};                  // How long it was overdue when it reached the SourceStore.
 };
 
 // Makes single attempts of SourceStore's operations on one directory, bucket or server.

@@ -209,6 +209,7 @@ class RetryingSourceStore final : public SourceStore {
     if (policy.urgency.priority == Priority::kDemand && policy.urgency.needed_at == TimePoint()) {
       policy.urgency.needed_at = clock_.Now();
     }
+    const Duration lateness = clock_.Now() - policy.urgency.GetDeadline(clock_.Now());
     RequestScheduler* scheduler = &target->endpoint->early_reads;
     size_t filled_size = 0;
     const auto attempt = [&]() -> Task<Status> {
@@ -222,6 +223,7 @@ class RetryingSourceStore final : public SourceStore {
       }
       read.demanded = policy.demanded;
       read.silence_start = silence_start;
+      read.lateness = lateness;
       read.on_reissue = [this] {
         router_->statistics().request_count.Add();
         router_->statistics().retry_count.Add();

@@ -10,12 +10,20 @@ namespace {
 constexpr Duration kMinBodyDuration = 250ms;
 constexpr size_t kSampleCount = 9;
 constexpr double kStarvedFraction = 0.5;  // Of the median rate.
+// A small window is two short segments, and a sender otherwise keeps four full ones in flight.
+constexpr double kMinRateToSmallWindowRatio = 4;
 
 }  // namespace
 
-bool StarvationDetector::CheckStarvation(Interval& interval, size_t received_size, TimePoint now) {
+bool StarvationDetector::CheckStarvation(Interval& interval, size_t received_size,
+                                         double small_window_rate, TimePoint now) {
   if (now - interval.duration < interval.start_time) return false;
   RecordRate(interval, received_size, now);
+  // The median misses a starved body if most of the samples are that body's own.
+  if (rates_.back() < kMinRateToSmallWindowRatio * small_window_rate) {
+    interval = {.start_size = received_size};
+    return true;
+  }
   std::vector sorted_rates(rates_.begin(), rates_.end());
   std::ranges::sort(sorted_rates);
   if (rates_.back() >= kStarvedFraction * sorted_rates[sorted_rates.size() / 2]) {

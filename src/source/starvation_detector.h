@@ -20,8 +20,10 @@ class StarvationDetector {
   };
 
   // Called periodically while a body arrives. Returns whether it starved in an interval that has
-  // just ended, after which the caller requests the rest on a new connection.
-  bool CheckStarvation(Interval& interval, size_t received_size, TimePoint now);
+  // just ended, after which the caller requests the rest on a new connection. `small_window_rate`
+  // is from the SlowLinkDetector.
+  bool CheckStarvation(Interval& interval, size_t received_size, double small_window_rate,
+                       TimePoint now);
   void RecordCompletion(const Interval& interval, size_t received_size, TimePoint now);
 
  private:
