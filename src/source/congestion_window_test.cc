@@ -165,5 +165,17 @@ TEST_F(CongestionWindowTest, AdaptsToAStoreThatStaysSlowAtTheMinimumWindow) {
   EXPECT_GT(MeasureReadRate(30s), 0.9 * 64 / ToSeconds(service_time_));
 }
 
+TEST_F(CongestionWindowTest, OneReadWithinTheOrdinaryTargetRestoresIt) {
+  CongestionWindow& window = AddWarmHost();
+  service_time_ = 1500ms;
+  StartReaders(window, 64, {});
+  simulator_.RunFor(2min);
+  service_time_ = 500ms;
+  simulator_.Run(RunRead(window, {.urgency = {.job_id = 2}}));
+  service_time_ = 1500ms;
+  simulator_.RunFor(15s);
+  EXPECT_LE(pending_count_, 2);
+}
+
 }  // namespace
 }  // namespace tidepool

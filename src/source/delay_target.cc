@@ -18,7 +18,7 @@ void DelayTarget::RecordRead(size_t byte_count, Duration duration) {
   min_duration_ = std::min(min_duration_, duration);
   max_bytes_per_s_ =
       std::max(max_bytes_per_s_, static_cast<double>(byte_count) / ToSeconds(duration));
-  if (IsQueueEmpty(byte_count, duration)) is_relaxed_ = false;
+  if (duration < kMinTarget) is_relaxed_ = false;
 }
 
 bool DelayTarget::IsQueueEmpty(size_t byte_count, Duration duration) const {

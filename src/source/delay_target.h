@@ -12,8 +12,9 @@ class DelayTarget {
  public:
   // Records a read that took `duration` from its request to its last byte.
   void RecordRead(size_t byte_count, Duration duration);
-  // Raises the lower bound of the target by one fixed step, until a read shows no queue. Repeated
-  // steps would let the processes that share a queue raise each other's targets without bound.
+  // Raises the lower bound of the target by one fixed step, until a read meets the old one.
+  // Repeated steps would let the processes that share a queue raise each other's targets without
+  // bound.
   void RelaxTarget() { is_relaxed_ = true; }
 
   // Returns whether a read that took `duration` was about as fast as the fastest ones.
