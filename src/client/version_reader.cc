@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/scoped_count.h"
 #include "client/object_listing.h"
 #include "client/object_verifier.h"
 #include "client/task_pool.h"
 #include "read/flow/read_window.h"
-#include "read/scoped_count.h"
 
 namespace tidepool {
 namespace {

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "read/hint_sender.h"
 #include "read/stall/stall_detector.h"
+#include "rpc/hint_sender.h"
 #include "source/source_rpc.h"
 
 namespace tidepool {

@@ -3,10 +3,10 @@
 #include <array>
 #include <optional>
 
+#include "base/scoped_count.h"
 #include "read/fetch/fetch_dependencies.h"
 #include "read/protocol.h"
 #include "read/routing/router.h"
-#include "read/scoped_count.h"
 #include "rpc/rpc_client.h"
 
 namespace tidepool {

@@ -7,9 +7,7 @@
 #include <utility>
 
 #include "base/log.h"
-#include "read/activity.h"
 #include "read/protocol.h"
-#include "source/source_store.h"
 
 namespace tidepool {
 namespace {
@@ -47,7 +45,7 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
   const FairQueue::Permit permit =
-      co_await flow_.source_reads.Acquire(urgency, CountMaskBytes(blocks), &demanded);
+      co_await window_.Acquire(urgency, CountMaskBytes(blocks), &demanded);
   blocks &= ~transfer.GetAvailableBlocks(sectors);
   if (blocks == 0) co_return Status{};
 

@@ -6,8 +6,8 @@
 #include "base/task_group.h"
 #include "read/activity.h"
 #include "read/fetch/chunk_transfer.h"
-#include "read/flow/flow_control.h"
 #include "read/read_stats.h"
+#include "source/fair_queue.h"
 #include "source/source_store.h"
 
 namespace tidepool {
@@ -23,9 +23,9 @@ constexpr bool IsWorthMerging(uint64_t needed_size, uint64_t span_size) {
 class SourceReader {
  public:
   // `activity` is optional.
-  SourceReader(Clock& clock, SourceStore& store, FlowControl& flow, ReadStats& stats,
+  SourceReader(Clock& clock, SourceStore& store, FairQueue& window, ReadStats& stats,
                ActivityRecorder* activity)
-      : clock_(clock), store_(store), flow_(flow), stats_(stats), activity_(activity) {}
+      : clock_(clock), store_(store), window_(window), stats_(stats), activity_(activity) {}
 
   // Adds `blocks` to `transfer` as they arrive and pass verification. It waits for as long as the
   // source is saturated or unreachable. Setting `demanded` raises the read to Priority::kDemand.
@@ -97,7 +97,7 @@ class SourceReader {
 
   Clock& clock_;
   SourceStore& store_;
-  FlowControl& flow_;
+  FairQueue& window_;
   ReadStats& stats_;
   ActivityRecorder* activity_;
   TimePoint next_probe_time_ = TimePoint::min();

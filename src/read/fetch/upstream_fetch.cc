@@ -9,8 +9,8 @@
 #include "base/serialization.h"
 #include "read/fetch/receive_buffer.h"
 #include "read/fetch/source_reader.h"
-#include "read/hint_sender.h"
 #include "read/routing/routing.h"
+#include "rpc/hint_sender.h"
 
 namespace tidepool {
 namespace {
@@ -200,7 +200,6 @@ Task<Status> UpstreamFetch::ReadFirstMissingBlock() {
 
 Task<> UpstreamFetch::ReadSource() {
   if (has_timed_out_ && (monitor_.is_bulk() || route_.IsHot())) co_await WaitForDelayedProgress();
-  if (has_timed_out_ && monitor_.is_bulk() && route_.IsHot()) co_await WaitForFirstContacts();
   const uint64_t missing_bytes = CountMaskBytes(GetMissingBlocks());
   const Status status = co_await ReadSourceBlocks(blocks_);
   if (status) dependencies_.stalls.RecordReceivedBytes(missing_bytes);
@@ -229,15 +228,11 @@ Task<> UpstreamFetch::WaitForDelayedProgress() {
     const Duration latency = dependencies_.stalls.GetNormalLatency(LatencyClass::kPeer);
     co_await clock.Sleep(std::clamp(latency * 3 / 2, kPollInterval, kMaxProgressGap));
   } while (GetMissingBlocks() != 0 && std::ranges::any_of(attempts_, is_report_expected));
-}
 
-// Where first contacts are slow, the first host of a chain may still be connecting to its upstream
-// when all hosts behind it time out. Each keeps its progress continuous with single blocks.
-Task<> UpstreamFetch::WaitForFirstContacts() {
-  Clock& clock = dependencies_.clock;
+  // Where first contacts are slow, the first host of a chain may still be connecting to its
+  // upstream.
+  if (!has_timed_out_ || !monitor_.is_bulk() || !route_.IsHot()) co_return;
   const TimePoint end_time = clock.Now() + dependencies_.stalls.GetFirstContactTimeout();
-  is_probing_source_ = true;
-  const boost::scope::defer_guard on_exit([&] { is_probing_source_ = false; });
   for (TimePoint read_time = clock.Now() + kMaxProgressGap;
        read_time <= end_time && GetMissingBlocks() != 0 && HasNodeAttempt();
        read_time = clock.Now() + kMaxProgressGap) {

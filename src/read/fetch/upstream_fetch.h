@@ -67,7 +67,6 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   Task<Status> ReadSourceBlocks(BlockMask blocks);
   Task<Status> ReadFirstMissingBlock();
   Task<> WaitForDelayedProgress();
-  Task<> WaitForFirstContacts();
   void SkipSilentNodes();
   void SendRequest(Attempt& attempt);
   Task<> RunNodeAttempt(Attempt& attempt);

@@ -18,11 +18,11 @@ constexpr Duration kMaxPermitDuration = 50ms;
 
 }  // namespace
 
-void FetchPacer::SetBufferUsage(BufferUsage usage) {
-  allowance_ = std::max(usage.allowance, kMinAllowance);
+void FetchPacer::SetBufferUsage(uint64_t allowance, uint64_t used_bytes) {
+  allowance_ = std::max(allowance, kMinAllowance);
   // Other jobs and peers can use the whole allowance, which must not split this job's stripes.
-  starts_.SetCapacity(std::max(allowance_ - std::min(usage.used_bytes, allowance_ / 2),
-                               std::min<uint64_t>(usage.allowance, kMaxStripeSize)));
+  starts_.SetCapacity(std::max(allowance_ - std::min(used_bytes, allowance_ / 2),
+                               std::min<uint64_t>(allowance, kMaxStripeSize)));
 }
 
 Duration FetchPacer::GetPermitDuration() const {

@@ -14,11 +14,6 @@ namespace tidepool {
 // the allowance is in use, the slower they start.
 class FetchPacer {
  public:
-  struct BufferUsage {
-    uint64_t allowance = 0;
-    uint64_t used_bytes = 0;
-  };
-
   struct Ticket {
     TimePoint start_time;
     uint64_t delivered_bytes = 0;  // Of the job, at `start_time`.
@@ -26,7 +21,7 @@ class FetchPacer {
 
   explicit FetchPacer(Clock& clock) : clock_(clock), starts_(clock, 0) {}
 
-  void SetBufferUsage(BufferUsage usage);
+  void SetBufferUsage(uint64_t allowance, uint64_t used_bytes);
   Task<FairQueue::Permit> AcquirePermit(Urgency urgency, uint64_t byte_count) {
     return starts_.Acquire(urgency, byte_count);
   }

@@ -19,7 +19,13 @@ std::shared_ptr<BufferReservation> ReservationTable::AddReservation(const ChunkK
   reservations_.emplace(key, reservation.get());
   // A job that stalls meanwhile is late in proportion, and must not lose what it has prefetched.
   const Duration lead_time = std::clamp(needed_at, now, now + kMaxLeadTime) - now;
-  tasks_.Spawn(KeepUntilReleased(key, reservation, now + (2 * lead_time) + kGracePeriod));
+  const TimePoint expiry_time = now + (2 * lead_time) + kGracePeriod;
+  tasks_.Spawn([this, key, reservation, expiry_time]() -> Task<> {
+    co_await WaitUntil(clock_, expiry_time, reservation->released);
+    reservation->released.Set();
+    const auto [begin, end] = reservations_.equal_range(key);
+    reservations_.erase(std::find(begin, end, std::pair(key, reservation.get())));
+  });
   return reservation;
 }
 
@@ -29,16 +35,6 @@ void ReservationTable::RecordRead(const ChunkKey& key, BlockMask blocks) {
     reservation->unread_blocks &= ~blocks;
     if (reservation->unread_blocks == 0) reservation->released.Set();
   }
-}
-
-Task<> ReservationTable::KeepUntilReleased(ChunkKey key,
-                                           std::shared_ptr<BufferReservation> reservation,
-                                           TimePoint expiry_time) {
-  co_await WaitUntil(clock_, expiry_time, reservation->released);
-  reservation->released.Set();
-  const auto [begin, end] = reservations_.equal_range(key);
-  reservations_.erase(std::find_if(
-      begin, end, [&](const auto& entry) { return entry.second == reservation.get(); }));
 }
 
 }  // namespace tidepool

@@ -31,9 +31,6 @@ class ReservationTable {
   void RecordRead(const ChunkKey& key, BlockMask blocks);
 
  private:
-  Task<> KeepUntilReleased(ChunkKey key, std::shared_ptr<BufferReservation> reservation,
-                           TimePoint expiry_time);
-
   Clock& clock_;
   std::unordered_multimap<ChunkKey, BufferReservation*> reservations_;
   TaskGroup tasks_;

@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/scoped_count.h"
 #include "read/protocol.h"
 #include "read/routing/router.h"
-#include "read/scoped_count.h"
 
 namespace tidepool {
 

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "read/hint_sender.h"
+#include "base/scoped_count.h"
 #include "read/routing/router.h"
-#include "read/scoped_count.h"
+#include "rpc/hint_sender.h"
 
 namespace tidepool {
 

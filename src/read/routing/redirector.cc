@@ -32,12 +32,11 @@ uint32_t GetFanOut(uint64_t byte_count) {
   return static_cast<uint32_t>(std::clamp<uint64_t>(kChunkSize / 2 / byte_count, kMinFanOut, 16));
 }
 
-void AppendRelay(wire::FetchReplyT& reply, const std::string& name, int depth) {
-  reply.relays.push_back(std::make_unique<wire::RelayT>(
-      wire::RelayT{.name = name, .depth = static_cast<uint8_t>(depth)}));
-}
-
 }  // namespace
+
+void AppendRelay(wire::FetchReplyT& reply, const std::string& name, uint8_t depth) {
+  reply.relays.push_back(std::make_unique<wire::RelayT>(wire::RelayT{{}, name, depth}));
+}
 
 std::optional<wire::FetchReplyT> Redirector::RouteRequest(const FetchRequest& request,
                                                           size_t host_count, TimePoint now,

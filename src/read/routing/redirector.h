@@ -14,6 +14,8 @@ namespace tidepool {
 
 enum class OwnerState : uint8_t { kHasBlocks, kFetchesBlocks, kPrefersBypass };
 
+void AppendRelay(wire::FetchReplyT& reply, const std::string& name, uint8_t depth);
+
 // Protects the uplink of a chunk's owner. It remembers who recently requested each chunk, lets the
 // owner serve the first few, and sends later ones to earlier ones. A group's tracker does the
 // same, and passes on one requester. It performs no I/O.

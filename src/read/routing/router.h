@@ -34,12 +34,11 @@ enum class HopKind : uint8_t {
   kOwner,
   kRegional,
   kAlternate,  // A host that fetches in the owner's place: the second-ranked one, or a neighbor.
-  kSource,
 };
 
 struct Hop {
-  HopKind kind = HopKind::kSource;
-  int level = kSourceLevel;
+  HopKind kind = HopKind::kOwner;
+  int level = kOwnerLevel;
   std::string node_name;
   Address address;
   bool accepts_redirect = false;

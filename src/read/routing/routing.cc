@@ -40,26 +40,29 @@ bool Routing::IsOwnerRequest(const FetchRequest& request) const {
 Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability availability) {
   const Chunk& chunk = *request.chunk;
   const TimePoint now = clock_.Now();
-  switch (request.fields.mode) {
-    case wire::FetchMode::Join:
-      return availability.is_covered ? Admission{} : Refuse(wire::ReplyKind::Declined);
-    case wire::FetchMode::Locate:
-      return {tracker_redirector_.RouteRequest(request, router_.host_count(), now)
-                  .value_or(MakeReply(wire::ReplyKind::Declined))};
-    case wire::FetchMode::Relay:
-      return AdmitRelay(request, availability.is_covered);
-    default:
-      break;
+  const wire::FetchMode mode = request.fields.mode;
+  if (mode == wire::FetchMode::Join) {
+    return availability.is_covered ? Admission{} : Refuse(wire::ReplyKind::Declined);
+  }
+  if (mode == wire::FetchMode::Locate) {
+    return {tracker_redirector_.RouteRequest(request, router_.host_count(), now)
+                .value_or(MakeReply(wire::ReplyKind::Declined))};
+  }
+  if (mode == wire::FetchMode::Relay) {
+    const RelayDecision decision =
+        availability.is_covered ? RelayDecision::kForward : herds_.DecideRelay(chunk);
+    if (decision == RelayDecision::kDecline) return Refuse(wire::ReplyKind::Declined);
+    herds_.RecordRelay(chunk, request.fields.is_cluster_herd);
+    return {.expects_local_read = decision == RelayDecision::kForwardAndHold};
   }
 
   if (IsOwnerRequest(request)) {
     if (request.fields.is_hot) herds_.RecordHotRequest(chunk);
     if (ShouldBeBypassed(request, availability)) return Refuse(wire::ReplyKind::Declined);
     if (const auto hop = availability.is_covered ? std::nullopt : FindSubstitute(request)) {
-      Admission redirect = Refuse(wire::ReplyKind::Redirect);
-      redirect.refusal->relays.push_back(
-          std::make_unique<wire::RelayT>(wire::RelayT{.name = hop->node_name}));
-      return redirect;
+      wire::FetchReplyT redirect = MakeReply(wire::ReplyKind::Redirect);
+      AppendRelay(redirect, hop->node_name, 0);
+      return {std::move(redirect)};
     }
   }
   // A cold range that this host would not keep takes one hop less, unless it is part of a restore.
@@ -74,14 +77,6 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
   auto refusal = owner_redirector_.RouteRequest(request, router_.host_count(), now, state);
   if (refusal && refusal->kind != wire::ReplyKind::Bypass) stats_.redirected_requests.Add();
   return {std::move(refusal)};
-}
-
-Admission Routing::AdmitRelay(const FetchRequest& request, bool is_covered) {
-  const Chunk& chunk = *request.chunk;
-  const RelayDecision decision = is_covered ? RelayDecision::kForward : herds_.DecideRelay(chunk);
-  if (decision == RelayDecision::kDecline) return Refuse(wire::ReplyKind::Declined);
-  herds_.RecordRelay(chunk, request.fields.is_cluster_herd);
-  return {.expects_local_read = decision == RelayDecision::kForwardAndHold};
 }
 
 // A spare that restores its own slice would also receive its share of all others, over one link.

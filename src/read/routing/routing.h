@@ -4,15 +4,15 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/scoped_count.h"
 #include "io/runtime.h"
-#include "read/hint_sender.h"
 #include "read/protocol.h"
 #include "read/read_stats.h"
 #include "read/routing/herd_monitor.h"
 #include "read/routing/neighbor_grid.h"
 #include "read/routing/redirector.h"
 #include "read/routing/router.h"
-#include "read/scoped_count.h"
+#include "rpc/hint_sender.h"
 
 namespace tidepool {
 
@@ -58,8 +58,6 @@ class Routing {
     uint64_t request_count = 0;
     uint64_t hit_count = 0;
   };
-
-  Admission AdmitRelay(const FetchRequest& request, bool is_covered);
 
   // Returns the former owner that should serve `request` instead of this new, busy one.
   [[nodiscard]] std::optional<Hop> FindSubstitute(const FetchRequest& request) const;

@@ -5,14 +5,6 @@
 #include <utility>
 
 namespace tidepool {
-namespace {
-
-Task<Result<Tier>> WaitForRelease(BufferReservation& reservation) {
-  co_await reservation.released.Wait();
-  co_return Tier::kMemory;
-}
-
-}  // namespace
 
 void LocalReader::SetSharedMemoryReader(SharedMemoryReader read_shared) {
   read_shared_ = std::move(read_shared);
@@ -68,9 +60,12 @@ Task<Result<Tier>> LocalReader::Prefetch(ChunkPtr chunk, BlockMask blocks, Urgen
                                          bool is_early) {
   const auto reservation = reservations_.AddReservation(chunk->key, blocks, urgency.needed_at);
   boost::scope::scope_exit release([&] { reservation->released.Set(); });
-  const Result<Tier> tier =
-      co_await WhenAny(FillReservation(*reservation, std::move(chunk), urgency, is_early),
-                       WaitForRelease(*reservation));
+  const auto wait_for_release = [&]() -> Task<Result<Tier>> {
+    co_await reservation->released.Wait();
+    co_return Tier::kMemory;
+  };
+  const Result<Tier> tier = co_await WhenAny(
+      FillReservation(*reservation, std::move(chunk), urgency, is_early), wait_for_release());
   release.set_active(!tier);
   co_return tier;
 }
@@ -139,7 +134,7 @@ Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot
   const auto update_usage = [this, &pacer, allowance] {
     const uint64_t used_bytes = dependencies_.cache->stats().buffer_bytes.value();
     const uint64_t prefetched_bytes = dependencies_.flow.prefetch_buffer.used_cost();
-    pacer.SetBufferUsage({allowance, used_bytes - std::min(used_bytes, prefetched_bytes)});
+    pacer.SetBufferUsage(allowance, used_bytes - std::min(used_bytes, prefetched_bytes));
   };
   update_usage();
   auto permit = co_await pacer.AcquirePermit(subscription.urgency(), slot.byte_count);

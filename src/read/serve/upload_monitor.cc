@@ -1,7 +1,5 @@
 #include "read/serve/upload_monitor.h"
 
-#include <algorithm>
-
 #include "base/log.h"
 
 namespace tidepool {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/scoped_count.h"
 #include "io/clock.h"
 #include "read/protocol.h"
-#include "read/scoped_count.h"
 
 namespace tidepool {
 

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/sliding_quantile.h"
 #include "base/time.h"
-#include "read/stall/sliding_quantile.h"
 
 namespace tidepool {
 

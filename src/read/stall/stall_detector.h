@@ -2,11 +2,11 @@
 
 #include <array>
 
+#include "base/scoped_count.h"
 #include "format/stripe.h"
 #include "read/activity.h"
 #include "read/read_stats.h"
 #include "read/routing/router.h"
-#include "read/scoped_count.h"
 #include "read/stall/peer_health.h"
 #include "read/stall/rate_estimator.h"
 
