@@ -149,6 +149,12 @@ Two cases remain, because their calls equal those of correct programs. A thread 
 write an older value, which looks like a retry. zarr makes each call in a new task, so two threads that share an array and
 a chunk look like one thread's successive assignments. Keys below zarr metadata therefore expect only the last read.
 
+An independent check then lost updates in 3 of 11 patterns: 1 of 104, 3 of 124 and 15 of 126. One is the first case above, in a thread pool. In the
+second, the reader reads again before another thread writes its earlier value. In the third, two threads read and write by URL, and so
+share no instance. Keeping a repeated read in the totals refuses the second, but also the three tested retries in which a reader reads
+again and hands over the new value. The calls are the same, so it was not kept. An exact rule must tie a write to one read: an instance would expect
+its first read of a file, and every retry would need a new instance. That was not built.
+
 ## The call stack
 
 | Use | Replacement |

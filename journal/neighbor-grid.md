@@ -59,3 +59,20 @@ The grid was suspected of feeding an overload with handshakes, so a build with a
 It wins for small reads, in single runs. In a herd the times are too noisy to tell, but hosts that had finished sent their handshakes to
 the slowest ones. A restore through trees now starts none, and a node opens none while it has a fetch running. At this size nothing is
 forwarded, so only the early connections were measured.
+
+## What forwarding costs
+
+The guess was that first contacts made the tail of `slow_peer`, since its p99.9 of 177 ms is the default hedge delay plus one read. Nodes therefore logged
+whether each stalled hop was connected. These are single runs on the same 288 machines. With 250 hosts there is no grid, and nothing is forwarded.
+
+| Hosts | Fault | Stall | Median step's stall | Median read | p99.9 | Handshakes |
+|---|---|--:|--:|--:|--:|--:|
+| 257, forwarded | A paused peer | 3.5% | 79 ms | 26 ms | 97 ms | 842 |
+| 257, forwarded | None | 3.6% | 73 ms | 23 ms | 87 ms | 755 |
+| 250, direct | None | 2.5% | 41 ms | 13 ms | 153 ms | 50,062 |
+| 257, raw TCP | None | 2.3% | 31 ms | 6 ms | 48 ms | |
+
+The guess was wrong here: without a fault, 5 of 232 stalled requests to owners and neighbors were first contacts. The pause costs nothing either. Of the 42 ms by which a step
+exceeds raw TCP's, the second hop through a one-core machine is 32. Direct reads pay instead with handshakes that grow with the square of the hosts, and with 261 ms
+in the step after the first, so forwarding stays. The 8.2% stall of an earlier set of 288 machines did not recur, so this does not show that forwarding explains all of
+that run, or of the 9.6% on 903 hosts.

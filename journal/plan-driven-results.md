@@ -90,9 +90,6 @@ Cold `cluster/shards`, with half the dataset and 124 sources, stalled 0.06% and 
 
 `cluster/slow_peer` stalled 9.6% against raw TCP's 4.5%, and 8.2% against 5.0% on 257 hosts, where an earlier build had 5.6% against 4.3%. Hedged bytes fell from 8.2% to 1.2%.
 The median read takes 30 ms instead of 7. Steps without a paused peer stall as much as the others, 170 ms or more, because each waits for the slowest of
-3,612 reads and the p99.9 is 177 ms. So the paused peer is hidden, and the cost is the tail of ordinary reads. Its cause was not isolated.
+3,612 reads and the p99.9 is 177 ms. So the paused peer is hidden, and the cost is the tail of ordinary reads. [neighbor-grid.md](neighbor-grid.md#what-forwarding-costs) has a later experiment on it.
 
-## Size
-
-`src/read` has 6,869 lines without tests, against 6,438. Constants fell from 131 to 115, and hop kinds from 9 to 8. Discovery and the tree's edge table are gone.
-The pacer, the group tracker and the neighbor grid each lost more than they saved when removed, and loading announcements and declining are new.
+The size of `src/read` is in [read-engine-size.md](read-engine-size.md).
