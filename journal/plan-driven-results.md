@@ -45,6 +45,22 @@ loads a miss adds a hop, where it used to send the reader on to the next tier, a
 `cluster/training_job` on 24 hosts without faults read 922 MiB from the source, 890 without announcements, and 829 at 3cccc37, so announcements
 are only a third of the increase there. The rest, and the extra second of `request_limited_source`, were not isolated.
 
+### After the corrections
+
+[announced-reads.md](announced-reads.md) isolates those regressions. This is ed02296 on a 32-core machine with 62 GiB, alternating. The series was cut short after
+the runs shown.
+
+| Scenario | 3cccc37 | ed02296 |
+|---|--:|--:|
+| `training_job`, 44 steps: stall, % | 0.08, 0.22, 0.22 | 0.06, 0.08, 0.21 |
+| First step, s | 11.1, 9.9, 10.6 | 10.2, 10.2, 9.8 |
+| Wall, s | 99.1, 98.9, 99.2 | 98.5, 98.7, 98.0 |
+| Source MiB | 10,232, 10,302, 10,493 | **10,416, 10,432, 10,501** |
+| `request_limited_source`, s | 30.1, 30.1 | 29.4, 29.9 |
+| `slow_peer`: stall, % | 9.1 | 9.0, 9.8 |
+| Its CPU s/GiB | 22.0 | **26.6, 27.7** |
+| Its first step, s | 0.14 | **0.20, 0.22** |
+
 ## Random jobs
 
 Seeds 9600 to 9639 without features, one pair each on 8 cores:
