@@ -32,7 +32,7 @@ None was removed. The last four rows lack a test, which is no evidence that they
 | A route is planned in one pass, and the flow queues have names instead of an enumeration | 6,519 |
 | [Origins of loaded blocks](tier-attribution.md), which is new | 6,559 |
 | The source is no hop kind. One function waits for late progress. Eleven repeated includes are gone | 6,527 |
-| Three generic headers move to `src/base` and `src/rpc` | 6,428 |
+| Three generic headers move to `src/base` and `src/rpc`, and one function is split again | 6,432 |
 
 The nine herds gave identical output after each step. Hop kinds fell from 9 at 3cccc37 to 7. **The directory is smaller than at 3cccc37 only because 99 lines
-moved.** With them it has 89 more.
+moved.** With them it has 93 more.

@@ -18,6 +18,11 @@ wire::FetchReplyT MakeLateReply() {
   return reply;
 }
 
+uint32_t GetReplyBlockLimit(const ServerCall& call, bool is_paced, BlockMask sent_blocks) {
+  if (is_paced) return std::max(kMaxLimitedReplyBlocks, CountSetBlocks(sent_blocks));
+  return std::min<size_t>(call.GetPreferredPayloadSize() / kBlockSize, kBlocksPerChunk);
+}
+
 }  // namespace
 
 Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
@@ -111,8 +116,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
       measurement.emplace(uploads_, request, &call.peer());
     }
     const uint32_t max_block_count =
-        is_paced ? std::max(kMaxLimitedReplyBlocks, CountSetBlocks(subscription.blocks() & ~unsent))
-                 : std::min<uint32_t>(call.GetPreferredPayloadSize() / kBlockSize, kBlocksPerChunk);
+        GetReplyBlockLimit(call, is_paced, subscription.blocks() & ~unsent);
     BlockRun run = subscription.PopRun(
         available, upload_limit_.rate() > 0 ? kMaxLimitedReplyBlocks : max_block_count);
     run.tier = std::max(run.tier, origin.tier);
