@@ -53,6 +53,23 @@ class WrapperTensor(torch.Tensor):
         return tree_map_only(torch.Tensor, cls, function(*arguments, **options))
 
 
+class UnwrappingTensor(WrapperTensor):
+    """Keeps its type only for some operators, like the weights of FP8 training libraries."""
+
+    @classmethod
+    def __torch_dispatch__(cls, function, types, arguments=(), options=None):
+        result = super().__torch_dispatch__(function, types, arguments, options)
+        return result.inner if function is torch.ops.aten.new_empty.default else result
+
+
+class SlotTensor(WrapperTensor):
+    __slots__ = ("inner",)
+
+
+class InheritedSlotTensor(SlotTensor):
+    __slots__ = ()
+
+
 class TaggedTensor(torch.Tensor):
     """A subclass with its own storage."""
 
@@ -215,6 +232,43 @@ def test_tensor_subclasses(compare_storages, save):
     with torch.serialization.safe_globals([WrapperTensor, TaggedTensor]):
         loaded = compare_storages(state, lambda: create_state(torch.zeros), save=save)
     assert_equal_states(loaded, state)
+
+
+@pytest.mark.parametrize("tensor_class", [UnwrappingTensor, InheritedSlotTensor])
+def test_async_save_copies_the_values_of_a_wrapper(dataset, tensor_class):
+    expected = torch.randn(1000)
+    state = {"weight": tensor_class(expected)}
+    save_in_background(state, storage_writer=CheckpointWriter(dataset))
+    state = {"weight": torch.zeros(1000)}
+    with torch.serialization.safe_globals([tensor_class]):
+        dcp.load(state, storage_reader=CheckpointReader(dataset))
+    assert state["weight"].equal(expected)
+
+
+@pytest.mark.parametrize("device", ["meta", "cpu"])
+def test_async_save_refuses_a_tensor_without_memory(client, dataset, device):
+    weight = torch.nn.Parameter(torch.ones(1000, device=device))
+    weight.untyped_storage().resize_(0)
+    with pytest.raises(dcp.CheckpointException, match="has no memory"):
+        save_in_background({"weight": weight}, storage_writer=CheckpointWriter(dataset))
+    assert dataset not in [info.name for info in client.list_datasets()]
+
+
+def test_saved_and_loaded_tensors_stay_resizable(dataset):
+    saved, loaded = torch.ones(4), torch.zeros(4)
+    dcp.save({"weight": saved}, storage_writer=CheckpointWriter(dataset))
+    dcp.load({"weight": loaded}, storage_reader=CheckpointReader(dataset))
+    assert loaded.resize_(1000)[:4].equal(saved.resize_(1000)[:4])
+
+
+def test_tensor_whose_memory_is_not_its_value_is_no_buffer(client, dataset):
+    freed = torch.ones(4)[1:]
+    freed.untyped_storage().resize_(0)
+    draft = client.publish(dataset)
+    for tensor in (freed, WrapperTensor(torch.ones(4)), torch.tensor([1j]).conj()):
+        with pytest.raises(ValueError, match="memory"):
+            draft.write("weight", tensor)
+    draft.abort()
 
 
 def test_tied_targets_receive_one_whole_tensor(compare_storages):

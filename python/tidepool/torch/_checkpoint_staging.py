@@ -14,6 +14,8 @@ import torch
 from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.checkpoint._state_dict_stager import StateDictStager
 
+from tidepool._buffers import has_custom_dispatch, has_memory, require_elements, wait_for_collective
+
 _MIN_BLOCK_SIZE = 64 << 20
 _STORAGE_ALIGNMENT = 64
 _RELEASE_SIZE = 4 << 20
@@ -24,6 +26,8 @@ class _MemoryBlock(mmap.mmap):
     """An anonymous mapping that returns its pages in short system calls, without the GIL."""
 
     def __del__(self) -> None:
+        if self.closed:  # The allocation failed.
+            return
         address = ctypes.addressof(ctypes.c_char.from_buffer(self))
         for offset in range(0, len(self), _RELEASE_SIZE):
             length = ctypes.c_size_t(min(_RELEASE_SIZE, len(self) - offset))
@@ -63,13 +67,43 @@ class _MappedMemoryStager(StateDictStager):
             shard.tensor = self.deepcopy_with_tensor_offload(shard.tensor, memo)
         return staged
 
+    def _offload_elements(self, tensor: torch.Tensor, memo: Any) -> torch.Tensor:
+        """Return a tensor of the same type and layout, with a copy of its storage if it has one."""
+        if has_custom_dispatch(tensor) and not has_memory(tensor):
+            return torch.Tensor._make_wrapper_subclass(
+                type(tensor),
+                tensor.shape,
+                tensor.stride(),
+                tensor.storage_offset(),
+                dtype=tensor.dtype,
+                layout=tensor.layout,
+                device=torch.device("cpu"),
+            )
+        if tensor.layout != torch.strided or tensor.is_quantized or tensor.is_nested:
+            return tensor.detach().to("cpu", copy=True)
+        require_elements(tensor)
+        storage = tensor.untyped_storage()
+        if id(storage) not in memo:
+            memo[id(storage)] = self._stage_untyped_storage(storage)
+            self._keep_alive(storage, memo)
+        staged = torch.empty(0, dtype=tensor.dtype, device="cpu")
+        staged.set_(memo[id(storage)], tensor.storage_offset(), tensor.shape, tensor.stride())
+        torch._C._set_conj(staged, tensor.is_conj())
+        torch._C._set_neg(staged, tensor.is_neg())
+        return torch.Tensor._make_subclass(type(tensor), staged)
+
+    # The base class creates the copy with `new_empty`, whose result a subclass defines, and leaves
+    # it uninitialized if the original has no memory of its own.
     def _offload_tensor(self, x: torch.Tensor, memo: Any, non_blocking: bool = False) -> Any:
         if isinstance(x, ShardedTensor):
             return self._offload_sharded_tensor(x, memo)
-        staged = super()._offload_tensor(x, memo, non_blocking)
-        # The base class omits the flags of a lazily conjugated or negated view.
-        torch._C._set_conj(staged, x.is_conj())
-        torch._C._set_neg(staged, x.is_neg())
+        if (result := wait_for_collective(x)) is not x:
+            return self.deepcopy_with_tensor_offload(result, memo)
+        staged = memo[id(x)] = self._offload_elements(x, memo)
+        state: Any = object.__getstate__(x)  # With slots, a pair of dictionaries.
+        for attributes in state if isinstance(state, tuple) else [state]:
+            for name, value in (attributes or {}).items():
+                object.__setattr__(staged, name, self.deepcopy_with_tensor_offload(value, memo))
         return staged
 
 
