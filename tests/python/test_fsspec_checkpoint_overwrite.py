@@ -1,6 +1,7 @@
 """`torch.distributed.checkpoint` saves by URL that overwrite a directory."""
 
 import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import patch
 
@@ -138,6 +139,64 @@ def test_save_that_lost_a_shard_fails(file_system, cluster, dataset, monkeypatch
     with pytest.raises(dcp.CheckpointException, match="during the save"):
         save_checkpoint(url, 1)
     assert not file_system.exists(f"{url}/.metadata", refresh=True)
+
+
+def test_save_whose_shard_was_recreated_fails(file_system, dataset, monkeypatch):
+    url = f"tidepool://{dataset}/last"
+
+    def recreate_shard():
+        file_system.rm(f"{url}/__0_0.distcp")
+        file_system.pipe(f"{url}/__0_0.distcp", b"the shard of a dead job")
+
+    run_before_open(monkeypatch, ".metadata.tmp", recreate_shard)
+    with pytest.raises(dcp.CheckpointException, match="during the save"):
+        save_checkpoint(url, 1)
+    assert not file_system.exists(f"{url}/.metadata", refresh=True)
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+@pytest.mark.parametrize("version", ["latest", "step-1"])
+def test_failed_writer_thread_fails_the_save(file_system, client, dataset, version):
+    caller, has_failed = threading.current_thread(), threading.Event()
+
+    class FailingPlanner(dcp.DefaultSavePlanner):
+        def resolve_data(self, write_item):
+            if threading.current_thread() is not caller:
+                has_failed.set()
+                raise MemoryError
+            has_failed.wait()
+            return super().resolve_data(write_item)
+
+    url = f"tidepool://{dataset}@{version}/last"
+    state, writer = (
+        {key: torch.ones(4) for key in "ab"},
+        FsspecWriter(url, thread_count=2, sync_files=False),
+    )
+    draft = client.publish(dataset, draft="step-1")
+    with pytest.raises(dcp.CheckpointException, match="not completely written"):
+        dcp.save(state, storage_writer=writer, planner=FailingPlanner())
+    assert not file_system.exists(f"{url}/.metadata")
+    draft.abort()
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_load_reads_the_shards_of_its_metadata(file_system, dataset, monkeypatch, is_replaced):
+    url = f"tidepool://{dataset}/last"
+    save_checkpoint(url, 1)
+
+    def change_dataset():
+        with file_system.transaction:
+            if is_replaced:
+                file_system.rm(url, recursive=True)
+                save_checkpoint(url, 2)
+            file_system.pipe(f"{url}/log", b"unrelated")
+
+    run_before_open(monkeypatch, "__0_1.distcp", change_dataset)
+    if is_replaced:
+        with pytest.raises(dcp.CheckpointException, match="replaced during the load"):
+            load_values(url)
+    else:
+        assert load_values(url) == {1}
 
 
 @pytest.mark.parametrize("is_successor_finished", [False, True])

@@ -20,7 +20,11 @@ from tidepool.errors import (
     TidepoolError,
 )
 from tidepool.files import DiscardableFile
-from tidepool.fsspec._distributed_checkpoint import is_shard, is_whole_checkpoint
+from tidepool.fsspec._distributed_checkpoint import (
+    is_shard,
+    is_whole_checkpoint,
+    record_shard_checksum,
+)
 from tidepool.fsspec._read_set import (
     ABSENT,
     UNREAD,
@@ -134,6 +138,8 @@ class PendingCommit:
             # Lightning saves a step under its own name and as `last.ckpt`, which counts once.
             is_partial = not checkpoints or checkpoints == _last_checkpoints.get(draft.dataset)
         written = {file_id: get_fingerprint(preview, file_id[2]) for _, file_id in modified_reads}
+        for *_, key in self._changes:
+            record_shard_checksum(draft, key)
         draft.commit((), rebase=True, overwrite=self._overwrite, is_partial=is_partial)
         if checkpoints:
             _last_checkpoints[draft.dataset] = checkpoints

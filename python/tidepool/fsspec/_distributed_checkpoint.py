@@ -2,14 +2,16 @@
 
 Before any rank writes, the coordinator stores the save's id in a marker file. The save ends by
 renaming its metadata into place, which requires the marker and every shard, and removes the marker.
-No shard is ever replaced, so those shards are the save's own. PyTorch passes a file system neither
-its rank nor the id of its save, so those come from the call stack.
+No shard is ever replaced, and each rank reports the checksums of its own. PyTorch passes a file
+system neither its rank, its results nor the id of its save, so those come from the call stack.
 """
 
 import posixpath
 import re
+from typing import Any
 
 from tidepool._call_stack import find_caller_variables
+from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.draft import Draft
 from tidepool.errors import AlreadyExistsError, ConflictError, InvalidArgumentError
 from tidepool.version import Version
@@ -19,6 +21,7 @@ _SHARD_PATTERN = re.compile(r"(__\d+)_\d+\.distcp")
 _METADATA_PATTERN = re.compile(r"(__\d+)?\.metadata")
 # Stored versions may hold the previous checkpoint of an unfinished overwrite in this subdirectory.
 _BACKUP_DIRECTORY = ".tidepool-backup"
+_CHECKSUM_ATTRIBUTE = "tidepool_shard_checksum"
 
 
 def get_marker_key(directory: str) -> str:
@@ -42,21 +45,47 @@ def write_save_marker(draft: Draft, directory: str, save_id: str) -> None:
     draft.write(get_marker_key(directory), save_id.encode())
 
 
+def record_shard_checksum(draft: Draft, key: str) -> None:
+    """If the caller is a rank that closes the shard `key`, add the checksum to its results."""
+    if is_shard(key) and (variables := find_caller_variables("_write_files_from_queue")):
+        checksum = draft.preview().stat(key).checksum
+        for result in variables["write_results"]:
+            setattr(result.storage_data, _CHECKSUM_ATTRIBUTE, checksum)
+
+
+def _find_finish_variables(key: str) -> dict[str, Any] | None:
+    """Return the variables of PyTorch's `finish`, if the caller ends a save by changing `key`."""
+    is_metadata = posixpath.basename(key) in (".metadata", ".metadata.tmp")
+    return find_caller_variables("_FileSystemWriter.finish") if is_metadata else None
+
+
+def require_complete_results(key: str) -> None:
+    """If the caller ends a save by changing `key`, require a write result for each planned item.
+
+    PyTorch drops the exception and the results of a failed writer thread.
+    """
+    if variables := _find_finish_variables(key):
+        require_planned_items(variables["metadata"])
+
+
 def require_intact_save(draft: Draft, key: str) -> str | None:
     """If the caller ends a save by changing `key`, require its files. Return the marker key."""
-    directory, name = posixpath.split(key)
-    if name not in (".metadata", ".metadata.tmp"):
+    if not (variables := _find_finish_variables(key)):
         return None
-    if not (variables := find_caller_variables("_FileSystemWriter.finish")):
-        return None
+    directory = posixpath.dirname(key)
     marker_key = get_marker_key(directory)
-    shard_names = {item.relative_path for item in variables["metadata"].storage_data.values()}
+    checksums = {
+        posixpath.join(directory, item.relative_path): getattr(item, _CHECKSUM_ATTRIBUTE, None)
+        for item in variables["metadata"].storage_data.values()
+    }
     preview = draft.preview()
-    stored_keys = set(preview.list_keys(posixpath.join(directory, "__")))
     if not (
         marker_key in preview
         and preview.read(marker_key) == variables["self"].save_id.encode()
-        and all(posixpath.join(directory, shard) in stored_keys for shard in shard_names)
+        and all(
+            shard in preview and checksum in (None, preview.stat(shard).checksum)
+            for shard, checksum in checksums.items()
+        )
     ):
         raise ConflictError(
             f"the directory {directory!r} of dataset {draft.dataset!r} lost files or was taken by "

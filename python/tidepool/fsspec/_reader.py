@@ -21,6 +21,7 @@ from tidepool.errors import InvalidArgumentError, NotFoundError, TidepoolError
 from tidepool.files import ObjectReader
 from tidepool.fsspec._commit import get_write_stamp
 from tidepool.fsspec._distributed_checkpoint import find_stored_key
+from tidepool.fsspec._distributed_load import require_consistent_load
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
 from tidepool.fsspec._read_set import (
     ABSENT,
@@ -382,6 +383,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         is_replaceable = key == ".metadata" and version.info.is_checkpoint and not self._pin
         if is_replaceable and self._parse_path(path).version == "latest":
             refuse_distributed_load(version.info.path)
+        require_consistent_load(self._parse_path(path).root, version, key)
         return version.open(find_stored_key(version, key))
 
     def invalidate_cache(self, path: str | None = None) -> None:

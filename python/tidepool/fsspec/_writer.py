@@ -29,6 +29,7 @@ from tidepool.fsspec._distributed_checkpoint import (
     find_starting_save_id,
     get_marker_key,
     is_shard,
+    require_complete_results,
     require_exclusive_save,
     require_intact_save,
     write_save_marker,
@@ -179,6 +180,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         with contextlib.ExitStack() as cleanup:
             cleanup.enter_context(commit_scope)
             key = self._parse_target_key(path)
+            require_complete_results(key)
             draft = self._change_keys(path, [key], pending, _CHANGE_MODES[mode])
             # Each rank has its own transaction. A `put` or a named draft has the whole checkpoint.
             if draft is pending.draft and pending.operation in ("write", "transaction"):
