@@ -26,6 +26,9 @@ class Client:
     cluster that `tidepool up` started.
     """
 
+    # Whether `DATASET@NAME` in this process's URLs shows the client's open draft of that name.
+    _has_visible_drafts = True
+
     def __init__(self, config: ConfigPath = None) -> None:
         self.config_path = _find_config(config)
         self._native = _native.connect(self.config_path)

@@ -44,7 +44,8 @@ class Draft:
         self._is_aborted = False
         self._open_files: dict[ObjectWriter, str] = {}
         self._is_writable = True
-        _drafts_by_name[client.config_path, self.dataset, self.name] = self
+        if client._has_visible_drafts:
+            _drafts_by_name[client.config_path, self.dataset, self.name] = self
 
     @property
     def dataset(self) -> str:

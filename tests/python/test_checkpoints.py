@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ from tests.support.cluster import wait_until
 from tidepool.torch import CheckpointReader, CheckpointWriter
 
 SHARDED_JOB = Path(__file__).with_name("sharded_checkpoint_job.py")
+CONSISTENCY_JOB = Path(__file__).with_name("checkpoint_consistency_job.py")
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
@@ -145,6 +147,94 @@ def test_delayed_save_does_not_replace_a_later_one(client, dataset):
     with pytest.raises(dcp.CheckpointException, match="ConflictError"):
         dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset), planner=planner)
     assert load_steps(client, dataset) == [2]
+
+
+def save_as_another_job(client, dataset, directory, step):
+    writer = dcp.FileSystemWriter(directory, sync_files=False)
+    dcp.save({"step": step}, storage_writer=writer)
+    with client.publish(dataset, is_checkpoint=True) as draft:
+        draft.write_directory(directory)
+
+
+@pytest.mark.parametrize("clock_offset", [timedelta(days=-1), timedelta(days=1)])
+def test_queued_save_does_not_replace_another_jobs(
+    client, dataset, tmp_path, monkeypatch, clock_offset
+):
+    list_versions, listings = tidepool.Client.list_versions, threading.Semaphore(0)
+
+    def list_with_wrong_clock(*arguments):
+        versions = list_versions(*arguments)
+        listings.release()
+        return [
+            dataclasses.replace(info, published_at=info.published_at + clock_offset)
+            for info in versions
+        ]
+
+    def start_save(step, planner=None):
+        return dcp.async_save(
+            {"step": step}, storage_writer=CheckpointWriter(dataset), planner=planner
+        )
+
+    def wait_for_successor():
+        has_draft.set()
+        is_replaced.wait(120)
+
+    save_as_another_job(client, dataset, tmp_path / "first", 1)
+    client.set_retention(dataset, 1)
+    has_draft, is_replaced = threading.Event(), threading.Event()
+    futures = [start_save(2, BlockingSavePlanner(wait_for_successor))]
+    assert has_draft.wait(120)
+    monkeypatch.setattr(tidepool.Client, "list_versions", list_with_wrong_clock)
+    futures.append(start_save(3))
+    listings.acquire(timeout=60)
+    save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    is_replaced.set()
+    assert ["ConflictError" in str(future.exception()) for future in futures] == [True, True]
+    assert load_steps(client, dataset) == [100]
+    start_save(101).result()  # This call overlaps no other save.
+
+
+def test_save_that_is_delayed_before_its_first_request_conflicts(client, dataset, tmp_path):
+    class DelayedState:
+        def state_dict(self):
+            save_as_another_job(client, dataset, tmp_path, 100)
+            return {}
+
+        def load_state_dict(self, state):
+            pass
+
+    with pytest.raises(dcp.CheckpointException, match="after this save was called"):
+        dcp.save({"step": 1, "model": DelayedState()}, storage_writer=CheckpointWriter(dataset))
+    assert load_steps(client, dataset) == [100]
+
+
+def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset):
+    lookups = []
+
+    class LookupPlanner(dcp.DefaultSavePlanner):
+        def resolve_data(self, write_item):
+            lookups.append(file_system.exists(f"{dataset}@last/.metadata"))
+            return super().resolve_data(write_item)
+
+    for step in range(2):
+        writer = CheckpointWriter(dataset, draft="last")
+        dcp.save({"step": step}, storage_writer=writer, planner=LookupPlanner())
+    assert lookups == [False, True]
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "failed_staging",
+        "skipped_call",
+        "process_order",
+        "shared_stager",
+        "pending_collective",
+        "replaced_load",
+    ],
+)
+def test_ranks_agree_on_the_step(dataset, start_ranks, scenario):
+    assert [rank.wait() for rank in start_ranks(2, CONSISTENCY_JOB, scenario, dataset)] == [0, 0]
 
 
 def test_overlapping_saves_keep_their_checkpoint_ids(client, dataset):

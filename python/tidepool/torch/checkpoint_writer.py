@@ -1,5 +1,6 @@
 """Saves a `torch.distributed.checkpoint` as one atomically published version."""
 
+import contextlib
 import dataclasses
 import functools
 import io
@@ -16,22 +17,30 @@ from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION, DEFAULT
 from torch.distributed.checkpoint.metadata import Metadata, StorageMeta
 from torch.distributed.checkpoint.planner import SavePlan, SavePlanner
 from torch.distributed.checkpoint.staging import BlockingAsyncStager
-from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
+from torch.distributed.checkpoint.storage import WriteResult
 from torch.futures import Future
 
 from tidepool import _native
-from tidepool._buffers import get_buffer
+from tidepool._buffers import get_buffer, has_custom_dispatch, require_elements, wait_for_collective
+from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.client import Client, ConfigPath, connect
-from tidepool.errors import InvalidArgumentError
+from tidepool.errors import ConflictError, InvalidArgumentError, TidepoolError
 from tidepool.records import VersionInfo
+from tidepool.torch._checkpoint_calls import (
+    OrderedWriter,
+    SaveCall,
+    SaveIdentity,
+    current_call,
+    take_current_call,
+    wait_for_earlier_threads,
+)
+from tidepool.torch._checkpoint_conflicts import ConflictCheck, attach_version, record_own_version
 from tidepool.torch._checkpoint_format import METADATA_KEY, ArrayLayout, create_item_range
 from tidepool.torch._checkpoint_staging import stage_state_dict
 
 _METADATA_WRITER = "metadata"
 _WRITE_BUFFER_SIZE = 1 << 20  # Each write to a draft is a round trip to the I/O thread.
 _ITEM_ALIGNMENT = 64  # An archive aligns its elements to this, relative to its own start.
-# `dcp.async_save` runs each save on a new thread with this name prefix.
-_ASYNC_SAVE_THREAD_PREFIX = "AsyncCheckpointExecutor"
 
 
 def _parse_dataset_name(path: str) -> str:
@@ -45,23 +54,16 @@ def _get_writer_name(rank: int) -> str:
     return f"rank-{rank:05d}"
 
 
+class _UploadClient(Client):
+    """Its drafts are internal to a save, so they must not hide the version of the same name."""
+
+    _has_visible_drafts = False
+
+
 @functools.lru_cache(maxsize=4)
 def _get_upload_client(shared_client: Client) -> Client:
     """Return a second client, so that uploads do not delay the I/O thread of the job's reads."""
-    return Client(shared_client.config_path)
-
-
-def _wait_for_earlier_saves() -> None:
-    """Wait for each `async_save` of this process that started before the caller's save.
-
-    Otherwise an older state could commit last and become `latest`, and the ranks could match the
-    collectives of different saves.
-    """
-    for thread in threading.enumerate():  # In start order.
-        if thread.name.startswith(_ASYNC_SAVE_THREAD_PREFIX):
-            if thread is threading.current_thread():
-                return
-            thread.join()
+    return _UploadClient(shared_client.config_path)
 
 
 class _ArchiveBuffer(io.BytesIO):
@@ -85,9 +87,8 @@ class _ArchiveBuffer(io.BytesIO):
 
 def _is_plain_array(tensor: torch.Tensor) -> bool:
     """Return whether the dtype, shape and elements of `tensor` are its whole value."""
-    is_wrapper = type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__
     return tensor.layout == torch.strided and not (
-        is_wrapper or tensor.is_quantized or vars(tensor)
+        has_custom_dispatch(tensor) or tensor.is_quantized or vars(tensor)
     )
 
 
@@ -95,8 +96,9 @@ def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[Buffer], Arra
     """Return the consecutive parts of an item, and its layout if it is a plain tensor."""
     if isinstance(data, io.BytesIO):
         return [data.getbuffer()], None
-    tensor = data.detach().cpu()
+    tensor = wait_for_collective(data).detach().cpu()
     if is_plain := _is_plain_array(tensor):
+        require_elements(tensor)
         tensor = tensor.resolve_conj().resolve_neg().contiguous()
     if tensor.untyped_storage().nbytes() != tensor.nbytes:
         tensor = tensor.clone()  # `torch.save` stores the whole storage of a view.
@@ -109,7 +111,7 @@ def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[Buffer], Arra
     return [content[:offset], get_buffer(tensor), content[offset:]], layout
 
 
-class CheckpointWriter(StorageWriter, BlockingAsyncStager):
+class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     """All ranks write to one draft of `dataset`, which the coordinator commits.
 
     Each save starts a new attempt, so it never contains data of an interrupted one. `draft` is
@@ -124,33 +126,49 @@ class CheckpointWriter(StorageWriter, BlockingAsyncStager):
         self._client = _get_upload_client(connect(config))
         self._dataset = _parse_dataset_name(dataset)
         self._draft_name = draft
-        # By coordinator thread, since an application's own threads may share a writer.
+        # By thread, since an application's own threads may share a writer.
+        self._calls: dict[int, SaveCall] = {}
         self._draft_handles: dict[int, str] = {}
 
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return str(checkpoint_id).startswith("tidepool://")
 
+    def create_call(self, checkpoint_id: Any, call_number: int, is_coordinator: bool) -> SaveCall:
+        dataset = self._dataset
+        if checkpoint_id:
+            dataset = self._dataset = _parse_dataset_name(str(checkpoint_id))
+        identity = SaveIdentity(dataset, self._draft_name, call_number)
+        return SaveCall(identity, ConflictCheck(self._client, dataset), is_coordinator)
+
     def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
-        return stage_state_dict(state_dict)
+        call = current_call.get()
+        with call.defer_errors() if call else contextlib.nullcontext():
+            return stage_state_dict(state_dict)
+        return {}  # The save raises the deferred error.
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
-        _wait_for_earlier_saves()
         if checkpoint_id:
             self._dataset = _parse_dataset_name(str(checkpoint_id))
 
-    # Without a `checkpoint_id`, this is the first call of a save.
+    # The first call in a save's first collective.
     def storage_meta(self) -> StorageMeta:
-        _wait_for_earlier_saves()
-        return self._create_storage_meta()
+        # The deprecated `dcp.save_state_dict` has no earlier step.
+        call = take_current_call() or self.create_call(None, 0, is_coordinator=False)
+        wait_for_earlier_threads(call)
+        self.published = None
+        call.raise_deferred_error()
+        self._calls[threading.get_ident()] = call
+        return self._create_storage_meta(call.identity.dataset)
 
-    def _create_storage_meta(self) -> StorageMeta:
-        return StorageMeta(checkpoint_id=f"tidepool://{self._dataset}", save_id=str(uuid.uuid4()))
+    def _create_storage_meta(self, dataset: str) -> StorageMeta:
+        return StorageMeta(checkpoint_id=f"tidepool://{dataset}", save_id=str(uuid.uuid4()))
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         if not kwargs.get("use_collectives", True):
             raise InvalidArgumentError("use_collectives must be True: one rank commits for all")
-        self.published = None
+        if is_coordinator:
+            self._calls[threading.get_ident()].conflict_check.record_latest_version()
 
     def prepare_local_plan(self, plan: SavePlan) -> SavePlan:
         return plan
@@ -160,15 +178,29 @@ class CheckpointWriter(StorageWriter, BlockingAsyncStager):
             raise InvalidArgumentError(
                 "enable_plan_caching must be False: a cached plan refers to an earlier draft"
             )
-        draft = self._client.publish(self._dataset, draft=self._draft_name, is_checkpoint=True)
+        call = self._calls[threading.get_ident()]
+        dataset, draft_name, _ = call.identity
+        draft = self._client.publish(dataset, draft=draft_name, is_checkpoint=True)
+        try:
+            call.conflict_check.require_no_other_commit()
+        except ConflictError:
+            with contextlib.suppress(TidepoolError):  # The collector removes an abandoned draft.
+                draft.abort()
+            raise
         self._draft_handles[threading.get_ident()] = draft.handle
         return [
-            dataclasses.replace(plan, storage_data=(draft.handle, rank))
+            dataclasses.replace(plan, storage_data=(draft.handle, rank, call.identity))
             for rank, plan in enumerate(plans)
         ]
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
-        draft_handle, rank = plan.storage_data
+        draft_handle, rank, expected_identity = plan.storage_data
+        if (identity := self._calls.pop(threading.get_ident()).identity) != expected_identity:
+            raise ConflictError(
+                f"the ranks are in different saves, {expected_identity} on the coordinator and "
+                f"{identity} on rank {rank}: pass the same dataset and draft on every rank, and "
+                "after a call that raised on only some ranks, a new process_group"
+            )
         key = f"__{rank}_0{DEFAULT_SUFFIX}"
         results = []
         with (
@@ -190,14 +222,17 @@ class CheckpointWriter(StorageWriter, BlockingAsyncStager):
 
     def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
         metadata.version = CURRENT_DCP_VERSION
-        metadata.storage_meta = self._create_storage_meta()
         metadata.storage_data = {
             result.index: result.storage_data for rank_results in results for result in rank_results
         }
         draft_handle = self._draft_handles.pop(threading.get_ident())
+        require_planned_items(metadata)
         draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
+        metadata.storage_meta = self._create_storage_meta(draft.dataset)
         draft.write(METADATA_KEY, pickle.dumps(metadata))
         # The delayed commit of a dead job must not become `latest` after its successor's save.
         draft.expect_unchanged([METADATA_KEY])
         writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
-        self.published = draft.commit(writers)
+        self.published = published = draft.commit(writers)
+        attach_version(metadata, published)
+        record_own_version(metadata)

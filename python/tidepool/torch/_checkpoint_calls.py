@@ -1,0 +1,204 @@
+"""Gives each call of `dcp.save` and `dcp.async_save` an identity, and orders a process's calls.
+
+PyTorch first calls a storage writer after steps that can fail on one rank or take arbitrarily long,
+on another thread or in another process. This module therefore wraps the first step of both
+functions, and the step that starts a background save. Saves with other writers pass through
+unchanged. See journal/bug-failed-staging-mixes-later-checkpoints.md.
+"""
+
+import abc
+import concurrent.futures
+import contextlib
+import dataclasses
+import functools
+import os
+import sys
+import threading
+import traceback
+import weakref
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextvars import ContextVar
+from typing import Any, NamedTuple
+
+import torch.distributed as dist
+from torch.distributed.checkpoint import state_dict_saver
+from torch.distributed.checkpoint._async_process_executor import (
+    _ProcessBasedAsyncCheckpointExecutor,
+)
+from torch.distributed.checkpoint._async_thread_executor import _ThreadBasedAsyncCheckpointExecutor
+from torch.distributed.checkpoint.metadata import Metadata
+from torch.distributed.checkpoint.storage import StorageWriter
+
+from tidepool.errors import TidepoolError
+from tidepool.torch._checkpoint_conflicts import ConflictCheck, record_own_version
+
+type StateDict = dict[str, Any]
+
+# `dcp.async_save` runs each thread-based save on a new thread with this name prefix.
+_ASYNC_SAVE_THREAD_PREFIX = "AsyncCheckpointExecutor"
+
+
+class SaveIdentity(NamedTuple):
+    """Equal on the ranks of one save."""
+
+    dataset: str
+    draft: str | None
+    call_number: int  # Among the saves of the process group, or 0 without one.
+
+
+@dataclasses.dataclass
+class SaveCall:
+    """One rank's call of a save function."""
+
+    identity: SaveIdentity
+    conflict_check: ConflictCheck
+    is_coordinator: bool
+    failure: str | None = None  # A formatted traceback, which can always be pickled.
+
+    @contextlib.contextmanager
+    def defer_errors(self) -> Iterator[None]:
+        """Postpone an error to the save's first collective, where it fails every rank."""
+        try:
+            yield
+        except Exception:
+            self.failure = traceback.format_exc().rstrip()
+
+    def raise_deferred_error(self) -> None:
+        if self.failure:
+            raise TidepoolError(f"the save failed before it wrote any data: {self.failure}")
+
+    def record_latest_version(self) -> None:
+        """Start the conflict check. This must precede every wait of the save."""
+        if self.is_coordinator and not self.failure:
+            with self.defer_errors():
+                self.conflict_check.record_latest_version()
+
+
+class OrderedWriter(StorageWriter):
+    """A writer whose saves this module identifies and orders."""
+
+    @abc.abstractmethod
+    def create_call(self, checkpoint_id: Any, call_number: int, is_coordinator: bool) -> SaveCall:
+        """Describe a save that the current thread has just requested."""
+
+
+class _StagedState(dict[str, Any]):
+    """Carries the call of an `async_save` to the thread or process that writes its state."""
+
+    call: SaveCall
+
+
+class _StagedStateFuture(Future[StateDict]):
+    """Computes its result on the background thread that requests it."""
+
+    def __init__(self, call: SaveCall, state: StateDict | Future[StateDict]) -> None:
+        super().__init__()
+        self._call = call
+        self._staged = state
+
+    def result(self, timeout: float | None = None) -> StateDict:
+        self._call.record_latest_version()
+        state = _StagedState()
+        state.call = self._call
+        with self._call.defer_errors():
+            staged = self._staged
+            state.update(staged.result(timeout) if isinstance(staged, Future) else staged)
+        return state
+
+
+current_call: ContextVar[SaveCall | None] = ContextVar("save_call", default=None)
+_call_counts: weakref.WeakKeyDictionary[dist.ProcessGroup, int] = weakref.WeakKeyDictionary()
+_process_saves: set[Future[Metadata]] = set()
+os.register_at_fork(after_in_child=_process_saves.clear)
+
+
+def take_current_call() -> SaveCall | None:
+    call = current_call.get()
+    current_call.set(None)
+    return call
+
+
+def wait_for_earlier_threads(call: SaveCall) -> None:
+    """Wait for each thread-based `async_save` of this process that started before `call`.
+
+    Otherwise an older state could commit last and become `latest`, and the ranks could match the
+    collectives of different saves.
+    """
+    for thread in threading.enumerate():  # In start order.
+        if thread.name.startswith(_ASYNC_SAVE_THREAD_PREFIX):
+            if thread is threading.current_thread():
+                return
+            call.record_latest_version()
+            thread.join()
+
+
+def _wait_for_process_saves(call: SaveCall) -> None:
+    """PyTorch's pipe to its checkpoint process supports only one request at a time."""
+    for future in _process_saves.copy():
+        if not future.done():
+            call.record_latest_version()
+        with contextlib.suppress(concurrent.futures.CancelledError):
+            if future.exception() is None:
+                record_own_version(future.result())
+        _process_saves.discard(future)
+
+
+def _begin_call(writer: OrderedWriter, arguments: dict[str, Any]) -> SaveCall:
+    """Number the call that has `arguments`, and wait for the saves that it must not overlap."""
+    call_number, rank = 0, 0
+    if dist.is_initialized() and not arguments["no_dist"]:
+        group: Any = arguments["process_group"] or dist.group.WORLD
+        call_number = _call_counts[group] = _call_counts.get(group, 0) + 1
+        rank = dist.get_rank(group)
+    call = writer.create_call(arguments["checkpoint_id"], call_number, rank == 0)
+    _wait_for_process_saves(call)
+    # Another stager may reuse the buffers from which an earlier save still writes.
+    if (
+        arguments.get("async_stager", writer) is not writer
+        or arguments.get("async_checkpointer_type")
+        == state_dict_saver.AsyncCheckpointerType.PROCESS
+    ):
+        wait_for_earlier_threads(call)
+    return call
+
+
+def _wrap_first_step(function: Callable[[StateDict], StateDict]) -> Any:
+    @functools.wraps(function)
+    def collect_state(state_dict: StateDict) -> StateDict:
+        arguments = sys._getframe(1).f_locals  # Of `save` or `async_save`.
+        if not isinstance(writer := arguments.get("storage_writer"), OrderedWriter):
+            return function(state_dict)
+        if isinstance(state_dict, _StagedState):
+            call = state_dict.call
+        else:
+            call = _begin_call(writer, arguments)
+        state = function(state_dict)
+        current_call.set(call)
+        return state
+
+    return collect_state
+
+
+def _wrap_executor(executor_class: Any) -> None:
+    method = executor_class.execute_save
+
+    @functools.wraps(method)
+    def execute_save(executor: Any, staging_future_or_state_dict: Any, **options: Any) -> Any:
+        is_ordered = isinstance(options.get("storage_writer"), OrderedWriter)
+        if not (is_ordered and (call := take_current_call())):
+            return method(executor, staging_future_or_state_dict, **options)
+        options["checkpoint_id"] = None  # `create_call` has applied it.
+        future = method(executor, _StagedStateFuture(call, staging_future_or_state_dict), **options)
+        if executor_class is _ProcessBasedAsyncCheckpointExecutor:
+            _process_saves.add(future)
+        return future
+
+    executor_class.execute_save = execute_save
+
+
+state_dict_saver._stateful_to_state_dict = _wrap_first_step(
+    state_dict_saver._stateful_to_state_dict
+)
+_wrap_executor(_ThreadBasedAsyncCheckpointExecutor)
+_wrap_executor(_ProcessBasedAsyncCheckpointExecutor)
