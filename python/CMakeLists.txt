@@ -28,5 +28,9 @@ if(NOT SKBUILD)
     "[lightning.pytorch.callbacks_factory]\n"
     "tidepool = tidepool._lightning_callback:create_callback\n"
     "[pytorch_lightning.callbacks_factory]\n"
-    "tidepool = tidepool._lightning_callback:create_standalone_callback\n")
+    "tidepool = tidepool._lightning_callback:create_standalone_callback\n"
+    "[lightning.fabric.callbacks_factory]\n"
+    "tidepool = tidepool._lightning_strategies:guard_strategies\n"
+    "[lightning_fabric.callbacks_factory]\n"
+    "tidepool = tidepool._lightning_strategies:guard_strategies\n")
 endif()

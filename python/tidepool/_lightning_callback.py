@@ -16,7 +16,7 @@ import sys
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from tidepool._lightning_strategies import check_checkpoint_directories, guard_strategy
+from tidepool._lightning_strategies import check_checkpoint_directories, guard_strategies
 from tidepool.errors import ConflictError, InvalidArgumentError
 
 if TYPE_CHECKING:
@@ -101,7 +101,6 @@ class ResumeHooks:
         return create_callback, (self._package_name,)
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
-        guard_strategy(trainer.strategy)
         if stage == "fit":
             self._restore, self._samplers = None, []
 
@@ -239,6 +238,7 @@ class ResumeHooks:
 def create_callback(package_name: str = "lightning.pytorch") -> Any:
     """The entry point for the `lightning` package."""
     base = importlib.import_module(package_name).Callback
+    guard_strategies()
     return type("TidepoolResumeCallback", (ResumeHooks, base), {})(package_name)
 
 

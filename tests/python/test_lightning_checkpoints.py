@@ -89,6 +89,56 @@ trainer.save_checkpoint(url + "/last.ckpt")
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        *(
+            f"""
+from {package} import Fabric
+from {package}.strategies import ModelParallelStrategy
+from torch.distributed.fsdp import fully_shard
+from torch.nn import Linear
+
+strategy = ModelParallelStrategy(
+    lambda module, mesh: fully_shard(module, mesh=mesh["data_parallel"]), 1, 1
+)
+fabric = Fabric(accelerator="cpu", devices=1, strategy=strategy)
+fabric.launch()
+fabric.save(url, dict(model=fabric.setup(Linear(4, 4))))
+"""
+            for package in ("lightning.fabric", "lightning_fabric")
+        ),
+        """
+import lightning
+from lightning.pytorch.demos.boring_classes import BoringModel
+from lightning.pytorch.strategies import ModelParallelStrategy
+
+class ShardedModel(BoringModel):
+    def configure_model(self):
+        pass
+
+class DelegatingStrategy(ModelParallelStrategy):
+    def save_checkpoint(self, checkpoint, filepath, storage_options=None):
+        super().save_checkpoint(checkpoint, filepath=filepath)
+
+lightning.Trainer(
+    accelerator="cpu",
+    strategy=DelegatingStrategy(1, 1),
+    max_steps=1,
+    logger=False,
+    default_root_dir=url,
+).fit(ShardedModel())
+""",
+    ],
+    ids=["fabric", "standalone_fabric", "subclass"],
+)
+def test_other_callers_of_a_stock_save_are_refused(dataset, script, tmp_path):
+    command = [sys.executable, "-c", f"url = 'tidepool://{dataset}/last'{script}"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "InvalidArgumentError: ModelParallelStrategy.save_checkpoint would" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_sharded_strategy_saves_and_resumes(client, dataset, start_ranks, tmp_path, monkeypatch):
     def run_job(dataset, epoch_count):
         ranks = start_ranks(2, SHARDED_EXAMPLE, dataset, epoch_count)
