@@ -43,6 +43,11 @@ struct OpenOptions {
   std::string pin;
   // If set, the open fails with kConflict unless the version has this VersionInfo::content_id.
   std::string content_id;
+  // If set, it replaces `version`, and selects the newest visible version with this draft name. The
+  // version of an existing `pin` must have the name.
+  std::string draft;
+  // If false, a missing `pin` is kNotFound.
+  bool creates_pin = true;
 };
 
 // Totals of one client in this process. The tiers count bytes delivered to callers, by the tier
@@ -73,6 +78,9 @@ class Client {
   // selects the newest version of that name.
   [[nodiscard]] Result<uint64_t> ResolveVersion(std::string_view dataset,
                                                 std::string_view version) const;
+  // Like ResolvePath, but fails with kConflict if several versions have the draft name, including
+  // recently deleted ones. A repeated deletion of its result therefore deletes no second version.
+  [[nodiscard]] Result<DatasetPath> ResolveUniquePath(std::string_view text) const;
   // Like ParseDatasetPath, with the versions of ResolveVersion.
   [[nodiscard]] Result<DatasetPath> ResolvePath(std::string_view text) const;
 
@@ -98,6 +106,8 @@ class Client {
   // Idempotent: an existing pin is returned, unless it contradicts an explicit `version`.
   [[nodiscard]] Result<PinInfo> CreatePin(std::string_view dataset, uint64_t version,
                                           std::string_view name) const;
+  // The same for a path of ParseUnresolvedPath.
+  [[nodiscard]] Result<PinInfo> CreatePin(const DatasetPath& path, std::string_view name) const;
   // Returns named pins and process pins, of every dataset if `dataset` is empty.
   [[nodiscard]] Result<std::vector<PinInfo>> ListPins(std::string_view dataset = {}) const;
   [[nodiscard]] Status ReleasePin(std::string_view dataset, std::string_view name) const;

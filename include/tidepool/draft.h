@@ -18,7 +18,7 @@ namespace tidepool {
 
 struct PublishOptions {
   // The draft's name, random if empty. Reusing a name starts a new attempt and fences the writers
-  // of the old one, unless `attempt_token` matches.
+  // of the old one, unless `attempt_token` matches. It cannot be an integer or "latest".
   std::string draft;
   // Processes that pass the same `draft` and the same non-empty token join one attempt without
   // any other coordination. The token must differ between restarts of a job.
@@ -30,6 +30,9 @@ struct PublishOptions {
   std::optional<uint64_t> base_version;
   // Also fills the cluster's caches, so that a restart reads nothing from the source tier.
   bool is_checkpoint = false;
+  // If set, it replaces `base_version`, and selects the newest visible version with this draft
+  // name.
+  std::string base_draft;
 };
 
 struct ImportOptions {
@@ -93,7 +96,8 @@ class Draft {
                                       std::string_view key_prefix = {},
                                       const ProgressCallback& on_progress = {});
 
-  // Like WriteDirectory, and omits the base version's other objects below `key_prefix`.
+  // Like WriteDirectory, and omits the base version's other objects below `key_prefix`, which
+  // must be empty or end with a slash. The objects that this writer has added stay.
   [[nodiscard]] Status MirrorDirectory(const std::filesystem::path& directory,
                                        std::string_view key_prefix = {},
                                        const ProgressCallback& on_progress = {});

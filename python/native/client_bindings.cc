@@ -8,12 +8,14 @@ namespace tidepool {
 namespace {
 
 void BindHandleMethods(nb::class_<Client>& binding) {
-  binding.def("open", [](const Client& client, std::string_view dataset, uint64_t version,
-                         const std::string& pin, const std::string& content_id) {
-    return OwnedVersion(CallBlocking([&] {
-      return client.Open(dataset, {.version = version, .pin = pin, .content_id = content_id});
-    }));
-  });
+  binding.def(
+      "open", [](const Client& client, std::string_view dataset, uint64_t version,
+                 const std::string& draft, const std::string& pin, const std::string& content_id) {
+        return OwnedVersion(CallBlocking([&] {
+          return client.Open(
+              dataset, {.version = version, .pin = pin, .content_id = content_id, .draft = draft});
+        }));
+      });
   binding.def("open_handle", [](const Client& client, std::string_view handle) {
     return OwnedVersion(CallBlocking([&] { return client.OpenHandle(handle); }));
   });
@@ -35,8 +37,9 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
     return ConvertRecords(CallBlocking([&] { return client.ListVersions(dataset); }));
   });
   binding.def("create_pin", [](const Client& client, std::string_view dataset, uint64_t version,
-                               std::string_view name) {
-    return ConvertRecord(CallBlocking([&] { return client.CreatePin(dataset, version, name); }));
+                               const std::string& draft, std::string_view name) {
+    const DatasetPath path{.dataset = std::string(dataset), .version = version, .draft = draft};
+    return ConvertRecord(CallBlocking([&] { return client.CreatePin(path, name); }));
   });
   binding.def("list_pins", [](const Client& client, std::string_view dataset) {
     return ConvertRecords(CallBlocking([&] { return client.ListPins(dataset); }));
@@ -50,6 +53,9 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
 void BindHistoryMethods(nb::class_<Client>& binding) {
   binding.def("resolve_path", [](const Client& client, const ByteString& text) {
     return ConvertRecord(CallBlocking([&] { return client.ResolvePath(text.bytes); }));
+  });
+  binding.def("resolve_unique_path", [](const Client& client, const ByteString& text) {
+    return ConvertRecord(CallBlocking([&] { return client.ResolveUniquePath(text.bytes); }));
   });
   binding.def("roll_back", [](const Client& client, std::string_view dataset, uint64_t version) {
     return ConvertRecord(CallBlocking([&] { return client.RollBack(dataset, version); }));
@@ -93,6 +99,7 @@ void BindClient(nb::module_& module) {
       .def_rw("attempt_token", &PublishOptions::attempt_token)
       .def_rw("writer", &PublishOptions::writer)
       .def_rw("base_version", &PublishOptions::base_version)
+      .def_rw("base_draft", &PublishOptions::base_draft)
       .def_rw("is_checkpoint", &PublishOptions::is_checkpoint);
 
   nb::class_<Client> binding(module, "Client");
@@ -112,6 +119,10 @@ void BindClient(nb::module_& module) {
   });
   module.def("parse_dataset_path", [](const ByteString& text) {
     return ConvertRecord(GetValueOrRaise(ParseDatasetPath(text.bytes)));
+  });
+  module.def("parse_unresolved_path", [](const ByteString& text) {
+    const DatasetPath path = GetValueOrRaise(ParseUnresolvedPath(text.bytes));
+    return nb::make_tuple(ConvertRecord(path), path.draft);
   });
   module.def("parse_version_number",
              [](std::string_view text) { return GetValueOrRaise(ParseVersionNumber(text)); });

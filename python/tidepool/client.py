@@ -19,6 +19,14 @@ def _find_config(config: ConfigPath) -> Path:
     return _native.find_client_config(config or "").absolute()
 
 
+def _parse_version(path: str) -> tuple[str, int, str]:
+    """Return the dataset, the version number, and the draft name that replaces the number."""
+    parsed, draft = _native.parse_unresolved_path(path)
+    if parsed.key:
+        raise InvalidArgumentError(f"path must be DATASET[@VERSION] without a key, got {path!r}")
+    return parsed.dataset, parsed.version or _native.LATEST_VERSION, draft
+
+
 class Client:
     """A client with its own I/O thread and connections. Thread-safe, fork-safe and picklable.
 
@@ -34,12 +42,8 @@ class Client:
         self._native = _native.connect(self.config_path)
 
     def _resolve_version(self, path: str) -> tuple[str, int]:
-        parsed = self._native.resolve_path(path)
-        if parsed.key:
-            raise InvalidArgumentError(
-                f"path must be DATASET[@VERSION] without a key, got {path!r}"
-            )
-        return parsed.dataset, parsed.version or _native.LATEST_VERSION
+        dataset, _, _ = _parse_version(path)
+        return dataset, self._native.resolve_path(path).version or _native.LATEST_VERSION
 
     def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
         """Pin and return the version at `DATASET[@VERSION]`.
@@ -51,7 +55,7 @@ class Client:
         `content_id`, a version that has another `Version.content_id` raises `ConflictError`.
         """
         require_not_empty(pin=pin, content_id=content_id)
-        native = self._native.open(*self._resolve_version(path), pin or "", content_id or "")
+        native = self._native.open(*_parse_version(path), pin or "", content_id or "")
         return Version(self, native)
 
     def open_handle(self, handle: str) -> Version:
@@ -72,7 +76,8 @@ class Client:
 
         Args:
             draft: The draft's name, random by default. Reusing a name starts a new attempt and
-                fences the writers of the old one, unless `attempt_token` matches.
+                fences the writers of the old one, unless `attempt_token` matches. It cannot be
+                an integer or "latest".
             base: A version as in `open`, whose objects the new version starts with. With
                 "latest", the commit applies its changes to the version that is then the newest.
                 With any other, the new version omits the changes of the versions after it.
@@ -89,7 +94,7 @@ class Client:
         if writer is not None:
             options.writer = writer
         if base is not None:
-            options.base_version = self._resolve_version(f"{dataset}@{base}")[1]
+            _, options.base_version, options.base_draft = _parse_version(f"{dataset}@{base}")
         return Draft(self, self._native.publish(dataset, options), is_single_writer=writer is None)
 
     def join_draft(self, handle: str, writer: str) -> Draft:
@@ -105,7 +110,7 @@ class Client:
 
     def create_pin(self, path: str, name: str) -> records.PinInfo:
         """Create the named pin on `DATASET[@VERSION]`, or return it if it exists."""
-        return self._native.create_pin(*self._resolve_version(path), name)
+        return self._native.create_pin(*_parse_version(path), name)
 
     def list_pins(self, dataset: str | None = None) -> list[records.PinInfo]:
         """Return the named pins and process pins of `dataset`, by default of every dataset."""
@@ -115,9 +120,13 @@ class Client:
         self._native.release_pin(dataset, name)
 
     def delete_version(self, path: str) -> None:
-        """Hide `DATASET@NUMBER` from new readers. Pinned readers continue."""
-        dataset, number = self._resolve_version(path)
-        if number == _native.LATEST_VERSION:
+        """Hide `DATASET@NUMBER` from new readers. Pinned readers continue.
+
+        A draft name raises `ConflictError` unless only one version has it.
+        """
+        dataset, _, _ = _parse_version(path)
+        number = self._native.resolve_unique_path(path).version
+        if not number:
             raise InvalidArgumentError(f"path must be DATASET@NUMBER, got {path!r}")
         self._native.delete_version(dataset, number)
 

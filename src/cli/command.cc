@@ -78,14 +78,6 @@ void InstallInterruptHandler() {
   sigaction(SIGTERM, &action, nullptr);
 }
 
-// Client::Open would create a missing pin, which a mistyped name must not do.
-Status CheckPinExists(const Client& client, const std::string& dataset, const std::string& pin) {
-  return client.ListPins(dataset).and_then([&](const std::vector<PinInfo>& pins) -> Status {
-    if (std::ranges::contains(pins, pin, &PinInfo::name)) return {};
-    return MakeError(ErrorCode::kNotFound, "dataset {} has no pin {:?}", dataset, pin);
-  });
-}
-
 // Gives `command` the options that precede its name.
 void InheritGlobalOptions(CLI::App& command) {
   const CLI::App* root = &command;
@@ -194,7 +186,12 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
 }
 
 Result<DatasetPath> ResolveVersionArgument(const Client& client, std::string_view text) {
-  Result<DatasetPath> path = client.ResolvePath(text);
+  return ParseVersionArgument(text).and_then(
+      [&](const DatasetPath&) { return client.ResolvePath(text); });
+}
+
+Result<DatasetPath> ParseVersionArgument(std::string_view text) {
+  Result<DatasetPath> path = ParseUnresolvedPath(text);
   if (!path || path->key.empty()) return path;
   return MakeError(ErrorCode::kInvalidArgument,
                    "{:?} names a key, but this command applies to a whole version", text);
@@ -202,13 +199,13 @@ Result<DatasetPath> ResolveVersionArgument(const Client& client, std::string_vie
 
 Status RunWithVersion(const CommandContext& context, const std::string& path,
                       const std::string& pin, const VersionAction& action) {
-  const Result<DatasetPath> parts = context.client.ResolvePath(path);
+  const Result<DatasetPath> parts = ParseUnresolvedPath(path);
   if (!parts) return std::unexpected(parts.error());
-  if (!pin.empty()) {
-    if (Status exists = CheckPinExists(context.client, parts->dataset, pin); !exists) return exists;
-  }
-  return context.client.Open(parts->dataset, {.version = parts->version, .pin = pin})
-      .and_then([&](const Version& version) { return action({context, version, parts->key}); });
+  const OpenOptions options{
+      .version = parts->version, .pin = pin, .draft = parts->draft, .creates_pin = false};
+  return context.client.Open(parts->dataset, options).and_then([&](const Version& version) {
+    return action({context, version, parts->key});
+  });
 }
 
 CLI::App& AddVersionCommand(CLI::App& parent, std::string name, std::string description,

@@ -60,6 +60,8 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
 
 // Resolves "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
 Result<DatasetPath> ResolveVersionArgument(const Client& client, std::string_view text);
+// The same, but leaves a draft name to the request that uses the version.
+Result<DatasetPath> ParseVersionArgument(std::string_view text);
 
 struct VersionContext : CommandContext {
   Version version;

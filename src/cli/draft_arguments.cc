@@ -90,9 +90,10 @@ Status PublishDraft(const CommandContext& context, const DraftArguments& argumen
                      "every other writer",
                      options.writer);
   }
-  if (!arguments.base_version.empty()) {
-    const Result<uint64_t> base =
-        context.client.ResolveVersion(arguments.dataset, arguments.base_version);
+  if (IsDraftName(arguments.base_version)) {
+    options.base_draft = arguments.base_version;
+  } else if (!arguments.base_version.empty()) {
+    const Result<uint64_t> base = ParseVersionNumber(arguments.base_version);
     if (!base) return AddContext(base.error(), "--base");
     options.base_version = *base;
   }

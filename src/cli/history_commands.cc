@@ -14,8 +14,8 @@ struct DiffArguments {
 };
 
 Result<Version> OpenArgument(const CommandContext& context, const std::string& text) {
-  return ResolveVersionArgument(context.client, text).and_then([&](const DatasetPath& path) {
-    return context.client.Open(path.dataset, {.version = path.version});
+  return ParseVersionArgument(text).and_then([&](const DatasetPath& path) {
+    return context.client.Open(path.dataset, {.version = path.version, .draft = path.draft});
   });
 }
 

@@ -10,7 +10,8 @@ namespace tidepool {
 namespace {
 
 Status RunDelete(const CommandContext& context, const std::string& text) {
-  const Result<DatasetPath> path = ResolveVersionArgument(context.client, text);
+  const Result<DatasetPath> path = ParseVersionArgument(text).and_then(
+      [&](const DatasetPath&) { return context.client.ResolveUniquePath(text); });
   if (!path) return std::unexpected(path.error());
   if (path->version == kLatestVersion) {
     return MakeError(

@@ -35,7 +35,7 @@ Status MountVersion(const VersionContext& context, MountOptions options) {
 }
 
 Status RunMountCommand(const CommandContext& context, const MountArguments& arguments) {
-  return ResolveVersionArgument(context.client, arguments.path).and_then([&](const DatasetPath&) {
+  return ParseVersionArgument(arguments.path).and_then([&](const DatasetPath&) {
     return RunWithVersion(context, arguments.path, arguments.pin,
                           std::bind_back(MountVersion, arguments.options));
   });

@@ -15,10 +15,9 @@ struct PinArguments {
 };
 
 Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
-  return ResolveVersionArgument(context.client, arguments.path)
-      .and_then([&](const DatasetPath& path) {
-        return context.client.CreatePin(path.dataset, path.version, arguments.name);
-      })
+  return ParseVersionArgument(arguments.path)
+      .and_then(
+          [&](const DatasetPath& path) { return context.client.CreatePin(path, arguments.name); })
       .transform([&](const PinInfo& pin) {
         PrintResult(context.is_json, pin,
                     std::format("Pinned {}@{} as {}", pin.dataset, pin.version, pin.name));

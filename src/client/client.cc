@@ -35,7 +35,9 @@ Result<Version> Client::Open(std::string_view dataset, const OpenOptions& option
                      {.dataset = std::string(dataset),
                       .version = options.version,
                       .named_pin = options.pin,
-                      .content_id = options.content_id},
+                      .content_id = options.content_id,
+                      .draft = options.draft,
+                      .creates_pin = options.creates_pin},
                      options.pin);
 }
 
@@ -44,6 +46,12 @@ Result<Version> Client::OpenHandle(std::string_view handle) const {
 }
 
 Result<Draft> Client::Publish(std::string_view dataset, const PublishOptions& options) const {
+  if (!options.draft.empty() && !IsDraftName(options.draft)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "draft name {0:?} is a number or \"latest\", so {1}@{0} would select another "
+                     "version: add a prefix, as in \"step-{0}\"",
+                     options.draft, dataset);
+  }
   return OpenDraft(impl_,
                    [&](ClientCore& core) { return core.Publish(std::string(dataset), options); });
 }
@@ -70,9 +78,20 @@ Result<VersionHistory> Client::GetVersionHistory(std::string_view dataset) const
   return CallMeta(*impl_, &MetaClient::GetVersionHistory, dataset);
 }
 
+Result<DatasetPath> Client::ResolveUniquePath(std::string_view text) const {
+  return ParseDatasetPath(text, [&](std::string_view dataset, std::string_view version) {
+    return IsDraftName(version) ? CallMeta(*impl_, &MetaClient::FindUniqueVersion, dataset, version)
+                                : ParseVersionNumber(version);
+  });
+}
+
 Result<PinInfo> Client::CreatePin(std::string_view dataset, uint64_t version,
                                   std::string_view name) const {
-  return CallMeta(*impl_, &MetaClient::CreatePin, dataset, version, name);
+  return CreatePin({.dataset = std::string(dataset), .version = version}, name);
+}
+
+Result<PinInfo> Client::CreatePin(const DatasetPath& path, std::string_view name) const {
+  return CallMeta(*impl_, &MetaClient::CreatePin, path.dataset, path.version, name, path.draft);
 }
 
 Result<std::vector<PinInfo>> Client::ListPins(std::string_view dataset) const {

@@ -19,7 +19,13 @@ const std::string& GetHostName(const ClientConfig& config, const ClientEnvironme
   return config.node_name.empty() ? environment.host : config.node_name;
 }
 
-Status CheckContentId(const OpenRequest& request, const VersionInfo& version) {
+Status CheckOpenedVersion(const OpenRequest& request, const VersionInfo& version) {
+  if (!request.draft.empty() && request.draft != version.draft) {
+    return MakeError(ErrorCode::kConflict,
+                     "{}@{} has the draft name {:?}, expected {:?}: upgrade the metadata nodes and "
+                     "the host's node before this client",
+                     version.dataset, version.number, version.draft, request.draft);
+  }
   if (request.content_id.empty() || request.content_id == version.content_id) return {};
   return MakeError(ErrorCode::kConflict,
                    "{}@{} has content_id {}, expected {:?}: it is another version, possibly of "
@@ -79,7 +85,7 @@ Task<Result<std::shared_ptr<VersionReader>>> ClientCore::Open(OpenRequest reques
   const Result<ReadPlan> plan = co_await PinVersion(request);
   if (!plan) co_return std::unexpected(plan.error());
   const Result<ClientContext> context = GetContext(plan->source);
-  const Result<ManifestPagePtr> root = CheckContentId(request, plan->version).and_then([&] {
+  const Result<ManifestPagePtr> root = CheckOpenedVersion(request, plan->version).and_then([&] {
     return ManifestPage::ParseRoot(plan->manifest_root);
   });
   if (!context || !root) {
@@ -134,7 +140,8 @@ Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::Publish(std::string datas
   request.dataset = std::move(dataset);
   request.name = options.draft;
   request.token = options.attempt_token;
-  request.base_version = options.base_version;
+  if (options.base_draft.empty()) request.base_version = options.base_version;
+  request.base_draft = options.base_draft;
   request.is_checkpoint = options.is_checkpoint;
   co_return co_await StartWriter(meta_.BeginDraft(request), options.writer);
 }

@@ -62,18 +62,30 @@ Task<Status> DraftWriter::Copy(std::vector<ObjectCopy> copies) {
 }
 
 Task<Status> DraftWriter::RemoveBaseObjects(std::string prefix) {
+  if (!prefix.empty() && !prefix.ends_with('/')) {
+    co_return MakeError(
+        ErrorCode::kInvalidArgument,
+        "a mirror with the prefix {:?} would remove every key that starts with it: pass {:?}",
+        prefix, prefix + '/');
+  }
   if (!base_) co_return {};
   AddUnchangedPattern(prefix);
+  FragmentWriter removals(uploader_);
   const PageLoader loader = std::bind_front(&ManifestReader::LoadPage, &*base_);
   for (ListOptions options{.prefix = std::move(prefix)};;) {
     const Result<ListPage> page = co_await ListObjects(loader, base_->root(), options);
     if (!page) co_return std::unexpected(page.error());
-    for (const ObjectInfo& object : page->objects) {
-      if (Status status = co_await Remove(object.key); !status) co_return status;
-    }
-    if (!page->next_start_after) co_return {};
+    if (Status status = co_await WaitUntilWritable(); !status) co_return status;
+    for (const ObjectInfo& object : page->objects)
+      removals.AddStoredObject({.key = object.key, .is_removal = true});
+    if (!page->next_start_after) break;
     options.start_after = *page->next_start_after;
   }
+  if (removals.IsEmpty()) co_return {};
+  const Result<ManifestRoot> root = co_await removals.Finish(MakePageLoader(context_.source));
+  // Every object of this writer overrides the removal of its key, whenever it was added.
+  const Permit permit = co_await finish_mutex_.Acquire();
+  co_return root.transform(std::bind_front(&FragmentWriter::PrependFragment, &fragment_));
 }
 
 Task<Result<StoredObject>> DraftWriter::FindStoredObject(ManifestReader& manifest,

@@ -113,6 +113,9 @@ Task<Status> DraftWriter::CloseObject(ObjectBuilder& object) {
 Task<Status> DraftWriter::AddStoredObject(StoredObject object) {
   if (Status status = ValidateKey(object.key); !status) co_return status;
   co_return (co_await WaitUntilWritable()).transform([&] {
+    for (const SegmentPtr& segment : object.segments) {
+      if (!segment->blob.store.empty()) in_place_hash_ += segment->GetId().low;
+    }
     fragment_.AddStoredObject(std::move(object));
   });
 }
@@ -138,7 +141,13 @@ Task<Result<std::optional<StoredObject>>> DraftWriter::FindBaseObject(std::strin
 Task<Status> DraftWriter::RunAtomically(Task<Status> writes) {
   if (Status status = CheckWritable(); !status) co_return status;
   ++incomplete_batch_count_;
-  co_return (co_await writes).transform([&] { --incomplete_batch_count_; });
+  const Status status = co_await writes;
+  // A committed attempt does not pin its base, so a missing page of it is no damage.
+  if (info_.committed_version != 0 && GetErrorCode(status) == ErrorCode::kMalformedData) {
+    co_return MakeError(ErrorCode::kConflict, "draft {:?} was already committed as {}@{}",
+                        info_.name, info_.dataset, info_.committed_version);
+  }
+  co_return status.transform([&] { --incomplete_batch_count_; });
 }
 
 Task<Status> DraftWriter::Finish() {
@@ -154,9 +163,9 @@ Task<Status> DraftWriter::Finish() {
     if (!fragment) co_return std::unexpected(fragment.error());
     finished_fragment_ = *std::move(fragment);
   }
-  Status status = co_await context_.meta.FinishWriter(info_.dataset, info_.attempt, writer_,
-                                                      *finished_fragment_,
-                                                      {std::from_range, unchanged_patterns_});
+  Status status = co_await context_.meta.FinishWriter(
+      info_.dataset, info_.attempt, writer_, *finished_fragment_,
+      {std::from_range, unchanged_patterns_}, in_place_hash_);
   is_finish_recorded_ = status.has_value();
   co_return status;
 }

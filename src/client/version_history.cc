@@ -9,9 +9,7 @@
 namespace tidepool {
 
 Result<uint64_t> Client::ResolveVersion(std::string_view dataset, std::string_view version) const {
-  Result<uint64_t> number = ParseVersionNumber(version);
-  // Text such as "0" or "-1" is a mistyped number, and needs no request.
-  if (number || version.find_first_not_of("+-0123456789") == std::string_view::npos) return number;
+  if (!IsDraftName(version)) return ParseVersionNumber(version);
   const Result<std::vector<VersionInfo>> versions = ListVersions(dataset);
   if (!versions) return std::unexpected(versions.error());
   const auto matches = std::ranges::find_last(*versions, version, &VersionInfo::draft);

@@ -216,8 +216,8 @@ class HostAgentImpl final : public HostAgent {
     request.owner = peer.name;
     request.is_owner_admin = peer.roles.Contains(Role::kAdmin);
     std::string key =
-        std::format("{:?}{}{:?}{}{:?}{}", request.dataset, request.version, request.name,
-                    request.release_count, request.owner, request.is_owner_admin);
+        std::format("{:?}{}{:?}{:?}{}{:?}{}", request.dataset, request.version, request.draft,
+                    request.name, request.release_count, request.owner, request.is_owner_admin);
     return pin_creations_.Submit(std::move(key), std::move(request));
   }
 

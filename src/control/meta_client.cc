@@ -84,6 +84,14 @@ bool IsFinal(const Result<T>& result) {
   return result || !result.error().IsRetryable();
 }
 
+// Returns the state that a change of `dataset` names. After a refusal, that is the state of an
+// absent dataset, so that the service refuses and audits the change itself.
+Task<Result<wire::VersionListT>> ReadDatasetCounters(MetaChannel& service, std::string dataset) {
+  const Result<wire::VersionListT> list =
+      co_await service.Call(kListVersions, {.dataset = std::move(dataset), .omits_versions = true});
+  co_return IsFinal(list) ? list.value_or(wire::VersionListT{}) : list;
+}
+
 // Fails unless `node` is in the cluster of `service`, which the requests to `node` then name. If
 // the node's metadata addresses include the client's, the client needs no connection to them.
 Task<Status> VerifyNodeCluster(MetaChannel& node, MetaChannel& service,
@@ -134,25 +142,28 @@ Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
       .version = request.version,
       .holders = {EncodeHolder(options_.process, {})},
       .named_pin = request.named_pin,
-      .parent_pin = request.parent_pin.substr(0, request.parent_pin.find(kShareSeparator))};
+      .parent_pin = request.parent_pin.substr(0, request.parent_pin.find(kShareSeparator)),
+      .draft = request.draft};
   if (node_ && options_.processes != nullptr && request.named_pin.empty() &&
       !group.parent_pin.empty()) {
     co_return co_await OpenCopy(group);
   }
   bool use_node = node_ != nullptr;
   Result<ReadPlan> plan = co_await OpenExisting(group, use_node);
-  if (request.named_pin.empty()) co_return plan;
+  if (request.named_pin.empty() || !request.creates_pin) co_return plan;
 
   const wire::NamedPinRequestT creation{.dataset = request.dataset,
                                         .name = request.named_pin,
                                         .id = GenerateId(runtime_.random()),
-                                        .version = request.version};
+                                        .version = request.version,
+                                        .draft = request.draft};
   // It repeats only if another client's pin was released and its version collected meanwhile.
   while (!plan && plan.error().code == ErrorCode::kNotFound && group.parent_pin != creation.id) {
     const Result<wire::PinT> pin = co_await FindOrCreatePin(creation, use_node);
     if (!pin) co_return std::unexpected(pin.error());
     // The pin may already be released again, so the open names its version and id.
     group.named_pin.clear();
+    group.draft.clear();
     group.version = pin->version;
     group.parent_pin = pin->id;
     plan = co_await OpenExisting(group, use_node);
@@ -343,12 +354,13 @@ Task<Result<MemberListPtr>> MetaClient::GetMembers() {
   co_return (co_await RefreshMembers(*service_)).transform([this] { return members_->list(); });
 }
 
-Task<Result<PinInfo>> MetaClient::CreatePin(std::string dataset, uint64_t version,
-                                            std::string name) {
+Task<Result<PinInfo>> MetaClient::CreatePin(std::string dataset, uint64_t version, std::string name,
+                                            std::string draft) {
   wire::NamedPinRequestT request{.dataset = std::move(dataset),
                                  .name = std::move(name),
                                  .id = GenerateId(runtime_.random()),
-                                 .version = version};
+                                 .version = version,
+                                 .draft = std::move(draft)};
   bool use_node = false;
   co_return (co_await FindOrCreatePin(std::move(request), use_node)).transform(DecodePin);
 }
@@ -379,8 +391,14 @@ Task<Result<std::vector<PinInfo>>> MetaClient::ListPins(std::string dataset) {
 
 Task<Result<DraftInfo>> MetaClient::BeginDraft(DraftRequest request) {
   if (request.name.empty()) request.name = GenerateId(runtime_.random());
-  if (request.token.empty()) request.token = GenerateId(runtime_.random());
-  return service_->Call(kBeginDraft, std::move(request));
+  request.has_random_token = request.token.empty();
+  if (request.has_random_token) request.token = GenerateId(runtime_.random());
+  request.names_fenced_attempt = true;
+  while (true) {
+    Result<DraftInfo> draft = co_await service_->Call(kBeginDraft, request);
+    if (!draft || draft->open_attempt.empty()) co_return draft;
+    request.fenced_attempt = std::move(draft->open_attempt);
+  }
 }
 
 Task<Result<DraftInfo>> MetaClient::JoinDraft(std::string dataset, std::string attempt) {
@@ -389,12 +407,14 @@ Task<Result<DraftInfo>> MetaClient::JoinDraft(std::string dataset, std::string a
 
 Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, std::string writer,
                                       std::string fragment,
-                                      std::vector<std::string> unchanged_patterns) {
+                                      std::vector<std::string> unchanged_patterns,
+                                      uint64_t in_place_hash) {
   wire::WriterRequestT request{.dataset = std::move(dataset),
                                .attempt = std::move(attempt),
                                .writer = std::move(writer),
                                .fragment = std::move(fragment),
-                               .unchanged_patterns = std::move(unchanged_patterns)};
+                               .unchanged_patterns = std::move(unchanged_patterns),
+                               .in_place_hash = in_place_hash};
   co_return DiscardValue(co_await service_->Call(kFinishWriter, std::move(request)));
 }
 
@@ -406,7 +426,8 @@ Task<Result<VersionInfo>> MetaClient::Commit(std::string dataset, std::string at
                                .writers = std::move(writers),
                                .should_rebase = options.should_rebase,
                                .allows_overwrite = options.allows_overwrite,
-                               .is_partial = options.is_partial};
+                               .is_partial = options.is_partial,
+                               .request_id = GenerateId(runtime_.random())};
   co_return (co_await service_->Call(kCommitDraft, std::move(request))).transform(DecodeVersion);
 }
 
@@ -433,18 +454,41 @@ Task<Result<VersionHistory>> MetaClient::GetVersionHistory(std::string dataset) 
   co_return VersionHistory{DecodeAll(list->versions, DecodeVersion), list->highest_number};
 }
 
+Task<Result<uint64_t>> MetaClient::FindUniqueVersion(std::string dataset, std::string draft) {
+  const auto list = co_await service_->Call(kListVersions, {.dataset = dataset, .draft = draft});
+  if (!list) co_return std::unexpected(list.error());
+  if (list->draft_version_count == 1) co_return list->versions.at(0).number;
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "{0} versions of dataset '{1}' have or had the draft name {2:?}: pass a version "
+      "number from 'tidepool ls {1} --versions'",
+      list->draft_version_count, dataset, draft);
+}
+
 Task<Status> MetaClient::DeleteVersion(std::string dataset, uint64_t version) {
-  co_return DiscardValue(
-      co_await service_->Call(kDeleteVersion, {.dataset = std::move(dataset),
-                                               .version = version,
-                                               .request_id = GenerateId(runtime_.random())}));
+  const Result<wire::VersionListT> counters = co_await ReadDatasetCounters(*service_, dataset);
+  if (!counters) co_return std::unexpected(counters.error());
+  const wire::DeleteRequestT request{.dataset = std::move(dataset),
+                                     .version = version,
+                                     .request_id = GenerateId(runtime_.random()),
+                                     .highest_number = counters->highest_number};
+  co_return DiscardValue(co_await service_->Call(kDeleteVersion, request));
 }
 
 Task<Status> MetaClient::SetRetention(std::string dataset, uint64_t retain_count) {
-  co_return DiscardValue(
-      co_await service_->Call(kSetRetention, {.dataset = std::move(dataset),
-                                              .retain_count = retain_count,
-                                              .request_id = GenerateId(runtime_.random())}));
+  wire::RetentionRequestT request{.dataset = dataset,
+                                  .retain_count = retain_count,
+                                  .request_id = GenerateId(runtime_.random())};
+  // Only this loop renews the counters, so a delayed duplicate never replaces a later setting.
+  for (Status status;;) {
+    const Result<wire::VersionListT> counters = co_await ReadDatasetCounters(*service_, dataset);
+    if (!counters) co_return std::unexpected(counters.error());
+    if (request.retention_sequence == counters->retention_sequence) co_return status;
+    request.retention_sequence = counters->retention_sequence;
+    request.highest_number = counters->highest_number;
+    status = DiscardValue(co_await service_->Call(kSetRetention, request));
+    if (GetErrorCode(status) != ErrorCode::kConflict) co_return status;
+  }
 }
 
 Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {

@@ -44,6 +44,9 @@ struct OpenRequest {
   std::string parent_pin;
   // If set, ClientCore::Open fails with kConflict on a version with another content id.
   std::string content_id;
+  // See OpenOptions.
+  std::string draft;
+  bool creates_pin = true;
 };
 
 struct ReadPlan {
@@ -75,8 +78,9 @@ class MetaClient {
   // Returns the current member list. Only changes are transferred.
   Task<Result<MemberListPtr>> GetMembers();
 
-  // Returns an existing pin of that name, unless it contradicts an explicit `version`.
-  Task<Result<PinInfo>> CreatePin(std::string dataset, uint64_t version, std::string name);
+  // Returns an existing pin of that name, unless it contradicts an explicit `version` or `draft`.
+  Task<Result<PinInfo>> CreatePin(std::string dataset, uint64_t version, std::string name,
+                                  std::string draft = {});
   // Releases the pin with that PinInfo::name. Only its owner and administrators may.
   Task<Status> ReleasePin(std::string dataset, std::string name);
   // Lists the pins of every dataset if `dataset` is empty.
@@ -90,7 +94,8 @@ class MetaClient {
   // Records a writer's serialized manifest fragment. Its blobs must be durable. Fails with
   // kConflict if the attempt was fenced or the writer finished with another fragment.
   Task<Status> FinishWriter(std::string dataset, std::string attempt, std::string writer,
-                            std::string fragment, std::vector<std::string> unchanged_patterns = {});
+                            std::string fragment, std::vector<std::string> unchanged_patterns = {},
+                            uint64_t in_place_hash = 0);
   // See Draft::Commit. Unless `writers` are the finished writers, it fails with kConflict and the
   // draft stays open.
   Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,
@@ -101,6 +106,8 @@ class MetaClient {
   // Returns the visible versions, oldest first.
   Task<Result<std::vector<VersionInfo>>> ListVersions(std::string dataset);
   Task<Result<VersionHistory>> GetVersionHistory(std::string dataset);
+  // See Client::ResolveUniquePath.
+  Task<Result<uint64_t>> FindUniqueVersion(std::string dataset, std::string draft);
   Task<Status> DeleteVersion(std::string dataset, uint64_t version);
   Task<Status> SetRetention(std::string dataset, uint64_t retain_count);
 

@@ -42,9 +42,9 @@ PinSession::PinSession(Runtime& runtime, MetaChannel& service, Options options)
                 std::bind_front(&PinSession::ReleaseBatch, this)) {}
 
 Task<Result<PinnedVersion>> PinSession::Open(wire::PinGroupT request) {
-  std::string key =
-      std::format("{:?}{}{:?}{:?}{:?}{}", request.dataset, request.version, request.named_pin,
-                  request.parent_pin, request.holders.front().owner, request.is_owner_admin);
+  std::string key = std::format("{:?}{}{:?}{:?}{:?}{:?}{}", request.dataset, request.version,
+                                request.draft, request.named_pin, request.parent_pin,
+                                request.holders.front().owner, request.is_owner_admin);
   return opens_.Submit(std::move(key), std::move(request));
 }
 

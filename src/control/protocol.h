@@ -73,6 +73,8 @@ inline constexpr ControlMethod<wire::DatasetRequestT, wire::VersionListT> kListV
 inline constexpr ControlMethod<wire::EmptyT, wire::ClusterStatusT> kGetClusterStatus{12};
 inline constexpr ControlMethod<wire::DescribeRequestT, wire::ClusterDescriptionT> kDescribeCluster{
     41};
+// Succeeds once every source endpoint has answered the metadata node.
+inline constexpr ControlMethod<wire::EmptyT, wire::EmptyT> kProbeSource{60};
 inline constexpr ControlMethod<wire::DraftRequestT, wire::DraftT> kBeginDraft{13, kPublisherRoles};
 inline constexpr ControlMethod<wire::AttemptRequestT, wire::DraftT> kJoinDraft{14, kPublisherRoles};
 inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter{15,

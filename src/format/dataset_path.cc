@@ -41,12 +41,28 @@ Result<DatasetPath> ParseDatasetPath(std::string_view text,
   });
 }
 
+Result<DatasetPath> ParseUnresolvedPath(std::string_view text) {
+  std::string_view draft;
+  Result<DatasetPath> path =
+      ParseDatasetPath(text, [&](std::string_view, std::string_view version) {
+        if (IsDraftName(version)) draft = version;
+        return draft.empty() ? ParseVersionNumber(version) : kLatestVersion;
+      });
+  if (path) path->draft = draft;
+  return path;
+}
+
+bool IsDraftName(std::string_view version) {
+  const size_t sign_length = version.starts_with('+') || version.starts_with('-') ? 1 : 0;
+  return version != "latest" &&
+         version.find_first_not_of("0123456789", sign_length) != std::string_view::npos;
+}
+
 Result<uint64_t> ParseVersionNumber(std::string_view text) {
   if (text == "latest") return kLatestVersion;
-  const std::string_view digits = text.substr(text.starts_with('v') ? 1 : 0);
   uint64_t number = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
-  if (error != std::errc() || end != digits.end() || number == 0) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || number == 0) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "invalid version {:?}: expected a positive number or \"latest\"", text);
   }
@@ -54,8 +70,9 @@ Result<uint64_t> ParseVersionNumber(std::string_view text) {
 }
 
 std::string FormatDatasetPath(const DatasetPath& path) {
-  return std::format("{}@{}{}{}", path.dataset,
-                     path.version == kLatestVersion ? "latest" : std::to_string(path.version),
+  const std::string number =
+      path.version == kLatestVersion ? "latest" : std::to_string(path.version);
+  return std::format("{}@{}{}{}", path.dataset, path.draft.empty() ? number : path.draft,
                      path.key.empty() ? "" : "/", path.key);
 }
 

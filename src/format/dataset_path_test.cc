@@ -8,7 +8,7 @@ namespace {
 TEST(DatasetPathTest, ParsesEveryForm) {
   EXPECT_EQ(ParseDatasetPath("tokens"), (DatasetPath{"tokens", kLatestVersion, ""}));
   EXPECT_EQ(ParseDatasetPath("tokens@latest/"), (DatasetPath{"tokens", kLatestVersion, ""}));
-  EXPECT_EQ(ParseDatasetPath("tidepool://tokens@v3/a"), (DatasetPath{"tokens", 3, "a"}));
+  EXPECT_EQ(ParseDatasetPath("tidepool://tokens@3/a"), (DatasetPath{"tokens", 3, "a"}));
 }
 
 TEST(DatasetPathTest, KeepsKeyVerbatim) {

@@ -35,6 +35,10 @@ class FragmentWriter {
   // `bytes` must not exceed kMaxPackedObjectSize.
   void AddPackedObject(std::string key, ByteView bytes);
   void AddStoredObject(StoredObject object);
+  // Adds the entries of `fragment` as if they preceded all others. Not concurrently with Finish.
+  void PrependFragment(ManifestRoot fragment) {
+    spilled_runs_.insert(spilled_runs_.begin(), std::move(fragment));
+  }
 
   [[nodiscard]] bool IsEmpty() const { return run_.empty() && spilled_runs_.empty(); }
   // Returns whether an object or a removal was added for `key`. It may upload the spilled runs.

@@ -31,6 +31,17 @@ class Breakpoint {
     co_return result;
   }
 
+  template <typename T>
+  Task<T> HoldWhileSourceIsSilent(Task<T> operation) {
+    while (is_source_silent) co_await resumed_.Wait();
+    co_return co_await operation;
+  }
+
+  // Faults of this node's access to the source.
+  bool is_source_silent = false;
+  bool fails_reads = false;        // Of blobs, with kIoError.
+  std::string refused_key_suffix;  // If set, the writes of such keys are kUnavailable.
+
  private:
   Task<> TakeStep() {
     if (remaining_count_ == 0) {
@@ -77,20 +88,23 @@ class InterceptedSource final : public SourceStore {
   Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
                              std::vector<ReadDestination> destinations,
                              SourceReadOptions options) override {
-    return breakpoint_.Intercept(source_.ReadScattered(blob, offset, destinations, options));
+    if (breakpoint_.fails_reads) return InjectError(ErrorCode::kIoError);
+    return Intercept(source_.ReadScattered(blob, offset, destinations, options));
   }
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
-    return breakpoint_.Intercept(source_.Put(key, parts, options));
+    const std::string& suffix = breakpoint_.refused_key_suffix;
+    if (!suffix.empty() && key.ends_with(suffix)) return InjectError(ErrorCode::kUnavailable);
+    return Intercept(source_.Put(key, parts, options));
   }
-  Task<Result<Buffer>> Get(std::string key) override {
-    return breakpoint_.Intercept(source_.Get(key));
+  Task<Result<Buffer>> Get(std::string key) override { return Intercept(source_.Get(key)); }
+  Task<Result<SourceObject>> Stat(BlobLocation blob) override {
+    return breakpoint_.HoldWhileSourceIsSilent(source_.Stat(blob));
   }
-  Task<Result<SourceObject>> Stat(BlobLocation blob) override { return source_.Stat(blob); }
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override {
-    return breakpoint_.Intercept(source_.List(listing));
+    return Intercept(source_.List(listing));
   }
   Task<Result<DeleteOutcome>> Delete(std::string key) override {
-    return breakpoint_.Intercept(source_.Delete(key));
+    return Intercept(source_.Delete(key));
   }
   void SetIdentity(SourceIdentity identity) override { source_.SetIdentity(identity); }
   [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {
@@ -99,6 +113,13 @@ class InterceptedSource final : public SourceStore {
   [[nodiscard]] const SourceStatistics& statistics() const override { return source_.statistics(); }
 
  private:
+  static Task<Status> InjectError(ErrorCode code) { co_return MakeError(code, "injected fault"); }
+
+  template <typename T>
+  Task<T> Intercept(Task<T> operation) {
+    return breakpoint_.Intercept(breakpoint_.HoldWhileSourceIsSilent(std::move(operation)));
+  }
+
   SourceStore& source_;
   Breakpoint& breakpoint_;
 };

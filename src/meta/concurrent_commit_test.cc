@@ -33,9 +33,9 @@ TEST_F(RebaseTest, ConcurrentCommitsKeepAllObjects) {
 TEST(RebaseInterleavingTest, SurvivesTheCollectionOfItsBaseAtAnyStep) {
   for (size_t step_count = 0;; ++step_count) {
     TestCluster cluster;
+    const DraftInfo draft = cluster.PrepareDraft("rebased");
     cluster.Publish("old");
     cluster.Require(cluster.second.SetRetention(kDataset, 1));
-    const DraftInfo draft = cluster.PrepareDraft("rebased");
     uint64_t replacement = 0;
     const auto result = cluster.InterleaveAtStep(step_count, Commit(cluster.first, draft), [&] {
       replacement = cluster.Publish("replacement");
@@ -234,6 +234,129 @@ TEST_F(RebaseTest, ExpectationOfACollectedVersionConflicts) {
   Delete(1);
   Collect();
   EXPECT_THAT(Run(Commit(client, draft, {})), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(RebaseTest, RebaseConflictsOnceItsExpectedVersionIsCollected) {
+  Publish("removed");
+  const DraftInfo draft = PrepareChange(*this, std::nullopt, "removed", 1);
+  Require(client.SetRetention(kDataset, 1));
+  Publish("successor");
+  Collect();
+  EXPECT_THAT(Run(Commit(client, draft)), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(RebaseTest, RetentionOfADelayedCommitSparesItsSuccessor) {
+  Publish("first");
+  Require(client.SetRetention(kDataset, 2));
+  const DraftInfo harmless = PrepareDraft("harmless");
+  const DraftInfo delayed = PrepareDraft("delayed");
+  Publish("successor");
+  EXPECT_THAT(Run(Commit(client, harmless, {})), IsOk());
+  EXPECT_THAT(Run(Commit(client, delayed, {})), FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(2, 3));
+  EXPECT_EQ(Publish("delayed"), 4);
+}
+
+TEST_F(RebaseTest, PublicationTimeIncreasesAfterAClockStep) {
+  const VersionInfo earlier = Require(Commit(first, PrepareDraft("a")));
+  metas[0].process.clock().ShiftWallTime(-10s);
+  EXPECT_GT(Require(Commit(first, PrepareDraft("b"))).published_at, earlier.published_at);
+}
+
+TEST(ConflictTest, WriterThatFinishesBetweenPagesOfTheScanIsNotOmitted) {
+  // The later steps follow the scan.
+  for (size_t step_count = 0; step_count < 16; ++step_count) {
+    TestCluster cluster;
+    const DraftInfo draft = cluster.PrepareDraft("step");
+    const ManifestRoot empty_fragment = cluster.WriteFragment(draft, "empty", 0);
+    const auto finish_writer = [&](const std::string& name, const ManifestRoot& fragment) {
+      return cluster.Run(cluster.second.FinishWriter(kDataset, draft.attempt, name, fragment));
+    };
+    for (size_t index = 0; index < kCatalogPageSize; ++index)
+      ASSERT_THAT(finish_writer(std::format("rank-{}", index), empty_fragment), IsOk());
+    Status finished;
+    const auto result = cluster.InterleaveAtStep(
+        step_count, cluster.first.Commit(kDataset, draft.attempt, {"main", "rank-last"}), [&] {
+          finished = finish_writer("extra", cluster.WriteFragment(draft, "extra", 1));
+          std::ignore = finish_writer("rank-last", empty_fragment);
+        });
+    if (!result) break;
+    EXPECT_FALSE(result->has_value() && finished.has_value()) << step_count;
+  }
+}
+
+TEST(ConflictTest, CommitDoesNotBuildOnAVersionWhoseDeletionHasStarted) {
+  size_t pending_count = 0;
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("first");
+    const DraftInfo draft = cluster.PrepareDraft("added", kLatestVersion);
+    const VersionRecord deleted{.number = cluster.Publish("deleted", kLatestVersion)};
+    const auto commit_draft = [&] {
+      if (!cluster.etcd.data.entries.at(GetKeyOfRecord(kDataset, deleted))
+               .value.contains("deleting"))
+        return;
+      ++pending_count;
+      EXPECT_EQ(cluster.Require(Commit(cluster.second, draft)).object_count, 2 * kObjectsPerDraft);
+    };
+    if (!cluster.InterleaveAtStep(step_count, cluster.first.DeleteVersion(kDataset, 2),
+                                  commit_draft))
+      break;
+  }
+  EXPECT_GT(pending_count, 0);
+}
+
+TEST_F(RebaseTest, RecoveryFindsNoCommitThatFollowsAnUnrecordedOne) {
+  Publish("first");
+  const std::array drafts = {PrepareDraft("unrecorded", kLatestVersion),
+                             PrepareDraft("rebased", kLatestVersion)};
+  for (MetaNode& meta : metas)
+    meta.breakpoint.refused_key_suffix = "versions/" + FormatSequenceNumber(2) + ".1";
+  for (const DraftInfo& draft : drafts) EXPECT_FALSE(Run(Commit(client, draft)));
+  Require(client.Recover());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
+}
+
+TEST(ConflictTest, ReadErrorAtAnyStepLeavesTheDraftOpen) {
+  size_t failure_count = 0;
+  for (size_t step_count = 0;; step_count += 2) {
+    TestCluster cluster;
+    cluster.Publish("first");
+    const DraftInfo draft = cluster.PrepareDraft("second", kLatestVersion);
+    const auto result = cluster.InterleaveAtStep(step_count, Commit(cluster.first, draft), [&] {
+      cluster.metas[0].breakpoint.fails_reads = true;
+    });
+    if (!result) break;
+    failure_count += result->has_value() ? 0 : 1;
+    EXPECT_TRUE(result->has_value() || result->error().IsRetryable()) << step_count;
+    EXPECT_THAT(cluster.Run(Commit(cluster.second, draft)), IsOk()) << step_count;
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
+TEST_F(RebaseTest, QueuedCommitsEndWithinTheRetryTimeout) {
+  std::vector<DraftInfo> drafts;
+  for (const char name : std::string_view("abcde")) drafts.push_back(PrepareDraft({name}));
+  metas[0].breakpoint.is_source_silent = true;
+  const auto commits =
+      drafts |
+      std::views::transform([&](const DraftInfo& draft) { return Start(Commit(first, draft)); }) |
+      std::ranges::to<std::vector>();
+  simulator.RunFor(config.source.retry_timeout + 2s);
+  for (const auto& commit : commits) {
+    ASSERT_TRUE(commit->has_value());
+    EXPECT_THAT(**commit, FailsWith(ErrorCode::kDeadlineExceeded));
+  }
+  for (const DraftInfo& draft : drafts) EXPECT_THAT(Run(Commit(second, draft)), IsOk());
+}
+
+TEST_F(RebaseTest, RecordOfARefusedDraftStaysSmall) {
+  const std::string prefix(1000, '\xff');
+  Require(Commit(client, PrepareChange(*this, std::nullopt, prefix, 1)));
+  const DraftInfo draft = PrepareChange(*this, kLatestVersion, prefix + "/0", 1);
+  EXPECT_THAT(Run(Commit(client, draft)), FailsWith(ErrorCode::kConflict));
+  const std::string key = GetKeyOfRecord(kDataset, DraftRecord{.attempt = draft.attempt});
+  EXPECT_LT(etcd.data.entries.at(key).value.size(), 2048);
 }
 
 }  // namespace

@@ -31,27 +31,39 @@ Status DatasetState::CheckExists() const {
 }
 
 bool DatasetState::HasPendingChanges() const {
-  return head.retention.is_pending ||
+  return head.retention.is_pending || head.unstamped_count != 0 ||
          std::ranges::any_of(GetRecords<VersionRecord>(), &VersionRecord::IsPending) ||
          std::ranges::any_of(GetRecords<NamedPinRecord>(), &NamedPinRecord::IsPending);
 }
 
 bool DatasetState::IsApplyingRetention() const {
-  return std::ranges::any_of(GetRecords<VersionRecord>(), [](const VersionRecord& version) {
-    return version.state == VersionState::kDeleting && version.delete_request_id.empty();
-  });
+  return head.retention.is_pending ||
+         std::ranges::any_of(GetRecords<VersionRecord>(), [](const VersionRecord& version) {
+           return version.state == VersionState::kDeleting && version.delete_request_id.empty();
+         });
 }
 
 const VersionRecord* DatasetState::FindVersion(uint64_t number) const {
   return FindRecord<VersionRecord>(FormatSequenceNumber(number));
 }
 
-Result<const VersionRecord*> DatasetState::ResolveVersion(uint64_t number) const {
+Result<const VersionRecord*> DatasetState::ResolveVersion(uint64_t number,
+                                                          std::string_view draft) const {
+  if (const Status exists = CheckExists(); !exists) return std::unexpected(exists.error());
+  if (!draft.empty()) {
+    const auto* match = FindLastRecord<VersionRecord>([&](const VersionRecord& version) {
+      return version.IsVisible() && version.draft == draft;
+    });
+    if (match != nullptr) return match;
+    return MakeError(ErrorCode::kNotFound,
+                     "dataset '{}' has no version {:?}: expected a positive number, \"latest\" or "
+                     "the draft name of a visible version",
+                     name, draft);
+  }
   const VersionRecord* version = number == kLatestVersion
                                      ? FindLastRecord<VersionRecord>(&VersionRecord::IsVisible)
                                      : FindVersion(number);
   if (version != nullptr && version->IsVisible()) return version;
-  if (const Status exists = CheckExists(); !exists) return std::unexpected(exists.error());
   if (number == kLatestVersion)
     return MakeError(ErrorCode::kNotFound, "dataset '{}' has no versions", name);
   if (number > head.last_version || (version != nullptr && version->IsPending())) {

@@ -63,11 +63,13 @@ class DatasetState {
   // Fails with kNotFound if no version was ever committed.
   [[nodiscard]] Status CheckExists() const;
   [[nodiscard]] bool HasPendingChanges() const;
-  // Returns whether a deletion that the retention has started is pending.
+  // Returns whether the retention setting, or a deletion that it has started, is pending.
   [[nodiscard]] bool IsApplyingRetention() const;
   [[nodiscard]] const VersionRecord* FindVersion(uint64_t number) const;
-  // Returns the visible version `number`, or the newest one for kLatestVersion.
-  [[nodiscard]] Result<const VersionRecord*> ResolveVersion(uint64_t number) const;
+  // Returns the visible version `number`, or the newest one for kLatestVersion. A `draft` name
+  // replaces `number`, and selects the newest visible version with that name.
+  [[nodiscard]] Result<const VersionRecord*> ResolveVersion(uint64_t number,
+                                                            std::string_view draft = {}) const;
   // Returns the pin called `pin_name` that has not been released, or null.
   [[nodiscard]] const NamedPinRecord* FindNamedPin(std::string_view pin_name) const;
 

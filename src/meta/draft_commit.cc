@@ -17,11 +17,17 @@ namespace {
 constexpr size_t kFragmentAuditConcurrency = 128;
 constexpr Duration kReservationPollInterval = 5ms;
 constexpr Duration kMaxReservation = 60s;
+constexpr size_t kMaxRefusedRequestCount = 64;
 
-// Returns the version that is the latest once every numbered commit is visible, or null.
+// Returns the version that is the latest once every pending change is final, or null.
 const VersionRecord* FindNewestVersion(const DatasetState& state) {
   return state.FindLastRecord<VersionRecord>(
-      [](const VersionRecord& version) { return version.state < VersionState::kDeleted; });
+      [](const VersionRecord& version) { return version.state < VersionState::kDeleting; });
+}
+
+// Returns whether the newest version depends on a change that a recovery can still lose.
+bool IsNewestPending(const DatasetState& state) {
+  return FindNewestVersion(state) != state.FindLastRecord<VersionRecord>(&VersionRecord::IsVisible);
 }
 
 std::string_view GetAttempt(const VersionRecord* version) {
@@ -88,20 +94,88 @@ CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draf
 // Nothing pins `versions`, but no collector has touched one that `state` still has in its role.
 bool IsStale(const CommitVersions& versions, const DatasetState& state, const DraftRecord& draft) {
   return !versions.is_independent &&
-         (GetAttempt(FindNewestVersion(state)) != GetAttempt(versions.newest) ||
+         (IsNewestPending(state) ||
+          GetAttempt(FindNewestVersion(state)) != GetAttempt(versions.newest) ||
           GetAttempt(FindExpectedVersion(state, draft)) != GetAttempt(versions.expected));
 }
 
-// A collected version counts as empty, which protects the keys that a commit changes but cannot
-// prove that its patterns are unchanged.
+// A collected version counts as empty, so a key that was removed since would look unchanged.
 Status CheckExpectedVersionExists(const DraftRecord& draft, const CommitVersions& versions,
                                   const CommitInputs& inputs) {
   if (versions.expected != nullptr || draft.expected_version == 0 ||
-      inputs.unchanged_patterns.empty()) {
+      (!inputs.is_rebased && inputs.unchanged_patterns.empty())) {
     return {};
   }
   return MakeError(ErrorCode::kConflict, "version {}, which it expects, was collected",
                    draft.expected_version);
+}
+
+// A commit without a base expects nothing, so it may be that of a job whose successor has
+// published.
+Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitRequestT& request,
+                                  uint64_t epoch_number) {
+  const std::string end_attempt = FormatAttemptPrefix(epoch_number, state.head.attempt_count + 1);
+  RetentionCounter without_commit(state.head.retention.retain_count);
+  RetentionCounter with_commit = without_commit;
+  with_commit.AddVersion(request.is_partial.value_or(false));
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>() | std::views::reverse) {
+    if (version.state >= VersionState::kDeleting) continue;
+    const bool is_deleted =
+        without_commit.AddVersion(version.is_partial) != with_commit.AddVersion(version.is_partial);
+    if (!is_deleted || version.attempt < request.attempt || version.attempt >= end_attempt)
+      continue;
+    return MakeError(
+        ErrorCode::kConflict,
+        "the retention would delete version {}, whose draft began later; repeat the operation",
+        version.number);
+  }
+  return {};
+}
+
+// A refusal is final: a delayed duplicate of `request` must not apply the draft later.
+std::unexpected<Error> RefuseRequest(DatasetTransaction& transaction, DraftRecord draft,
+                                     const wire::CommitRequestT& request, Error error) {
+  // A directory source reports a shortage of descriptors or memory in this way.
+  if (error.code == ErrorCode::kIoError) error.code = ErrorCode::kUnavailable;
+  std::vector<std::string>& ids = draft.refused_request_ids;
+  if (!error.IsRetryable() && ValidateId("request id", request.request_id) &&
+      !std::ranges::contains(ids, request.request_id)) {
+    if (ids.size() == kMaxRefusedRequestCount) ids.erase(ids.begin());
+    ids.push_back(request.request_id);
+    transaction.PutRecord(draft);
+  }
+  return std::unexpected(std::move(error));
+}
+
+// Also aborts the draft if `error` is a conflict with another version.
+std::unexpected<Error> RefuseInvalidCommit(DatasetTransaction& transaction,
+                                           const DraftRecord& draft,
+                                           const wire::CommitRequestT& request,
+                                           const Error& error) {
+  const auto refusal = AddContext(error, std::format("cannot commit draft {:?}", draft.name));
+  if (error.code != ErrorCode::kConflict && error.code != ErrorCode::kAlreadyExists)
+    return RefuseRequest(transaction, draft, request, refusal.error());
+  AbortAttempt(transaction, draft, "refused: " + error.message);
+  return refusal;
+}
+
+// Stores `version` with the fields that follow from the dataset's earlier versions.
+void AppendVersion(DatasetTransaction& transaction, const std::string& owner,
+                   VersionRecord version) {
+  DatasetHead& head = transaction.MutateHead();
+  head.reservation = {};
+  const bool is_first =
+      std::exchange(head.has_only_reserved_numbers, false) || head.last_version == 0;
+  if (is_first && head.creator.empty()) head.creator = owner;
+  // A stored head may lack the time. Conditional requests need it to increase whatever the clock
+  // does.
+  if (const VersionRecord* previous = transaction.state().FindVersion(head.last_version))
+    head.last_published_at_ms = std::max(head.last_published_at_ms, previous->published_at_ms);
+  head.last_published_at_ms = std::max(head.last_published_at_ms + 1, transaction.now_ms());
+  version.published_at_ms = head.last_published_at_ms;
+  version.number = ++head.last_version;
+  version.creator = head.creator;
+  transaction.PutRecord(version);
 }
 
 // A writer's content cannot change, so the sorted names identify the content of a commit.
@@ -123,6 +197,15 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
   }
   const Permissions permissions(context_.config.grants, peer.name,
                                 peer.roles.Contains(Role::kAdmin));
+  // A large merge may take any time, but only while the source answers.
+  const auto wait_for_outage = [this]() -> Task<Result<wire::VersionT>> {
+    co_return std::unexpected(co_await context_.source_probe.WaitForOutage());
+  };
+  co_return co_await WhenAny(CompleteCommit(request, permissions), wait_for_outage());
+}
+
+Task<Result<wire::VersionT>> DraftService::CompleteCommit(const wire::CommitRequestT& request,
+                                                          const Permissions& permissions) {
   bool is_rolled_forward = false;
   // The state is read again after a failed creation, since a duplicate request may have succeeded.
   for (Status creation;;) {
@@ -131,7 +214,7 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
     const VersionRecord* version = FindVersionOfAttempt(**state, request.attempt);
     if (version == nullptr) {
       if (!creation) co_return std::unexpected(creation.error());
-      creation = co_await CreateVersion(request, permissions);
+      creation = co_await QueueCommit(request, permissions);
       continue;
     }
     if (version->writers_digest != ComputeWritersDigest(request.writers)) {
@@ -140,7 +223,8 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
                           version->draft);
     }
     if (version->state != VersionState::kCommitting &&
-        (is_rolled_forward || !(*state)->IsApplyingRetention()))
+        (is_rolled_forward ||
+         (!(*state)->IsApplyingRetention() && (*state)->head.unstamped_count == 0)))
       co_return EncodeVersion(request.dataset, *version);
     const Status status = co_await context_.records.RollForward(request.dataset);
     if (!status) co_return std::unexpected(status.error());
@@ -148,13 +232,16 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
   }
 }
 
-Task<Result<std::map<std::string, wire::WriterRequestT>>> DraftService::ReadWriters(
-    const std::string& attempt) {
-  std::map<std::string, wire::WriterRequestT> writers;
+Task<Result<DraftService::FinishedWriters>> DraftService::ReadWriters(const std::string& attempt) {
+  FinishedWriters writers;
   const std::string prefix = GetWriterKey(attempt);
+  // The scan is no snapshot, but the last writer's key is its first.
   const auto add_writer = [&](CatalogEntry& entry) -> Status {
-    if (entry.key != GetLastWriterKey(attempt))
-      writers[entry.key.substr(prefix.size())] = DecodeWriter(attempt, entry.value);
+    if (entry.key == GetLastWriterKey(attempt)) {
+      writers.last_writer = entry.value;
+    } else {
+      writers.requests[entry.key.substr(prefix.size())] = DecodeWriter(attempt, entry.value);
+    }
     return {};
   };
   const Status status = co_await context_.catalog.ScanPrefix(prefix, add_writer);
@@ -204,12 +291,22 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& data
                       draft.name, status.error().message);
 }
 
+Task<Status> DraftService::QueueCommit(const wire::CommitRequestT& request,
+                                       const Permissions& permissions) {
+  std::erase_if(commit_queues_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<CommitQueue> queue = commit_queues_[request.dataset].lock();
+  if (!queue) commit_queues_[request.dataset] = queue = std::make_shared<CommitQueue>();
+  const Clock& clock = context_.runtime.clock();
+  const TimePoint deadline = clock.Now() + (context_.config.source.retry_timeout / 2);
+  const Permit permit = co_await queue->mutex.Acquire();
+  // The retries of the previous commit count for this one, so the timeouts do not add up.
+  if (clock.Now() < deadline || queue->last_status || !queue->last_status.error().IsRetryable())
+    queue->last_status = co_await CreateVersion(request, permissions);
+  co_return queue->last_status;
+}
+
 Task<Status> DraftService::CreateVersion(const wire::CommitRequestT& request,
                                          const Permissions& permissions) {
-  std::erase_if(commit_mutexes_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Semaphore> mutex = commit_mutexes_[request.dataset].lock();
-  if (!mutex) commit_mutexes_[request.dataset] = mutex = std::make_shared<Semaphore>(1);
-  const Permit permit = co_await mutex->Acquire();
   Clock& clock = context_.runtime.clock();
   CommitReservation reservation;
   for (TimePoint reservation_end;;) {
@@ -240,8 +337,14 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
   if (!draft) co_return std::unexpected(draft.error());
   const auto writers = co_await ReadWriters(request.attempt);
   if (!writers) co_return std::unexpected(writers.error());
-  Result<CommitInputs> inputs = SelectWriters(*writers, request.writers);
-  if (!inputs) co_return std::unexpected(inputs.error());
+  Result<CommitInputs> inputs = SelectWriters(writers->requests, request.writers);
+  const auto refuse_writers = [&](DatasetTransaction& transaction) -> Result<bool> {
+    const auto open_draft = FindOpenDraft(transaction.state(), request.attempt);
+    if (!open_draft) return std::unexpected(open_draft.error());
+    return RefuseRequest(transaction, **open_draft, request, inputs.error());
+  };
+  if (!inputs)
+    co_return co_await context_.datasets.UpdateRecords(request.dataset, 1, refuse_writers);
 
   const CommitVersions versions = SelectVersions(state, **draft, request, *inputs);
 
@@ -252,6 +355,14 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
     valid = co_await ValidateCommit(context_.MakeBoundedPageLoader(), *inputs);
   }
   if (valid) valid = CheckExpectedVersionExists(**draft, versions, *inputs);
+  // Retention would delete a real version in favor of an empty one.
+  if (valid && !inputs->parent && manifest->totals.object_count == 0)
+    valid =
+        MakeError(ErrorCode::kInvalidArgument, "no writer has objects, and it has no base version");
+  if (!versions.is_independent && IsNewestPending(state)) {
+    const Status recorded = co_await context_.records.RollForward(request.dataset);
+    if (!recorded) co_return std::unexpected(recorded.error());
+  }
 
   const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.
@@ -264,7 +375,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
     const std::string& last_writer = transaction.GetValue(GetLastWriterKey(request.attempt));
     if ((current.head.reservation != state.head.reservation &&
          !current.head.reservation.attempt.empty()) ||
-        (!last_writer.empty() && !writers->contains(last_writer))) {
+        last_writer != writers->last_writer) {
       return false;
     }
     if (IsStale(versions, current, **draft)) {
@@ -273,37 +384,28 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
                                               std::min(2 * elapsed, kMaxReservation) / 1ms};
       return false;
     }
-    if (!manifest) return std::unexpected(manifest.error());
-    if (!valid) {
-      // The refusal is final: a delayed duplicate of the request must not apply the draft later.
-      if (!valid.error().IsRetryable())
-        AbortAttempt(transaction, **open_draft, "refused: " + valid.error().message);
-      return AddContext(valid.error(), std::format("cannot commit draft {:?}", (*draft)->name));
-    }
-    // Retention would delete a real version in favor of an empty one.
-    if (!inputs->parent && manifest->totals.object_count == 0) {
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          "cannot commit draft {:?}: no writer has objects, and it has no base version",
-          (*draft)->name);
+    if (!manifest) return RefuseRequest(transaction, **open_draft, request, manifest.error());
+    const Status status = valid && !inputs->parent ? CheckSuccessorsAreRetained(
+                                                         current, request, context_.epoch().number)
+                                                   : valid;
+    if (!status) return RefuseInvalidCommit(transaction, **open_draft, request, status.error());
+    if (std::ranges::contains((*open_draft)->refused_request_ids, request.request_id)) {
+      return MakeError(ErrorCode::kConflict,
+                       "draft {:?} was incomplete when this commit began; repeat it",
+                       (*draft)->name);
     }
     transaction.SetRecordState(**open_draft, DraftState::kCommitted);
-    transaction.MutateHead().reservation = {};
-    if (transaction.state().head.last_version == 0)
-      transaction.MutateHead().creator = (*draft)->owner;
-    transaction.PutRecord(
-        VersionRecord{.number = ++transaction.MutateHead().last_version,
-                      .attempt = request.attempt,
-                      .draft = (*draft)->name,
-                      .writers_digest = ComputeWritersDigest(request.writers),
-                      .manifest_root_base64 = EncodeBase64(manifest->root),
-                      .object_count = manifest->totals.object_count,
-                      .total_bytes = manifest->totals.byte_count,
-                      .is_checkpoint = (*draft)->is_checkpoint,
-                      .published_at_ms = transaction.now_ms(),
-                      .round_id = context_.round_id(),
-                      .is_partial = request.is_partial.value_or(versions.is_parent_partial),
-                      .creator = transaction.state().head.creator});
+    AppendVersion(transaction, (*draft)->owner,
+                  {.attempt = request.attempt,
+                   .draft = (*draft)->name,
+                   .writers_digest = ComputeWritersDigest(request.writers),
+                   .manifest_root_base64 = EncodeBase64(manifest->root),
+                   .object_count = manifest->totals.object_count,
+                   .total_bytes = manifest->totals.byte_count,
+                   .is_checkpoint = (*draft)->is_checkpoint,
+                   .round_id = context_.round_id(),
+                   .is_partial = request.is_partial.value_or(versions.is_parent_partial),
+                   .token = (*draft)->has_random_token ? "" : (*draft)->token});
     return true;
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number,

@@ -1,33 +1,104 @@
 #include "meta/draft_service.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/base64.h"
+#include "base/checksum.h"
 #include "base/serialization.h"
+#include "meta/source_records.h"
+#include "source/source_identity.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
 namespace {
 
 wire::DraftT EncodeDraft(const DatasetState& state, const DraftRecord& draft, std::string source) {
+  const VersionRecord* version =
+      draft.state == DraftState::kCommitted ? FindVersionOfAttempt(state, draft.attempt) : nullptr;
   return {.dataset = state.name,
           .name = draft.name,
           .attempt = draft.attempt,
           .base_version = draft.base_version,
           .base_manifest_root = GetManifestRoot(state.FindVersion(draft.base_version)),
           .is_checkpoint = draft.is_checkpoint,
-          .source = std::move(source)};
+          .source = std::move(source),
+          .committed_version = version == nullptr ? 0 : version->number};
+}
+
+std::string GetUsedTokenPath(std::string_view dataset, const std::string& name,
+                             const std::string& token) {
+  return std::format("{}used-tokens/{}/{}", kControlPrefix, dataset,
+                     EncodeHex(ComputeSha256(AsBytes(name + '\n' + token))));
+}
+
+std::unexpected<Error> MakeUsedTokenError(const wire::DraftRequestT& request, uint64_t version) {
+  return MakeError(ErrorCode::kConflict,
+                   "draft '{}' with the attempt token {:?} was already committed as {}@{}: use "
+                   "another token to publish a new version",
+                   request.name, request.token, request.dataset, version);
+}
+
+const DraftRecord* FindDraftOfToken(const DatasetState& state, const wire::DraftRequestT& request) {
+  return state.FindLastRecord<DraftRecord>([&](const DraftRecord& draft) {
+    return draft.name == request.name && draft.token == request.token;
+  });
+}
+
+const VersionRecord* FindVersionOfToken(const DatasetState& state,
+                                        const wire::DraftRequestT& request) {
+  return state.FindLastRecord<VersionRecord>([&](const VersionRecord& version) {
+    return version.draft == request.name && version.token == request.token;
+  });
+}
+
+const DraftRecord* FindOpenDraftByName(const DatasetState& state, const std::string& name) {
+  return state.FindLastRecord<DraftRecord>([&](const DraftRecord& draft) {
+    return draft.name == name && draft.state == DraftState::kOpen;
+  });
+}
+
+bool IsCollected(const VersionRecord* version) {
+  return version == nullptr || version->state >= VersionState::kCollecting;
+}
+
+bool HasSameBase(const DatasetState& state, const DraftRecord& draft,
+                 const wire::DraftRequestT& request) {
+  // A stored draft without `expected_version` expects its base to be the latest version.
+  if (request.base_version == kLatestVersion)
+    return draft.is_base_latest || (draft.base_version != 0 && draft.expected_version == 0);
+  if (draft.is_base_latest) return false;
+  if (request.base_draft.empty()) return request.base_version.value_or(0) == draft.base_version;
+  const VersionRecord* base = state.FindVersion(draft.base_version);
+  return base != nullptr && base->draft == request.base_draft;
+}
+
+// Returns whether the `recorded` finish of a writer has every effect that `request` would have.
+bool IsRepeatedFinish(const wire::WriterRequestT& recorded, const wire::WriterRequestT& request) {
+  const auto is_recorded = [&](const std::string& pattern) {
+    return std::ranges::contains(recorded.unchanged_patterns, pattern);
+  };
+  const bool has_same_originals = recorded.fragment == request.fragment ||
+                                  recorded.in_place_hash == 0 ||
+                                  recorded.in_place_hash == request.in_place_hash;
+  return has_same_originals &&
+         GetFragmentTotals(recorded.fragment).value_or(ManifestTotals()) ==
+             GetFragmentTotals(request.fragment) &&
+         std::ranges::all_of(request.unchanged_patterns, is_recorded);
 }
 
 // Checks that `request` may share the attempt `draft`, which has its name and token.
 Status CheckJoin(const DatasetState& state, const DraftRecord& draft,
                  const wire::DraftRequestT& request) {
-  if (draft.state >= DraftState::kAborted)
-    return std::unexpected(FindOpenDraft(state, draft.attempt).error());
-  const bool has_same_base = request.base_version == kLatestVersion
-                                 ? draft.base_version != 0
-                                 : request.base_version.value_or(0) == draft.base_version;
-  if (has_same_base) return {};
+  if (draft.state != DraftState::kOpen) {
+    const VersionRecord* version = FindVersionOfAttempt(state, draft.attempt);
+    if (version == nullptr) return std::unexpected(FindOpenDraft(state, draft.attempt).error());
+    // A writer needs the base to repeat its changes.
+    if (IsCollected(version) ||
+        (draft.base_version != 0 && IsCollected(state.FindVersion(draft.base_version))))
+      return MakeUsedTokenError(request, version->number);
+  }
+  if (HasSameBase(state, draft, request)) return {};
   return MakeError(ErrorCode::kConflict, "draft '{}' was opened with a different base version",
                    draft.name);
 }
@@ -42,19 +113,17 @@ Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
                     .is_checkpoint = request.is_checkpoint,
                     .created_at_ms = transaction.now_ms(),
                     .owner = permissions.name(),
-                    .is_base_latest = request.base_version == kLatestVersion};
+                    .is_base_latest = request.base_version == kLatestVersion,
+                    .has_random_token = request.has_random_token};
   if (const auto latest = transaction.state().ResolveVersion(kLatestVersion))
     draft.expected_version = (*latest)->number;
-  if (request.base_version) {
-    const auto base = transaction.state().ResolveVersion(*request.base_version);
+  if (request.base_version || !request.base_draft.empty()) {
+    const auto base = transaction.state().ResolveVersion(
+        request.base_version.value_or(kLatestVersion), request.base_draft);
     if (!base) return AddContext(base.error(), "base version");
     draft.base_version = (*base)->number;
   }
-  const auto* previous =
-      transaction.state().FindLastRecord<DraftRecord>([&](const DraftRecord& other) {
-        return other.name == request.name && other.state == DraftState::kOpen;
-      });
-  if (previous != nullptr) {
+  if (const DraftRecord* previous = FindOpenDraftByName(transaction.state(), request.name)) {
     if (const Status allowed = permissions.CheckDraft(transaction.state(), *previous); !allowed)
       return std::unexpected(allowed.error());
     AbortAttempt(transaction, *previous, "fenced by a newer attempt");
@@ -103,14 +172,39 @@ wire::WriterRequestT DecodeWriter(std::string_view attempt, const std::string& v
 }
 
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason) {
+  // A page of records must fit in one reply of etcd. See kCatalogPageSize.
+  constexpr size_t kMaxReasonLength = 512;
+  if (reason.size() > kMaxReasonLength) reason.replace(kMaxReasonLength, std::string::npos, "...");
   draft.abort_reason = std::move(reason);
   transaction.SetRecordState(std::move(draft), DraftState::kAborted);
+}
+
+Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state) {
+  std::vector<Task<Status>> writes;
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
+    if (!version.IsTombstone() || version.token.empty()) continue;
+    writes.push_back(WriteSourceRecord(
+        source, GetUsedTokenPath(state.name, version.draft, version.token), version));
+  }
+  co_return co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
+                                         [&](size_t index) { return std::move(writes[index]); });
+}
+
+Task<Status> DraftService::CheckTokenIsUnused(const wire::DraftRequestT& request) {
+  const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
+  if (!state || (*state)->head.erase_count == 0 || FindDraftOfToken(**state, request) != nullptr)
+    co_return DiscardValue(state);
+  const Result<VersionRecord> version = co_await ReadSourceRecord<VersionRecord>(
+      context_.source, GetUsedTokenPath(request.dataset, request.name, request.token));
+  if (version) co_return MakeUsedTokenError(request, version->number);
+  co_return version.error().code == ErrorCode::kNotFound ? Status() : DiscardValue(version);
 }
 
 Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
                                                     const PeerIdentity& peer) {
   Status valid = ValidateLabel("draft name", request.name);
   if (valid) valid = ValidateLabel("attempt token", request.token);
+  if (valid && !request.has_random_token) valid = co_await CheckTokenIsUnused(request);
   if (!valid) co_return std::unexpected(valid.error());
 
   const Permissions permissions(context_.config.grants, peer.name,
@@ -119,15 +213,17 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
     const auto encode = [&](const DraftRecord& draft) {
       return EncodeDraft(transaction.state(), draft, context_.SerializeLocation());
     };
-    const auto* shared =
-        transaction.state().FindLastRecord<DraftRecord>([&](const DraftRecord& draft) {
-          return draft.name == request.name && draft.token == request.token;
-        });
-    if (shared != nullptr) {
+    if (const DraftRecord* shared = FindDraftOfToken(transaction.state(), request)) {
       return permissions.CheckDraft(transaction.state(), *shared)
           .and_then([&] { return CheckJoin(transaction.state(), *shared, request); })
           .transform([&] { return encode(*shared); });
     }
+    if (const VersionRecord* version = FindVersionOfToken(transaction.state(), request))
+      return MakeUsedTokenError(request, version->number);
+    const DraftRecord* previous = FindOpenDraftByName(transaction.state(), request.name);
+    if (previous != nullptr && request.names_fenced_attempt &&
+        request.fenced_attempt != previous->attempt)
+      return wire::DraftT{.open_attempt = previous->attempt};
     if (const Status space = context_.space.CheckSpaceForDraft(); !space)
       return std::unexpected(space.error());
     std::string attempt =
@@ -168,8 +264,10 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
     if (recorded.empty()) {
       transaction.PutValue(key, std::string(AsString(Serialize(request).span())));
       transaction.PutValue(GetLastWriterKey(request.attempt), request.writer);
-    } else if (GetFragmentTotals(DecodeWriter(request.attempt, recorded).fragment) != *totals) {
-      return MakeError(ErrorCode::kConflict, "writer '{}' already finished with different content",
+    } else if (!IsRepeatedFinish(DecodeWriter(request.attempt, recorded), request)) {
+      return MakeError(ErrorCode::kConflict,
+                       "writer '{}' already finished with different content, expectations or "
+                       "originals in place: use another attempt token",
                        request.writer);
     }
     return {};

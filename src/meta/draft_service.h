@@ -24,6 +24,9 @@ Result<ManifestTotals> GetFragmentTotals(std::string_view fragment);
 wire::WriterRequestT DecodeWriter(std::string_view attempt, const std::string& value);
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason);
 
+// Records the tokens of the collected versions in the source, before the catalog forgets them.
+Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state);
+
 // Drafts, from their first writer to their commit. See MetaClient for the operations.
 class DraftService {
  public:
@@ -36,8 +39,23 @@ class DraftService {
   Task<Status> AbortDraft(wire::AttemptRequestT request);
 
  private:
-  // Returns the finished writers by name.
-  Task<Result<std::map<std::string, wire::WriterRequestT>>> ReadWriters(const std::string& attempt);
+  struct FinishedWriters {
+    std::map<std::string, wire::WriterRequestT> requests;  // By writer name.
+    std::string last_writer;  // When the read began. `requests` are complete until it changes.
+  };
+  // It keeps this node's commits of one dataset from invalidating each other's merges.
+  struct CommitQueue {
+    Semaphore mutex{1};
+    Status last_status;
+  };
+
+  // Fails with kConflict if the source has the token of `request`. See SaveUsedTokens.
+  Task<Status> CheckTokenIsUnused(const wire::DraftRequestT& request);
+  Task<Result<wire::VersionT>> CompleteCommit(const wire::CommitRequestT& request,
+                                              const Permissions& permissions);
+  Task<Result<FinishedWriters>> ReadWriters(const std::string& attempt);
+  // Runs CreateVersion after this node's earlier commits of the dataset.
+  Task<Status> QueueCommit(const wire::CommitRequestT& request, const Permissions& permissions);
   // Merges the fragments, and checks that the source which readers use holds all their blobs.
   Task<Result<MergedManifest>> BuildManifest(const std::string& dataset, const DraftRecord& draft,
                                              const CommitInputs& inputs);
@@ -50,8 +68,7 @@ class DraftService {
                                       const Permissions& permissions);
 
   ServiceContext& context_;
-  // By dataset. They keep this node's commits from invalidating each other's merges.
-  std::map<std::string, std::weak_ptr<Semaphore>> commit_mutexes_;
+  std::map<std::string, std::weak_ptr<CommitQueue>> commit_queues_;  // By dataset.
 };
 
 }  // namespace tidepool

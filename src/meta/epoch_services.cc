@@ -137,7 +137,9 @@ Task<Status> EpochServices::RollForwardAll() {
 Task<Status> EpochServices::EraseOldTombstones() {
   Status status;
   for (const DatasetStatePtr& state : std::exchange(previous_states_, {})) {
-    if (status) status = co_await EraseTombstones<VersionRecord>(context.datasets, *state);
+    // A full source must not stop the other erasures. The next pass repeats the save.
+    const Status saved = co_await SaveUsedTokens(context.source, *state);
+    if (status && saved) status = co_await EraseTombstones<VersionRecord>(context.datasets, *state);
     if (status) status = co_await EraseTombstones<DraftRecord>(context.datasets, *state);
     if (status) status = co_await EraseTombstones<NamedPinRecord>(context.datasets, *state);
   }

@@ -40,11 +40,11 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
   const auto* existing = state.FindRecord<NamedPinRecord>(request.id);
   if (existing == nullptr) existing = state.FindNamedPin(request.name);
   if (existing != nullptr) {
-    return CheckPinVersion(*existing, request.version).transform([&] {
+    return CheckPinVersion(state, *existing, request.version, request.draft).transform([&] {
       return wire::PinListT{.pins = {EncodeNamedPin(state, *existing)}};
     });
   }
-  const Result<const VersionRecord*> version = state.ResolveVersion(request.version);
+  const Result<const VersionRecord*> version = state.ResolveVersion(request.version, request.draft);
   if (!version) return std::unexpected(version.error());
   if (request.release_count != state.head.release_count)
     return wire::PinListT{.release_count = state.head.release_count};
@@ -65,7 +65,15 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
 
 }  // namespace
 
-Status CheckPinVersion(const NamedPinRecord& pin, uint64_t requested_version) {
+Status CheckPinVersion(const DatasetState& state, const NamedPinRecord& pin,
+                       uint64_t requested_version, std::string_view requested_draft) {
+  if (!requested_draft.empty()) {
+    const VersionRecord* version = state.FindVersion(pin.version);
+    if (version != nullptr && version->draft == requested_draft) return {};
+    return MakeError(ErrorCode::kConflict,
+                     "pin '{}' holds version {}, whose draft name is not {:?}", pin.name,
+                     pin.version, requested_draft);
+  }
   if (requested_version == kLatestVersion || requested_version == pin.version) return {};
   return MakeError(ErrorCode::kConflict, "pin '{}' holds version {}, not version {}", pin.name,
                    pin.version, requested_version);

@@ -10,7 +10,8 @@ namespace tidepool {
 inline constexpr size_t kMaxNamedPinsPerDataset = 10'000;
 
 // Fails with kConflict if `requested_version` is a number other than the version of `pin`.
-Status CheckPinVersion(const NamedPinRecord& pin, uint64_t requested_version);
+Status CheckPinVersion(const DatasetState& state, const NamedPinRecord& pin,
+                       uint64_t requested_version, std::string_view requested_draft);
 
 // Named pins, and the listing of pins of both kinds. See control/protocol.h for the operations.
 class NamedPinService {

@@ -57,7 +57,7 @@ Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction
     // The caller then creates the pin, which also completes a pending creation.
     if (pin == nullptr || pin->state == NamedPinState::kCreating)
       return MakeMissingPinError(state.name, request.named_pin);
-    return CheckPinVersion(*pin, request.version).and_then([&] {
+    return CheckPinVersion(state, *pin, request.version, request.draft).and_then([&] {
       return FindPinnedVersion(state, pin->version);
     });
   }
@@ -67,7 +67,7 @@ Result<const VersionRecord*> SelectVersion(const DatasetTransaction& transaction
       (named_parent != nullptr && named_parent->version == request.version)) {
     return FindPinnedVersion(state, request.version);
   }
-  return state.ResolveVersion(request.version);
+  return state.ResolveVersion(request.version, request.draft);
 }
 
 // After the restore of an older source, the number of `group` can belong to another version. A
@@ -82,6 +82,7 @@ void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
   group.content_id = GetContentId(version);
   group.created_at_ms = transaction.now_ms();
   group.named_pin.clear();
+  group.draft.clear();
   group.parent_pin.clear();
   transaction.PutValue(GetPinGroupKey(group.dataset, group.id), SerializeToString(group));
   if (version.IsVisible()) return;

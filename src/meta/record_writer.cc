@@ -17,6 +17,8 @@ struct RecordWriter::Changes {
   std::vector<VersionRecord> versions;
   std::vector<NamedPinRecord> pins;
   std::optional<RetentionRecord> retention;
+
+  explicit Changes(const DatasetState& state);
 };
 
 namespace {
@@ -24,11 +26,14 @@ namespace {
 // One transaction finalizes versions and pins, and starts deletions for retention.
 constexpr size_t kMaxChangeCount = kMaxKeysPerTransaction / 3;
 
-// Versions are taken in ascending order, so they become visible in that order.
+// Commits are taken in ascending order, so they become visible in that order. They precede the
+// deletions, so no version is deleted before a numbered commit that builds on it is visible.
 template <typename Record>
 std::vector<Record> GetFinalRecords(const DatasetState& state) {
   auto records = state.GetRecords<Record>() | std::views::filter(&Record::IsPending) |
-                 std::views::take(kMaxChangeCount) | std::ranges::to<std::vector>();
+                 std::ranges::to<std::vector>();
+  std::ranges::stable_sort(records, {}, &Record::state);
+  records.resize(std::min(records.size(), kMaxChangeCount));
   for (Record& record : records) {
     record.state = static_cast<decltype(record.state)>(std::to_underlying(record.state) + 1);
   }
@@ -50,15 +55,10 @@ void ApplyRetention(DatasetTransaction& transaction) {
   const RetentionRecord& retention = transaction.state().head.retention;
   if (retention.is_pending || retention.retain_count == 0) return;
   std::vector<VersionRecord> expired;
-  uint64_t live_count = 0;
-  uint64_t complete_count = 0;
+  RetentionCounter counter(retention.retain_count);
   for (const auto& version :
        transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
-    if (version.state != VersionState::kLive) continue;
-    const bool is_recent = ++live_count <= retention.retain_count;
-    const bool is_recent_and_complete =
-        !version.is_partial && ++complete_count <= retention.retain_count;
-    if (is_recent || is_recent_and_complete) continue;
+    if (version.state != VersionState::kLive || counter.AddVersion(version.is_partial)) continue;
     expired.push_back(version);
     if (expired.size() == kMaxChangeCount) break;
   }
@@ -74,6 +74,12 @@ Task<Status> CreateDatasetRecord(SourceStore& source, const EpochRecord& epoch, 
 }
 
 }  // namespace
+
+RecordWriter::Changes::Changes(const DatasetState& state)
+    : versions(GetFinalRecords<VersionRecord>(state)),
+      pins(GetFinalRecords<NamedPinRecord>(state)) {
+  if (state.head.retention.is_pending) retention.emplace(state.head.retention).is_pending = false;
+}
 
 RecordWriter::RecordWriter(EpochCatalog& catalog, DatasetStore& datasets, SourceStore& source,
                            SourceStamps& stamps)
@@ -91,27 +97,15 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
   while (true) {
     const Result<DatasetStatePtr> state = co_await datasets_.ReadState(dataset);
     if (!state) co_return std::unexpected(state.error());
-    Changes changes{GetFinalRecords<VersionRecord>(**state),
-                    GetFinalRecords<NamedPinRecord>(**state)};
-    if ((*state)->head.retention.is_pending) {
-      changes.retention = (*state)->head.retention;
-      changes.retention->is_pending = false;
-    }
-    if (changes.versions.empty() && changes.pins.empty() && !changes.retention) co_return {};
+    if (!(*state)->HasPendingChanges()) co_return {};
+    const Changes changes(**state);
     if (Status status = co_await WriteChanges(dataset, changes); !status) co_return status;
 
     const auto finalize_changes = [&](DatasetTransaction& transaction) -> Result<bool> {
-      for (const VersionRecord& version : changes.versions)
-        FinalizeRecord(transaction, version, stamps_.identity().stamp);
-      for (const NamedPinRecord& pin : changes.pins) {
-        if (FinalizeRecord(transaction, pin) && pin.IsTombstone())
-          ++transaction.MutateHead().release_count;
-      }
-      if (changes.retention &&
-          changes.retention->sequence == transaction.state().head.retention.sequence) {
-        transaction.MutateHead().retention = *changes.retention;
-      }
-      ApplyRetention(transaction);
+      FinalizeChanges(transaction, changes);
+      const uint64_t unstamped_count = transaction.state().head.unstamped_count;
+      if (unstamped_count != 0 && unstamped_count == (*state)->head.unstamped_count)
+        transaction.MutateHead().unstamped_count = 0;
       // Another node may have finalized the changes first, and started the deletions.
       return transaction.state().IsApplyingRetention();
     };
@@ -124,12 +118,68 @@ Task<Status> RecordWriter::CompleteAllChanges(const std::string& dataset) {
   }
 }
 
+void RecordWriter::FinalizeChanges(DatasetTransaction& transaction, const Changes& changes) const {
+  for (const VersionRecord& version : changes.versions)
+    FinalizeRecord(transaction, version, stamps_.identity().stamp);
+  for (const NamedPinRecord& pin : changes.pins) {
+    if (FinalizeRecord(transaction, pin) && pin.IsTombstone())
+      ++transaction.MutateHead().release_count;
+  }
+  if (changes.retention &&
+      changes.retention->sequence == transaction.state().head.retention.sequence) {
+    transaction.MutateHead().retention = *changes.retention;
+  }
+  ApplyRetention(transaction);
+}
+
+Task<Status> RecordWriter::FinalizeListedChanges(std::string dataset,
+                                                 std::vector<RecordPath> paths) {
+  while (true) {
+    const Result<DatasetStatePtr> state = co_await datasets_.ReadState(dataset);
+    if (!state) co_return std::unexpected(state.error());
+    const auto is_unlisted = [&](const auto& record) {
+      const RecordPath expected = GetRecordPath(dataset, record);
+      return std::ranges::none_of(paths, [&](const RecordPath& path) {
+        return path.id == expected.id && path.kind == expected.kind && path.stage == expected.stage;
+      });
+    };
+    Changes changes(**state);
+    // A listing can miss a commit record that was written during it, and show a later one.
+    const auto is_unlisted_commit = [&](const VersionRecord& version) {
+      return version.state == VersionState::kLive && is_unlisted(version);
+    };
+    const auto gap = std::ranges::find_if(changes.versions, is_unlisted_commit);
+    const uint64_t end_number = gap == changes.versions.end() ? UINT64_MAX : gap->number;
+    std::erase_if(changes.versions, [&](const VersionRecord& version) {
+      return version.number >= end_number || is_unlisted(version);
+    });
+    std::erase_if(changes.pins, is_unlisted);
+    if (changes.retention && is_unlisted(*changes.retention)) changes.retention.reset();
+    if (changes.versions.empty() && changes.pins.empty() && !changes.retention) co_return {};
+    const auto finalize_changes = [&](DatasetTransaction& transaction) -> Status {
+      FinalizeChanges(transaction, changes);
+      ++transaction.MutateHead().unstamped_count;
+      return {};
+    };
+    Status status = co_await stamps_.CheckControlEndpoint();
+    if (status) status = co_await catalog_.VerifyEpochIsCurrent();
+    if (status)
+      status = co_await datasets_.UpdateRecords(dataset, kMaxKeysPerTransaction, finalize_changes);
+    if (!status) co_return status;
+  }
+}
+
 Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Changes& changes) {
   std::vector<Task<Status>> writes;
   writes.reserve(changes.versions.size() + changes.pins.size() + 1);
   std::vector<RecordPath> paths;
   for (const VersionRecord& version : changes.versions) {
-    writes.push_back(WriteVersion(dataset, version));
+    // A commit record precedes those of later commits and of deletions, so a recovery finds no gap.
+    if (version.state != VersionState::kLive) {
+      writes.push_back(WriteVersion(dataset, version));
+    } else if (Status written = co_await WriteVersion(dataset, version); !written) {
+      co_return written;
+    }
     paths.push_back(GetRecordPath(dataset, version));
   }
   const auto add_record = [&](const auto& record) {

@@ -5,6 +5,7 @@
 
 #include "meta/dataset_store.h"
 #include "meta/epoch_catalog.h"
+#include "meta/source_records.h"
 #include "meta/source_stamps.h"
 
 namespace tidepool {
@@ -20,6 +21,10 @@ class RecordWriter {
   // Errors are retryable, because the changes stay pending.
   Task<Status> RollForward(std::string dataset) { return batcher_.Submit(std::move(dataset), {}); }
 
+  // Makes the pending changes final whose records are among the listed `paths`. It needs only the
+  // control endpoint, and leaves the stamp to the next RollForward.
+  Task<Status> FinalizeListedChanges(std::string dataset, std::vector<RecordPath> paths);
+
   // Each writes a record in its present state.
   Task<Status> WriteVersion(std::string dataset, VersionRecord version);
   Task<Status> WriteDraft(std::string dataset, DraftRecord draft);
@@ -28,6 +33,7 @@ class RecordWriter {
   struct Changes;
 
   Task<Status> CompleteAllChanges(const std::string& dataset);
+  void FinalizeChanges(DatasetTransaction& transaction, const Changes& changes) const;
   Task<Status> WriteChanges(const std::string& dataset, const Changes& changes);
 
   EpochCatalog& catalog_;

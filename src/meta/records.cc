@@ -30,18 +30,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, at
                                                 writers_digest, manifest_root_base64, object_count,
                                                 total_bytes, is_checkpoint, published_at_ms,
                                                 delete_request_id, late_pin_count, round_id,
-                                                is_partial, creator, stamp)
+                                                is_partial, creator, stamp, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, name, token,
                                                 base_version, is_checkpoint, created_at_ms,
                                                 abort_reason, owner, expected_version,
-                                                is_base_latest)
+                                                is_base_latest, has_random_token,
+                                                refused_request_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
                                    release_request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetentionRecord, sequence, retain_count, request_id, is_pending)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitReservation, attempt, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
                                                 release_count, erase_count, history_hash, retention,
-                                                creator, reservation)
+                                                creator, reservation, last_published_at_ms,
+                                                has_only_reserved_numbers, unstamped_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id, unlogged_revision_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)

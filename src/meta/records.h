@@ -56,6 +56,7 @@ struct VersionRecord {
   // A source stamp that was written after the version's blobs. It is set when the version becomes
   // visible, and is empty or of an earlier epoch after a recovery.
   std::string stamp;
+  std::string token;  // Of its attempt. Empty if no later call can have that token.
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {
@@ -85,6 +86,9 @@ struct DraftRecord {
   std::string owner;  // The name of the identity that began the attempt, if it is known.
   uint64_t expected_version = 0;  // The latest version when the attempt began, or 0.
   bool is_base_latest = false;    // The commit is rebased.
+  bool has_random_token = false;
+  // The last commit requests that were refused without an abort. Their duplicates are refused too.
+  std::vector<std::string> refused_request_ids;
 
   [[nodiscard]] std::string GetId() const { return attempt; }
   // A stored draft may have a base and no `expected_version`.
@@ -127,6 +131,24 @@ struct RetentionRecord {
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(sequence); }
 };
 
+// Applies a retention to versions, from the newest to the oldest.
+class RetentionCounter {
+ public:
+  explicit RetentionCounter(uint64_t retain_count) : retain_count_(retain_count) {}
+
+  // Returns whether the next version is retained.
+  bool AddVersion(bool is_partial) {
+    const bool is_recent = ++version_count_ <= retain_count_;
+    const bool is_recent_and_complete = !is_partial && ++complete_count_ <= retain_count_;
+    return retain_count_ == 0 || is_recent || is_recent_and_complete;
+  }
+
+ private:
+  uint64_t retain_count_;
+  uint64_t version_count_ = 0;
+  uint64_t complete_count_ = 0;
+};
+
 // Lets a commit that lost a race merge again without losing to shorter commits for ever. Other
 // commits wait for it, but at most for `duration_ms`, so its metadata node may fail.
 struct CommitReservation {
@@ -147,6 +169,12 @@ struct DatasetHead {
   RetentionRecord retention;
   std::string creator;  // The owner of the draft that became version 1, if it is known.
   CommitReservation reservation;
+  int64_t last_published_at_ms = 0;
+  // Every number so far is reserved for a lost version, so the next commit sets `creator`.
+  bool has_only_reserved_numbers = false;
+  // Counts the times that changes became final before a stamp followed their records. It is reset
+  // with the next stamp, which precedes their acknowledgement.
+  uint64_t unstamped_count = 0;
 };
 
 // An epoch is the lifetime of one catalog, from initialization or a recovery to the next recovery.

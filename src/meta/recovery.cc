@@ -55,7 +55,11 @@ class CatalogBuilder {
   }
 
   void AddRecord(const std::string& dataset, VersionRecord version) {
-    heads_[dataset].last_version = std::max(heads_[dataset].last_version, version.number);
+    DatasetHead& head = heads_[dataset];
+    head.has_only_reserved_numbers =
+        version.attempt.empty() && (head.last_version == 0 || head.has_only_reserved_numbers);
+    head.last_version = std::max(head.last_version, version.number);
+    head.last_published_at_ms = std::max(head.last_published_at_ms, version.published_at_ms);
     if (!version.creator.empty()) heads_[dataset].creator = version.creator;
     if (version.IsVisible()) {
       visible_datasets_.insert(dataset);

@@ -8,6 +8,7 @@
 #include "meta/epoch_catalog.h"
 #include "meta/meta_config.h"
 #include "meta/record_writer.h"
+#include "meta/source_probe.h"
 #include "source/manifest_io.h"
 
 namespace tidepool {
@@ -27,6 +28,7 @@ struct ServiceContext {
   CatalogVerifier verifier{runtime.clock(), catalog, cache, source, stamps};
   DatasetStore datasets{runtime.clock(), catalog, cache, &verifier};
   RecordWriter records{catalog, datasets, source, stamps};
+  SourceProbe source_probe{runtime.clock(), config.source, source};
 
   [[nodiscard]] const EpochRecord& epoch() const { return catalog.epoch(); }
   [[nodiscard]] uint64_t round_id() const { return roster.current().header.round_id; }

@@ -21,6 +21,8 @@ Task<Status> ReserveVersionNumber(ServiceContext& context, std::string dataset, 
   const VersionRecord placeholder{.number = number, .state = VersionState::kCollecting};
   const auto reserve = [&](DatasetTransaction& transaction) -> Result<bool> {
     if (transaction.state().head.last_version >= number) return false;
+    if (transaction.state().head.last_version == 0)
+      transaction.MutateHead().has_only_reserved_numbers = true;
     transaction.MutateHead().last_version = number;
     transaction.PutRecord(placeholder);
     return true;

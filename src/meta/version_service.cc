@@ -6,6 +6,7 @@
 
 #include "base/base64.h"
 #include "control/protocol.h"
+#include "meta/source_records.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -49,10 +50,19 @@ Task<Result<wire::VersionListT>> VersionService::ListVersions(wire::DatasetReque
   if (!state) co_return std::unexpected(state.error());
   if (const Status exists = (*state)->CheckExists(); !exists)
     co_return std::unexpected(exists.error());
-  wire::VersionListT list{.highest_number = (*state)->head.last_version};
+  if (!request.draft.empty()) {
+    if (const auto version = (*state)->ResolveVersion(kLatestVersion, request.draft); !version)
+      co_return std::unexpected(version.error());
+  }
+  wire::VersionListT list{.highest_number = (*state)->head.last_version,
+                          .retention_sequence = (*state)->head.retention.sequence};
   for (const VersionRecord& version : (*state)->GetRecords<VersionRecord>()) {
     // The number of a commit in progress has never been visible.
-    if (version.IsPending() && version.number == list.highest_number) --list.highest_number;
+    if (version.state == VersionState::kCommitting)
+      list.highest_number = std::min(list.highest_number, version.number - 1);
+    if (request.omits_versions || (!request.draft.empty() && version.draft != request.draft))
+      continue;
+    if (!request.draft.empty()) ++list.draft_version_count;
     if (version.IsVisible()) list.versions.push_back(EncodeVersion(request.dataset, version));
   }
   co_return list;
@@ -70,6 +80,11 @@ Task<Status> VersionService::DeleteVersion(wire::DeleteRequestT request) {
     if (version != nullptr && version->delete_request_id == request.request_id) return true;
     const auto visible = transaction.state().ResolveVersion(request.version);
     if (!visible) return std::unexpected(visible.error());
+    // The request may have been answered with this error before the version was published.
+    if (request.version > request.highest_number.value_or(request.version)) {
+      return MakeError(ErrorCode::kNotFound, "dataset '{}' has no version {}", request.dataset,
+                       request.version);
+    }
     VersionRecord deleted = **visible;
     if (deleted.state == VersionState::kDeleting) return false;
     deleted.delete_request_id = request.request_id;
@@ -87,19 +102,39 @@ Task<Status> VersionService::DeleteVersion(wire::DeleteRequestT request) {
 
 Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
   if (Status valid = ValidateId("request id", request.request_id); !valid) co_return valid;
-  const auto set_retention = [&](DatasetTransaction& transaction) -> Status {
-    if (Status exists = transaction.state().CheckExists(); !exists) return exists;
-    if (transaction.state().head.retention.request_id == request.request_id) return {};
-    RetentionRecord& retention = transaction.MutateHead().retention;
-    retention = {.sequence = retention.sequence + 1,
-                 .retain_count = request.retain_count,
-                 .request_id = request.request_id,
-                 .is_pending = true};
-    return {};
+  // The sequence number that the request has, if it is or was applied.
+  uint64_t sequence = 0;
+  const auto set_retention = [&](DatasetTransaction& transaction) -> Result<RetentionRecord> {
+    const RetentionRecord& current = transaction.state().head.retention;
+    if (request.highest_number == 0 || !transaction.state().CheckExists())
+      return MakeError(ErrorCode::kNotFound, "dataset '{}' does not exist", request.dataset);
+    sequence = request.retention_sequence.value_or(current.sequence) + 1;
+    // A pending setting is completed first, so every sequence number has a record in the source.
+    if (current.request_id == request.request_id || current.is_pending ||
+        current.sequence + 1 != sequence) {
+      return current;
+    }
+    return transaction.MutateHead().retention = {.sequence = sequence,
+                                                 .retain_count = request.retain_count,
+                                                 .request_id = request.request_id,
+                                                 .is_pending = true};
   };
-  Status status = co_await context_.datasets.UpdateRecords(request.dataset, 1, set_retention);
-  if (status) status = co_await context_.records.RollForward(request.dataset);
-  co_return status;
+  Result<RetentionRecord> setting;
+  for (bool is_pending = true; is_pending; is_pending = setting->is_pending) {
+    setting = co_await context_.datasets.UpdateRecords(request.dataset, 1, set_retention);
+    if (!setting) co_return std::unexpected(setting.error());
+    const Status status = co_await context_.records.RollForward(request.dataset);
+    if (!status || setting->request_id == request.request_id) co_return status;
+  }
+  if (sequence < setting->sequence) {
+    const RecordPath path = GetRecordPath(request.dataset, RetentionRecord{.sequence = sequence});
+    setting =
+        co_await ReadSourceRecord<RetentionRecord>(context_.source, path.Format(context_.epoch()));
+    if (!setting) co_return MakeError(ErrorCode::kUnavailable, "{}", setting.error().message);
+    if (setting->request_id == request.request_id) co_return {};
+  }
+  co_return MakeError(ErrorCode::kConflict, "the retention of dataset '{}' was set concurrently",
+                      request.dataset);
 }
 
 }  // namespace tidepool

@@ -3,6 +3,7 @@
 import pytest
 
 import tidepool
+from tests.support.cluster import wait_until
 from tests.support.trees import write_tree
 
 OBJECTS = {"counter": b"0", "logs/old": b"line", "model/a": b"1"}
@@ -88,3 +89,50 @@ def test_commit_that_omits_a_finished_writer_is_refused(cluster, dataset, tmp_pa
     publish_as("b", "--commit-writers=a,b")
     publish_as("late", "--no-commit", exit_code=5)
     assert cluster.download(dataset, tmp_path / "output") == {"a": b"shard", "b": b"shard"}
+
+
+def test_mirror_keeps_the_objects_of_its_writer(client, dataset, begin_draft, tmp_path):
+    with begin_draft() as draft:
+        draft.write("counter", b"1")
+        draft.copy({"model/a": "logs/old"})
+        draft.write_directory(write_tree(tmp_path, {"new": b"file"}), mirror=True)
+    assert read_objects(client, dataset) == {"counter": b"1", "model/a": b"line", "new": b"file"}
+
+
+def test_mirror_refuses_a_prefix_that_is_not_a_directory(begin_draft, tmp_path):
+    with pytest.raises(tidepool.InvalidArgumentError, match='pass "log/"'):
+        begin_draft().write_directory(write_tree(tmp_path, {"new": b""}), "log", mirror=True)
+
+
+@pytest.mark.parametrize(("base", "other_base"), [(1, "latest"), ("latest", 1)])
+def test_writers_of_an_attempt_must_agree_on_latest(begin_draft, base, other_base):
+    shared = {"draft": "step", "attempt_token": "1"}
+    draft = begin_draft(base, writer="0", **shared)
+    assert begin_draft(base, writer="1", **shared).handle == draft.handle
+    with pytest.raises(tidepool.ConflictError, match="different base"):
+        begin_draft(other_base, writer="2", **shared)
+
+
+def test_repeated_publish_names_its_version_after_the_base_is_collected(start_cluster, dataset):
+    cluster = start_cluster(host_count=1)
+    client = tidepool.Client(cluster.client_config)
+    cluster.publish(dataset, OBJECTS)
+    client.set_retention(dataset, 1)
+    options = {"base": "latest", "draft": "step", "attempt_token": "1"}
+    commit_object(client.publish(dataset, **options), "new")
+    wait_until(lambda: client.collect_garbage().held_version_count == 0)
+    with pytest.raises(tidepool.ConflictError, match=f"already committed as {dataset}@2"):
+        client.publish(dataset, **options)
+
+
+@pytest.mark.parametrize(
+    ("directory", "flag", "exit_code"),
+    [("a", "--allow-unversioned", 0), ("a", "--copy", 5), ("b", "--allow-unversioned", 5)],
+)
+def test_repeated_import_must_depend_on_the_same_originals(
+    cluster, dataset, tmp_path, directory, flag, exit_code
+):
+    write_tree(tmp_path, {"a/shard": b"content", "b/shard": b"content"})
+    writer = ["--draft=import", "--attempt=1", "--writer=0", "--no-commit"]
+    cluster.run("import", dataset, tmp_path / "a", "--allow-unversioned", *writer)
+    cluster.run("import", dataset, tmp_path / directory, flag, *writer, exit_code=exit_code)

@@ -1,0 +1,159 @@
+// Requests whose duplicates arrive after their call has returned.
+#include "control/meta_channel.h"
+#include "meta/epoch_services.h"
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using LateRequestTest = ClusterTest;
+
+// Returns a client of both metadata nodes that has most recently used node 0.
+MetaClient& AddClientOfFirstNode(TestCluster& cluster) {
+  cluster.metas[1].service.reset();
+  MetaClient& client = cluster.AddClient(cluster.client_machine, {.metadata = cluster.addresses});
+  cluster.Require(client.ListDatasets());
+  cluster.StartMeta(1);
+  cluster.simulator.RunFor(100ms);
+  return client;
+}
+
+// Holds metadata node 0 after `step_count` steps of `call`, and drops its messages so that it
+// misses the cancellation. The call ends on node 1. Node 0 continues after `interleave(result)`.
+// Returns false if the call ended in fewer steps.
+template <typename T>
+bool DelayDuplicateAtStep(TestCluster& cluster, size_t step_count, Task<T> call,
+                          const auto& interleave) {
+  Breakpoint& breakpoint = cluster.metas[0].breakpoint;
+  breakpoint.Arm(step_count);
+  const auto result = cluster.Start(std::move(call));
+  while (!breakpoint.is_hit() && !result->has_value()) cluster.simulator.RunFor(1ms);
+  if (result->has_value()) {
+    EXPECT_GE(step_count, 2) << "the call did not use metadata node 0";
+    return false;
+  }
+  cluster.simulator.network().Block("client", "meta-0");
+  interleave(cluster.Await(result));
+  breakpoint.Resume();
+  cluster.simulator.RunFor(10s);
+  return true;
+}
+
+TEST(LateDuplicateTest, RetentionDoesNotReplaceALaterSetting) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    MetaClient& client = AddClientOfFirstNode(cluster);
+    const auto keep_all = [&](const Status& status) {
+      EXPECT_THAT(status, IsOk());
+      cluster.Require(cluster.second.SetRetention(kDataset, 0));
+      cluster.Publish("b");
+    };
+    if (!DelayDuplicateAtStep(cluster, step_count, client.SetRetention(kDataset, 1), keep_all))
+      break;
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(1, 2)) << step_count;
+  }
+}
+
+TEST(LateDuplicateTest, RefusedDeletionSparesALaterVersion) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    MetaClient& client = AddClientOfFirstNode(cluster);
+    const auto publish_version = [&](const Status& status) {
+      EXPECT_THAT(status, FailsWith(ErrorCode::kNotFound));
+      cluster.Publish("b");
+    };
+    if (!DelayDuplicateAtStep(cluster, step_count, client.DeleteVersion(kDataset, 2),
+                              publish_version))
+      break;
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(1, 2)) << step_count;
+  }
+}
+
+TEST(LateDuplicateTest, DraftDoesNotFenceItsSuccessorAfterARecovery) {
+  TestCluster cluster;
+  const DraftRequest request{
+      .dataset = kDataset, .name = "step", .token = "old", .names_fenced_attempt = true};
+  cluster.Require(cluster.client.BeginDraft(request));
+  cluster.Require(cluster.client.Recover());
+  const DraftInfo successor = cluster.PrepareDraft("step");
+  SimProcess& process = cluster.client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel channel(process, rpc, cluster.addresses, 30s);
+  cluster.Require(channel.Call(kBeginDraft, request));
+  EXPECT_THAT(cluster.Run(cluster.client.Commit(kDataset, successor.attempt, {"main"})), IsOk());
+}
+
+TEST(LateDuplicateTest, RefusedCommitDoesNotPublishAfterTheWriterFinishes) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    const DraftInfo draft = cluster.PrepareDraft("step");
+    const ManifestRoot fragment = cluster.WriteFragment(draft, "late");
+    MetaClient& client = AddClientOfFirstNode(cluster);
+    const auto finish_writer = [&](const Result<VersionInfo>& version) {
+      EXPECT_THAT(version, FailsWith(ErrorCode::kConflict));
+      cluster.Require(cluster.second.FinishWriter(kDataset, draft.attempt, "late", fragment));
+    };
+    if (!DelayDuplicateAtStep(cluster, step_count,
+                              client.Commit(kDataset, draft.attempt, {"late", "main"}),
+                              finish_writer))
+      break;
+    EXPECT_THAT(cluster.Run(cluster.second.AbortDraft(kDataset, draft.attempt)), IsOk())
+        << step_count;
+  }
+}
+
+TEST(LateDuplicateTest, RetriedRetentionTakesEffectOnce) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    const auto get_retain_count = [&] {
+      return cluster.Require(cluster.second.ListDatasets()).front().retain_count;
+    };
+    bool was_applied = false;
+    const auto result =
+        cluster.InterleaveAtStep(step_count, cluster.first.SetRetention(kDataset, 1), [&] {
+          was_applied = get_retain_count() == 1;
+          cluster.Require(cluster.second.SetRetention(kDataset, 5));
+          cluster.StartMeta(0);
+        });
+    if (!result) break;
+    EXPECT_THAT(*result, IsOk()) << step_count;
+    EXPECT_TRUE(!was_applied || get_retain_count() == 5) << step_count;
+  }
+}
+
+TEST_F(LateRequestTest, CommittedTokenNeverBeginsAnotherAttempt) {
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  const DraftInfo draft = Require(client.BeginDraft(request));
+  Require(client.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+  Require(client.Commit(kDataset, draft.attempt, {"main"}));
+  const auto expire_tombstones = [&] { simulator.RunFor(3 * kTombstoneLifetime); };
+  const auto recover_catalog = [&] { Require(client.Recover()); };
+  const auto collect_version = [&] {
+    Delete(1);
+    Collect();
+  };
+  for (const auto& change : std::vector<std::function<void()>>{
+           recover_catalog, collect_version, expire_tombstones, recover_catalog}) {
+    change();
+    const Result<DraftInfo> repeated = Run(client.BeginDraft(request));
+    ASSERT_THAT(repeated, FailsWith(ErrorCode::kConflict));
+    EXPECT_THAT(repeated.error().message, HasSubstr("already committed as tokens@1"));
+  }
+  EXPECT_THAT(Run(client.BeginDraft({.dataset = kDataset, .name = "step", .token = "run-2"})),
+              IsOk());
+}
+
+TEST_F(LateRequestTest, RepeatedFinishCannotAddExpectations) {
+  const DraftInfo draft = PrepareDraft("step");
+  EXPECT_THAT(Run(client.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step"),
+                                      {"input/"})),
+              FailsWith(ErrorCode::kConflict));
+}
+
+}  // namespace
+}  // namespace tidepool

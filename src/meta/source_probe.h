@@ -1,0 +1,31 @@
+#pragma once
+
+#include <variant>
+
+#include "control/batcher.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// Tests whether the source answers this metadata node. Concurrent callers share their requests.
+// Not thread-safe.
+class SourceProbe {
+ public:
+  SourceProbe(Clock& clock, const SourceConfig& config, SourceStore& source);
+
+  // Succeeds once every endpoint has answered a request that was sent after the call.
+  Task<Status> ProbeEndpoints() { return batcher_.Submit({}, {}); }
+  // Ends only when no probe has succeeded for the source's `retry_timeout`.
+  Task<Error> WaitForOutage();
+
+ private:
+  Task<Status> ProbeEndpoint(size_t index);
+  Task<Status> WaitForAnswer();
+
+  Clock& clock_;
+  const SourceConfig& config_;
+  SourceStore& source_;
+  Batcher<std::monostate, void> batcher_;
+};
+
+}  // namespace tidepool
