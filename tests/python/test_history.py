@@ -94,7 +94,7 @@ def test_mirror_drops_what_the_directory_lacks(cluster, client, dataset, publish
 
 
 def test_draft_name_selects_its_newest_version(cluster, client, dataset, tmp_path):
-    for name, content in [("step-100", b"1"), ("step-100", b"2"), ("1", b"3")]:
+    for name, content in [("step-100", b"1"), ("step-100", b"2"), ("v1", b"3")]:
         with client.publish(dataset, draft=name) as draft:
             draft.write("a", content)
     path = f"{dataset}@step-100"
@@ -105,7 +105,9 @@ def test_draft_name_selects_its_newest_version(cluster, client, dataset, tmp_pat
     cluster.run("publish", dataset, directory, "--base", "step-100")
     assert read_objects(client, dataset) == {"a": b"2", "b": b"4"}
     assert client.publish(dataset, base="step-100").preview().read("a") == b"2"
-    assert cluster.run_json("delete", path)["version"] == 2
-    client.delete_version(path)
+    assert cluster.run_json("delete", f"{dataset}@v1")["version"] == 3
+    client.delete_version(f"{dataset}@2")
+    assert client.open(path).number == 1
+    client.delete_version(f"{dataset}@1")
     with pytest.raises(tidepool.NotFoundError, match="draft name"):
         client.open(path)
