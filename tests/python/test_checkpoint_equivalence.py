@@ -11,6 +11,7 @@ from torch.distributed.checkpoint._extension import StreamTransformExtension
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata
 from torch.distributed.checkpoint.planner_helpers import create_read_items_for_chunk_list
+from torch.distributed.checkpoint.staging import DefaultStager, StagingOptions
 from torch.utils._pytree import tree_map_only
 
 from tidepool.torch import CheckpointReader, CheckpointWriter
@@ -252,6 +253,20 @@ def test_async_save_refuses_a_tensor_without_memory(client, dataset, device):
     with pytest.raises(dcp.CheckpointException, match="has no memory"):
         save_in_background({"weight": weight}, storage_writer=CheckpointWriter(dataset))
     assert dataset not in [info.name for info in client.list_datasets()]
+
+
+def test_default_stager_is_refused_a_wrapper_that_it_cannot_copy(client, dataset):
+    def save_weight(weight):
+        stager = DefaultStager(StagingOptions(False, False, False, False))
+        save_in_background(
+            {"weight": weight}, storage_writer=CheckpointWriter(dataset), async_stager=stager
+        )
+
+    save_weight(WrapperTensor(torch.ones(4)))
+    for weight in (UnwrappingTensor(torch.ones(4)), WrapperTensor(UnwrappingTensor(torch.ones(4)))):
+        with pytest.raises(dcp.CheckpointException, match="UnwrappingTensor: omit async_stager"):
+            save_weight(weight)
+    assert len(client.list_versions(dataset)) == 1
 
 
 def test_saved_and_loaded_tensors_stay_resizable(dataset):

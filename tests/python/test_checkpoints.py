@@ -149,6 +149,10 @@ def test_delayed_save_does_not_replace_a_later_one(client, dataset):
     assert load_steps(client, dataset) == [2]
 
 
+def shift_publish_times(versions, offset):
+    return [dataclasses.replace(info, published_at=info.published_at + offset) for info in versions]
+
+
 def save_as_another_job(client, dataset, directory, step):
     writer = dcp.FileSystemWriter(directory, sync_files=False)
     dcp.save({"step": step}, storage_writer=writer)
@@ -165,10 +169,7 @@ def test_queued_save_does_not_replace_another_jobs(
     def list_with_wrong_clock(*arguments):
         versions = list_versions(*arguments)
         listings.release()
-        return [
-            dataclasses.replace(info, published_at=info.published_at + clock_offset)
-            for info in versions
-        ]
+        return shift_publish_times(versions, clock_offset)
 
     def start_save(step, planner=None):
         return dcp.async_save(
@@ -194,18 +195,34 @@ def test_queued_save_does_not_replace_another_jobs(
     start_save(101).result()  # This call overlaps no other save.
 
 
-def test_save_that_is_delayed_before_its_first_request_conflicts(client, dataset, tmp_path):
-    class DelayedState:
-        def state_dict(self):
-            save_as_another_job(client, dataset, tmp_path, 100)
-            return {}
+@pytest.mark.parametrize(
+    "clock_offset",
+    [
+        timedelta(),
+        pytest.param(
+            timedelta(days=-1),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only clocks order a call that has sent no request",
+            ),
+        ),
+    ],
+)
+def test_save_whose_first_request_is_delayed_conflicts(
+    client, dataset, tmp_path, monkeypatch, clock_offset
+):
+    list_versions, successor_steps = tidepool.Client.list_versions, [100]
 
-        def load_state_dict(self, state):
-            pass
+    def list_after_successor(*arguments):
+        if successor_steps:
+            save_as_another_job(client, dataset, tmp_path, successor_steps.pop())
+        return shift_publish_times(list_versions(*arguments), clock_offset)
 
-    with pytest.raises(dcp.CheckpointException, match="after this save was called"):
-        dcp.save({"step": 1, "model": DelayedState()}, storage_writer=CheckpointWriter(dataset))
+    monkeypatch.setattr(tidepool.Client, "list_versions", list_after_successor)
+    error = dcp.async_save({"step": 1}, storage_writer=CheckpointWriter(dataset)).exception()
     assert load_steps(client, dataset) == [100]
+    assert "after this save was called" in str(error)
 
 
 def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset):

@@ -28,10 +28,12 @@ from torch.distributed.checkpoint._async_process_executor import (
 )
 from torch.distributed.checkpoint._async_thread_executor import _ThreadBasedAsyncCheckpointExecutor
 from torch.distributed.checkpoint.metadata import Metadata
+from torch.distributed.checkpoint.staging import DefaultStager
 from torch.distributed.checkpoint.storage import StorageWriter
 
 from tidepool.errors import TidepoolError
 from tidepool.torch._checkpoint_conflicts import ConflictCheck, record_own_version
+from tidepool.torch._checkpoint_staging import require_default_stager_support
 
 type StateDict = dict[str, Any]
 
@@ -174,6 +176,9 @@ def _wrap_first_step(function: Callable[[StateDict], StateDict]) -> Any:
         else:
             call = _begin_call(writer, arguments)
         state = function(state_dict)
+        if isinstance(arguments.get("async_stager"), DefaultStager):
+            with call.defer_errors():
+                require_default_stager_support(state)
         current_call.set(call)
         return state
 

@@ -13,8 +13,11 @@ from typing import Any
 import torch
 from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.checkpoint._state_dict_stager import StateDictStager
+from torch.distributed.tensor import DTensor
+from torch.utils._pytree import tree_leaves
 
 from tidepool._buffers import has_custom_dispatch, has_memory, require_elements, wait_for_collective
+from tidepool.errors import InvalidArgumentError
 
 _MIN_BLOCK_SIZE = 64 << 20
 _STORAGE_ALIGNMENT = 64
@@ -33,6 +36,13 @@ class _MemoryBlock(mmap.mmap):
             length = ctypes.c_size_t(min(_RELEASE_SIZE, len(self) - offset))
             # The method `madvise` would hold the GIL.
             _LIBC.madvise(ctypes.c_void_p(address + offset), length, mmap.MADV_DONTNEED)
+
+
+def _get_attributes(tensor: torch.Tensor) -> dict[str, Any]:
+    """Return the attributes of `tensor`, including those in inherited slots."""
+    state: Any = object.__getstate__(tensor)
+    attributes, slots = state if isinstance(state, tuple) else (state, {})
+    return {**(attributes or {}), **slots}
 
 
 class _MappedMemoryStager(StateDictStager):
@@ -100,11 +110,26 @@ class _MappedMemoryStager(StateDictStager):
         if (result := wait_for_collective(x)) is not x:
             return self.deepcopy_with_tensor_offload(result, memo)
         staged = memo[id(x)] = self._offload_elements(x, memo)
-        state: Any = object.__getstate__(x)  # With slots, a pair of dictionaries.
-        for attributes in state if isinstance(state, tuple) else [state]:
-            for name, value in (attributes or {}).items():
-                object.__setattr__(staged, name, self.deepcopy_with_tensor_offload(value, memo))
+        for name, value in _get_attributes(x).items():
+            object.__setattr__(staged, name, self.deepcopy_with_tensor_offload(value, memo))
         return staged
+
+
+def require_default_stager_support(state: dict[str, Any]) -> None:
+    """Raise if PyTorch's `DefaultStager` would leave the copy of a tensor uninitialized."""
+    for tensor in tree_leaves(state):
+        if not isinstance(tensor, torch.Tensor) or isinstance(tensor, ShardedTensor):
+            continue
+        if not has_custom_dispatch(tensor) or has_memory(tensor):
+            require_elements(tensor)
+        elif isinstance(tensor, DTensor) or type(
+            tensor.new_empty(tensor.shape, device="cpu")
+        ) is type(tensor):
+            require_default_stager_support(_get_attributes(tensor))
+        else:
+            raise InvalidArgumentError(
+                f"DefaultStager cannot copy a {type(tensor).__name__}: omit async_stager"
+            )
 
 
 def stage_state_dict(state_dict: dict[str, Any]) -> dict[str, Any]:
