@@ -23,7 +23,7 @@ Status ImportLocation(Draft& draft, const ImportArguments& arguments) {
   }
   std::string location = arguments.location;
   if (!location.empty() && !location.contains("://")) {
-    location = std::filesystem::absolute(location).lexically_normal();
+    location = std::filesystem::absolute(location);
   }
   ProgressBar bar("Importing");
   return draft.Import(location, arguments.options, bar.GetCallback());

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/checksum.h"
 #include "source/directory_listing.h"
 
 namespace tidepool {
@@ -30,14 +31,39 @@ Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
   return {};
 }
 
+uint64_t HashNames(const std::vector<DirectoryEntry>& entries) {
+  uint64_t hash = 0;
+  for (const DirectoryEntry& entry : entries) hash = ComputeHash64(AsBytes(entry.name), hash);
+  return hash;
+}
+
+struct ListedDirectory {
+  std::string path;
+  FileInfo info;  // From before the listing.
+  uint64_t names_hash = 0;
+};
+
+// A file that moves into a directory after its listing can be in no listing at all.
+Task<Status> CheckNamesUnchanged(Disk& disk, const ListedDirectory& directory) {
+  const Result<FileInfo> info = co_await disk.GetInfo(directory.path);
+  if (info == directory.info) co_return {};
+  const auto entries = co_await disk.ListDirectory(directory.path);
+  if (!entries || HashNames(*entries) == directory.names_hash) co_return DiscardValue(entries);
+  co_return MakeError(ErrorCode::kConflict,
+                      "directory {:?} changed while it was being published: a file was added, "
+                      "removed or renamed",
+                      directory.path);
+}
+
 struct DirectoryScan {
   Runtime& runtime;
   DirectoryVisitor visitor;
   std::vector<std::string> open_directories;  // From ResolveDirectory, outermost first.
+  std::vector<ListedDirectory> listed_directories;
   bool has_files = false;
 
   // `path` ends with a slash.
-  Task<Status> VisitDirectory(std::string path, std::string key_prefix) {
+  Task<Status> VisitDirectory(std::string path, std::string key_prefix, FileInfo info) {
     Result<std::string> resolved =
         co_await runtime.RunBlocking([path] { return ResolveDirectory(path); });
     if (!resolved) co_return std::unexpected(resolved.error());
@@ -47,12 +73,12 @@ struct DirectoryScan {
                           "{:?} is a cycle of symbolic links: it leads to {:?}, which contains it",
                           path, *resolved);
     }
-    Result<std::vector<InputFile>> entries = co_await ListEntries(path, key_prefix);
+    Result<std::vector<InputFile>> entries = co_await ListEntries(path, key_prefix, info);
     if (!entries) co_return std::unexpected(entries.error());
     open_directories.push_back(*std::move(resolved));
     for (InputFile& entry : *entries) {
       const bool is_directory = entry.info.type == FileType::kDirectory;
-      Task<Status> visit = is_directory ? VisitDirectory(entry.path, entry.key)
+      Task<Status> visit = is_directory ? VisitDirectory(entry.path, entry.key, entry.info)
                                         : visitor.visit_file(std::move(entry));
       if (Status status = co_await visit; !status) co_return status;
     }
@@ -62,9 +88,11 @@ struct DirectoryScan {
 
   // The key and path of a subdirectory end with a slash, which makes the order that of the keys.
   Task<Result<std::vector<InputFile>>> ListEntries(const std::string& path,
-                                                   const std::string& key_prefix) {
+                                                   const std::string& key_prefix,
+                                                   const FileInfo& info) {
     auto entries = co_await runtime.disk().ListDirectory(path);
     if (!entries) co_return std::unexpected(entries.error());
+    listed_directories.push_back({path, info, HashNames(*entries)});
     std::vector<InputFile> files;
     for (DirectoryEntry& entry : *entries) {
       if (const Status valid = ValidateEntry(entry, path + entry.name); !valid)
@@ -92,7 +120,10 @@ Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string 
   }
   DirectoryScan scan{.runtime = runtime, .visitor = std::move(visitor)};
   Status status = co_await scan.VisitDirectory(
-      directory.ends_with('/') ? directory : directory + '/', std::move(key_prefix));
+      directory.ends_with('/') ? directory : directory + '/', std::move(key_prefix), *info);
+  for (const ListedDirectory& listed : scan.listed_directories) {
+    if (status) status = co_await CheckNamesUnchanged(runtime.disk(), listed);
+  }
   if (!status || scan.has_files) co_return status;
   co_return MakeError(ErrorCode::kNotFound, "no file exists below the directory {:?}", directory);
 }

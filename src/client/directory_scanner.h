@@ -23,7 +23,8 @@ struct DirectoryVisitor {
 
 // Visits the regular files below `directory` in byte order of their keys, which are `key_prefix`
 // plus the relative path. Symbolic links are followed. Nothing is omitted: a special file, a broken
-// link or a cycle is kInvalidArgument, and a directory without any file is kNotFound.
+// link or a cycle is kInvalidArgument, a change of a directory's names during the scan is
+// kConflict, and a directory without any file is kNotFound.
 Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string key_prefix,
                            DirectoryVisitor visitor);
 

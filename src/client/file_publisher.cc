@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "client/change_detection.h"
 #include "client/directory_scanner.h"
 #include "client/task_pool.h"
 #include "io/file_descriptor.h"
@@ -38,11 +39,17 @@ Status ReadUnchangedFile(const InputFile& file, uint64_t offset, MutableByteView
   }
   struct stat status{};
   if (fstat(descriptor.get(), &status) != 0) return make_error();
-  if (!output.empty() || ConvertStat(status) != file.info) {
-    return MakeError(ErrorCode::kConflict, "file {:?} changed while it was being published",
-                     file.path);
-  }
+  if (!output.empty() || ConvertStat(status) != file.info) return MakeChangedFileError(file);
   return {};
+}
+
+Status ReadSmallFile(const InputFile& file, MutableByteView output) {
+  Status status = ReadUnchangedFile(file, 0, output);
+  if (!status || !NeedsSecondRead(file)) return status;
+  const Buffer second = Buffer::Allocate(output.size());
+  status = ReadUnchangedFile(file, 0, second.span());
+  if (status && AsString(second.span()) != AsString(output)) return MakeChangedFileError(file);
+  return status;
 }
 
 // Returns the concatenated contents of `files`.
@@ -50,7 +57,7 @@ Result<Buffer> ReadSmallFiles(const std::vector<InputFile>& files, size_t total_
   Buffer contents = Buffer::Allocate(total_size);
   MutableByteView remaining = contents.span();
   for (const InputFile& file : files) {
-    const Status status = ReadUnchangedFile(file, 0, remaining.first(file.info.size));
+    const Status status = ReadSmallFile(file, remaining.first(file.info.size));
     if (!status) return std::unexpected(status.error());
     remaining = remaining.subspan(file.info.size);
   }
@@ -165,7 +172,13 @@ class FilePublisher {
     co_return co_await draft_.CloseObject(**object);
   }
 
-  Task<Status> ReadPieces(const InputFile& file, std::function<Task<Status>(ByteView)> consume) {
+  Task<Status> ReadPieces(const InputFile& file, ContentConsumer consume) {
+    return ReadUnchangedContent(runtime_, file,
+                                std::bind_front(&FilePublisher::ReadPiecesOnce, this, file),
+                                std::move(consume));
+  }
+
+  Task<Status> ReadPiecesOnce(InputFile file, ContentConsumer consume) {
     const Buffer buffer = Buffer::Allocate(kReadSize);
     Status status;
     for (uint64_t offset = 0; status && offset < file.info.size; offset += kReadSize) {

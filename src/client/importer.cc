@@ -1,8 +1,10 @@
 #include "client/importer.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
+#include "client/change_detection.h"
 #include "client/directory_scanner.h"
 #include "client/import_log.h"
 #include "client/task_pool.h"
@@ -26,17 +28,46 @@ bool IsDirectoryMarker(const SourceObject& object) {
   return object.key.ends_with('/') && object.size == 0;
 }
 
+// ".." after a symbolic link leaves the link's target, so it cannot be removed lexically.
+Result<std::string> ResolveParentComponents(const std::string& location) {
+  const std::filesystem::path path =
+      location.substr(location.starts_with(kFileScheme) ? kFileScheme.size() : 0);
+  std::error_code error;
+  if (!path.is_absolute() || !std::ranges::contains(path, "..") ||
+      std::filesystem::equivalent(path, path.lexically_normal(), error)) {
+    return location;
+  }
+  std::string resolved = std::filesystem::canonical(path, error);
+  if (error) return MakeSystemError(error.value(), std::format("cannot resolve {:?}", location));
+  return resolved;
+}
+
+bool IsBelowDirectory(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::string prefix = std::filesystem::canonical(directory, error) / "";
+  return !error && std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error)
+                       .native()
+                       .starts_with(prefix);
+}
+
 class Importer {
  public:
-  Importer(DraftWriter& draft, ImportOptions options, ProgressCounters& progress)
+  Importer(DraftWriter& draft, ImportOptions options, std::vector<std::string> cluster_roots,
+           ProgressCounters& progress)
       : draft_(draft),
         clock_(draft.context().runtime.clock()),
         source_(draft.context().source),
         options_(std::move(options)),
+        cluster_roots_(std::move(cluster_roots)),
         progress_(progress) {}
 
   Task<Status> Import(SourceListing listing) {
     if (!options_.resume_file.empty()) {
+      if (listing.store.starts_with(kFileScheme)) {
+        const bool is_below = co_await draft_.context().runtime.RunBlocking(
+            std::bind_front(IsBelowDirectory, options_.resume_file, GetDirectory(listing)));
+        if (is_below) co_return MakeImportedResumeFileError();
+      }
       auto log = co_await ImportLog::Open(draft_.context().runtime.disk(), options_.resume_file,
                                           draft_.info().attempt);
       if (!log) co_return std::unexpected(log.error());
@@ -52,7 +83,26 @@ class Importer {
     std::string key;    // In the new version.
     BlobLocation blob;  // Bound to one version of the content.
     uint64_t size = 0;
+    std::optional<InputFile> file;  // Absent for an object of a bucket.
+
+    // A file's version omits its change time, so that `chmod` keeps it readable. But only that time
+    // shows a rewrite that restores the modification time, as `cp -p` does.
+    [[nodiscard]] BlobLocation GetLoggedBlob() const {
+      BlobLocation logged = blob;
+      if (file) logged.version += std::to_string(file->info.change_time.time_since_epoch().count());
+      return logged;
+    }
   };
+
+  static std::string GetDirectory(const SourceListing& listing) {
+    return listing.store.substr(kFileScheme.size()) + '/';
+  }
+
+  [[nodiscard]] Status MakeImportedResumeFileError() const {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "resume file {:?} would itself be imported: put it outside the location",
+                     std::string(options_.resume_file));
+  }
 
   Task<Status> ImportListing(SourceListing listing) {
     TaskPool pool(kObjectConcurrency);
@@ -68,9 +118,8 @@ class Importer {
     const DirectoryVisitor visitor{
         .count_file = [this](const InputFile& file) { CountObject(file.key, file.info.size); },
         .visit_file =
-            [&](InputFile file) { return SubmitObject(pool, listing, std::move(file.key)); }};
-    co_return co_await ScanDirectory(draft_.context().runtime,
-                                     listing.store.substr(kFileScheme.size()) + '/', {}, visitor);
+            [&](const InputFile& file) { return SubmitObject(pool, listing, file.key, file); }};
+    co_return co_await ScanDirectory(draft_.context().runtime, GetDirectory(listing), {}, visitor);
   }
 
   Task<Status> SubmitBucketPrefix(TaskPool& pool, SourceListing& listing) {
@@ -99,10 +148,12 @@ class Importer {
     if (IsInShard(key)) progress_.AddToTotals(size);
   }
 
-  Task<Status> SubmitObject(TaskPool& pool, const SourceListing& listing, std::string key) {
+  Task<Status> SubmitObject(TaskPool& pool, const SourceListing& listing, std::string key,
+                            std::optional<InputFile> file = std::nullopt) {
     if (!IsInShard(key)) co_return {};
     const Original original{.key = key.substr(listing.prefix.size()),
-                            .blob = {.store = listing.store, .key = key}};
+                            .blob = {.store = listing.store, .key = key},
+                            .file = std::move(file)};
     Status status = co_await pool.Submit(ImportObject(original));
     if (status && clock_.Now() >= next_log_time_) status = co_await LogCopies();
     co_return status;
@@ -110,6 +161,10 @@ class Importer {
 
   Task<Status> ImportObject(Original original) {
     const std::string context = std::format("cannot import {:?}", original.blob.key);
+    if (original.file) {
+      const Status status = co_await RefreshFileInfo(*original.file);
+      if (!status) co_return AddContext(status.error(), context);
+    }
     const Result<SourceObject> object = co_await source_.Stat(original.blob);
     if (!object) co_return AddContext(object.error(), context);
     original.blob.version = object->version;
@@ -124,9 +179,38 @@ class Importer {
     co_return {};
   }
 
+  // The scan of a large directory can precede a file's import by hours.
+  Task<Status> RefreshFileInfo(InputFile& file) {
+    Runtime& runtime = draft_.context().runtime;
+    if (log_) {
+      const bool is_link_to_log =
+          co_await runtime.RunBlocking([path = file.path, log_path = options_.resume_file] {
+            std::error_code error;
+            return std::filesystem::equivalent(path, log_path, error);
+          });
+      if (is_link_to_log) co_return MakeImportedResumeFileError();
+    }
+    co_return (co_await runtime.disk().GetInfo(file.path)).transform([&](const FileInfo& info) {
+      file.info = info;
+    });
+  }
+
+  // Nodes and other readers accept only originals below the cluster's import roots.
+  Task<Status> CheckReadableInPlace(const Original& original) {
+    Status status = CheckImportRoots(cluster_roots_, original.blob.store + '/' + original.blob.key);
+    if (status && original.file) {
+      const FileOptions options{.allowed_roots = GetDirectoryRoots(cluster_roots_)};
+      status =
+          DiscardValue(co_await draft_.context().runtime.disk().Open(original.file->path, options));
+    }
+    if (GetErrorCode(status) != ErrorCode::kPermissionDenied) co_return status;
+    co_return AddContext(status.error(),
+                         "without --copy, the import_roots of the metadata service apply too");
+  }
+
   Task<Status> CopyObject(const Original& original) {
     if (log_) {
-      if (auto copy = co_await log_->FindCopy(original.blob, original.size)) {
+      if (auto copy = co_await log_->FindCopy(original.GetLoggedBlob(), original.size)) {
         copy->key = original.key;
         co_return co_await draft_.AddStoredObject(*std::move(copy));
       }
@@ -138,7 +222,8 @@ class Importer {
     Status status = co_await ReadWindows(
         original, [&](ByteView bytes) { return draft_.Append(**object, bytes); });
     if (status) status = co_await draft_.CloseObject(**object);
-    if (status && log_) unlogged_copies_.emplace_back(original.blob, (*object)->object());
+    if (status && log_)
+      unlogged_copies_.emplace_back(original.GetLoggedBlob(), (*object)->object());
     co_return status;
   }
 
@@ -154,6 +239,7 @@ class Importer {
   }
 
   Task<Status> ReferenceObject(const Original& original) {
+    if (Status status = co_await CheckReadableInPlace(original); !status) co_return status;
     const Result<ObjectChecksums> checksums = co_await GetChecksums(original);
     if (!checksums) co_return std::unexpected(checksums.error());
     StoredObject object{
@@ -170,7 +256,7 @@ class Importer {
 
   Task<Result<ObjectChecksums>> GetChecksums(const Original& original) {
     if (log_) {
-      if (auto logged = co_await log_->FindChecksums(original.blob, original.size))
+      if (auto logged = co_await log_->FindChecksums(original.GetLoggedBlob(), original.size))
         co_return *logged;
     }
     ObjectChecksums checksums;
@@ -184,12 +270,18 @@ class Importer {
     });
     checksums.object_checksum = hasher.GetChecksum();
     if (status && log_)
-      status = co_await log_->AppendChecksums(original.blob, original.size, checksums);
+      status = co_await log_->AppendChecksums(original.GetLoggedBlob(), original.size, checksums);
     co_return status.transform([&] { return std::move(checksums); });
   }
 
-  Task<Status> ReadWindows(const Original& original,
-                           std::function<Task<Status>(ByteView)> consume) {
+  Task<Status> ReadWindows(const Original& original, ContentConsumer consume) {
+    if (!original.file) return ReadWindowsOnce(original, std::move(consume));
+    return ReadUnchangedContent(
+        draft_.context().runtime, *original.file,
+        std::bind_front(&Importer::ReadWindowsOnce, this, std::cref(original)), std::move(consume));
+  }
+
+  Task<Status> ReadWindowsOnce(const Original& original, ContentConsumer consume) {
     for (uint64_t offset = 0; offset < original.size; offset += kWindowSize) {
       const size_t size = std::min(kWindowSize, original.size - offset);
       const Permit permit = co_await buffered_bytes_.Acquire(size);
@@ -212,6 +304,7 @@ class Importer {
   Clock& clock_;
   SourceStore& source_;
   ImportOptions options_;
+  std::vector<std::string> cluster_roots_;  // The client's own import_roots may differ.
   ProgressCounters& progress_;
   std::unique_ptr<ImportLog> log_;
   std::vector<std::pair<BlobLocation, StoredObject>> unlogged_copies_;
@@ -229,9 +322,13 @@ Task<Status> ImportObjects(DraftWriter& draft, std::string location, ImportOptio
                         "shard_index {} must be less than shard_count {}", options.shard_index,
                         options.shard_count);
   }
-  Result<SourceListing> listing = ParseStoreUrl(location);
+  Result<SourceListing> listing = (co_await draft.context().runtime.RunBlocking(
+                                       std::bind_front(ResolveParentComponents, location)))
+                                      .and_then(ParseStoreUrl);
   if (!listing) co_return std::unexpected(listing.error());
-  Importer importer(draft, std::move(options), progress);
+  const Result<SourceConfig> cluster_source = ApplySourceLocation({}, draft.info().source);
+  if (!cluster_source) co_return std::unexpected(cluster_source.error());
+  Importer importer(draft, std::move(options), cluster_source->import_roots, progress);
   co_return co_await draft.RunAtomically(importer.Import(*std::move(listing)));
 }
 

@@ -1,6 +1,7 @@
 """`tidepool import` from MinIO and from a directory."""
 
 import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -212,14 +213,60 @@ def test_resume_reuses_unchanged_copies_of_the_same_attempt_only(cluster, datase
 
 def test_invalid_input_publishes_nothing(cluster, s3_cluster, dataset, tmp_path):
     originals = write_tree(tmp_path / "originals", OBJECTS)
+    other_file = write_tree(tmp_path, {"other": b"content"}) / "other"
     for target, arguments, message in [
         (s3_cluster, [originals], "import_roots"),
         (cluster, [tmp_path / "absent"], "absent"),
         (cluster, ["s3://"], "s3://"),
-        (cluster, [originals, "--resume-file", originals / "small"], "not an import log"),
+        (cluster, [originals, "--resume-file", other_file], "not an import log"),
     ]:
         result = target.run("import", dataset, *arguments, exit_code=None)
         assert result.returncode != 0
         assert message in result.stderr
         assert_read_fails(target, f"{dataset}/small")
     assert read_tree(originals) == OBJECTS
+    assert other_file.read_bytes() == b"content"
+
+
+def test_resume_rereads_a_file_with_a_restored_modification_time(cluster, dataset, tmp_path):
+    flags = ["--allow-unversioned", "--resume-file", tmp_path / "resume"]
+    for content in (b"old", b"new"):
+        originals = write_tree(tmp_path / "originals", {"shard": content})
+        os.utime(originals / "shard", (0, 0))
+        cluster.run("import", dataset, originals, *flags)
+    assert cluster.run("cat", f"{dataset}/shard").stdout == b"new"
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_resume_file_is_never_imported(cluster, dataset, tmp_path, is_linked):
+    originals = write_tree(tmp_path / "originals", OBJECTS)
+    resume_file = "../resume" if is_linked else "resume"
+    if is_linked:
+        (originals / "link").symlink_to(resume_file)
+    flags = ["--allow-unversioned", "--resume-file", resume_file]
+    result = cluster.run("import", dataset, ".", *flags, cwd=originals, exit_code=2)
+    assert "outside the location" in result.stderr
+    assert not (originals / "resume").exists()
+
+
+def test_import_in_place_needs_the_roots_of_the_cluster(start_cluster, dataset, tmp_path):
+    shared = write_tree(tmp_path / "shared", {})
+    private = write_tree(tmp_path / "private", {"shard": b"content"})
+    (shared / "shard").symlink_to(private / "shard")
+    cluster = start_cluster(f"--import-root={shared}", host_count=1)
+    config = tmp_path / "client.toml"
+    roots = f'[source]\nimport_roots = ["{shared}", "{private}"]'
+    config.write_text(f"{cluster.client_config.read_text()}\n{roots}")
+
+    for location in (private, shared):
+        arguments = ["import", dataset, location, "--config", config]
+        assert "--copy" in cluster.run(*arguments, "--allow-unversioned", exit_code=4).stderr
+        cluster.run(*arguments, "--copy")
+        assert cluster.run("cat", f"{dataset}/shard").stdout == b"content"
+
+
+def test_parent_component_follows_a_symbolic_link(cluster, dataset, tmp_path):
+    write_tree(tmp_path, {"data/shard": b"1", "release/data/shard": b"2", "release/bin/run": b""})
+    (tmp_path / "bin").symlink_to("release/bin")
+    cluster.run("import", dataset, "bin/../data", cwd=tmp_path)
+    assert cluster.run("cat", f"{dataset}/shard").stdout == b"2"

@@ -1,9 +1,11 @@
 """`tidepool publish`: round trips, bases, many writers, and failures that publish nothing."""
 
+import mmap
 import os
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -23,10 +25,12 @@ EDGE_CASE_OBJECTS = {
 }
 
 
-def start_slow_cluster(start_cluster):
+def start_slow_cluster(start_cluster, *arguments):
     """Returns a cluster on which a 64 MiB file is still being read after its upload has begun."""
     settings = ["source.limits.write_rate=256KiB/s", "client.upload_buffer=16MiB"]
-    return start_cluster(WITHOUT_BACKGROUND_COLLECTION, "--set", *settings, host_count=1)
+    return start_cluster(
+        WITHOUT_BACKGROUND_COLLECTION, *arguments, "--set", *settings, host_count=1
+    )
 
 
 def wait_for_upload(cluster):
@@ -199,3 +203,36 @@ def test_interrupted_publish_waits_for_a_slow_abort(start_cluster, tmp_path):
             meta.resume()
 
     assert cluster.run_json("gc")["draft_count"] == 1
+
+
+@pytest.mark.parametrize("command", ["publish", "import"])
+@pytest.mark.parametrize("parent", [None, "/dev/shm"], ids=["disk", "memory"])
+def test_write_through_a_mapping_publishes_nothing(start_cluster, command, parent):
+    with tempfile.TemporaryDirectory(dir=parent) as directory:
+        cluster = start_slow_cluster(start_cluster, f"--import-root={directory}")
+        path = write_tree(Path(directory), {"mapped": bytes(48 * MIB)}) / "mapped"
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[0] = mapping[-1] = 1  # Further writes to these pages change no timestamp.
+            with cluster.spawn(command, "model", directory, text=True) as publisher:
+                wait_for_upload(cluster)
+                mapping[0] = mapping[-1] = 2
+                cluster.set_source_limits("")
+                assert "changed" in publisher.communicate()[1]
+
+    assert publisher.returncode == 5
+    cluster.run("ls", "model", exit_code=3)
+
+
+def test_file_that_moves_into_a_listed_directory_is_not_omitted(start_cluster, tmp_path):
+    cluster = start_slow_cluster(start_cluster)
+    shards = {f"a/{index}": bytes(5 * MIB) for index in range(32)}
+    write_tree(tmp_path, shards | {"z/moved": b"content"})
+
+    with cluster.spawn("publish", "model", tmp_path, text=True) as publisher:
+        wait_for_upload(cluster)
+        (tmp_path / "z/moved").rename(tmp_path / "a/moved")
+        cluster.set_source_limits("")
+        assert "renamed" in publisher.communicate()[1]
+
+    assert publisher.returncode == 5
+    cluster.run("ls", "model", exit_code=3)
