@@ -63,11 +63,9 @@ class PageBuilder {
   // A missing version must not look empty, or a synchronizing client would delete its local copy.
   [[nodiscard]] S3Status HandleOpenError(std::string_view directory, S3Error error) const {
     if (error.code != "NoSuchKey") return std::unexpected(std::move(error));
-    const bool is_version =
-        ParseVersionNumber(directory.substr(0, directory.size() - 1)).has_value();
     const bool is_requested =
         query_.prefix.starts_with(directory) || query_.start_after.starts_with(directory);
-    if (!is_version || !is_requested) return {};
+    if (!is_requested) return {};
     error.code =
         "NoSuchBucket";  // The only error that S3 clients expect as a listing's "not found".
     return std::unexpected(std::move(error));

@@ -62,6 +62,12 @@ S3Result<VersionHistory> BucketView::FetchHistory() const {
   return history;
 }
 
+bool BucketView::IsInOpenVersion(std::string_view versioned_key) const {
+  const auto number = ParseVersionNumber(SplitVersionedKey(versioned_key).first);
+  return number && versioned_key.contains('/') &&
+         state_.versions.FindVersion(dataset_, *number, *leases_);
+}
+
 S3Status BucketView::CheckNotReplaced(std::string_view segment) const {
   const auto number = ParseVersionNumber(segment);
   if (!number || !state_.versions.IsReplaced(dataset_, *number)) return {};

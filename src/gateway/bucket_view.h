@@ -32,6 +32,10 @@ class BucketView {
   // Opens the version that a key's first `segment` names, or fails with NoSuchKey.
   [[nodiscard]] S3Result<Version> OpenVersion(std::string_view segment) const;
 
+  // Returns whether a key or prefix starts with the number of an open version, so that its request
+  // needs no metadata service. It never blocks.
+  [[nodiscard]] bool IsInOpenVersion(std::string_view versioned_key) const;
+
   // Fails with PreconditionFailed if the number in `segment` has recently had other content, so
   // that a download or listing of that content cannot continue with the current one.
   [[nodiscard]] S3Status CheckNotReplaced(std::string_view segment) const;

@@ -17,6 +17,9 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kReadAheadBytesPerThread = 128 * kMiB;
+// The other workers of a thread stay free for open versions during a metadata outage.
+constexpr size_t kMaxMetadataWorkerCount = 20;
+constexpr Duration kMetadataWorkerTimeout = 30s;
 
 S3Result<HttpResponse> ListBuckets(const Client& client, const HttpTarget& target) {
   const auto datasets = client.ListDatasets();
@@ -62,11 +65,35 @@ class GatewayHandler {
   }
 
  private:
+  // The worker's function owns this, since it outlives a cancelled request and even the handler.
+  struct MetadataPermit {
+    std::shared_ptr<Semaphore> semaphore;
+    Permit permit;
+  };
+
+  Task<Result<MetadataPermit>> AcquireMetadataPermit() {
+    Permit permit = co_await metadata_workers_->Acquire();
+    co_return MetadataPermit{metadata_workers_, std::move(permit)};
+  }
+
+  template <typename Function, typename Value = std::invoke_result_t<Function>>
+  Task<Value> CallOnWorker(bool needs_metadata, Function function) {
+    Result<MetadataPermit> permit;
+    if (needs_metadata)
+      permit = co_await WithTimeout(loop_.clock(), kMetadataWorkerTimeout, AcquireMetadataPermit());
+    if (!permit) co_return AddContext(permit.error(), "waiting for the metadata service");
+    auto call = [permit = *std::move(permit), function = std::move(function)] {
+      return function();
+    };
+    co_return co_await loop_.RunBlocking(std::move(call));
+  }
+
   Task<> ValidateOpenVersions(const std::string& dataset) {
     VersionCache& versions = state_.versions;
-    std::ignore = co_await WithTimeout(
-        loop_.clock(), VersionCache::kValidationTimeout,
-        loop_.RunBlocking([&versions, dataset] { return versions.ValidateVersions(dataset); }));
+    std::ignore = co_await WithTimeout(loop_.clock(), VersionCache::kValidationTimeout,
+                                       CallOnWorker(/*needs_metadata=*/true, [&versions, dataset] {
+                                         return versions.ValidateVersions(dataset);
+                                       }));
     versions.PostponeValidation(dataset);
   }
 
@@ -96,7 +123,8 @@ class GatewayHandler {
   Task<S3Result<ResolvedObject>> ResolveObject(const BucketView& bucket, const std::string& key,
                                                const HttpRequest& request) {
     if (auto object = bucket.TryResolveObject(key)) co_return *std::move(object);
-    co_return co_await loop_.RunBlocking(
+    co_return co_await CallOnWorker(
+        !bucket.IsInOpenVersion(key),
         [bucket, key, headers = request.headers] { return bucket.ResolveObject(key, headers); });
   }
 
@@ -118,14 +146,16 @@ class GatewayHandler {
 
   Task<S3Status> ListObjects(HttpExchange& exchange, const BucketView& bucket,
                              const S3Request& request) {
-    return RespondFromWorker(exchange, [bucket, request]() -> S3Result<HttpResponse> {
-      const auto query = ParseListQuery(request.target);
+    const auto query = ParseListQuery(request.target);
+    const auto make_response = [bucket, request, query]() -> S3Result<HttpResponse> {
       if (!query) return std::unexpected(query.error());
       return ListBucket(bucket, *query)
           .and_then([&](const S3ListPage& page) -> S3Result<HttpResponse> {
             return MakeListResponse(request.bucket, request.target, *query, page);
           });
-    });
+    };
+    return RespondFromWorker(exchange, make_response,
+                             query && !bucket.IsInOpenVersion(query->prefix));
   }
 
   Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,
@@ -136,8 +166,9 @@ class GatewayHandler {
   }
 
   Task<S3Status> RespondFromWorker(HttpExchange& exchange,
-                                   std::function<S3Result<HttpResponse>()> make_response) {
-    auto response = co_await loop_.RunBlocking(std::move(make_response));
+                                   std::function<S3Result<HttpResponse>()> make_response,
+                                   bool needs_metadata = true) {
+    auto response = co_await CallOnWorker(needs_metadata, std::move(make_response));
     if (!response) co_return std::unexpected(response.error());
     co_return co_await exchange.Respond(std::move(*response));
   }
@@ -145,6 +176,8 @@ class GatewayHandler {
   GatewayState& state_;
   EventLoop& loop_;
   Semaphore read_ahead_budget_{kReadAheadBytesPerThread};
+  std::shared_ptr<Semaphore> metadata_workers_ =
+      std::make_shared<Semaphore>(kMaxMetadataWorkerCount);
 };
 
 }  // namespace

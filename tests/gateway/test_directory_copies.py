@@ -1,11 +1,13 @@
 """A copy of a directory has one version, so "latest" cannot be listed."""
 
+import re
 import subprocess
 
 import pytest
 from botocore.exceptions import ClientError
 
 from tests.gateway.commands import make_rclone_command
+from tests.support.documentation import extract_example
 from tests.support.trees import read_tree
 
 
@@ -45,3 +47,13 @@ def test_synchronizing_latest_fails_and_keeps_the_local_copy(
     assert result.returncode != 0
     assert b'list "2/"' in result.stderr
     assert read_tree(tmp_path) == {"old": b"1"}
+
+
+def test_documented_download_replaces_an_earlier_version(gateway, cluster, dataset, tmp_path):
+    example = re.search(r"aws .*s3://tokens/7/.*", extract_example("s3-gateway.md", "console"))[0]
+    contents = [b"1", b"2", b"3"]
+    numbers = [cluster.publish(dataset, {"key": content}) for content in contents]
+    for number, content in zip(numbers, contents, strict=True):
+        command = example.replace("tokens/7", f"{dataset}/{number}").split()
+        subprocess.check_call([*command, "--endpoint-url", gateway.endpoint], cwd=tmp_path)
+        assert read_tree(tmp_path) == {"tokens/key": content}

@@ -55,7 +55,7 @@ def test_listings_match_a_model(s3, cluster, dataset, operation):
     for _ in range(2):
         cluster.publish(dataset, dict.fromkeys(names, b""))
     keys = [f"{version}/{name}" for version in (1, 2) for name in names]
-    prefixes = ["", "2", "la", "1/", "2/a", "2/a/", "1/missing", "other/"]
+    prefixes = ["", "2", "la", "1/", "2/a", "2/a/", "1/missing"]
     for prefix, delimiter, page_size in itertools.product(prefixes, ["", "/"], [1, 3, 4, 1000]):
         pages = s3.get_paginator(operation).paginate(
             Bucket=dataset, Prefix=prefix, Delimiter=delimiter, MaxKeys=page_size
@@ -67,12 +67,13 @@ def test_listings_match_a_model(s3, cluster, dataset, operation):
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
-@pytest.mark.parametrize("prefix", ["1/", "1/directory/", "3/"])
+@pytest.mark.parametrize("prefix", ["1/", "1/directory/", "3/", "0/", "step-100/", "other/"])
 def test_listing_a_deleted_or_unpublished_version_fails(s3, cluster, dataset, operation, prefix):
     for _ in range(2):
-        cluster.publish(dataset, {"directory/key": b""})
+        cluster.publish(dataset, {"directory/key": b""}, "--draft=step-100")
     cluster.run("delete", f"{dataset}@1")
-    with pytest.raises(ClientError, match=f'NoSuchBucket.*no version "{prefix[0]}"'):
+    segment = prefix.partition("/")[0]
+    with pytest.raises(ClientError, match=f'NoSuchBucket.*no version "{segment}"'):
         getattr(s3, operation)(Bucket=dataset, Prefix=prefix)
 
 
@@ -236,3 +237,24 @@ def test_corruption_ends_the_response_before_a_wrong_byte(gateway, cluster, data
     response = gateway.send_request("GET", f"/{dataset}/1/key", {"Range": f"bytes={3 * MIB}-"})
     assert response.status == 500
     assert b"checksum" in response.body
+
+
+def test_open_version_is_served_while_other_requests_wait_for_metadata(start_cluster):
+    cluster = start_cluster("--set=client.metadata_timeout=10m", host_count=1)
+    cluster.publish("tokens", {"key": b"content"})
+    with (
+        run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway,
+        contextlib.ExitStack() as stack,
+    ):
+        assert gateway.send_request("GET", "/tokens/1/key").status == 200
+        for meta in cluster.get_processes("meta"):
+            meta.pause()
+            stack.callback(meta.resume)
+        for _ in range(64):
+            connection = http.client.HTTPConnection(gateway.address)
+            stack.callback(connection.close)
+            connection.request("GET", "/tokens/latest/key")
+
+        assert gateway.send_request("GET", "/tokens/1/key").body == b"content"
+        assert gateway.send_request("GET", "/tokens?prefix=1/").status == 200
+        assert gateway.send_request("GET", "/tokens/1/absent").status == 404
