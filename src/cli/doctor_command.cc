@@ -153,15 +153,21 @@ Finding CheckFlash(EventLoop& loop, std::filesystem::path node_config_path,
   return loop.Run(CheckFlashDirectory(loop, config->cache));
 }
 
-// Reads the first byte of the first object with the key prefix of `path`.
+// Reads the first byte of the first non-empty object with the key prefix of `path`.
 Status ProbeRead(const Client& client, const std::string& path) {
   return RunWithVersion({client}, path, {}, [](const VersionContext& context) -> Status {
-    const Result<ListPage> page = context.version.List({.prefix = context.key, .limit = 1});
-    if (!page) return std::unexpected(page.error());
-    if (page->objects.empty())
-      return MakeError(ErrorCode::kNotFound, "no key starts with {:?}", context.key);
-    return DiscardValue(
-        context.version.Read(page->objects.front().key, 0, 1, {.timeout = kProbeReadTimeout}));
+    for (std::optional<std::string> start_after = ""; start_after;) {
+      const Result<ListPage> page =
+          context.version.List({.prefix = context.key, .start_after = *start_after});
+      if (!page) return std::unexpected(page.error());
+      for (const ObjectInfo& object : page->objects) {
+        if (object.size == 0) continue;
+        return DiscardValue(context.version.Read(object.key, 0, 1, {.timeout = kProbeReadTimeout}));
+      }
+      start_after = page->next_start_after;
+    }
+    return MakeError(ErrorCode::kNotFound, "no key of a non-empty object starts with {:?}",
+                     context.key);
   });
 }
 

@@ -23,18 +23,10 @@ struct DownloadTarget {
 
 DownloadTarget GetDownloadTarget(const ObjectSelection& selection, const fs::path& output) {
   if (selection.object() && output.has_filename() && !fs::is_directory(output)) {
-    return {.directory = fs::absolute(output).parent_path(), .file_name = output.filename()};
+    const fs::path path = fs::is_symlink(output) ? fs::canonical(output) : fs::absolute(output);
+    return {.directory = path.parent_path(), .file_name = path.filename()};
   }
   return {.directory = output, .prefix_length = selection.prefix().rfind('/') + 1};
-}
-
-// A file that replaces another must not be open to more users.
-Result<OutputFile> CreateReplacement(const fs::path& directory, const std::string& relative_path) {
-  std::error_code error;
-  const fs::file_status existing = fs::symlink_status(directory / relative_path, error);
-  if (!fs::is_regular_file(existing)) return OutputFile::Create(directory, relative_path);
-  return OutputFile::Create(directory, relative_path,
-                            static_cast<mode_t>(existing.permissions() & fs::perms::all));
 }
 
 Status RunGet(const VersionContext& context, const ObjectSelection& selection,
@@ -51,7 +43,8 @@ Status RunGet(const VersionContext& context, const ObjectSelection& selection,
   const auto write_piece = [&](const RangePiece& piece) -> Status {
     if (!piece.status) return piece.status;
     if (!file) {
-      auto created = CreateReplacement(target.directory, target.GetRelativePath(piece.key));
+      auto created =
+          OutputFile::CreateReplacement(target.directory, target.GetRelativePath(piece.key));
       if (!created) return std::unexpected(created.error());
       file.emplace(std::move(*created));
     }

@@ -1,7 +1,9 @@
 #include "cli/output_file.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -41,7 +43,35 @@ Result<FileDescriptor> CreateDirectoriesBelow(std::filesystem::path path,
   return directory;
 }
 
+// Returns whether `file` now has the access control list of `path`, or like it has none.
+bool CopyAccessControlList(const std::filesystem::path& path, int file) {
+  constexpr const char* kName = "system.posix_acl_access";
+  const auto is_absent = [] { return errno == ENODATA || errno == ENOTSUP; };
+  const Buffer list = Buffer::Allocate(XATTR_SIZE_MAX);
+  const ssize_t size = lgetxattr(path.c_str(), kName, list.data(), list.size());
+  if (size >= 0) return fsetxattr(file, kName, list.data(), size, 0) == 0;
+  return is_absent() && (fremovexattr(file, kName) == 0 || is_absent());
+}
+
+// The mode bits depend on the group and the access control list, so `file` stays private unless
+// both can be copied.
+void CopyPermissions(const std::filesystem::path& path, const struct stat& status, int file) {
+  if (fchown(file, static_cast<uid_t>(-1), status.st_gid) == 0 && CopyAccessControlList(path, file))
+    fchmod(file, status.st_mode & ACCESSPERMS);
+}
+
 }  // namespace
+
+Result<OutputFile> OutputFile::CreateReplacement(const std::filesystem::path& directory,
+                                                 std::string_view relative_path) {
+  const std::filesystem::path path = directory / relative_path;
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode))
+    return Create(directory, relative_path);
+  Result<OutputFile> output = Create(directory, relative_path, status.st_mode & S_IRWXU);
+  if (output) CopyPermissions(path, status, output->file_.get());
+  return output;
+}
 
 Result<OutputFile> OutputFile::Create(const std::filesystem::path& directory,
                                       std::string_view relative_path, mode_t mode) {

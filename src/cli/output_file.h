@@ -22,6 +22,10 @@ class OutputFile {
   static Result<OutputFile> Create(const std::filesystem::path& directory,
                                    std::string_view relative_path, mode_t mode = 0666);
 
+  // Like Create. If a regular file has that path, the new one is open to no further user.
+  static Result<OutputFile> CreateReplacement(const std::filesystem::path& directory,
+                                              std::string_view relative_path);
+
   OutputFile(OutputFile&&) = default;
   ~OutputFile();
 

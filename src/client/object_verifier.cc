@@ -1,5 +1,7 @@
 #include "client/object_verifier.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <map>
 #include <unordered_map>
@@ -12,12 +14,21 @@
 namespace tidepool {
 namespace {
 
+// Returns whether `error` shows that stored bytes are wrong, missing, truncated or replaced.
+bool IsDamage(const Error& error) {
+  constexpr std::array kCodes = {ErrorCode::kChecksumMismatch, ErrorCode::kMalformedData,
+                                 ErrorCode::kNotFound, ErrorCode::kOutOfRange,
+                                 ErrorCode::kConflict};
+  return std::ranges::contains(kCodes, error.code);
+}
+
 class ObjectVerifier {
  public:
   ObjectVerifier(ReadEngine& engine, Urgency urgency, DamageReport& report)
       : engine_(engine), urgency_(urgency), report_(report) {}
 
   Task<Status> VerifySlices(const std::vector<ObjectSlice>& slices) {
+    if (Status status = co_await VerifySectorChecksums(slices); !status) co_return status;
     const ChunkPtr& chunk = slices.front().chunk;
     if (slices.front().length == chunk->length) {
       const Status status = co_await ReadBlocks(chunk, chunk->all_blocks());
@@ -38,7 +49,7 @@ class ObjectVerifier {
   }
 
   Status RecordDamage(const std::string& key, const Error& error) {
-    if (error.IsRetryable() || error.code == ErrorCode::kCancelled) return std::unexpected(error);
+    if (!IsDamage(error)) return std::unexpected(error);
     if (!damaged_key_hashes_.insert(ComputeHash128(AsBytes(key))).second) return {};
     ++report_.damaged_count;
     report_.errors.emplace(key, error);
@@ -59,6 +70,17 @@ class ObjectVerifier {
     co_return co_await engine_.Read(std::move(chunk), blocks.byte_offset(), bytes.span(), urgency_);
   }
 
+  // Reads of whole blocks load only the first part of a checksum table.
+  Task<Status> VerifySectorChecksums(const std::vector<ObjectSlice>& slices) {
+    const Segment& segment = *slices.front().segment;
+    if (!segment.HasSectorChecksums() || !verified_segments_.insert(segment.GetId()).second)
+      co_return {};
+    const Result<ChunkPtr> table = segment.checksum_table->ToChunk({});
+    Status status = DiscardValue(table);
+    if (table) status = co_await ReadBlocks(*table, (*table)->all_blocks());
+    co_return status ? status : RecordDamage(slices.front().key, status.error());
+  }
+
   Task<Status> FindDamagedSlices(const std::vector<ObjectSlice>& slices) {
     std::map<BlockMask, Status> results;
     for (const ObjectSlice& slice : slices) {
@@ -74,6 +96,7 @@ class ObjectVerifier {
   Urgency urgency_;
   DamageReport& report_;
   std::unordered_map<ChunkKey, PackedChunk> packed_chunks_;
+  std::unordered_set<Hash128> verified_segments_;
   std::unordered_set<Hash128> damaged_key_hashes_;
 };
 

@@ -234,3 +234,11 @@ def test_stopped_node_and_metadata_nodes_are_reported(start_cluster):
     assert run_doctor(cluster, exit_code=FAILED)["metadata"].startswith("failure")
     second.resume()
     wait_until(lambda: cluster.run("doctor", exit_code=None).returncode == 0)
+
+
+def test_read_check_skips_empty_objects(cluster, dataset):
+    cluster.publish(dataset, {"_SUCCESS": b"", "part-0": b"content"})
+    assert run_doctor(cluster, "--read", dataset)["read"].startswith("ok")
+    for blob in cluster.list_blobs(dataset):
+        blob.write_bytes(b"")
+    assert run_doctor(cluster, "--read", dataset, exit_code=FAILED)["read"].startswith("failure")

@@ -4,12 +4,13 @@ import json
 import math
 import os
 import random
+import struct
 from pathlib import Path
 
 import pytest
 
 import tidepool
-from tests.support.trees import KIB, MIB, make_bytes, read_tree
+from tests.support.trees import KIB, MIB, make_bytes, read_tree, write_tree
 
 SHARD = make_bytes(5 * MIB + 17)
 OBJECTS = {
@@ -243,3 +244,54 @@ def test_verify_reads_a_block_of_small_objects_once(start_cluster):
     report = cluster.run_json("verify", "small", exit_code=6)
     first_block_keys = keys[: math.ceil(16 * KIB / object_size)]
     assert [entry["key"] for entry in report["damaged_objects"]] == sorted(first_block_keys)
+
+
+def test_get_writes_through_a_link_that_is_its_output(cluster, tokens, tmp_path):
+    link = write_tree(tmp_path, {"target": b"old"}) / "link"
+    link.symlink_to("target")
+    cluster.run("get", f"{tokens}/training-notes", link)
+    assert link.is_symlink()
+    assert (tmp_path / "target").read_bytes() == b"notes"
+
+
+def encode_access_control_list(reader_id):
+    """Gives the owner read and write access, and the user `reader_id` read access."""
+    entries = [(0x01, 6, -1), (0x02, 4, reader_id), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+
+
+def get_permissions(path):
+    attributes = {name: os.getxattr(path, name) for name in os.listxattr(path)}
+    return path.stat().st_gid, path.stat().st_mode, attributes
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="choosing any group needs root")
+@pytest.mark.parametrize("feature", ["group", "access_list", "default_list"])
+def test_get_keeps_the_permissions_of_a_replaced_file(cluster, tokens, tmp_path, feature):
+    path = tmp_path / "file"
+    path.touch(mode=0o640)
+    if feature == "group":
+        os.chown(path, -1, 54321)
+    elif feature == "access_list":
+        os.setxattr(path, "system.posix_acl_access", encode_access_control_list(54321))
+    else:
+        os.setxattr(tmp_path, "system.posix_acl_default", encode_access_control_list(54321))
+    expected = get_permissions(path)
+    cluster.run("get", f"{tokens}/training-notes", path)
+    assert (path.read_bytes(), get_permissions(path)) == (b"notes", expected)
+
+
+def test_verify_reads_the_whole_checksum_table(cluster, dataset):
+    cluster.publish(dataset, {"shard": bytes(48 * MIB)})
+    (table,) = (blob for blob in cluster.list_blobs(dataset) if not blob.suffix)
+    os.truncate(table, 32 * KIB)
+    report = cluster.run_json("verify", dataset, exit_code=6)
+    assert [entry["key"] for entry in report["damaged_objects"]] == ["shard"]
+
+
+def test_verify_does_not_report_a_refused_read_as_damage(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path / "originals", {"shard": b"intact"})
+    cluster.run("import", dataset, originals, "--allow-unversioned")
+    config = tmp_path / "client.toml"
+    config.write_text(f'{cluster.client_config.read_text()}\n[source]\nimport_roots = ["/other"]')
+    assert "import_roots" in cluster.run("verify", dataset, "--config", config, exit_code=4).stderr
