@@ -71,13 +71,16 @@ std::optional<ObjectInfo> VersionReader::StatCached(std::string_view key) const 
 }
 
 Task<Result<ObjectInfo>> VersionReader::Stat(std::string key, ReadOptions options) {
-  co_return (co_await ApplyTimeout(context_.runtime.clock(), options, manifest_.FindExtent(key, 0)))
+  co_return (co_await ApplyTimeout(
+                 context_.runtime.clock(), options,
+                 WhenAny(manifest_.FindExtent(key, 0), FailWhenClosed<ResolvedExtent>())))
       .transform(std::bind_front(DescribeObject, key));
 }
 
 Task<Result<ListPage>> VersionReader::List(ListOptions options) {
-  return ListObjects(std::bind_front(&VersionReader::LoadListedPage, this), manifest_.root(),
-                     std::move(options));
+  return WhenAny(ListObjects(std::bind_front(&VersionReader::LoadListedPage, this),
+                             manifest_.root(), std::move(options)),
+                 FailWhenClosed<ListPage>());
 }
 
 // The load outlives its caller, so that one List call's read-ahead serves the next call.
@@ -194,7 +197,8 @@ Task<Status> VersionReader::ReadSlice(ChunkSlice slice, MutableByteView output,
   co_return status;
 }
 
-Task<Result<size_t>> VersionReader::FailWhenClosed() {
+template <typename T>
+Task<Result<T>> VersionReader::FailWhenClosed() {
   co_await closed_.Wait();
   co_return MakeError(ErrorCode::kCancelled, "the version was closed");
 }

@@ -69,7 +69,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
                                       LocalRead local);
   Task<Status> ReadSlice(ChunkSlice slice, MutableByteView output, TimePoint deadline);
   TimePoint AssignDeadline();
-  Task<Result<size_t>> FailWhenClosed();
+  template <typename T = size_t>
+  Task<Result<T>> FailWhenClosed();
   void ReadAheadInPack(const ResolvedExtent& object, ByteRange range, bool is_local_hit);
   void StartReadAhead(std::string_view key, ByteRange range,
                       std::optional<ResolvedExtent> extent = std::nullopt);

@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/log.h"
+#include "base/result.h"
 #include "mount/directory_tree.h"
 #include "mount/requester.h"
 
@@ -97,6 +98,8 @@ int ReadFileRange(const char* path, char* buffer, size_t size, off_t offset, fus
         return version.ReadInto(resolved.key, static_cast<uint64_t>(offset),
                                 std::as_writable_bytes(std::span(buffer, size)));
       });
+  // The kernel splits a direct read without regard to the file's size.
+  if (GetErrorCode(byte_count) == ErrorCode::kOutOfRange) return 0;
   return byte_count ? static_cast<int>(*byte_count) : ReportError(path, byte_count.error());
 }
 

@@ -1,8 +1,15 @@
 #include "mount/mount.h"
 
+#include <fcntl.h>
+#include <mntent.h>
+#include <pthread.h>
+#include <sys/stat.h>
+
+#include <boost/scope/defer.hpp>
 #include <chrono>
 #include <csignal>
 #include <memory>
+#include <optional>
 #include <string>
 #include <thread>
 #include <utility>
@@ -15,6 +22,7 @@ namespace tidepool {
 namespace {
 
 constexpr std::chrono::milliseconds kExitPollInterval{100};
+constexpr std::chrono::seconds kPreviousMountTimeout{10};
 
 using FusePointer = std::unique_ptr<fuse, void (*)(fuse*)>;
 
@@ -36,12 +44,17 @@ FusePointer CreateFileSystem(MountState& state, const MountOptions& options) {
 Status ServeRequests(fuse* file_system, Version& version) {
   fuse_session* session = fuse_get_session(file_system);
   // libfuse joins its workers before it returns. Closing the version ends their blocked reads.
-  const std::jthread exit_watcher([&](const std::stop_token& stop) {
+  const std::jthread exit_watcher([&, loop_thread = pthread_self()](const std::stop_token& stop) {
     while (!stop.stop_requested() && fuse_session_exited(session) == 0) {
       std::this_thread::sleep_for(kExitPollInterval);
     }
     if (const Status status = version.Close(); !status) {
       LogWarning("cannot release the pin", {{"error", status.error().message}});
+    }
+    // libfuse's loop wakes only if the signal interrupts its own thread while that waits.
+    while (!stop.stop_requested()) {
+      pthread_kill(loop_thread, SIGINT);
+      std::this_thread::sleep_for(kExitPollInterval);
     }
   });
 
@@ -54,11 +67,45 @@ Status ServeRequests(fuse* file_system, Version& version) {
   return {};
 }
 
+bool HasTidepoolMount(const std::filesystem::path& mountpoint) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  bool has_mount = false;
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (mountpoint == entry->mnt_dir)
+      has_mount = std::string_view(entry->mnt_type) == "fuse.tidepool";
+  }
+  return has_mount;
+}
+
+// Unmounting takes a path and removes its topmost mount, so mounts must not be stacked.
+Status WaitForPreviousMount(const std::filesystem::path& mountpoint) {
+  const auto deadline = std::chrono::steady_clock::now() + kPreviousMountTimeout;
+  while (HasTidepoolMount(mountpoint)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "mountpoint {:?} already has a Tidepool mount: end it with `fusermount3 -uz`",
+          mountpoint.string());
+    }
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+  return {};
+}
+
+// Identifies the file system at `path` without sending it a request.
+std::optional<std::pair<uint32_t, uint32_t>> GetDeviceNumber(const std::filesystem::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return std::nullopt;
+  return std::pair(status.stx_dev_major, status.stx_dev_minor);
+}
+
 }  // namespace
 
 Status RunMount(Version version, const MountOptions& options) {
   std::error_code error;
   const std::filesystem::path mountpoint = std::filesystem::canonical(options.mountpoint, error);
+  if (Status status = WaitForPreviousMount(mountpoint); !status) return status;
   if (error || !std::filesystem::is_directory(mountpoint, error)) {
     return MakeSystemError(error ? error.value() : ENOTDIR,
                            std::format("mountpoint {}", options.mountpoint.string()));
@@ -78,7 +125,10 @@ Status RunMount(Version version, const MountOptions& options) {
                      "cannot mount on {}: this requires /dev/fuse and either root or fusermount3",
                      mountpoint.string());
   }
-  const FusePointer mounted(file_system.get(), fuse_unmount);
+  // After a lazy unmount, the path can lead to another mount.
+  const boost::scope::defer_guard unmount([&, device = GetDeviceNumber(mountpoint)] {
+    if (GetDeviceNumber(mountpoint) == device) fuse_unmount(file_system.get());
+  });
   if (options.on_mounted) options.on_mounted();
   return ServeRequests(file_system.get(), state.version);
 }

@@ -228,3 +228,50 @@ def test_missing_mountpoint_is_named(cluster, dataset, tmp_path):
     result = cluster.run("mount", dataset, tmp_path / "absent", exit_code=None)
     assert result.returncode != 0
     assert "absent" in result.stderr
+
+
+def test_unaligned_direct_read_crosses_the_end(cluster, dataset, mount_version, mountpoint):
+    content = make_bytes(4 * KIB)
+    cluster.publish(dataset, {"data": content})
+    mount_version(dataset)
+    buffer = memoryview(mmap.mmap(-1, 2 * MIB))[512 : 512 + MIB]
+    with os.fdopen(os.open(mountpoint / "data", os.O_RDONLY | os.O_DIRECT), "rb", 0) as file:
+        assert buffer[: file.readinto(buffer)] == content
+
+
+def test_termination_ends_a_blocked_listing(start_cluster, mount_version, mountpoint):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {f"{index:05}": b"sample" for index in range(20_000)})
+    process = mount_version("tokens", cluster=cluster)
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        cluster.processes["source"].pause()
+        stack.callback(cluster.processes["source"].resume)
+        listing = executor.submit(os.listdir, mountpoint)
+        with pytest.raises(TimeoutError):
+            listing.result(timeout=0.3)
+        process.terminate()
+        assert process.wait(timeout=60) == 0
+        assert isinstance(listing.exception(), OSError)
+
+
+def test_lazily_unmounted_process_leaves_its_successor(cluster, dataset, mount_version, mountpoint):
+    numbers = [cluster.publish(dataset, {"key": content}) for content in (b"old", b"new")]
+    old_process = mount_version(f"{dataset}@{numbers[0]}")
+    with os.fdopen(os.open(mountpoint / "key", os.O_PATH), "rb", 0):
+        subprocess.check_call(["fusermount3", "-uz", mountpoint])
+        mount_version(f"{dataset}@{numbers[1]}")
+        old_process.terminate()
+        assert old_process.wait() == 0
+    assert read_tree(mountpoint) == {"key": b"new"}
+
+
+def test_mounts_are_not_stacked(cluster, dataset, mount_version, mountpoint):
+    cluster.publish(dataset, {"key": b"old"})
+    old_process = mount_version(dataset)
+    cluster.publish(dataset, {"key": b"new"})
+    with pytest.raises(AssertionError, match="already has a Tidepool mount"):
+        mount_version(dataset)
+    old_process.terminate()
+    mount_version(dataset)
+    assert old_process.wait() == 0
+    assert read_tree(mountpoint) == {"key": b"new"}
