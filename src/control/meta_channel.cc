@@ -17,6 +17,8 @@ constexpr Duration kMinSilenceBeforePing = 3 * kCheckInterval;
 constexpr Duration kMaxSilenceBeforePing = 4 * kMinSilenceBeforePing;
 constexpr Duration kInitialPingTimeout = 1s;
 constexpr Duration kMaxPingTimeout = 4s;
+constexpr Duration kMinProbeInterval = 1s;
+constexpr Duration kMaxProbeInterval = 8s;
 constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
 
@@ -42,6 +44,10 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   TimePoint deadline = start + retry_timeout_;
   const bool is_bounded = duration == CallDuration::kBounded && retry_timeout_ > 0s;
   Backoff backoff(10ms, 250ms);
+  // A failover repeats the work, so a slow source must not cause one for ever. A server that
+  // recovers the catalog answers no probe.
+  size_t monitored_attempt_count =
+      method == kRecoverCatalog.GetId() ? 0 : 2 * (addresses_.size() - 1);
   for (Duration ping_timeout = kInitialPingTimeout;;
        ping_timeout = std::min(ping_timeout * 2, kMaxPingTimeout)) {
     const auto get_timeout = [&] {
@@ -58,7 +64,13 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
       const std::string_view cluster_id =
           cluster_id_.empty() ? kUnknownClusterId : std::string_view(cluster_id_);
       const Message message{request, Buffer::Copy(AsBytes(cluster_id))};
-      reply = co_await CallServer(address, method, message, get_timeout(), ping_timeout);
+      Task<Result<Message>> call =
+          CallServer(address, method, message, get_timeout(), ping_timeout);
+      if (monitored_attempt_count > 0) {
+        --monitored_attempt_count;
+        call = WhenAny(std::move(call), MonitorSource(index, message));
+      }
+      reply = co_await call;
     }
     if (reply || !reply.error().IsRetryable()) co_return reply;
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
@@ -134,6 +146,26 @@ Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_
   }
   co_return MakeError(ErrorCode::kUnavailable, "no reply to a ping for {} s",
                       ToSeconds(ping_timeout));
+}
+
+Task<Result<Message>> MetaChannel::MonitorSource(size_t index, Message probe) {
+  Clock& clock = runtime_.clock();
+  for (Duration interval = kMinProbeInterval;;
+       interval = std::min(2 * interval, kMaxProbeInterval)) {
+    co_await clock.Sleep(interval);
+    probe.header = Serialize(wire::EmptyT{});
+    const auto probe_server = [&](size_t offset, Duration timeout) {
+      return rpc_.CallUnary(addresses_[(index + offset) % addresses_.size()], kProbeSource.GetId(),
+                            probe, timeout);
+    };
+    if (co_await probe_server(0, kInitialPingTimeout)) continue;
+    // The second probe of this server excludes a source that has only just resumed.
+    for (size_t offset = 1; offset < addresses_.size(); ++offset) {
+      if (!co_await probe_server(offset, kInitialPingTimeout / 2)) continue;
+      if (co_await probe_server(0, kInitialPingTimeout)) break;
+      co_return MakeError(ErrorCode::kUnavailable, "the source answers only other metadata nodes");
+    }
+  }
 }
 
 }  // namespace tidepool

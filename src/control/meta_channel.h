@@ -11,8 +11,9 @@ namespace tidepool {
 
 // Calls one of several equivalent servers. A slow call continues while its server answers pings,
 // so a paused server is detected without a limit on the time that real work may take. Retryable
-// errors move the channel to the next server. The first call resolves the servers' cluster id, and
-// every request names it: see cluster_identity.h. Not thread-safe.
+// errors move the channel to the next server, and so does a source that answers only that one. The
+// first call resolves the servers' cluster id, and every request names it: see cluster_identity.h.
+// Not thread-safe.
 class MetaChannel {
  public:
   // With a zero `retry_timeout`, each call makes one attempt. Unless `resolves_cluster_id`, only
@@ -40,6 +41,8 @@ class MetaChannel {
   Task<Status> ResolveClusterId(Duration timeout, Duration ping_timeout);
   // Ends, with an error, only if the server sends nothing for `ping_timeout` after a ping.
   Task<Result<Message>> MonitorServer(Address address, Duration ping_timeout);
+  // Ends, with an error, only if the source answers another server and not the one at `index`.
+  Task<Result<Message>> MonitorSource(size_t index, Message probe);
 
   Runtime& runtime_;
   RpcClient& rpc_;

@@ -499,7 +499,10 @@ Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {
 }
 
 Task<Result<RecoveryReport>> MetaClient::Recover() {
-  const auto reply = co_await service_->Call(kRecoverCatalog, {});
+  // Only this loop renews the epoch, so a delayed duplicate does not recover a second time.
+  Result<wire::RecoverReplyT> reply = wire::RecoverReplyT{.epoch_number = 0};
+  while (reply && reply->epoch_number)
+    reply = co_await service_->Call(kRecoverCatalog, {.epoch_number = reply->epoch_number});
   if (!reply) co_return std::unexpected(reply.error());
   co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
 }

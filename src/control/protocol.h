@@ -89,7 +89,7 @@ inline constexpr ControlMethod<wire::RetentionRequestT, wire::EmptyT> kSetRetent
     19, kPublisherRoles};
 inline constexpr ControlMethod<wire::CollectRequestT, wire::CollectReplyT> kCollectGarbage{
     20, kAdminRoles, CallDuration::kUnbounded};
-inline constexpr ControlMethod<wire::EmptyT, wire::RecoverReplyT> kRecoverCatalog{
+inline constexpr ControlMethod<wire::RecoverRequestT, wire::RecoverReplyT> kRecoverCatalog{
     21, kAdminRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::HostRequestT, wire::EmptyT> kReleaseHost{22, kAdminRoles};
 

@@ -39,8 +39,8 @@ class Breakpoint {
 
   // Faults of this node's access to the source.
   bool is_source_silent = false;
-  bool fails_reads = false;        // Of blobs, with kIoError.
-  std::string refused_key_suffix;  // If set, the writes of such keys are kUnavailable.
+  bool fails_reads = false;      // Of blobs, with kIoError.
+  std::string refused_key_part;  // If set, the writes of such keys are kUnavailable.
 
  private:
   Task<> TakeStep() {
@@ -92,8 +92,8 @@ class InterceptedSource final : public SourceStore {
     return Intercept(source_.ReadScattered(blob, offset, destinations, options));
   }
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
-    const std::string& suffix = breakpoint_.refused_key_suffix;
-    if (!suffix.empty() && key.ends_with(suffix)) return InjectError(ErrorCode::kUnavailable);
+    const std::string& part = breakpoint_.refused_key_part;
+    if (!part.empty() && key.contains(part)) return InjectError(ErrorCode::kUnavailable);
     return Intercept(source_.Put(key, parts, options));
   }
   Task<Result<Buffer>> Get(std::string key) override { return Intercept(source_.Get(key)); }

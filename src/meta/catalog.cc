@@ -21,9 +21,9 @@ Task<Result<CatalogEntry>> Catalog::ReadEntry(std::string key) {
 }
 
 Task<Status> Catalog::ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit,
-                                 Revision min_revision) {
+                                 Revision min_revision, size_t page_size) {
   KeyRange range = MakePrefixRange(std::move(prefix), min_revision);
-  range.limit = kCatalogPageSize;
+  range.limit = page_size;
   while (true) {
     Result<CatalogReply> reply = co_await Execute({.reads = {range}});
     if (!reply) co_return std::unexpected(reply.error());
@@ -32,7 +32,7 @@ Task<Status> Catalog::ScanPrefix(std::string prefix, std::function<Status(Catalo
     for (CatalogEntry& entry : page) {
       if (Status status = visit(entry); !status) co_return status;
     }
-    if (page.size() < kCatalogPageSize) co_return {};
+    if (page.size() < page_size) co_return {};
   }
 }
 

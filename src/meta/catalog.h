@@ -87,7 +87,7 @@ class Catalog {
   // Visits the keys below `prefix` in order and in pages. It is not a snapshot, but it visits
   // every key that exists for the whole scan and was last written at `min_revision` or later.
   Task<Status> ScanPrefix(std::string prefix, std::function<Status(CatalogEntry&)> visit,
-                          Revision min_revision = 0);
+                          Revision min_revision = 0, size_t page_size = kCatalogPageSize);
 };
 
 struct ServerProcesses {

@@ -7,6 +7,8 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kRollForwardTimeout = 2s;
+
 // How far the catalog has applied the change that a record in the source describes.
 enum class Progress : uint8_t { kMissing, kPending, kFinal };
 
@@ -59,7 +61,8 @@ Generation GetHighestRequest(const Batch& batch) {
 
 CatalogVerifier::CatalogVerifier(Clock& clock, EpochCatalog& catalog, DatasetCache& cache,
                                  SourceStore& source, SourceStamps& stamps)
-    : catalog_(catalog),
+    : clock_(clock),
+      catalog_(catalog),
       cache_(cache),
       source_(source),
       unverified_datasets_(clock, catalog, cache),
@@ -130,7 +133,10 @@ Task<Status> CatalogVerifier::CompareDataset(std::string dataset) {
     if (missing == paths->end()) {
       // A rollback may have lost only the last step of an acknowledged change.
       if (!std::ranges::contains(*paths, Progress::kPending, get_progress)) co_return {};
-      co_return co_await records_.RollForward(dataset);
+      if (co_await WithTimeout(clock_, kRollForwardTimeout, records_.RollForward(dataset)))
+        co_return {};
+      // A stamp needs every endpoint, and opens must not.
+      co_return co_await records_.FinalizeListedChanges(dataset, *paths);
     }
     const std::string path = missing->Format(catalog_.epoch());
     if (std::exchange(previous_path, path) == path)

@@ -37,6 +37,7 @@ class CatalogVerifier final : public DatasetVerifier {
   Task<Status> CompareAllDatasets();
   Task<Result<std::vector<RecordPath>>> ListRecords(std::string dataset);
 
+  Clock& clock_;
   EpochCatalog& catalog_;
   DatasetCache& cache_;
   SourceStore& source_;

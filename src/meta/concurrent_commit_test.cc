@@ -311,7 +311,7 @@ TEST_F(RebaseTest, RecoveryFindsNoCommitThatFollowsAnUnrecordedOne) {
   const std::array drafts = {PrepareDraft("unrecorded", kLatestVersion),
                              PrepareDraft("rebased", kLatestVersion)};
   for (MetaNode& meta : metas)
-    meta.breakpoint.refused_key_suffix = "versions/" + FormatSequenceNumber(2) + ".1";
+    meta.breakpoint.refused_key_part = "versions/" + FormatSequenceNumber(2) + ".1";
   for (const DraftInfo& draft : drafts) EXPECT_FALSE(Run(Commit(client, draft)));
   Require(client.Recover());
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
@@ -357,6 +357,34 @@ TEST_F(RebaseTest, RecordOfARefusedDraftStaysSmall) {
   EXPECT_THAT(Run(Commit(client, draft)), FailsWith(ErrorCode::kConflict));
   const std::string key = GetKeyOfRecord(kDataset, DraftRecord{.attempt = draft.attempt});
   EXPECT_LT(etcd.data.entries.at(key).value.size(), 2048);
+}
+
+TEST_F(RebaseTest, ClientLeavesAMetadataNodeThatCannotReachTheSource) {
+  for (MetaNode& meta : metas) {
+    const DraftInfo draft = PrepareDraft("step");
+    meta.breakpoint.is_source_silent = true;
+    EXPECT_THAT(Run(WithTimeout(simulator.clock(), 5s, Commit(client, draft, {}))), IsOk());
+    meta.breakpoint.is_source_silent = false;
+    meta.breakpoint.Resume();
+  }
+}
+
+TEST_F(RebaseTest, OpenAfterAnElectionNeedsNoStampForARecordedDeletion) {
+  Publish("old");
+  Publish("new");
+  Require(first.Open({kDataset}));  // Adds the client to the roster.
+  const auto refuse_writes = [&](const std::string& key_part) {
+    for (MetaNode& meta : metas) meta.breakpoint.refused_key_part = key_part;
+  };
+  refuse_writes("control/endpoints/");
+  const auto deletion = Start(second.DeleteVersion(kDataset, 1));
+  simulator.RunFor(1s);
+  ++etcd.term;
+  EXPECT_EQ(Require(first.Open({kDataset})).version.number, 2);
+  simulator.RunFor(5s);
+  EXPECT_FALSE(deletion->has_value()) << "it was acknowledged without a stamp";
+  refuse_writes("");
+  EXPECT_THAT(Await(deletion), IsOk());
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kDatasetsPerRead = 32;
 constexpr size_t kRecordsPerDataset = kCatalogPageSize / kDatasetsPerRead;
 constexpr size_t kReadConcurrency = 2;
+// The stored record of an aborted draft can have 16 KiB.
+constexpr size_t kRecordPageSize = kCatalogPageSize / 2;
 
 DatasetStatePtr MakeEmptyState(const std::string& dataset, Generation generation = 0) {
   auto state = std::make_shared<DatasetState>();
@@ -33,6 +35,19 @@ Result<DatasetStatePtr> ApplyReply(const DatasetState& base, const CatalogReply&
       return AddContext(status.error(), record.key);
   }
   return state;
+}
+
+// An incremental read shows neither deleted keys nor a rollback.
+bool IsComplete(const DatasetState& base, const DatasetState& state) {
+  return base.revision == 0 ||
+         (state.head.erase_count == base.head.erase_count && state.generation == base.generation);
+}
+
+CatalogTransaction MakeChangeQuery(const DatasetState& base, size_t limit) {
+  KeyRange records =
+      MakePrefixRange(GetRecordKey(base.name), base.revision == 0 ? 0 : base.revision + 1);
+  records.limit = limit;
+  return {.reads = {{.begin = GetDatasetHeadKey(base.name)}, records}};
 }
 
 }  // namespace
@@ -78,20 +93,32 @@ Task<Result<DatasetStatePtr>> DatasetCache::LoadChanges(std::string dataset,
   DatasetStatePtr base = GetState(dataset);
   if (base->generation < generation) base = MakeEmptyState(dataset);
   for (;; base = MakeEmptyState(dataset)) {
-    const Revision min_revision = base->revision == 0 ? 0 : base->revision + 1;
-    const Result<CatalogReply> reply = co_await catalog_.Execute(
-        {.reads = {{.begin = GetDatasetHeadKey(dataset)},
-                   MakePrefixRange(GetRecordKey(dataset), min_revision)}});
+    const Result<DatasetStatePtr> state = co_await ReadChanges(base);
+    if (state && *state == nullptr) continue;
+    if (state) PutState(*state);
+    co_return state;
+  }
+}
+
+Task<Result<DatasetStatePtr>> DatasetCache::ReadChanges(DatasetStatePtr base) {
+  for (size_t limit = kRecordPageSize;; limit = 0) {
+    const CatalogTransaction query = MakeChangeQuery(*base, limit);
+    const Result<CatalogReply> reply = co_await catalog_.Execute(query);
     if (!reply) co_return std::unexpected(reply.error());
     const Result<DatasetStatePtr> state = ApplyReply(*base, *reply, 0);
-    if (!state) co_return state;
-    // An incremental read shows neither deleted keys nor a rollback.
-    if (base->revision != 0 && ((*state)->head.erase_count != base->head.erase_count ||
-                                reply->generation != base->generation)) {
-      continue;
-    }
-    PutState(*state);
-    co_return state;
+    if (state && !IsComplete(*base, **state)) co_return nullptr;
+    if (!state || limit == 0 || reply->reads.back().size() < limit) co_return state;
+    // etcd may compact a revision before all its pages are read. The scan needs no fixed revision,
+    // and the next iteration reads what has changed during it.
+    const auto scanned = std::make_shared<DatasetState>(**state);
+    const auto load_record = [&](const CatalogEntry& record) -> Status {
+      const Status status = scanned->LoadRecord(record);
+      return status ? status : AddContext(status.error(), record.key);
+    };
+    const Status status = co_await catalog_.ScanPrefix(GetRecordKey(base->name), load_record,
+                                                       query.reads.back().min_revision, limit);
+    if (!status) co_return std::unexpected(status.error());
+    base = scanned;
   }
 }
 

@@ -32,6 +32,9 @@ class DatasetCache {
   DatasetStatePtr Revalidate(const std::string& dataset, const CatalogEntry& head,
                              Generation generation);
   Task<Result<DatasetStatePtr>> LoadChanges(std::string dataset, Generation generation);
+  // Returns `base` with the records that were written since. Returns null if that does not show
+  // every change.
+  Task<Result<DatasetStatePtr>> ReadChanges(DatasetStatePtr base);
   Task<Status> LoadDatasets(std::span<const std::string> datasets);
   Task<Status> RefreshAllStates();
 

@@ -155,5 +155,22 @@ TEST_F(LateRequestTest, RepeatedFinishCannotAddExpectations) {
               FailsWith(ErrorCode::kConflict));
 }
 
+TEST(LateDuplicateTest, RecoveryDoesNotAbortALaterDraft) {
+  // After these steps, the recovery has read the catalog that it replaces.
+  for (size_t step_count = 0; step_count < 20; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("first");
+    MetaClient& client = AddClientOfFirstNode(cluster);
+    DraftInfo draft;
+    const auto prepare_draft = [&](const Result<RecoveryReport>& report) {
+      EXPECT_THAT(report, IsOk());
+      draft = cluster.PrepareDraft("later");
+    };
+    ASSERT_TRUE(DelayDuplicateAtStep(cluster, step_count, client.Recover(), prepare_draft));
+    EXPECT_THAT(cluster.Run(cluster.second.Commit(kDataset, draft.attempt, {"main"})), IsOk())
+        << step_count;
+  }
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -130,6 +130,12 @@ void MetaService::RegisterMethods() {
         if (!services_) co_return MakeStartupError();
         co_return services_->membership.GetSerializedUpdate(request);
       });
+  RegisterClusterMethod(
+      kProbeSource, [this](wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::EmptyT>> {
+        const std::shared_ptr<EpochServices> services = services_;
+        if (!services) co_return MakeStartupError();
+        co_return ToReply(co_await services->context.source_probe.ProbeEndpoints());
+      });
   RegisterEpochMethod(kHeartbeat, std::identity(), &Services::HandleHeartbeat);
   RegisterEpochMethod(kDescribeCluster, std::identity(), &Services::DescribeCluster);
   RegisterEpochMethod(kOpenVersion, &Services::process_pins, &ProcessPinService::OpenVersion);
@@ -155,15 +161,24 @@ void MetaService::RegisterMethods() {
   RegisterClusterMethod(kGetClusterStatus, [this](const wire::EmptyT&, const PeerIdentity&) {
     return GetClusterStatus();
   });
-  RegisterClusterMethod(
-      kRecoverCatalog,
-      [this](wire::EmptyT, const PeerIdentity& peer) -> Task<Result<wire::RecoverReplyT>> {
-        const AuditEvent event = MakeAuditEvent(kRecoverCatalog.GetId(), peer);
-        LogAuditStart(event);
-        const Result<wire::RecoverReplyT> report = co_await Recover();
-        LogAuditOutcome(event, DiscardValue(report));
-        co_return report;
-      });
+  RegisterClusterMethod(kRecoverCatalog, std::bind_front(&MetaService::HandleRecover, this));
+}
+
+Task<Result<wire::RecoverReplyT>> MetaService::HandleRecover(wire::RecoverRequestT request,
+                                                             const PeerIdentity& peer) {
+  // A call's first request only asks for the epoch.
+  if (request.epoch_number == 0) {
+    const auto epoch = (co_await ReadCurrentEpoch(*source_)).value_or(std::nullopt);
+    if (epoch) co_return wire::RecoverReplyT{.epoch_number = epoch->number};
+  }
+  const AuditEvent event = MakeAuditEvent(kRecoverCatalog.GetId(), peer);
+  LogAuditStart(event);
+  const Result<wire::RecoverReplyT> report = co_await Recover(request);
+  Status outcome = DiscardValue(report);
+  if (report && report->epoch_number)
+    outcome = MakeError(ErrorCode::kConflict, "the epoch has changed");
+  LogAuditOutcome(event, outcome);
+  co_return report;
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
@@ -212,7 +227,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   co_return status;
 }
 
-Task<Result<wire::RecoverReplyT>> MetaService::Recover() {
+Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT request) {
   Clock& clock = runtime_.clock();
   if (const Status status = co_await CheckSourceIsComplete(*source_, config_.source); !status)
     co_return std::unexpected(status.error());
@@ -222,8 +237,8 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover() {
   if (!previous) co_return std::unexpected(previous.error());
   const EpochRecord old_epoch = previous->value_or(EpochRecord{});
   const Result<wire::RecoverReplyT> report = co_await RecoverCatalog(
-      runtime_, *catalog_, *source_, used_numbers_by_cluster_[old_epoch.cluster_id]);
-  if (!report) co_return report;
+      runtime_, *catalog_, *source_, used_numbers_by_cluster_[old_epoch.cluster_id], request);
+  if (!report || report->epoch_number) co_return report;
   const TimePoint deadline = clock.Now() + config_.source.retry_timeout;
   while (!services_ || services_->context.epoch().number <= old_epoch.number) {
     if (clock.Now() >= deadline) co_return report;

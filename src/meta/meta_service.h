@@ -52,7 +52,9 @@ class MetaService {
                            Function function);
   Task<Result<wire::ClusterStatusT>> GetClusterStatus();
   // Returns once this node serves the new epoch, and the running hosts have reported.
-  Task<Result<wire::RecoverReplyT>> Recover();
+  Task<Result<wire::RecoverReplyT>> HandleRecover(wire::RecoverRequestT request,
+                                                  const PeerIdentity& peer);
+  Task<Result<wire::RecoverReplyT>> Recover(wire::RecoverRequestT request);
   [[nodiscard]] std::unexpected<Error> MakeStartupError() const;
   [[nodiscard]] RecordMigration MakeMigration() const;
   // Runs EstablishEpoch once the control records are where it looks for them.

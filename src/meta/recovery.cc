@@ -131,7 +131,8 @@ Task<Result<bool>> IsServingCatalog(CatalogClient& catalog, const CatalogEntry& 
 }  // namespace
 
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient& catalog,
-                                                 SourceStore& source, UsedNumbers& used_numbers) {
+                                                 SourceStore& source, UsedNumbers& used_numbers,
+                                                 wire::RecoverRequestT request) {
   Random& random = runtime.random();
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
   if (!stored) co_return std::unexpected(stored.error());
@@ -139,6 +140,8 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient
   if (!source_epoch) co_return std::unexpected(source_epoch.error());
   const Result<EpochRecord> old_epoch = CheckRecoverable(*stored, *source_epoch);
   if (!old_epoch) co_return std::unexpected(old_epoch.error());
+  if (request.epoch_number.value_or(old_epoch->number) != old_epoch->number)
+    co_return wire::RecoverReplyT{.epoch_number = old_epoch->number};
   const Result<bool> is_serving = co_await IsServingCatalog(catalog, *stored, *old_epoch);
   if (!is_serving) co_return std::unexpected(is_serving.error());
   RosterStore roster(source);

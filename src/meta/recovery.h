@@ -13,6 +13,7 @@ namespace tidepool {
 // catalog, and a source that a running cluster uses. It adds the version numbers of the replaced
 // catalog to `used_numbers`.
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient& catalog,
-                                                 SourceStore& source, UsedNumbers& used_numbers);
+                                                 SourceStore& source, UsedNumbers& used_numbers,
+                                                 wire::RecoverRequestT request);
 
 }  // namespace tidepool

@@ -264,6 +264,22 @@ def test_timed_out_pin_creation_takes_effect_at_most_once(history):
     assert history.find_violated_promises() == {Promise.LINEARIZABILITY}
 
 
+@pytest.mark.parametrize("numbers", [(1, 2), (None,)], ids=["repeated", "refused"])
+def test_append_that_takes_effect_wrongly(history, numbers):
+    for number in numbers:
+        history.add_operation("append", {"version": number}, key="a")
+    history.add_call("observe_latest", {"version": 2, "keys": ["a"]})
+    assert history.find_violated_promises() == {Promise.DURABLE_PUBLISH}
+
+
+def test_deleted_append_that_returns(history):
+    history.add_call("delete_append", version=2, key="b")
+    history.add_call("observe_latest", {"version": 1, "keys": ["a"]})
+    assert not history.find_violated_promises()
+    history.add_call("observe_latest", {"version": 3, "keys": ["a", "b", "c"]})
+    assert history.find_violated_promises() == {Promise.LINEARIZABILITY}
+
+
 def test_crashed_server(history):
     history.add_operation("crash", message="host-0.node exited with status -11")
     assert history.find_violated_promises() == {Promise.VALID_RUN}

@@ -32,7 +32,8 @@ def run_chaos(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "groups", ["nodes network clients reads", "services publishes", "pins overload_full_source"]
+    "groups",
+    ["nodes network clients reads", "services publishes", "pins overload_full_source", "appends"],
 )
 def test_promises_hold_under_each_fault(run_chaos, groups):
     run_chaos(*(f"--fault={group}" for group in groups.split()))

@@ -1,6 +1,13 @@
 """Checks a history against docs/guarantees.md. It imports nothing from Tidepool."""
 
-from tests.chaos.checker import availability, content, latency, linearizability, overload
+from tests.chaos.checker import (
+    availability,
+    content,
+    latency,
+    linearizability,
+    overload,
+    serial_order,
+)
 from tests.chaos.checker.versions import PublishedVersions
 
 
@@ -15,6 +22,8 @@ def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
         *content.check_source_copies(history, versions),
         *content.check_released_buffers(history),
         *linearizability.check_datasets(history, versions, clock_tolerance_s),
+        *serial_order.check_appends(history),
+        *serial_order.check_deleted_appends(history),
         *availability.check_errors(history, versions, clock_tolerance_s),
         *availability.check_completion(history),
         *overload.check_overloads(history, checks_latency),

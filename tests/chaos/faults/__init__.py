@@ -1,6 +1,7 @@
 """Every fault and directed scenario, by name. Each is a coroutine function of a LocalCluster."""
 
 from tests.chaos.faults import (
+    append_scenarios,
     catalog_scenarios,
     client_faults,
     herd_scenarios,
@@ -30,8 +31,9 @@ DEFAULT_GROUPS = OVERLAPPING_GROUPS | {
     "catalog": catalog_scenarios.SCENARIOS,
     "sources": source_scenarios.SCENARIOS,
 }
-# An overload takes two minutes, so it runs only on request.
+# These run only on request. An overload takes two minutes.
 GROUPS = DEFAULT_GROUPS | {
+    "appends": append_scenarios.SCENARIOS,
     "overloads": overload_scenarios.SCENARIOS,
     "violations": violations.FAULTS,
 }
