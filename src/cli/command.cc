@@ -76,6 +76,22 @@ void InstallInterruptHandler() {
   action.sa_flags = SA_RESETHAND;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
+  struct sigaction inherited{};
+  sigaction(SIGHUP, nullptr, &inherited);
+  if (inherited.sa_handler != SIG_IGN) sigaction(SIGHUP, &action, nullptr);  // `nohup` ignores it.
+}
+
+// CLI11 would read a zero-padded number, such as a shard index from `seq -w`, as octal.
+void ParseIntegersAsDecimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (!type_name.starts_with("UINT") && !type_name.starts_with("INT")) continue;
+    option->transform([](const std::string& text) {
+      return text.substr(
+          std::min(text.find_first_not_of('0'), std::max<size_t>(text.size(), 1) - 1));
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) ParseIntegersAsDecimal(*subcommand);
 }
 
 // Gives `command` the options that precede its name.
@@ -97,6 +113,7 @@ void InheritGlobalOptions(CLI::App& command) {
 int RunCommandLine(CLI::App& app, int argc, char** argv) {
   app.add_option("-c,--config", "The same as after the command")->type_name("FILE");
   app.add_flag("--json", "The same as after the command");
+  ParseIntegersAsDecimal(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

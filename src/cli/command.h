@@ -42,7 +42,7 @@ CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::st
 // Adds --pin, the `pin` of RunWithVersion.
 CLI::Option* AddPinOption(CLI::App& command, std::string& pin);
 
-// Returns whether a client command has received SIGINT or SIGTERM.
+// Returns whether a client command has received SIGINT, SIGTERM or SIGHUP.
 bool IsInterrupted();
 
 // Lets the client's calls run for `delay` despite an interruption, so that a command can clean up.

@@ -17,6 +17,31 @@ auto RunWithStatusLine(Function finish) {
   return finish();
 }
 
+Status CheckNotInterrupted() {
+  if (!IsInterrupted()) return {};
+  return MakeError(ErrorCode::kCancelled, "the command was interrupted");
+}
+
+Status AbandonDraft(const DraftArguments& arguments, Draft& draft, const Error& cause) {
+  DeferCancellation(kAbortTimeout);
+  // If this fails, the draft is collected as abandoned.
+  if (arguments.options.attempt_token.empty()) (void)draft.Abort();
+  return AddContext(cause, "nothing was published");
+}
+
+// A commit request takes effect even if its call is cancelled, unless an abort precedes it.
+Result<VersionInfo> ResolveInterruptedCommit(const DraftArguments& arguments, Draft& draft,
+                                             const Error& cause) {
+  DeferCancellation(kAbortTimeout);
+  if (arguments.options.attempt_token.empty() && draft.Abort())
+    return AddContext(cause, "nothing was published");
+  Result<VersionInfo> version = draft.Commit(arguments.committed_writers);
+  if (GetErrorCode(version) != ErrorCode::kCancelled) return version;
+  return MakeError(ErrorCode::kUnavailable,
+                   "the interrupted commit may still take effect: see `tidepool ls {} --versions`",
+                   arguments.dataset);
+}
+
 Status FinishWriter(const CommandContext& context, const DraftArguments& arguments, Draft& draft) {
   return RunWithStatusLine([&] { return draft.Finish(); }).transform([&] {
     const std::string& writer = arguments.options.writer;
@@ -27,13 +52,19 @@ Status FinishWriter(const CommandContext& context, const DraftArguments& argumen
 }
 
 Status CommitDraft(const CommandContext& context, const DraftArguments& arguments, Draft& draft) {
-  return RunWithStatusLine([&] { return draft.Commit(arguments.committed_writers); })
-      .transform([&](const VersionInfo& version) {
-        PrintResult(context.is_json, version,
-                    std::format("Published {}: {}, {}", FormatVersion(version),
-                                FormatCount(version.object_count, "object"),
-                                FormatSize(version.total_bytes)));
-      });
+  const Status finished =
+      RunWithStatusLine([&] { return draft.Finish(); }).and_then(CheckNotInterrupted);
+  if (!finished) return AbandonDraft(arguments, draft, finished.error());
+  Result<VersionInfo> committed =
+      RunWithStatusLine([&] { return draft.Commit(arguments.committed_writers); });
+  if (GetErrorCode(committed) == ErrorCode::kCancelled)
+    committed = ResolveInterruptedCommit(arguments, draft, committed.error());
+  return committed.transform([&](const VersionInfo& version) {
+    PrintResult(
+        context.is_json, version,
+        std::format("Published {}: {}, {}", FormatVersion(version),
+                    FormatCount(version.object_count, "object"), FormatSize(version.total_bytes)));
+  });
 }
 
 }  // namespace
@@ -99,11 +130,8 @@ Status PublishDraft(const CommandContext& context, const DraftArguments& argumen
   }
   Result<Draft> draft = context.client.Publish(arguments.dataset, options);
   if (!draft) return std::unexpected(draft.error());
-  if (Status written = write_objects(*draft); !written) {
-    DeferCancellation(kAbortTimeout);
-    if (!is_shared) (void)draft->Abort();  // If this fails, the draft is collected as abandoned.
-    return AddContext(written.error(), "nothing was published");
-  }
+  if (Status written = write_objects(*draft).and_then(CheckNotInterrupted); !written)
+    return AbandonDraft(arguments, *draft, written.error());
   return arguments.skips_commit ? FinishWriter(context, arguments, *draft)
                                 : CommitDraft(context, arguments, *draft);
 }

@@ -46,6 +46,9 @@ class DraftWriter {
   // Returns the base version's object with `key` if it has `size` bytes in the source tier.
   Task<Result<std::optional<StoredObject>>> FindBaseObject(std::string key, uint64_t size);
 
+  // Adds a result of FindBaseObject. A checkpoint also loads it into the caches.
+  Task<Status> ReuseBaseObject(StoredObject object);
+
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
 
@@ -83,6 +86,8 @@ class DraftWriter {
   std::optional<ManifestRoot> finished_fragment_;
   bool is_finish_recorded_ = false;
   Semaphore finish_mutex_{1};
+  std::optional<ChunkKey> last_warmed_chunk_;  // Consecutive small objects share a chunk.
+  bool has_warming_timed_out_ = false;
   std::set<size_t> checked_endpoints_;
   BlobUploader uploader_;
   FragmentWriter fragment_;

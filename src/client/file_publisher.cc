@@ -136,7 +136,7 @@ class FilePublisher {
     auto base = co_await draft_.FindBaseObject(key, content.size());
     if (!base) co_return std::unexpected(base.error());
     if (auto& object = *base; object && object->checksum == ComputeHash64(content)) {
-      co_return co_await draft_.AddStoredObject(*std::move(object));
+      co_return co_await draft_.ReuseBaseObject(*std::move(object));
     }
     co_return co_await draft_.Write(key, content);
   }
@@ -154,7 +154,7 @@ class FilePublisher {
       if (hasher.GetChecksum() == object->checksum) {
         progress_.object_count.Add();
         progress_.byte_count.Add(file.info.size);
-        co_return co_await draft_.AddStoredObject(*std::move(object));
+        co_return co_await draft_.ReuseBaseObject(*std::move(object));
       }
     }
     co_return co_await UploadLargeFile(file);

@@ -112,6 +112,7 @@ Status RunMount(Version version, const MountOptions& options) {
   }
   // libfuse installs its handlers only for signals that have the default disposition.
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, SIG_DFL);
   MountState state = {std::move(version), PageCacheLoader(mountpoint)};
   const FusePointer file_system = CreateFileSystem(state, options);
   if (!file_system || fuse_set_signal_handlers(fuse_get_session(file_system.get())) != 0) {

@@ -270,3 +270,16 @@ def test_parent_component_follows_a_symbolic_link(cluster, dataset, tmp_path):
     (tmp_path / "bin").symlink_to("release/bin")
     cluster.run("import", dataset, "bin/../data", cwd=tmp_path)
     assert cluster.run("cat", f"{dataset}/shard").stdout == b"2"
+
+
+def test_zero_padded_shard_index_is_decimal(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path, {f"file-{index}": b"content" for index in range(100)})
+
+    def list_shard(index):
+        draft = ["--draft=import", f"--attempt={index}", "--writer=0"]
+        shard = [f"--shard-index={index}", "--shard-count=12", "--no-commit"]
+        cluster.run("import", dataset, originals, *draft, *shard)
+        cluster.publish(dataset, {}, *draft[:2], "--writer=1", "--commit-writers=0,1")
+        return cluster.run_json("ls", dataset)
+
+    assert list_shard("010") == list_shard("10")

@@ -236,3 +236,29 @@ def test_file_that_moves_into_a_listed_directory_is_not_omitted(start_cluster, t
 
     assert publisher.returncode == 5
     cluster.run("ls", "model", exit_code=3)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+def test_signal_before_a_short_publish_publishes_nothing(cluster, dataset, tmp_path, signal_number):
+    directory = write_tree(tmp_path / "input", {"key": b"content"})
+    config = tmp_path / "client.toml"
+    os.mkfifo(config)  # The command opens it after it has installed its signal handlers.
+    cluster.publish(dataset, {"key": b"first"})
+    for _ in range(5):  # A call that happens to be slow also notices the signal.
+        with (
+            cluster.spawn("publish", dataset, directory, "--config", config) as publisher,
+            config.open("w") as file,
+        ):
+            publisher.send_signal(signal_number)
+            file.write(cluster.client_config.read_text())
+        assert publisher.returncode == 130
+    assert cluster.list_versions(dataset) == [1]
+
+
+def test_checkpoint_caches_the_files_that_it_reuses(start_cluster):
+    cluster = start_cluster(host_count=1)
+    objects = {"frozen": make_bytes(5 * MIB), "small": b"content"}
+    cluster.publish("model", objects)
+    cluster.publish("model", objects | {"adapter": b"new"}, "--checkpoint", "--base=latest")
+    report = cluster.run_json("warm", "model@2/frozen", "--check")
+    assert report["cached_bytes"] == report["total_bytes"]

@@ -1,0 +1,8 @@
+# `get` replaced a symbolic link instead of its target
+
+- **Found by:** the model-run tester `gateway`.
+- **Symptom:** `get KEY LINK` exited 0, and the link's target kept its old bytes.
+- **Cause:** The checks followed the link, and the final rename did not.
+- **Fix:** An `OUTPUT` that is a link is resolved first. Links below an output directory are still never followed.
+- **Cost:** A dangling link as `OUTPUT` is an error.
+- **Test:** `test_read.py::test_get_writes_through_a_link_that_is_its_output`.
