@@ -116,9 +116,13 @@ class Client {
 
   // Publishes a new version with the objects of `version`, without copying their bytes.
   [[nodiscard]] Result<VersionInfo> RollBack(std::string_view dataset, uint64_t version) const;
-  // Returns the usage of every visible version, oldest first, or only that of `version`.
+  // The same for a path of ParseUnresolvedPath.
+  [[nodiscard]] Result<VersionInfo> RollBack(const DatasetPath& path) const;
+  // Returns the usage of every visible version, oldest first, or only that of `version`. With
+  // kLatestVersion, a `draft` name selects the newest version of that name.
   [[nodiscard]] Result<std::vector<VersionUsage>> MeasureUsage(
-      std::string_view dataset, std::optional<uint64_t> version = std::nullopt) const;
+      std::string_view dataset, std::optional<uint64_t> version = std::nullopt,
+      std::string_view draft = {}) const;
 
   // Hides the version from new readers. Pinned readers continue.
   [[nodiscard]] Status DeleteVersion(std::string_view dataset, uint64_t version) const;

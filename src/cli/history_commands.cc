@@ -72,23 +72,23 @@ void PrintUsages(bool is_json, const std::vector<VersionUsage>& usages) {
 }
 
 Status RunUsage(const CommandContext& context, const std::string& text) {
-  return ResolveVersionArgument(context.client, text)
+  return ParseVersionArgument(text)
       .and_then([&](const DatasetPath& path) {
         return context.client.MeasureUsage(
-            path.dataset, text.contains('@') ? std::optional(path.version) : std::nullopt);
+            path.dataset, text.contains('@') ? std::optional(path.version) : std::nullopt,
+            path.draft);
       })
       .transform(std::bind_front(PrintUsages, context.is_json));
 }
 
 Status RunRollback(const CommandContext& context, const std::string& text) {
-  const Result<DatasetPath> path = ResolveVersionArgument(context.client, text);
+  const Result<DatasetPath> path = ParseVersionArgument(text);
   if (!path) return std::unexpected(path.error());
-  return context.client.RollBack(path->dataset, path->version)
-      .transform([&](const VersionInfo& version) {
-        PrintResult(context.is_json, version,
-                    std::format("Published {} with the objects of {}", FormatVersion(version),
-                                FormatDatasetPath(*path)));
-      });
+  return context.client.RollBack(*path).transform([&](const VersionInfo& version) {
+    PrintResult(context.is_json, version,
+                std::format("Published {} with the objects of {}", FormatVersion(version),
+                            FormatDatasetPath(*path)));
+  });
 }
 
 }  // namespace

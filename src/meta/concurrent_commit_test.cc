@@ -387,5 +387,13 @@ TEST_F(RebaseTest, OpenAfterAnElectionNeedsNoStampForARecordedDeletion) {
   EXPECT_THAT(Await(deletion), IsOk());
 }
 
+TEST_F(RebaseTest, RollbackToAVersionWithAMissingBlobIsRefused) {
+  Require(Commit(client, PrepareChange(*this, std::nullopt, "damaged", 1)));
+  for (const std::string& blob : ListBlobs()) Require(source->Delete(blob));
+  Publish("intact");
+  EXPECT_THAT(Run(Commit(client, PrepareChange(*this, 1, "none", 0), {})),
+              FailsWith(ErrorCode::kConflict));
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -276,6 +276,9 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& data
       })};
   Status status = co_await ForEachConcurrently(tasks.size(), tasks.size(),
                                                [&](size_t index) { return tasks[index](); });
+  // A rollback must not replace an intact version with a damaged one.
+  if (status && base_root && base_root != inputs.newest)
+    status = co_await audit.AddManifest(loader, manifest->root);
   // The stamp precedes the audit, so a disk that passes the audit is replaced only by one that
   // fails every later check. It also names an empty or old disk as the cause of a missing blob.
   if (status || status.error().code == ErrorCode::kNotFound) {

@@ -138,6 +138,10 @@ Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
 Result<const DraftRecord*> FindOpenDraft(const DatasetState& state, const std::string& attempt) {
   const auto* draft = state.FindRecord<DraftRecord>(attempt);
   if (draft == nullptr) {
+    if (const VersionRecord* version = FindVersionOfAttempt(state, attempt)) {
+      return MakeError(ErrorCode::kConflict, "draft '{}' was already committed as {}@{}",
+                       version->draft, state.name, version->number);
+    }
     return MakeError(ErrorCode::kConflict, "draft attempt {:?} of dataset '{}' is not open",
                      attempt, state.name);
   }
@@ -231,7 +235,15 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
     attempt += GenerateId(context_.runtime.random()).substr(attempt.size());
     return StartAttempt(transaction, request, std::move(attempt), permissions).transform(encode);
   };
-  co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, begin_draft);
+  const Result<wire::DraftT> draft =
+      co_await context_.datasets.UpdateRecords(request.dataset, 2, begin_draft);
+  const DatasetStatePtr state = context_.cache.GetState(request.dataset);
+  const auto* fenced = state->FindRecord<DraftRecord>(request.fenced_attempt);
+  if (!draft || fenced == nullptr || fenced->state != DraftState::kAborted) co_return draft;
+  // Without its record, a rollback of the catalog would reopen the fenced attempt.
+  co_return (co_await context_.records.WriteDraft(request.dataset, *fenced)).transform([&] {
+    return *draft;
+  });
 }
 
 Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request) {

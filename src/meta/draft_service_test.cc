@@ -235,5 +235,23 @@ TEST(CommitFaultTest, LostCatalogMessagesNeverRepeatAnOperation) {
   }
 }
 
+TEST(CommitFaultTest, CommitCompletesAPendingRetentionSetting) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("expired");
+    cluster.Require(cluster.second.SetRetention(kDataset, 1));
+    const DraftInfo draft = cluster.PrepareDraft("step");
+    const auto start_setting = [&] {
+      cluster.metas[1].breakpoint.is_source_silent = true;
+      cluster.Start(cluster.second.SetRetention(kDataset, 1));
+      cluster.simulator.RunFor(100ms);
+    };
+    if (!cluster.InterleaveAtStep(step, cluster.first.Commit(kDataset, draft.attempt, {"main"}),
+                                  start_setting))
+      break;
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(2)) << "step " << step;
+  }
+}
+
 }  // namespace
 }  // namespace tidepool

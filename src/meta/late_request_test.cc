@@ -172,5 +172,16 @@ TEST(LateDuplicateTest, RecoveryDoesNotAbortALaterDraft) {
   }
 }
 
+TEST_F(LateRequestTest, FencedAttemptStaysFencedAfterARollback) {
+  const DraftInfo fenced = PrepareDraft("step");
+  CatalogData snapshot = etcd.data;
+  PrepareDraft("step");
+  etcd.Restart(std::move(snapshot));
+  StartMeta(0);
+  StartMeta(1);
+  EXPECT_FALSE(Run(client.Commit(kDataset, fenced.attempt, {"main"})));
+  EXPECT_EQ(Require(client.Recover()).version_count, 0);
+}
+
 }  // namespace
 }  // namespace tidepool
