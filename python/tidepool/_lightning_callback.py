@@ -12,10 +12,16 @@ from __future__ import annotations
 
 import copy
 import importlib
-import sys
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from tidepool._lightning_loaders import (
+    find_sampler,
+    find_state,
+    is_stateful,
+    is_tidepool_state,
+    read_state,
+)
 from tidepool._lightning_strategies import check_checkpoint_directories, guard_strategies
 from tidepool.errors import ConflictError, InvalidArgumentError
 
@@ -32,9 +38,14 @@ class _ResumePoint(NamedTuple):
     is_in_epoch: bool = False  # After a change of the layout, `batch_count` can be 0 in an epoch.
     batch_count: int = 0
     is_last_batch: bool = False
-    # One item for each loader. Both are empty for a checkpoint that was saved without the callback.
+    # One item for each loader. A checkpoint may lack any of these.
     cursors: Sequence[list[int]] = ()
     layouts: Sequence[list[int]] = ()  # The world size and the batch size.
+    states: Sequence[dict[str, Any]] = ()
+    epoch_offsets: Sequence[int] = ()  # The loader's epoch minus the trainer's.
+    # The later batches whose gradients were only accumulated, which a checkpoint does not store.
+    accumulated_batch_count: int = 0
+    has_fetched_batch: bool = False  # Without `cursors`: the states are one batch after this point.
 
 
 class _Restore(NamedTuple):
@@ -52,7 +63,8 @@ class _Restore(NamedTuple):
     def is_in_batch_end_hook(self) -> bool:
         counts = self.loop_state["epoch_loop.batch_progress"]["current"]
         is_in_epoch = self.point.is_in_epoch and not self.is_epoch_processed
-        return is_in_epoch and counts["processed"] > counts["completed"]
+        is_latest_batch = not self.point.accumulated_batch_count
+        return is_in_epoch and is_latest_batch and counts["processed"] > counts["completed"]
 
     @property
     def starts_epoch(self) -> bool:
@@ -75,14 +87,14 @@ class _Restore(NamedTuple):
         batches["is_last_batch"] = self.point.is_last_batch and not self.starts_epoch
         for counts, count in (
             (batches["current"], 0 if self.starts_epoch else self.point.batch_count),
-            (batches["total"], batches["total"]["processed"]),
+            (batches["total"], batches["total"]["processed"] - self.point.accumulated_batch_count),
         ):
             completed = count - self.is_in_batch_end_hook
             counts.update(ready=count, started=count, processed=count, completed=completed)
         # An interrupted validation restarts its loaders, so its count must restart too.
         validation_batches = state["epoch_loop.val_loop.batch_progress"]
         validation_batches["current"] = dict.fromkeys(validation_batches["current"], 0)
-        if all(map(_is_tidepool_state, _get_loader_states(state))):
+        if all(map(is_tidepool_state, _get_loader_states(state))):
             state["state_dict"].pop("combined_loader", None)
         return state
 
@@ -94,6 +106,7 @@ class ResumeHooks:
         self._package_name = package_name
         self._restore: _Restore | None = None
         self._samplers: list[TrainerSampler] = []
+        self._loaders: list[Any] = []  # One for each of `_samplers`.
         self._point = _ResumePoint(0)
         self._step_counts = (0, 0)  # When `_point` was recorded.
 
@@ -102,17 +115,28 @@ class ResumeHooks:
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
         if stage == "fit":
-            self._restore, self._samplers = None, []
+            self._restore, self._samplers, self._loaders = None, [], []
 
     def on_fit_start(self, trainer: Any, *_: Any) -> None:
         check_checkpoint_directories(trainer)
 
+    def on_validation_start(self, trainer: Any, *_: Any) -> None:
+        self._restart_loaders(trainer.val_dataloaders)
+
+    def on_test_start(self, trainer: Any, *_: Any) -> None:
+        self._restart_loaders(trainer.test_dataloaders)
+
     def on_train_epoch_start(self, trainer: Any, *_: Any) -> None:
+        previous_samplers = self._samplers
         self._attach_samplers(trainer)
+        if len(self._samplers) == len(previous_samplers):
+            for sampler, state in zip(self._samplers, self._point.states, strict=True):
+                if sampler not in previous_samplers:  # Lightning has reloaded it.
+                    sampler.continue_loader(state, trainer.current_epoch)
         self._record_point(trainer, _ResumePoint(trainer.current_epoch))
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
-        self._record_batch(trainer, trainer.current_epoch)
+        self._record_step(trainer, trainer.current_epoch)
 
     def on_train_epoch_end(self, *_: Any) -> None:
         for sampler in self._samplers:
@@ -124,7 +148,7 @@ class ResumeHooks:
             checkpoint[_CHECKPOINT_KEY] = self._restore.point._asdict()
         elif self._samplers:
             if _get_step_counts(trainer) != self._step_counts:  # Before `on_train_batch_end`.
-                self._record_batch(trainer, self._point.epoch)
+                self._record_step(trainer, self._point.epoch)
             checkpoint[_CHECKPOINT_KEY] = self._point._asdict()
 
     def on_load_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
@@ -138,7 +162,7 @@ class ResumeHooks:
     def on_train_start(self, trainer: Any, *_: Any) -> None:
         self._attach_samplers(trainer)
         restore, self._restore = self._restore, None
-        if not restore or not self._samplers:
+        if not restore or not (self._samplers or self._has_unknown_wrapper(trainer, restore)):
             self._record_point(trainer, _ResumePoint(trainer.current_epoch))
             return
         if trainer.num_training_batches == float("inf"):
@@ -154,14 +178,45 @@ class ResumeHooks:
             self._record_batch(trainer, trainer.current_epoch)
 
     def _list_loaders(self, trainer: Any) -> list[Any]:
+        return self._flatten_loaders(trainer.train_dataloader)
+
+    def _flatten_loaders(self, loaders: Any) -> list[Any]:
         utilities = importlib.import_module(f"{self._package_name}.utilities")
-        return list(utilities.CombinedLoader(trainer.train_dataloader).flattened)
+        return list(utilities.CombinedLoader(loaders).flattened)
+
+    def _restart_loaders(self, loaders: Any) -> None:
+        for sampler in map(find_sampler, self._flatten_loaders(loaders)):
+            if sampler is not None:
+                sampler.restart_epoch()
+
+    def _has_unknown_wrapper(self, trainer: Any, restore: _Restore) -> bool:
+        """Return whether a loader awaits a state that `create_loop_state` took from Lightning."""
+        states = _get_loader_states(restore.loop_state)
+        is_removed = bool(states) and all(map(is_tidepool_state, states))
+        return is_removed and any(
+            is_stateful(loader) and is_tidepool_state(loader.state_dict())
+            for loader in self._list_loaders(trainer)
+        )
 
     def _attach_samplers(self, trainer: Any) -> None:
-        samplers = map(_find_sampler, self._list_loaders(trainer))
-        self._samplers = [sampler for sampler in samplers if sampler is not None]
-        for sampler in self._samplers:
-            sampler.has_callback = True
+        self._samplers, self._loaders = [], []
+        for loader in self._list_loaders(trainer):
+            if (sampler := find_sampler(loader)) is not None:
+                sampler.has_callback = True
+                self._samplers.append(sampler)
+                self._loaders.append(loader)
+
+    def _record_step(self, trainer: Any, epoch: int) -> None:
+        """Move the point to the latest batch, if the optimizer has applied its gradients."""
+        batch_count, global_step = _get_step_counts(trainer)
+        is_accumulating = (
+            trainer.accumulate_grad_batches > 1 and global_step == self._step_counts[1]
+        )
+        if is_accumulating and _get_batch_progress(trainer).current.ready > self._point.batch_count:
+            count = batch_count - self._step_counts[0]
+            self._point = self._point._replace(accumulated_batch_count=count)
+        else:
+            self._record_batch(trainer, epoch)
 
     def _record_batch(self, trainer: Any, epoch: int) -> None:
         batch_count = _get_batch_progress(trainer).current.ready
@@ -170,12 +225,17 @@ class ResumeHooks:
     def _record_point(self, trainer: Any, point: _ResumePoint) -> None:
         cursors = [list(sampler.get_cursor()) for sampler in self._samplers]
         layouts = [sampler.get_layout() for sampler in self._samplers]
-        self._point = point._replace(cursors=cursors, layouts=layouts)
+        self._point = point._replace(
+            cursors=cursors,
+            layouts=layouts,
+            states=list(map(read_state, self._loaders, self._samplers)),
+            epoch_offsets=[sampler.get_epoch_offset() for sampler in self._samplers],
+        )
         self._step_counts = _get_step_counts(trainer)
 
     def _load_states(self, trainer: Any, restore: _Restore) -> None:
-        loaders = list(filter(_is_stateful, self._list_loaders(trainer)))
-        states = _get_loader_states(restore.loop_state)
+        loaders = list(filter(is_stateful, self._list_loaders(trainer)))
+        states = copy.deepcopy(_get_loader_states(restore.loop_state))
         is_reloaded = restore.starts_epoch and trainer.reload_dataloaders_every_n_epochs
         # Lightning itself restores no loader here, so a program may continue with other data.
         allows_other_data = (
@@ -188,18 +248,50 @@ class ResumeHooks:
                 f"the checkpoint has the states of {len(states)} training loaders, but the trainer "
                 f"has {len(loaders)} stateful loaders: resume with the same loaders"
             )
-        cursors = dict(zip(self._samplers, restore.point.cursors, strict=False))
-        for loader, state in zip(loaders, states, strict=True):
-            sampler = _find_sampler(loader)
-            if sampler is None or (is_reloaded and not sampler.has_order_of(state)):
-                continue
+        samplers = list(map(find_sampler, loaders))
+        if restore.point.has_fetched_batch:
+            _rewind_states(samplers, states, restore.point.batch_count + 1)
+        for loader, sampler, state in zip(loaders, samplers, states, strict=True):
+            own_state = find_state(state) or {}
+            if sampler is not None:
+                self._apply_point(restore.point, sampler, own_state)
+                if is_reloaded and not sampler.has_order_of(own_state):
+                    sampler.continue_loader(own_state, trainer.current_epoch)
+                    continue
             try:
                 loader.load_state_dict(state)
             except InvalidArgumentError:
-                if not allows_other_data:
+                # A mixture without its state would repeat or omit samples of unchanged datasets.
+                new_state = find_state(loader.state_dict()) or {}
+                if not allows_other_data or ("mixture" in own_state and "mixture" in new_state):
                     raise
             else:
-                sampler.move_cursor(*cursors.get(sampler, sampler.get_cursor()))
+                if sampler is not None:
+                    self._restore_sampler(
+                        restore.point, sampler, has_own_state=bool(find_state(state))
+                    )
+
+    def _apply_point(
+        self, point: _ResumePoint, sampler: TrainerSampler, state: dict[str, Any]
+    ) -> None:
+        """Change `state`, which Lightning may have taken later, to the state at `point`."""
+        index = self._samplers.index(sampler)
+        if index < len(point.states):
+            state.clear()
+            state.update(point.states[index])
+        elif index < len(point.cursors):
+            state["epoch"], state["position"] = point.cursors[index]
+
+    def _restore_sampler(
+        self, point: _ResumePoint, sampler: TrainerSampler, *, has_own_state: bool
+    ) -> None:
+        """Put a loader that has received its state under the trainer's epoch counter."""
+        index, cursor = self._samplers.index(sampler), list(sampler.get_cursor())
+        if not has_own_state and index < len(point.cursors):  # A subclass has its own format.
+            cursor = point.cursors[index]
+        sampler.move_cursor(*cursor)
+        offsets = point.epoch_offsets
+        sampler.restore_counter(point.epoch, offsets[index] if index < len(offsets) else 0)
 
     def _resume_epoch(self, trainer: Any, point: _ResumePoint) -> None:
         limit = trainer.num_training_batches
@@ -215,7 +307,7 @@ class ResumeHooks:
     def _convert_batch_count(self, trainer: Any, point: _ResumePoint) -> int:
         """Return the count of `point` for the current world size and batch size."""
         samplers = self._samplers
-        if point.layouts == [sampler.get_layout() for sampler in samplers]:
+        if not samplers or point.layouts == [sampler.get_layout() for sampler in samplers]:
             return point.batch_count
         if len(self._list_loaders(trainer)) > 1:
             # A loader that Lightning cycles is in a later epoch, at a position that proves nothing.
@@ -247,16 +339,6 @@ def create_standalone_callback() -> Any:
     return create_callback("pytorch_lightning")
 
 
-def _find_sampler(loader: Any) -> TrainerSampler | None:
-    module = sys.modules.get("tidepool.torch._lightning")
-    sampler = getattr(loader, "sampler", None)
-    return sampler if module and isinstance(sampler, module.TrainerSampler) else None
-
-
-def _is_stateful(loader: Any) -> bool:
-    return hasattr(loader, "state_dict") and hasattr(loader, "load_state_dict")
-
-
 def _get_batch_progress(trainer: Any) -> Any:
     return trainer.fit_loop.epoch_loop.batch_progress
 
@@ -270,14 +352,28 @@ def _get_loader_states(loop_state: dict[str, Any]) -> list[Any]:
     return list(loop_state.get("state_dict", {}).get("combined_loader", []))
 
 
-def _is_tidepool_state(state: Any) -> bool:
-    keys = set(state) if isinstance(state, dict) else set()
-    return keys >= {"epoch", "position", "seed"} and bool(keys & {"fingerprint", "mixture"})
+def _rewind_states(
+    samplers: list[TrainerSampler | None], states: list[Any], batch_count: int
+) -> None:
+    """Move `states`, which follow `batch_count` batches of an epoch, back by one batch."""
+    is_confirmed = False
+    for sampler, state in zip(samplers, map(find_state, states), strict=True):
+        if sampler is not None and state and state["position"]:
+            is_confirmed |= state["position"] == sampler.get_position_after(batch_count)
+            state["position"] = sampler.get_previous_position(state["position"])
+            if not state["position"] and batch_count > 1:  # Lightning has cycled the loader.
+                state.update(epoch=state["epoch"] - 1, position=sampler.get_position_after(0))
+    if not is_confirmed:
+        raise ConflictError(
+            f"the checkpoint is from within step {batch_count} of its epoch, and lacks the "
+            "position before that step: resume with its world size and batch size and with the "
+            "tidepool.torch.DataLoader itself, or from a checkpoint between two steps"
+        )
 
 
 def _infer_point(loop_state: dict[str, Any]) -> _ResumePoint | None:
     """Return the point of a checkpoint that was saved without the callback."""
-    states = list(filter(_is_tidepool_state, _get_loader_states(loop_state)))
+    states = list(filter(is_tidepool_state, _get_loader_states(loop_state)))
     if not states:
         return None
     epochs = loop_state["epoch_progress"]["current"]
@@ -291,5 +387,7 @@ def _infer_point(loop_state: dict[str, Any]) -> _ResumePoint | None:
     is_after_epoch = epochs["started"] == epoch and (
         loader_epoch > epoch or batches["total"]["ready"] == epoch * batch_count
     )
+    if batch_count > batches["current"]["processed"]:  # The step of the last batch did not finish.
+        return _ResumePoint(epoch, batch_count > 1, batch_count - 1, has_fetched_batch=True)
     epoch -= loader_epoch < epoch or is_after_epoch
     return _ResumePoint(epoch, True, batch_count, batches["is_last_batch"])

@@ -55,8 +55,12 @@ class Client:
         `content_id`, a version that has another `Version.content_id` raises `ConflictError`.
         """
         require_not_empty(pin=pin, content_id=content_id)
-        native = self._native.open(*_parse_version(path), pin or "", content_id or "")
-        return Version(self, native)
+        dataset, number, draft = _parse_version(path)
+        native = self._native.open(dataset, number, draft, pin or "", content_id or "")
+        version = Version(self, native)
+        if number != version.number and not pin and not content_id:
+            version._resolver_pid = os.getpid()
+        return version
 
     def open_handle(self, handle: str) -> Version:
         """Pin the version of `Version.handle`, even a deleted one while its original pin lasts."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import io
 from collections.abc import Buffer, Callable
 from typing import TYPE_CHECKING, Any
@@ -76,7 +77,8 @@ class ObjectReader(io.BufferedReader):
         self.size = size
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        return ObjectReader, (self.raw, self.size), self.tell()
+        # `copy.copy` does not copy the arguments, and two buffers cannot share a raw position.
+        return ObjectReader, (copy.copy(self.raw), self.size), self.tell()
 
     def __setstate__(self, position: int) -> None:
         self.seek(position)

@@ -68,6 +68,8 @@ class Version:
         self.client = client
         self.info = native.get_info()
         self._native = native
+        # The process that resolved `latest` or a draft name to this version without a named pin.
+        self._resolver_pid: int | None = None
 
     @property
     def dataset(self) -> str:

@@ -172,6 +172,9 @@ def test_second_loader_does_not_move_the_first(version):
     assert loader.state_dict() == state
     with pytest.raises(tidepool.ConflictError, match="call state_dict on the loader"):
         dataset.state_dict()
+    with pytest.raises(tidepool.ConflictError, match="another loader of this dataset"):
+        next(iter(loader))
+    loader.load_state_dict(state)
     assert get_window_starts(loader) == reference[4:]
     assert dataset.state_dict() == loader.state_dict()
 
@@ -215,6 +218,33 @@ def test_npy_header_among_many_raw_objects_is_refused_when_read(publish_objects)
         list(DataLoader(TokenWindowDataset(version, 100), batch_size=50))
     with pytest.raises(tidepool.InvalidArgumentError, match="header_size=128"):
         TokenWindowDataset(version, 1).get_samples()[len(SHARDS[0]) + 63]
+
+
+@pytest.mark.parametrize("extension", [".npy", ".bin"])
+def test_no_window_of_a_shard_with_another_dtype_is_delivered(publish_objects, extension):
+    shards = [np.arange(100, dtype=np.uint32 if index == 1 else np.uint16) for index in range(40)]
+    version = publish_objects(
+        {f"{index:02}{extension}": encode_npy(shard) for index, shard in enumerate(shards)}
+    )
+    samples = TokenWindowDataset(version, WINDOW_LENGTH, header_size=128).get_samples()
+    for index in (15, 10):
+        with pytest.raises(tidepool.InvalidArgumentError, match="needs dtype=uint32"):
+            samples[index]
+    assert samples[-1].tolist() == list(range(90, 100))
+
+
+@pytest.mark.parametrize("key", ["0.sha256", "0.md5sum", "1.u32"])
+def test_extensions_with_digits_are_file_types(publish_objects, key):
+    with pytest.raises(tidepool.InvalidArgumentError, match="different file types"):
+        TokenWindowDataset(publish_objects({"0.u16": SHARDS[0], key: b"0" * 64}), WINDOW_LENGTH)
+    version = publish_objects({f"tokens.part{index}": SHARDS[0] for index in (1, 2)})
+    assert len(TokenWindowDataset(version, WINDOW_LENGTH)) == 60
+
+
+def test_set_of_keys_has_the_sorted_order(publish_objects):
+    keys = [f"{index:02}" for index in range(20)]
+    dataset = ShardDataset(publish_objects(dict.fromkeys(keys, b"x")), keys=set(keys))
+    assert [shard.key for shard in dataset.get_samples()] == keys
 
 
 def test_state_of_other_content_or_seed_is_refused(version, publish_objects):
@@ -301,7 +331,7 @@ def test_later_pass_takes_over_persistent_workers(version):
     batches = iter(loader)
     next(batches)
     assert get_window_starts(loader) == reference[4:]
-    with pytest.raises(tidepool.ConflictError, match="persistent_workers"):
+    with pytest.raises(tidepool.ConflictError, match="another iterator"):
         next(batches)
 
 

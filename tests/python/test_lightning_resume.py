@@ -41,7 +41,7 @@ def version(publish_objects):
 class Checkpoint:
     path: object
     hook: str
-    step_count: int  # The batches that the run which saved it had trained on.
+    step_count: int  # The batches of the saving run whose gradients the optimizer had applied.
 
 
 class Model(lightning.LightningModule):
@@ -53,6 +53,7 @@ class Model(lightning.LightningModule):
         self.create_loader, self.create_validation_loader = create_loader, create_validation_loader
         self.estimates_steps = estimates_steps
         self.steps, self.validations = [], []
+        self.applied_step_count = 0
 
     def train_dataloader(self):
         return self.create_loader(self.current_epoch)
@@ -68,6 +69,10 @@ class Model(lightning.LightningModule):
     def backward(self, loss):
         super().backward(loss)
         self.steps.append((self.current_epoch, self.tokens))
+
+    def optimizer_step(self, *arguments):
+        super().optimizer_step(*arguments)
+        self.applied_step_count = len(self.steps)
 
     def on_validation_start(self):
         if not self.trainer.sanity_checking:
@@ -92,7 +97,7 @@ def fit_model(model, output_directory, checkpoint=None, hooks=(), stop_step=None
         if not trainer.sanity_checking:
             path = output_directory / f"{len(checkpoints)}.ckpt"
             trainer.save_checkpoint(path)
-            checkpoints.append(Checkpoint(path, hook, len(model.steps)))
+            checkpoints.append(Checkpoint(path, hook, model.applied_step_count))
 
     def request_stop(*_):
         trainer.should_stop = len(model.steps) == stop_step

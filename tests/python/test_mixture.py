@@ -175,3 +175,23 @@ def test_state_of_other_content_names_the_source(version):
 def test_invalid_weights_are_refused(version, weights):
     with pytest.raises(tidepool.InvalidArgumentError, match="weights must"):
         MixtureDataset({"web": create_source(version, "web")}, weights)
+
+
+def test_integer_names_resume(version):
+    def create_numbered_mixture():
+        datasets = {2: create_source(version, "web"), 10: create_source(version, "code")}
+        return MixtureDataset(datasets, {2: 3, 10: 1})
+
+    first, resumed = create_numbered_mixture(), create_numbered_mixture()
+    read_tokens(first, 4, 5)
+    resumed.load_state_dict(first.state_dict())
+    assert read_tokens(resumed, 4, 5) == read_tokens(first, 4, 5)
+
+
+def test_finished_epoch_stays_finished_in_a_larger_mixture(version):
+    first, grown = create_mixture(version, WEIGHTS), create_mixture(version, WEIGHTS | {"math": 1})
+    tokens = read_tokens(first, len(first), 1)
+    grown.load_state_dict(first.state_dict())
+    grown.set_epoch(1)
+    tokens = select_tokens(tokens + read_tokens(grown, 50, 1), "web")
+    assert tokens == read_tokens(create_source(version, "web"), 1, len(tokens))

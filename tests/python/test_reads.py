@@ -1,3 +1,4 @@
+import copy
 import io
 import itertools
 import pickle
@@ -186,6 +187,15 @@ def test_file_pickles_with_its_position(version):
     with version.open("text/a") as file:
         assert file.readline() == b"first\n"
         assert pickle.loads(pickle.dumps(file)).read() == b"second\n"
+
+
+def test_copied_file_has_its_own_position(publish_objects):
+    content = np.arange(50_000, dtype=np.uint32).tobytes()
+    with publish_objects({"data": content}).open("data") as file:
+        file.read(16)
+        duplicate = copy.copy(file)
+        assert duplicate.read(100_000) == content[16:100_016]
+        assert file.read() == content[16:]
 
 
 def test_files_work_with_torch_numpy_and_tarfile(client, dataset):

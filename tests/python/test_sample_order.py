@@ -191,7 +191,8 @@ def test_samples_of_blocks_are_announced_only_for_their_last_hop(
     step_seconds = _announcer._LAST_HOP_SECONDS / 4
     log = AnnouncementLog(monkeypatch, step_seconds)
     sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, worker_count, 2)
-    for _ in itertools.islice(sampler.iterate_batches(*sampler.start_pass()), 30):
+    current = sampler.start_pass()
+    for _ in itertools.islice(sampler.iterate_batches(current.order, current.schedule), 30):
         log.now += step_seconds
     announcements = log.list_announcements(is_block=False)
     distances = {(end - start) / step_seconds for _, start, end in announcements if start > 5}
@@ -201,12 +202,12 @@ def test_samples_of_blocks_are_announced_only_for_their_last_hop(
 def run_queued_pass(version, log, step_seconds):
     """Requests batches five steps ahead, as two workers do, and returns the order."""
     sampler = Sampler(TokenWindowDataset(version, WINDOW_LENGTH), 4, False, 2, 2)
-    order, schedule = sampler.start_pass()
-    requests, results = itertools.tee(sampler.iterate_batches(order, schedule))
+    current = sampler.start_pass()
+    requests, results = itertools.tee(sampler.iterate_batches(current.order, current.schedule))
     list(itertools.islice(requests, 5))
-    for _ in sampler.track_batches(schedule, itertools.zip_longest(requests, results)):
+    for _ in sampler.track_batches(current, itertools.zip_longest(requests, results)):
         log.now += step_seconds
-    return order
+    return current.order
 
 
 def test_deadlines_in_the_next_epoch_allow_for_the_queues(version, monkeypatch):

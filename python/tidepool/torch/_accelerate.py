@@ -5,6 +5,7 @@ batch. That loader reads ahead, so each of its passes moves the position to the 
 """
 
 import multiprocessing
+import sys
 from collections.abc import Iterator, Mapping
 from multiprocessing.connection import Connection
 from multiprocessing.context import get_spawning_popen
@@ -13,8 +14,9 @@ from typing import Any
 from torch.utils.data import Dataset, get_worker_info
 
 from tidepool.errors import ConflictError, InvalidArgumentError
+from tidepool.torch._accelerate_epochs import EpochRequests
 from tidepool.torch._order import Order, convert_range
-from tidepool.torch._sampler import Sampler
+from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor, Schedule
 
 
@@ -24,6 +26,9 @@ class _BatchRequest(list[None]):
     def __init__(self, order: Order, schedule: Schedule, batch_index: int) -> None:
         super().__init__([None] * schedule.batch_size)
         self.order, self.schedule, self.batch_index = order, schedule, batch_index
+        self.is_last = False  # The process that reads it reads no later batch in this pass.
+        self.is_prepared = False  # Accelerate was iterating the loader when the pass started.
+        self.process_count = schedule.world_size  # The processes that divide the requests.
 
 
 class BatchReader(Dataset[Any]):
@@ -36,6 +41,11 @@ class BatchReader(Dataset[Any]):
     def __init__(self, sampler: Sampler) -> None:
         self.loader_sampler = sampler
         self.is_iterated_directly = False
+        self.epoch_requests = EpochRequests(sampler)
+        self.process_count: int | None = None  # Among which Accelerate divides the batches.
+        # With a StatefulDataLoader and workers, `Accelerator.prepare` starts the first pass.
+        self.early_pass: Pass | None = None
+        self._is_stateful_worker = False
         self._pass_start: tuple[Order, Cursor] | None = None
         # torchdata loads the state in the workers, which send it to the training process.
         self._state_pipe: tuple[Connection, Connection] | None = None
@@ -63,10 +73,17 @@ class BatchReader(Dataset[Any]):
                 "split_batches=False, and even_batches=False if the dataset has drop_last=False"
             )
         schedule, start = request.schedule, request.schedule.start
+        if schedule.world_size > 1 and not request.is_prepared and not self._is_stateful_worker:
+            raise ConflictError(
+                f"batch_sampler has the batches of all {schedule.world_size} ranks, and only "
+                "Accelerator.prepare divides them: prepare the loader before skip_first_batches, "
+                "or resume it with load_state_dict alone"
+            )
+        self.process_count = request.process_count
         positions = convert_range(schedule.get_batch_positions(request.batch_index))
         indexes = request.order.map_positions(start.epoch, positions)
         # torchdata skips a finished pass without starting the sampler, unless it has workers.
-        is_finished = not get_worker_info() and request.batch_index + 1 == schedule.count_batches()
+        is_finished = not get_worker_info() and request.is_last
         self._pass_start = request.order, Cursor(start.epoch + 1) if is_finished else start
         return self.loader_sampler.dataset.read_samples(indexes)
 
@@ -80,18 +97,51 @@ class BatchReader(Dataset[Any]):
 
     def set_epoch(self, epoch: int) -> None:
         """Accelerate calls this before each pass, with a counter that restarts at 0."""
-        if self.is_iterated_directly or epoch > self.loader_sampler.get_progress().epoch:
-            self.loader_sampler.acquire_progress().select_epoch(epoch)
+        if (loader := _find_prepared_loader(self)) is not None:
+            self.is_iterated_directly = False
+            self.process_count = getattr(loader.batch_sampler, "num_processes", None)
+        self.epoch_requests.record_call(epoch, is_applied=self.is_iterated_directly)
         self._state_pipe = self._state_pipe or multiprocessing.Pipe(duplex=False)
+        # torchdata continues `early_pass` unless it has a state to load.
+        if self.early_pass and getattr(loader, "next_iter_state", {}) is None:
+            self.epoch_requests.apply_request()
+            self.verify_pass(self.early_pass)
+            self.early_pass = None
+
+    def start_pass(self) -> Pass | None:
+        if current := self.loader_sampler.start_pass():
+            next_epoch = Cursor(current.cursor.epoch + 1)
+            self.loader_sampler.acquire_progress().move_cursor(next_epoch, is_exact=False)
+        return current
+
+    def verify_pass(self, current: Pass) -> None:
+        if self.loader_sampler.get_progress().is_exact and self.start_pass() != current:
+            raise ConflictError(
+                f"the dataset was moved after its loader started reading at {current.cursor}: "
+                "call set_epoch or load_state_dict before Accelerator.prepare, or resume with "
+                "Accelerator.load_state"
+            )
+
+    def prepare_direct_pass(self) -> None:
+        """Apply a `set_epoch` that has turned out not to be Accelerate's."""
+        epoch = self.epoch_requests.get_latest_epoch()
+        if epoch is not None and not self.is_iterated_directly:
+            self.loader_sampler.acquire_progress().select_epoch(epoch)
+        self.epoch_requests.clear_calls()
+        self.is_iterated_directly = True
 
     def state_dict(self) -> dict[str, Any]:
-        if self.is_iterated_directly:
+        self._is_stateful_worker = get_worker_info() is not None
+        if self.is_iterated_directly and not self._is_stateful_worker:
             return self.loader_sampler.state_dict()
         if not self._pass_start:
             progress = self.loader_sampler.get_progress()
             return progress.order.create_state(progress.cursor)
         order, cursor = self._pass_start
-        return order.create_state(cursor) | {"layout": self._get_layout()}
+        state = order.create_state(cursor) | {"layout": (layout := self._get_layout())}
+        if self.process_count not in (None, layout["world_size"]):
+            state["process_count"] = self.process_count
+        return state
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         worker = get_worker_info()
@@ -129,6 +179,7 @@ class BatchReader(Dataset[Any]):
             )
         self._pass_start, progress.order = (order, cursor), order
         progress.move_cursor(cursor, is_exact=False)
+        self.epoch_requests.is_resumed, self.epoch_requests.unfinished_epoch = True, None
 
     def _get_layout(self) -> dict[str, int]:
         schedule = self.loader_sampler.create_schedule()
@@ -159,29 +210,39 @@ class JobBatchSampler:
 
     def __iter__(self) -> Iterator[_BatchRequest]:
         sampler: Sampler = self.source.loader_sampler
+        epoch_requests: EpochRequests = self.source.epoch_requests
         self.source.receive_worker_state()
-        order, own_schedule = self._start_pass()
-        schedules = _list_schedules(own_schedule)
+        epoch_requests.apply_request()
+        if not (current := self.source.start_pass()):
+            return
+        is_prepared = _find_prepared_loader(self.source) is not None
+        self.source.early_pass = None if is_prepared else current
+        schedules = _list_schedules(current.schedule)
         batch_counts = list(map(Schedule.count_batches, schedules))
-        announcements = sampler.announcer.announce_pass(order, own_schedule)
+        request_count = sum(batch_counts)
+        announcements = sampler.announcer.announce_pass(current.order, current.schedule)
+        epoch_requests.unfinished_epoch = current.cursor.epoch
         for batch_index in range(batch_counts[0]):
-            # With a StatefulDataLoader and workers, `Accelerator.prepare` starts the first pass.
-            if sampler.get_progress().is_exact and self._start_pass() != (order, own_schedule):
-                raise ConflictError(
-                    f"the dataset was moved after its loader started reading at "
-                    f"{own_schedule.start}: call set_epoch or load_state_dict before "
-                    "Accelerator.prepare, or resume with Accelerator.load_state"
-                )
+            self.source.verify_pass(current)
             next(announcements, None)
+            process_count = self.source.process_count or len(schedules)
+            # With `drop_last`, Accelerate omits a step that lacks a batch for some process.
+            end = request_count - (request_count % process_count if self.drop_last else 0)
             for schedule, batch_count in zip(schedules, batch_counts, strict=True):
                 if batch_index < batch_count:
-                    yield _BatchRequest(order, schedule, batch_index)
+                    request = _BatchRequest(current.order, schedule, batch_index)
+                    request.is_prepared, request.process_count = is_prepared, process_count
+                    request_index = batch_index * len(schedules) + schedule.rank
+                    request.is_last = request_index + process_count >= end
+                    yield request
+        epoch_requests.unfinished_epoch = None
 
-    def _start_pass(self) -> tuple[Order, Schedule]:
-        sampler: Sampler = self.source.loader_sampler
-        order, schedule = sampler.start_pass()
-        sampler.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1), is_exact=False)
-        return order, schedule
+
+def _find_prepared_loader(reader: BatchReader) -> Any:
+    """Return the loader that Accelerate is iterating, if `reader` is its dataset, or else None."""
+    module = sys.modules.get("accelerate.state")
+    loader = module.GradientState().active_dataloader if module else None
+    return loader if getattr(loader, "dataset", None) is reader else None
 
 
 def _list_schedules(schedule: Schedule) -> list[Schedule]:

@@ -1,9 +1,10 @@
 """Announces the reads of a rank ahead of time, with deadlines from its measured step rate."""
 
+import contextlib
 import math
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
@@ -197,8 +198,8 @@ class Announcer:
             if pending:
                 pending.result()
             step = self._create_step(schedule, max(0, step_index))
-            pending = executor.submit(stream.announce_request, step, batch_index)
-            if batch_index in (0, batch_count - 1):
+            pending = self._submit_call(executor, stream.announce_request, step, batch_index)
+            if pending and batch_index in (0, batch_count - 1):
                 pending.result()
             if batch_index == batch_count - 1:
                 next_schedule = schedule._replace(start=Cursor(schedule.start.epoch + 1))
@@ -217,10 +218,20 @@ class Announcer:
             _, stream = self._next_streams.get(next_schedule, (None, None))
             if stream and step_index + self._queued_batch_count >= batch_count:
                 step = self._create_step(schedule, step_index)
-                pending = executor.submit(stream.announce_next_pass, step)
+                pending = self._submit_call(executor, stream.announce_next_pass, step)
             yield
             if pending:
                 pending.result()
+
+    def _submit_call(
+        self, executor: ThreadPoolExecutor, function: Callable[..., None], *arguments: Any
+    ) -> Future[None] | None:
+        """Call `function` in `executor` if that is possible, and else in this thread."""
+        if self._queued_batch_count or self._dataset.is_thread_safe:
+            with contextlib.suppress(RuntimeError):  # Raised once the main thread has ended.
+                return executor.submit(function, *arguments)
+        function(*arguments)
+        return None
 
     def _create_step(self, schedule: Schedule, step_index: int) -> _Step:
         durations = self._step_durations.copy() or [_INITIAL_STEP_SECONDS]

@@ -6,7 +6,9 @@ from typing import Any
 import torch.utils.data
 
 from tidepool.errors import ConflictError, InvalidArgumentError
-from tidepool.torch._sampler import Sampler
+from tidepool.torch._mixture_order import MixtureOrder
+from tidepool.torch._progress import EpochCounter, Progress
+from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
 
 
@@ -31,19 +33,42 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         return iter(self._sampler.dataset)  # Raises an error that names the supported uses.
 
     def set_epoch(self, epoch: int) -> None:
-        """Apply a framework's epoch counter, which restarts an epoch but never undoes a restore."""
+        """Apply a framework's epoch counter, which may have restarted at 0.
+
+        A loaded state or `DataLoader.set_epoch` defines the next pass, and the counter advances
+        from there. The same value again repeats a pass, as a validation needs.
+        """
         is_new = not self._sampler.has_progress()
+        is_inherited = is_new and self._sampler.get_progress().has_trainer
         progress = self._sampler.acquire_progress(is_replaced=True)
-        if is_new and progress.has_trainer:  # The restore was for another loader.
+        if is_inherited:  # The restore was for another loader.
             progress.is_restored = False
-        progress.has_trainer = True
+        progress.has_trainer, progress.successor = True, None
         self._requires_callback = epoch > 0 or progress.is_restored
-        if not self._is_resuming_epoch and epoch >= progress.cursor.epoch + progress.is_restored:
-            progress.move_cursor(Cursor(epoch))
+        previous = progress.counter
+        if previous and epoch < previous.value + is_new:  # It was another counter.
+            previous = None
+        if not self._is_resuming_epoch and (start := _choose_start(progress, previous, epoch)):
+            progress.move_cursor(start)
+        pass_start = progress.cursor if self._is_resuming_epoch else None
+        progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
 
     def prepare_pass(self) -> None:
         self._requires_callback = False
+
+    def start_pass(self) -> Pass | None:
+        """Return the next pass, or None if it is empty and leaves the position unchanged."""
+        self.verify_pass()
+        is_restored = self._sampler.get_progress().is_restored
+        if self.is_exhausted or not (current := self._sampler.start_pass()):
+            return None
+        progress, start = self._sampler.get_progress(), current.cursor
+        if (counter := progress.counter) and not counter.pass_start:
+            offset = start.epoch - counter.value
+            is_ambiguous = bool(is_restored and offset and start.position and not self.has_callback)
+            progress.counter = EpochCounter(counter.value, offset, start, is_ambiguous)
+        return current
 
     def verify_pass(self) -> None:
         """Refuse a resume whose epoch was set after `prepare_pass`, as only a `Trainer` does."""
@@ -58,8 +83,38 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def get_cursor(self) -> Cursor:
         return self._sampler.get_progress().cursor
 
+    def get_state(self) -> dict[str, Any]:
+        return self._sampler.get_progress().order.create_state(self.get_cursor())
+
+    def get_epoch_offset(self) -> int:
+        counter = self._sampler.get_progress().counter
+        return counter.offset if counter else 0
+
     def move_cursor(self, epoch: int, position: int) -> None:
         self._sampler.acquire_progress().move_cursor(Cursor(epoch, position))
+
+    def restore_counter(self, value: int, offset: int) -> None:
+        self._sampler.acquire_progress().counter = EpochCounter(value, offset)
+
+    def restart_epoch(self) -> None:
+        """Make the next pass a whole epoch, unless it continues a loaded state."""
+        progress = self._sampler.acquire_progress(is_replaced=True)
+        progress.has_trainer = True
+        if not progress.is_restored:
+            progress.move_cursor(Cursor(progress.epoch))
+
+    def continue_loader(self, state: Mapping[str, Any], epoch: int) -> None:
+        """Start `epoch` after the loader that this one replaces, which stopped at `state`."""
+        progress = self._sampler.acquire_progress(is_replaced=True)
+        order, start = progress.order, max(Cursor(epoch), progress.get_next_cursor())
+        if self.has_order_of(state):
+            progress.order, cursor = order.parse_state(state)
+            is_explicit = progress.is_restored or progress.is_epoch_selected
+            if cursor.epoch > start.epoch and not is_explicit:  # Lightning has cycled the loader.
+                progress.move_cursor(cursor)
+        # A mixture with an `origin` has received a state from the program.
+        elif isinstance(order, MixtureOrder) and "mixture" in state and not order.origin:
+            progress.order, progress.cursor = order.continue_sources(state, start), start
 
     def resume_epoch(self, *, is_finished: bool) -> None:
         """Make the next pass the rest of the pass that was saved, even if that is empty."""
@@ -91,3 +146,38 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if not self.get_cursor().position:
             return batch_count > length
         return (batch_count + remaining_count) % length == 0
+
+    def get_position_after(self, batch_count: int) -> int:
+        """Return the position after `batch_count` batches. Whole passes give an epoch's end."""
+        schedule = self._sampler.create_schedule()._replace(rank=0)
+        stride = schedule.world_size * schedule.batch_size
+        return batch_count % schedule.count_batches() * stride or schedule.sample_count
+
+    def get_previous_position(self, position: int) -> int:
+        """Return the start of the batch that ends at `position`."""
+        schedule = self._sampler.create_schedule()._replace(rank=0)
+        stride = schedule.world_size * schedule.batch_size
+        if position >= schedule.sample_count:
+            return (schedule.count_batches() - 1) * stride
+        return max(0, position - stride)
+
+
+def _choose_start(progress: Progress, previous: EpochCounter | None, value: int) -> Cursor | None:
+    """Return the start of the pass for the counter `value`, or None to keep the position."""
+    cursor = progress.cursor
+    epoch = value + (previous.offset if previous else 0)
+    if progress.is_restored:
+        # A counter whose first value is above 0 has not restarted.
+        return Cursor(epoch) if not previous and epoch > cursor.epoch else None
+    if progress.is_epoch_selected:
+        return Cursor(epoch) if epoch == cursor.epoch else None
+    if previous and previous.pass_start and previous.pass_start.epoch == progress.epoch:
+        if value == previous.value:
+            return previous.pass_start
+        if previous.is_ambiguous:
+            raise ConflictError(
+                f"the pass that resumed at {previous.pass_start} stopped at {cursor}, and the "
+                f"framework's restarted epoch counter, {value}, does not identify the next epoch: "
+                "call set_epoch on the tidepool.torch.DataLoader before each pass"
+            )
+    return Cursor(epoch) if epoch >= cursor.epoch else None

@@ -1,5 +1,6 @@
 """The order of a weighted mixture. Each source continues its own order, epoch after epoch."""
 
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -33,8 +34,19 @@ def _restore_source(source: Source, entry: Mapping[str, Any] | None) -> Source:
     try:
         order, _ = source.order.parse_state(entry["order"])
     except InvalidArgumentError as error:
-        raise InvalidArgumentError(f"dataset {source.name!r}: {error}") from None
+        raise InvalidArgumentError(
+            f"dataset {source.name!r}: {error}. To start it anew, give it another name"
+        ) from None
     return source._replace(order=order, initial_count=entry["count"])
+
+
+def _advance_counts(mixture: Mapping[str, Any], state: Mapping[str, Any]) -> None:
+    """Add the draws before the cursor of `state` to the sources in `mixture`, its parsed JSON."""
+    cursor, entries = Cursor(state["epoch"], state["position"]), mixture["sources"].values()
+    draw_count = count_samples(mixture["sample_count"], cursor) - mixture["origin"]
+    counts = count_draws(draw_count, [entry["weight"] for entry in entries], state["seed"])
+    for entry, count in zip(entries, counts, strict=True):
+        entry["count"] += count
 
 
 @dataclasses.dataclass(frozen=True)
@@ -116,18 +128,31 @@ class MixtureOrder:
             )
         cursor, mixture = Cursor(state["epoch"], state["position"]), json.loads(state["mixture"])
         saved, origin = mixture["sources"], mixture["origin"]
-        saved_weights = {name: entry["weight"] for name, entry in saved.items()}
-        if saved_weights != {source.name: source.weight for source in self.sources}:
-            draw_count = count_samples(mixture["sample_count"], cursor) - origin
-            counts = count_draws(draw_count, list(saved_weights.values()), self.seed)
-            for entry, count in zip(saved.values(), counts, strict=True):
-                entry["count"] += count
+        saved_weights = [(name, entry["weight"]) for name, entry in saved.items()]
+        if saved_weights != [(source.name, source.weight) for source in self.sources]:
+            _advance_counts(mixture, state)
+            if cursor.position >= mixture["sample_count"]:  # A finished epoch stays finished.
+                cursor = Cursor(cursor.epoch, self.sample_count)
             origin = count_samples(self.sample_count, cursor)
         entries = mixture["removed"] | saved
         sources = [
             _restore_source(source, entries.pop(source.name, None)) for source in self.sources
         ]
         return type(self)(tuple(sources), self.seed, origin, entries), cursor
+
+    def continue_sources(self, state: Mapping[str, Any], start: Cursor) -> Self:
+        """Return the order that, from `start`, continues the sources that `state` has too.
+
+        Unlike in `parse_state`, a source with other content or another seed is a new one.
+        """
+        mixture = json.loads(state["mixture"])
+        _advance_counts(mixture, state)
+        entries, sources = mixture["removed"] | mixture["sources"], list(self.sources)
+        for index, source in enumerate(sources):
+            with contextlib.suppress(InvalidArgumentError):
+                sources[index] = _restore_source(source, entries.pop(source.name, None))
+        origin = count_samples(self.sample_count, start)
+        return type(self)(tuple(sources), self.seed, origin, entries)
 
     def _list_weights(self) -> list[float]:
         return [source.weight for source in self.sources]

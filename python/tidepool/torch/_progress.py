@@ -4,13 +4,22 @@ import copy
 import dataclasses
 import weakref
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from tidepool._validation import require_at_least
 from tidepool.errors import ConflictError, InvalidArgumentError
-from tidepool.torch._order import Order
+from tidepool.torch._order import DatasetOrder, Order
 from tidepool.torch._schedule import Cursor, Schedule
 from tidepool.torch._torchdata_state import convert_torchdata_state
+
+
+class EpochCounter(NamedTuple):
+    """The latest value of a framework's epoch counter, and the first pass that followed it."""
+
+    value: int
+    offset: int = 0  # The loader's epoch minus `value`.
+    pass_start: Cursor | None = None
+    is_ambiguous: bool = False  # Unless that pass finishes, the epoch of the next one is unknown.
 
 
 @dataclasses.dataclass(eq=False)
@@ -23,6 +32,9 @@ class Progress:
     is_restored: bool = False  # `cursor` comes from a saved state.
     is_epoch_selected: bool = False  # The next pass stays in its epoch even if no batch remains.
     has_trainer: bool = False  # A framework selects the epochs.
+    is_pass_skipped: bool = False  # The selected epoch precedes the restored `cursor`.
+    counter: EpochCounter | None = None
+    successor: "Progress | None" = None  # Another loader that has delivered the next samples.
 
     @property
     def epoch(self) -> int:
@@ -30,7 +42,24 @@ class Progress:
 
     def move_cursor(self, cursor: Cursor, *, is_exact: bool = True) -> None:
         self.cursor, self.is_exact = cursor, is_exact
-        self.is_restored = self.is_epoch_selected = False
+        self.is_restored = self.is_epoch_selected = self.is_pass_skipped = False
+        self.successor = None
+
+    def get_next_cursor(self) -> Cursor:
+        """Return the cursor of the next sample, which is never at the end of an epoch."""
+        return self.cursor if self.epoch == self.cursor.epoch else Cursor(self.epoch)
+
+    def require_no_successor(self) -> None:
+        if not self.successor:
+            return
+        is_whole_epoch = not self.get_next_cursor().position and self.successor.epoch > self.epoch
+        # All epochs of one dataset have the same samples, unlike those of a mixture.
+        if not (is_whole_epoch and isinstance(self.order, DatasetOrder)):
+            raise ConflictError(
+                f"another loader of this dataset has continued from {self.cursor}, so this loader "
+                "would repeat its samples: pass that loader's state to load_state_dict, or give "
+                "each loader a copy.copy of the dataset"
+            )
 
     def create_state(self) -> dict[str, Any]:
         if not self.is_exact:
@@ -52,12 +81,13 @@ class Progress:
         self.is_restored = True
 
     def select_epoch(self, epoch: int) -> None:
-        """Move to `epoch`. Keep a position within it, and a restored position at its end."""
+        """Move to `epoch`. Keep a position within it, and a restored position after it."""
         require_at_least(0, epoch=epoch)
-        if self.cursor.epoch == epoch and self.is_restored:
-            self.is_epoch_selected = True
-        elif self.cursor.epoch != epoch or self.cursor.position >= self.order.sample_count:
+        if self.is_restored and epoch <= self.cursor.epoch:
+            self.is_pass_skipped = epoch < self.cursor.epoch
+        elif self.cursor.epoch != epoch or not self.get_next_cursor().position:
             self.move_cursor(Cursor(epoch))
+        self.is_epoch_selected = not self.is_pass_skipped
 
     def set_start(self, schedule: Schedule) -> Schedule:
         """Return `schedule` from `cursor`, or from the next epoch if no batch remains."""
@@ -85,6 +115,13 @@ class ProgressGroup:
     def set_latest(self, progress: Progress) -> None:
         self._members.add(progress)
         self.latest = progress
+
+    def record_successor(self, progress: Progress) -> None:
+        """Mark the other loaders whose next samples `progress` is about to deliver."""
+        for member in self.list_members() - {progress}:
+            is_managed = member.has_trainer or progress.has_trainer or not member.is_exact
+            if not is_managed and member.get_next_cursor() == progress.get_next_cursor():
+                member.successor = progress
 
     def list_members(self) -> set[Progress]:
         return {self.latest, *self._members}

@@ -1,28 +1,23 @@
-"""The rank of this process, and the agreement of all ranks on a dataset's version.
+"""The rank of this process, and the agreement of all ranks on a dataset's version and order.
 
 Ranks agree through the key-value store of the default process group. A collective operation would
 block forever in a job in which only some ranks read data.
 """
 
+import abc
 import contextlib
+import hashlib
 import os
-import weakref
-from collections import Counter
-from datetime import timedelta
 from typing import NamedTuple
 
 import torch.distributed as dist
 
 from tidepool.client import connect
-from tidepool.errors import ConflictError
+from tidepool.errors import ConflictError, NotFoundError
+from tidepool.torch._job_store import JobStore, get_job_store, record_arrival, wait_for_arrivals
+from tidepool.torch._order import Order
+from tidepool.torch._schedule import Cursor
 from tidepool.version import Version
-
-# A rank that arrives later still detects a conflict, but the earlier ranks do not.
-_ARRIVAL_TIMEOUT = timedelta(seconds=10)
-
-_use_counts: weakref.WeakKeyDictionary[dist.ProcessGroup, Counter[str]] = (
-    weakref.WeakKeyDictionary()
-)
 
 
 class Ranks(NamedTuple):
@@ -39,59 +34,170 @@ def get_default_ranks() -> Ranks:
     return Ranks(0, 1)
 
 
-def _create_store(name: str) -> dist.Store | None:
-    """Return the keys that all ranks share for their n-th call with `name`."""
-    group = dist.group.WORLD
-    if group is None or group.size() == 1:
-        return None
-    counts = _use_counts.setdefault(group, Counter())
-    counts[name] += 1
-    return dist.PrefixStore(f"tidepool/{name}/{counts[name]}", group.get_group_store())
-
-
 def open_common_version(path: str, is_split: bool) -> Version:
     """Open `path`. If ranks split the samples, open the version that the first of them got."""
     client = connect()
-    version = client.open(path)
-    if version.info.path == path or not is_split or not (store := _create_store(f"open/{path}")):
-        return version
-    common_path = store.compare_set("path", "", version.info.path).decode()
-    return version if common_path == version.info.path else client.open(common_path)
+    if not is_split or not (job := get_job_store()):
+        return client.open(path)
+    store = job.create_store(job.join_attempt(), job.get_next_prefix(f"open/{path}"))
+    # A handle opens the first rank's version even after retention has deleted it.
+    try:
+        version = client.open(path)
+    except NotFoundError:
+        if not store.check(["version"]):
+            raise
+        version = client.open_handle(store.get("version").decode().split(" ", 1)[1])
+    job.allocate_prefix(f"open/{path}")  # A failed open, which a rank may repeat, does not count.
+    value = f"{version.number} {version.handle}"
+    number, handle = store.compare_set("version", "", value).decode().split(" ", 1)
+    return version if int(number) == version.number else client.open_handle(handle)
 
 
-class VersionCheck:
+def require_fixed_version(version: Version, world_size: int) -> None:
+    """Refuse a version that each rank has resolved by itself, unless the ranks can compare it."""
+    group_size = dist.get_world_size() if dist.is_initialized() else 1
+    if world_size > group_size and version._resolver_pid == os.getpid():
+        raise ConflictError(
+            f"world_size={world_size} ranks without a common process group may each get another "
+            f"version of {version.dataset!r}: give its number, as in {version.info.path!r}, open "
+            "it with a named pin, or call init_process_group first"
+        )
+
+
+class _RankCheck(abc.ABC):
+    """Compares a value between the n-th objects that the ranks create with one name."""
+
+    def __init__(self, name: str, is_on_all_ranks: bool) -> None:
+        self._name = name
+        self._is_on_all_ranks = is_on_all_ranks
+        self._is_verified = False
+        self._job: JobStore | None = None
+        self._prefix = ""
+        self._attempt: int | None = None
+        self._ensure_submitted()
+
+    def __getstate__(self) -> dict[str, object]:
+        return self.__dict__ | {"_job": None}
+
+    @abc.abstractmethod
+    def _submit_value(self, store: dist.Store) -> None: ...
+
+    def _ensure_submitted(self) -> dist.Store | None:
+        """Return the keys of this check in the current attempt, which have this rank's value."""
+        if not (job := get_job_store()):
+            return None
+        if job is not self._job:
+            self._job, self._prefix, self._attempt = job, job.allocate_prefix(self._name), None
+        attempt = job.join_attempt()
+        store = job.create_store(attempt, self._prefix)
+        if attempt != self._attempt:
+            self._attempt = attempt
+            self._submit_value(store)
+            record_arrival(store, "arrived")
+        return store
+
+    def _wait_for_values(self) -> dist.Store | None:
+        if self._is_verified or not self._ensure_submitted():
+            return None
+        if self._job and self._is_on_all_ranks:
+            self._job.wait_for_ranks()
+        if (store := self._ensure_submitted()) and self._is_on_all_ranks:
+            wait_for_arrivals(store, "arrived")
+        return store
+
+
+class VersionCheck(_RankCheck):
     """Raises `ConflictError` if ranks that split a dataset have different versions of it."""
 
     def __init__(self, version: Version, is_on_all_ranks: bool) -> None:
         self._version = version
-        self._is_on_all_ranks = is_on_all_ranks
-        self._is_verified = False
-        self._store = self._submit_version()
-
-    def __getstate__(self) -> dict[str, object]:
-        return self.__dict__ | {"_store": None}
+        super().__init__(f"check/{version.dataset}", is_on_all_ranks)
 
     def verify_version(self) -> None:
-        if self._is_verified or not (store := self._store or self._submit_version()):
+        if not (store := self._wait_for_values()):
             return
-        self._store = store
-        if self._is_on_all_ranks:
-            with contextlib.suppress(dist.DistStoreError):
-                store.wait(["arrived"], _ARRIVAL_TIMEOUT)
         if store.check(["conflict"]):
             paths = store.get("conflict").decode()
             raise ConflictError(
                 f"the ranks have different versions of one dataset, {paths}: pass the path to the "
                 "dataset after init_process_group, or open the version with a named pin"
             )
-        self._is_verified, self._store = True, None
+        self._is_verified = True
 
-    def _submit_version(self) -> dist.Store | None:
-        if store := _create_store(f"check/{self._version.dataset}"):
-            value = f"{self._version.content_id} {self._version.info.path}"
-            content_id, path = store.compare_set("version", "", value).decode().split(" ", 1)
-            if content_id != self._version.content_id:
-                store.set("conflict", f"{path} and {self._version.info.path}")
-            if store.add("rank_count", 1) == dist.get_world_size():
-                store.set("arrived", "")
-        return store
+    def _submit_value(self, store: dist.Store) -> None:
+        value = f"{self._version.content_id} {self._version.info.path}"
+        content_id, path = store.compare_set("version", "", value).decode().split(" ", 1)
+        if content_id != self._version.content_id:
+            store.set("conflict", f"{path} and {self._version.info.path}")
+
+
+class OrderCheck(_RankCheck):
+    """Raises `ConflictError` if ranks that split a dataset have different orders or starts."""
+
+    def __init__(self, name: str, order: Order, drop_last: bool, ranks: Ranks | None) -> None:
+        self._description = f"{_describe_order(order, Cursor(0))} drop_last={bool(drop_last)}"
+        self._ranks = ranks
+        self._is_start_verified = False
+        self._submitted_start: str | None = None
+        super().__init__(f"order/{name}", ranks is None)
+
+    def verify_order(self) -> None:
+        if store := self._wait_for_values():
+            _require_agreement(
+                store,
+                "orders",
+                "give it the same keys, seed, weights and other arguments on every rank, or "
+                "rank=0, world_size=1 if each rank has its own data",
+            )
+            self._is_verified = True
+
+    def verify_start(self, order: Order, start: Cursor) -> None:
+        """Compare the first call of each rank. It does not wait, so the later rank raises."""
+        if self._is_start_verified:
+            return
+        # The rank that hosts the store may have finished.
+        with contextlib.suppress(dist.DistNetworkError):
+            if store := self._ensure_submitted():
+                store = dist.PrefixStore("start", store)
+                if not self._submitted_start:
+                    self._submitted_start = _describe_order(order, start)
+                    self._submit_description(store, self._submitted_start)
+                _require_agreement(
+                    store, "positions", "call load_state_dict and set_epoch alike on every rank"
+                )
+                self._is_start_verified = True
+
+    def _submit_value(self, store: dist.Store) -> None:
+        self._submit_description(store, self._description)
+
+    def _submit_description(self, store: dist.Store, description: str) -> None:
+        """Assign this process to a set of `world_size` ranks that have equal descriptions.
+
+        With model parallelism a job has several such sets, and each may read other data.
+        """
+        rank, world_size = self._ranks or get_default_ranks()
+        description += f" world_size={world_size}"
+        if (first := store.compare_set("first", "", description).decode()) != description:
+            store.set("difference", f"({first}) and ({description})")
+        digest = hashlib.sha256(description.encode()).hexdigest()
+        set_index = store.add(f"{digest}/rank/{rank}", 1)
+        is_new_set = store.add(f"{digest}/set/{set_index}", 1) == 1
+        if is_new_set and store.add("set_count", 1) > -(-dist.get_world_size() // world_size):
+            store.set("has_incomplete_set", "")
+
+
+def _describe_order(order: Order, cursor: Cursor) -> str:
+    state = order.create_state(cursor)
+    if state.get("shuffle") is False:
+        del state["seed"]
+    return " ".join(f"{name}={value}" for name, value in state.items()) + (
+        f" sample_count={order.sample_count}"
+    )
+
+
+def _require_agreement(store: dist.Store, subject: str, remedy: str) -> None:
+    if store.check(["difference", "has_incomplete_set"]):
+        difference = store.get("difference").decode()
+        raise ConflictError(
+            f"the ranks have different {subject} of one dataset, {difference}: {remedy}"
+        )

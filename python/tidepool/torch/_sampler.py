@@ -1,6 +1,6 @@
 """The order, position and announcements of one loader."""
 
-import copy
+import dataclasses
 import itertools
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -15,6 +15,19 @@ from tidepool.torch.resumable import OrderedDataset
 
 # The order is computed for this many samples at a time, which amortizes NumPy's cost for a call.
 _ORDER_CHUNK_SIZE = 4096
+
+
+@dataclasses.dataclass
+class Pass:
+    """One iteration of a loader. `cursor` follows the last batch that it has delivered."""
+
+    order: Order
+    schedule: Schedule
+    cursor: Cursor
+    batch_count: int = 0
+
+    def get_remainder(self) -> Schedule:
+        return self.schedule._replace(start=self.cursor)
 
 
 class Sampler:
@@ -67,7 +80,7 @@ class Sampler:
                     f"{latest.cursor} since this loader was created: to continue there, create "
                     "this loader afterwards; otherwise give each loader a copy.copy of the dataset"
                 )
-            self._progress = copy.copy(latest)
+            self._progress = dataclasses.replace(latest, has_trainer=False)
         self.dataset.progress_group.set_latest(self._progress)
         return self._progress
 
@@ -79,12 +92,41 @@ class Sampler:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self.acquire_progress(is_replaced=True).load_state(state)
 
-    def start_pass(self) -> tuple[Order, Schedule]:
-        self.dataset.verify_versions()
+    def start_pass(self) -> Pass | None:
+        """Return the next pass, or None if a restored state has finished the selected epoch."""
+        schedule = self.create_schedule()
+        self.dataset.verify_ranks(schedule.world_size)
+        self.get_progress().require_no_successor()
         progress = self.acquire_progress()
-        schedule = progress.set_start(self.create_schedule())
+        if progress.is_pass_skipped:
+            progress.is_pass_skipped = False
+            return None
+        schedule = progress.set_start(schedule)
+        if progress.is_restored:
+            self.dataset.verify_start(progress.order, schedule.start)
         progress.move_cursor(schedule.start)
-        return progress.order, schedule
+        return Pass(progress.order, schedule, schedule.start)
+
+    def require_current(self, current: Pass) -> None:
+        """Raise `ConflictError` unless the position is where `current` has left it."""
+        progress = self.get_progress()
+        cursors = [current.cursor]
+        if current.get_remainder().count_batches():
+            progress.require_no_successor()
+        else:
+            cursors.append(Cursor(current.cursor.epoch + 1))
+        # A framework selects an epoch again after it has read ahead, or to validate on the loader.
+        is_explicit = progress.is_restored or progress.is_epoch_selected
+        if progress.has_trainer and not is_explicit:
+            cursors.append(progress.cursor._replace(epoch=current.cursor.epoch))
+        is_moved = progress.cursor not in cursors or progress.is_pass_skipped
+        if is_moved or progress.order != current.order:
+            raise ConflictError(
+                f"this iterator stopped at {current.cursor}, and load_state_dict, set_epoch or "
+                f"another iterator has since moved its loader to {progress.cursor}: call "
+                "iter(loader) again to continue there. If Lightning has read ahead because another "
+                "loader has no length, set limit_train_batches to an int"
+            )
 
     def iterate_batches(self, order: Order, schedule: Schedule) -> Iterator[list[int]]:
         """Yield the sample indexes of each batch. It runs ahead, so it moves no position."""
@@ -96,16 +138,30 @@ class Sampler:
                 indexes = order.map_positions(schedule.start.epoch, convert_range(positions))
             yield indexes[offset : offset + self.batch_size].tolist()
 
-    def track_batches[Batch](self, schedule: Schedule, batches: Iterator[Batch]) -> Iterator[Batch]:
-        """Yield `batches`, and move the position past each.
+    def track_batches[Batch](self, current: Pass, batches: Iterator[Batch]) -> Iterator[Batch]:
+        """Yield `batches`, which are the remainder of `current`, and move the position past each.
 
         It keeps no reference to a batch, whose release would otherwise delay the next one.
         """
-        positions = schedule.iterate_job_positions()
+        schedule = current.get_remainder()
         announcements = self.announcer.announce_drain(schedule)
-        while received := list(itertools.islice(batches, 1)):
-            self.acquire_progress().move_cursor(Cursor(schedule.start.epoch, next(positions)))
+        positions = schedule.iterate_job_positions()
+        for position in itertools.islice(positions, schedule.count_batches()):
+            if current.batch_count == 1:  # One rank alone may inspect a batch before a restore.
+                self.dataset.verify_start(current.order, current.schedule.start)
+            if not (received := list(itertools.islice(batches, 1))):
+                raise RuntimeError(
+                    f"the dataset or collate_fn raised StopIteration at {current.cursor}"
+                )
             next(announcements)
+            self.require_current(current)  # Another thread may have moved the position.
+            progress = self.acquire_progress()
+            if not current.batch_count:
+                self.dataset.progress_group.record_successor(progress)
+            current.cursor = Cursor(schedule.start.epoch, position)
+            current.batch_count += 1
+            progress.move_cursor(current.cursor)
             yield received.pop()
+        next(batches, None)  # Ends the workers.
         next(announcements, None)
         self.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1))

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import Any
 
+from tidepool.errors import InvalidArgumentError
+
 
 def convert_torchdata_state(state: Mapping[str, Any]) -> Mapping[str, Any]:
     """Return the dataset state that `state` implies, or `state` if it is not from torchdata."""
@@ -15,7 +17,13 @@ def convert_torchdata_state(state: Mapping[str, Any]) -> Mapping[str, Any]:
         return state
     if not (layout := start.get("layout")):
         return start  # type: ignore[no-any-return]
-    position = start["position"] + batch_count * layout["batch_size"] * layout["world_size"]
+    job_batch_count = batch_count * start.get("process_count", layout["world_size"])
+    if job_batch_count % layout["world_size"]:
+        raise InvalidArgumentError(
+            f"state is from {start['process_count']} processes that read a dataset with "
+            f"world_size={layout['world_size']}: load it into a loader that is prepared alike"
+        )
+    position = start["position"] + job_batch_count * layout["batch_size"]
     return {name: value for name, value in start.items() if name != "layout"} | {
         "position": position
     }

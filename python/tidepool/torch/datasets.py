@@ -27,6 +27,8 @@ from tidepool.version import Version
 
 # A read for each of millions of objects would delay the start of a job.
 _MAX_INSPECTED_OBJECT_COUNT = 32
+# Bounds the memory in which each process remembers the objects whose header it has inspected.
+_MAX_REMEMBERED_KEY_COUNT = 1 << 16
 
 
 class _ObjectTable:
@@ -40,6 +42,8 @@ class _ObjectTable:
     ) -> None:
         if prefix and keys is not None:
             raise InvalidArgumentError("prefix and keys are mutually exclusive")
+        if isinstance(keys, set | frozenset):  # Each process iterates a set in another order.
+            keys = sorted(keys)
         if isinstance(version, str):
             version = open_common_version(version, is_split=options.get("world_size") != 1)
         self.version = version
@@ -92,6 +96,10 @@ class ShardDataset(ResumableDataset[Shard]):
             prefetch_count=prefetch_count,
             **options,
         )
+
+    @property
+    def is_thread_safe(self) -> bool:
+        return type(self).locate_sample is ShardDataset.locate_sample
 
     def locate_sample(self, index: int) -> Range:
         return Range(self._objects.get_key(index), 0, self._objects.sizes[index])
@@ -147,6 +155,10 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
             **options,
         )
 
+    @property
+    def is_thread_safe(self) -> bool:
+        return type(self).locate_sample is TokenWindowDataset.locate_sample
+
     def _verify_objects(self, is_listed: bool) -> None:
         objects = self._objects
         indexes = np.flatnonzero(objects.sizes)
@@ -154,7 +166,18 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
             require_one_file_type(objects.get_key(int(index)) for index in indexes)
         inspected = indexes[:: len(indexes) // _MAX_INSPECTED_OBJECT_COUNT + 1]
         keys = list(map(objects.get_key, inspected))
-        require_npy_layout(objects.version, keys, self._dtype, self._header_size)
+        self._has_npy_objects = require_npy_layout(
+            objects.version, keys, self._dtype, self._header_size
+        )
+        self._inspected_keys = set(keys)
+
+    def _may_have_npy_header(self, byte_range: Range, data: bytes) -> bool:
+        """Return whether the window `data` justifies a read of its object's header."""
+        key, offset, _ = byte_range
+        if not offset:
+            return NPY_MAGIC.startswith(data[: len(NPY_MAGIC)])
+        is_near_start = offset < NPY_HEADER_SIZE or offset == self._header_size
+        return is_near_start or self._has_npy_objects or key.endswith(".npy")
 
     def _count_windows(self, object_index: int) -> int:
         size = self._objects.sizes[object_index]
@@ -184,14 +207,17 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         return list(map(Range._make, zip(keys, offsets.tolist(), repeat(self._window_size))))
 
     def _decode_samples(self, ranges: list[Range], contents: list[bytes]) -> list[torch.Tensor]:
-        # Only some objects were inspected, so inspect those whose header a window could include.
+        # The constructor has inspected only some objects.
         keys = {
-            key
-            for (key, offset, _), data in zip(ranges, contents, strict=True)
-            if offset < NPY_HEADER_SIZE and (offset or NPY_MAGIC.startswith(data[: len(NPY_MAGIC)]))
-        }
+            byte_range.key
+            for byte_range, data in zip(ranges, contents, strict=True)
+            if self._may_have_npy_header(byte_range, data)
+        } - self._inspected_keys
         if keys:
             require_npy_layout(self.version, sorted(keys), self._dtype, self._header_size)
+            if len(self._inspected_keys) > _MAX_REMEMBERED_KEY_COUNT:
+                self._inspected_keys.clear()
+            self._inspected_keys |= keys
         if (
             type(self).locate_sample is not TokenWindowDataset.locate_sample
             or type(self).decode_sample is not TokenWindowDataset.decode_sample

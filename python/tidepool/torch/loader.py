@@ -6,9 +6,10 @@ by index, so they hold no state.
 
 import functools
 import itertools
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from typing import Any, Self
 
 import torch.utils.data
 from torch.utils.data import DistributedSampler
@@ -18,7 +19,7 @@ from tidepool.torch._accelerate import BatchReader, JobBatchSampler, TaggedBatch
 from tidepool.torch._lightning import TrainerSampler
 from tidepool.torch._ranks import Ranks
 from tidepool.torch._receiver import BatchReceiver
-from tidepool.torch._sampler import Sampler
+from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch.resumable import OrderedDataset
 
 _POSITIONAL_OPTIONS = (
@@ -50,6 +51,48 @@ class _PassBatches:
 
     def __iter__(self) -> Iterator[list[int]]:
         return self.iterate_batches()
+
+
+class _PassIterator:
+    """The iterator of a loader. After an exception, it continues with the batch that failed.
+
+    It starts at the first batch, because Lightning selects the epoch after it calls `iter`.
+    """
+
+    def __init__(
+        self,
+        sampler: Sampler,
+        start_pass: Callable[[], Pass | None],
+        iterate_batches: Callable[[Pass], Iterator[Any]],
+    ) -> None:
+        self._sampler = sampler
+        self._start_pass = start_pass
+        self._iterate_batches = iterate_batches
+        self._pass: Pass | None = None
+        self._batches: Iterator[Any] | None = None
+        self._is_finished = False
+        self._lock = threading.Lock()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        with self._lock:
+            if not self._pass and not self._is_finished:
+                self._pass = self._start_pass()
+            if not self._pass:
+                self._is_finished = True
+                raise StopIteration
+            try:
+                self._sampler.require_current(self._pass)
+                self._batches = self._batches or self._iterate_batches(self._pass)
+                return next(self._batches)
+            except StopIteration:
+                self._pass, self._is_finished = None, True
+                raise
+            except BaseException:
+                self._batches = None
+                raise
 
 
 class DataLoader(torch.utils.data.DataLoader[Any]):
@@ -119,7 +162,7 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         if not self._sampler:
             return super().__iter__()
         self._trainer_sampler.prepare_pass()
-        return self._iterate_batches(self._sampler)
+        return _PassIterator(self._sampler, self._start_pass, self._iterate_batches)
 
     def _require_sampler(self) -> Sampler:
         if not self._sampler:
@@ -129,18 +172,32 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
             )
         return self._sampler
 
-    def _iterate_batches(self, sampler: Sampler) -> Iterator[Any]:
-        """Start at the first batch, because Lightning selects the epoch after it calls `iter`."""
-        self._trainer_sampler.verify_pass()
-        if self._trainer_sampler.is_exhausted:
-            return
+    def _start_pass(self) -> Pass | None:
+        self._reader.prepare_direct_pass()
+        return self._trainer_sampler.start_pass()
+
+    def _iterate_batches(self, current: Pass) -> Iterator[Any]:
         request_time = time.monotonic()
-        self._reader.is_iterated_directly = True
+        try:
+            batches = self._require_sampler().track_batches(current, self._start_workers(current))
+            while received := list(itertools.islice(batches, 1)):
+                self.wait_seconds = time.monotonic() - request_time
+                self.total_wait_seconds += self.wait_seconds
+                yield received.pop()
+                request_time = time.monotonic()
+        except (Exception, KeyboardInterrupt):
+            # Persistent workers may have died, or may still send batches of this pass.
+            self._workers, self._receiver, self._pass_batches = None, None, _PassBatches()
+            raise
+
+    def _start_workers(self, current: Pass) -> Iterator[Any]:
+        sampler = self._require_sampler()
         if self._receiver:
             self._receiver.release_batches()
-        order, schedule = sampler.start_pass()
         pass_batches = self._pass_batches if self.persistent_workers else _PassBatches()
-        pass_batches.iterate_batches = functools.partial(sampler.iterate_batches, order, schedule)
+        pass_batches.iterate_batches = functools.partial(
+            sampler.iterate_batches, current.order, current.get_remainder()
+        )
         if (workers := self._workers) is None:
             workers = torch.utils.data.DataLoader(
                 sampler.dataset.get_samples(),
@@ -150,12 +207,7 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         receiver = BatchReceiver(iter(workers)) if self.num_workers else None
         if self.persistent_workers:
             self._workers, self._receiver = workers, receiver
-        batches = sampler.track_batches(schedule, receiver or iter(workers))
-        while received := list(itertools.islice(batches, 1)):
-            self.wait_seconds = time.monotonic() - request_time
-            self.total_wait_seconds += self.wait_seconds
-            yield received.pop()
-            request_time = time.monotonic()
+        return receiver or iter(workers)
 
 
 def _extract_lightning_options(options: dict[str, Any]) -> tuple[Sampler | None, Ranks | None]:

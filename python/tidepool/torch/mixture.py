@@ -1,6 +1,7 @@
 """A weighted mixture of datasets."""
 
 import bisect
+import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
@@ -30,6 +31,9 @@ class MixtureDataset[Sample](OrderedDataset[Sample]):
         seed: int = 0,
         **options: Unpack[SplitOptions],
     ) -> None:
+        for name in datasets:
+            if not isinstance(name, str | int):
+                raise InvalidArgumentError(f"dataset names must be strings, got {name!r}")
         if datasets.keys() != weights.keys():
             raise InvalidArgumentError(
                 f"weights must have the keys {sorted(datasets)}, got {sorted(weights)}"
@@ -50,10 +54,15 @@ class MixtureDataset[Sample](OrderedDataset[Sample]):
                 )
             order, cursor = dataset.progress_group.latest.order.parse_state(dataset.state_dict())
             count = count_samples(order.sample_count, cursor)
-            sources.append(Source(name, float(weights[name]), order, count))
+            saved_name = name if isinstance(name, str) else json.dumps(name)  # As in a state.
+            sources.append(Source(saved_name, float(weights[name]), order, count))
         mixture_order = MixtureOrder(tuple(sources), seed)
         self._offsets = mixture_order.list_offsets()
-        super().__init__(mixture_order, **options)
+        super().__init__(mixture_order, "/mixture", **options)
+
+    @property
+    def is_thread_safe(self) -> bool:
+        return all(dataset.is_thread_safe for dataset in self._datasets)
 
     def read_samples(self, indexes: Indexes) -> list[Sample]:
         samples: dict[int, Sample] = {}
@@ -74,9 +83,9 @@ class MixtureDataset[Sample](OrderedDataset[Sample]):
         for source, source_blocks in blocks_by_source.items():
             self._datasets[source].announce_blocks(source_blocks, needed_in)
 
-    def verify_versions(self) -> None:
+    def verify_versions(self, world_size: int) -> None:
         for dataset in self._datasets:
-            dataset.verify_versions()
+            dataset.verify_versions(world_size)
 
     def _split_indexes(
         self, indexes: Indexes

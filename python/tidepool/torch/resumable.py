@@ -4,6 +4,8 @@ import abc
 import copy
 import itertools
 import operator
+import os
+import threading
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NoReturn, Self, TypedDict
 
@@ -16,9 +18,24 @@ from tidepool.records import Range
 from tidepool.torch._order import DatasetOrder, Order, choose_block_lengths
 from tidepool.torch._permutation import Indexes
 from tidepool.torch._progress import Progress, ProgressGroup
-from tidepool.torch._ranks import Ranks, VersionCheck, get_default_ranks
+from tidepool.torch._ranks import (
+    OrderCheck,
+    Ranks,
+    VersionCheck,
+    get_default_ranks,
+    require_fixed_version,
+)
 from tidepool.torch._schedule import Cursor, Schedule
 from tidepool.version import Version
+
+# A loader with workers calls `locate_sample` from a thread, and datasets may share an index file.
+# A worker must not be forked in the middle of such a call.
+_locate_lock = threading.RLock()
+os.register_at_fork(
+    before=_locate_lock.acquire,
+    after_in_parent=_locate_lock.release,
+    after_in_child=_locate_lock.release,
+)
 
 
 class SplitOptions(TypedDict, total=False):
@@ -60,6 +77,7 @@ class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
     loaders of this dataset, and on where a new one starts.
 
     Args:
+        name: Ranks compare the n-th datasets that they create with this name.
         drop_last: Omit up to `world_size - 1` samples an epoch, so that ranks get equally many.
         rank, world_size: By default those of the default process group when a pass starts.
     """
@@ -67,6 +85,7 @@ class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
     def __init__(
         self,
         order: Order,
+        name: str,
         *,
         prefetch_count: int | None = None,
         drop_last: bool = True,
@@ -86,6 +105,14 @@ class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
                 )
             self._ranks = Ranks(rank, world_size)
         self.create_schedule()  # Refuses a selection with too few samples.
+        self._order_check = (
+            None if world_size == 1 else OrderCheck(name, order, drop_last, self._ranks)
+        )
+
+    @property
+    def is_thread_safe(self) -> bool:
+        """Whether one thread may announce samples while another reads them."""
+        return False
 
     @abc.abstractmethod
     def read_samples(self, indexes: Indexes) -> list[Sample]: ...
@@ -98,8 +125,19 @@ class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
         """Announce runs of consecutive samples, which all ranks will read from."""
 
     @abc.abstractmethod
-    def verify_versions(self) -> None:
-        """Raise `ConflictError` if the ranks of the job have different versions."""
+    def verify_versions(self, world_size: int) -> None:
+        """Raise `ConflictError` if the ranks of the job may have different versions."""
+
+    def verify_ranks(self, world_size: int) -> None:
+        """Raise `ConflictError` if the ranks of the job have different versions or orders."""
+        self.verify_versions(world_size)
+        if self._order_check:
+            self._order_check.verify_order()
+
+    def verify_start(self, order: Order, start: Cursor) -> None:
+        """Raise `ConflictError` if another rank has started this dataset at another position."""
+        if self._order_check:
+            self._order_check.verify_start(order, start)
 
     def get_samples(self) -> Samples[Sample]:
         """Return the samples as a map-style dataset, for any loader and any sampler."""
@@ -196,6 +234,7 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         self._concurrency = concurrency
         super().__init__(
             DatasetOrder(sample_count, fingerprint, seed, bool(shuffle), *block_lengths),
+            version.dataset,
             prefetch_count=prefetch_count,
             drop_last=drop_last,
             rank=rank,
@@ -224,13 +263,15 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         ranges = itertools.chain.from_iterable(map(self._locate_block, blocks))
         self.version.prefetch(ranges, needed_in=needed_in, to_this_host=False)
 
-    def verify_versions(self) -> None:
+    def verify_versions(self, world_size: int) -> None:
+        require_fixed_version(self.version, world_size)
         if self._version_check:
             self._version_check.verify_version()
 
     def _locate_block(self, block: range) -> list[Range]:
         """Return one range for each object that `block` has samples in."""
-        first, last = self.locate_sample(block[0]), self.locate_sample(block[-1])
+        with _locate_lock:
+            first, last = self.locate_sample(block[0]), self.locate_sample(block[-1])
         if first.key != last.key or last.offset < first.offset:
             middle = len(block) // 2
             left, right = self._locate_block(block[:middle]), self._locate_block(block[middle:])
@@ -240,7 +281,8 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         return [_join_ranges(first, last)]
 
     def _locate_samples(self, indexes: Indexes) -> list[Range]:
-        return list(map(self.locate_sample, indexes.tolist()))
+        with _locate_lock:
+            return list(map(self.locate_sample, indexes.tolist()))
 
     def _decode_samples(self, ranges: list[Range], contents: list[bytes]) -> list[Sample]:
         return list(map(self.decode_sample, ranges, contents))

@@ -1,0 +1,62 @@
+"""A rank that prints, as JSON, the tokens or the error of each scenario.
+
+Usage: rank_agreement_job.py DATASET arguments|retention
+"""
+
+import json
+import sys
+
+import numpy as np
+import torch.distributed as dist
+
+import tidepool
+from tidepool.torch import DataLoader, MixtureDataset, TokenWindowDataset
+
+
+def read_tokens(dataset, state=None):
+    loader = DataLoader(dataset)
+    if state:
+        loader.load_state_dict(loader.state_dict() | state)
+    try:
+        return [int(window) for window in loader]
+    except tidepool.ConflictError as error:
+        return str(error)
+
+
+def create_dataset(**options):
+    return TokenWindowDataset(name, 1, **options)
+
+
+def compare_arguments():
+    mixture = MixtureDataset({key: create_dataset() for key in "ab"}, {"a": 1, "b": 1 + rank})
+    return {
+        "weights": read_tokens(mixture),
+        "keys": read_tokens(create_dataset(keys=["b", "a"] if rank else ["a", "b"])),
+        "seed": read_tokens(create_dataset(seed=rank)),
+        "shuffle": read_tokens(create_dataset(shuffle=bool(rank))),
+        "state": read_tokens(create_dataset(), None if rank else {"position": 4}),
+        "equal": read_tokens(create_dataset(), {"position": 4}),
+        "unsplit": read_tokens(create_dataset(seed=rank, rank=0, world_size=1)),
+    }
+
+
+def open_around_publish():
+    if rank:
+        dist.barrier()
+    dataset = create_dataset()
+    if not rank:
+        with tidepool.publish(name) as draft:
+            draft.write("a", np.full(8, 100, np.uint16))
+        dist.barrier()
+    return read_tokens(dataset)
+
+
+name, scenario = sys.argv[1:]
+dist.init_process_group("gloo")
+rank = dist.get_rank()
+scenarios = {
+    "arguments": compare_arguments,
+    "retention": open_around_publish,
+}
+print(json.dumps(scenarios[scenario]()))
+dist.destroy_process_group()

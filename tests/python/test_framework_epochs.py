@@ -1,0 +1,159 @@
+"""The epoch counters of Accelerate, Fabric and a second Trainer, which restart at 0."""
+
+import itertools
+
+import numpy as np
+import pytest
+from accelerate.data_loader import prepare_data_loader, skip_first_batches
+from lightning.fabric import Fabric
+
+import tidepool
+from tests.python.test_dataset_frameworks import (
+    SAMPLE_COUNT,
+    RecordingModel,
+    create_trainer,
+    prepare_loader,
+    stop_loader_workers,  # noqa: F401
+    take_batches,
+)
+from tidepool.torch import DataLoader, TokenWindowDataset
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
+
+
+@pytest.fixture
+def version(publish_objects):
+    return publish_objects({"tokens": np.arange(SAMPLE_COUNT, dtype=np.uint16)})
+
+
+@pytest.fixture
+def epochs(version):
+    """The batches of each epoch."""
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    return [take_batches(loader) for _ in range(7)]
+
+
+def create_state(version, epoch, position):
+    return TokenWindowDataset(version, 1).state_dict() | {"epoch": epoch, "position": position}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"use_stateful_dataloader": True}, {"dispatch_batches": True, "put_on_device": True}],
+    ids=str,
+)
+def test_prepared_loader_reads_the_selected_epoch(version, epochs, options):
+    loader = prepare_loader(TokenWindowDataset(version, 1), 0, 1, **options)
+    next(iter(loader))
+    for epoch in (0, 1, 1, 4, 2):
+        loader.set_epoch(epoch)
+        assert take_batches(loader) == epochs[epoch]
+    loader.set_epoch(1)
+    assert take_batches(skip_first_batches(loader, 3)) == epochs[1][3:]
+    assert take_batches(loader) == epochs[2]
+
+
+def test_loader_that_was_iterated_before_prepare_resumes_by_skipping(version, epochs):
+    next(iter(original := DataLoader(TokenWindowDataset(version, 1), 4)))
+    loader = prepare_data_loader(original, None, 1, 0)
+    loader.set_epoch(2)
+    assert take_batches(skip_first_batches(loader, 3)) == epochs[2][3:]
+
+
+def test_prepared_loader_skips_the_epochs_that_a_state_has_finished(version, epochs):
+    dataset = TokenWindowDataset(version, 1)
+    dataset.load_state_dict(create_state(version, 1, 8))
+    loader = prepare_loader(dataset, 0, 1)
+    next(iter(loader))
+    for epoch, expected in enumerate([[], epochs[1][2:], epochs[2]]):
+        loader.set_epoch(epoch)
+        assert take_batches(loader) == expected
+
+
+def test_restored_stateful_loader_repeats_no_epoch(version, epochs):
+    first, resumed, inspected = (
+        prepare_loader(TokenWindowDataset(version, 1), 0, 1, use_stateful_dataloader=True)
+        for _ in range(3)
+    )
+    first.set_epoch(2)
+    take_batches(first, 3)
+    resumed.load_state_dict(first.state_dict())
+    for epoch, expected in enumerate([epochs[2][3:], *epochs[3:]]):
+        resumed.set_epoch(epoch)
+        assert take_batches(resumed) == expected
+    inspected.load_state_dict(first.state_dict())
+    next(iter(inspected))
+    inspected.set_epoch(2)
+    with pytest.raises(tidepool.ConflictError, match="take no batch"):
+        next(iter(inspected))
+
+
+def test_other_epoch_is_refused_after_workers_have_queued_a_whole_pass(version):
+    dataset = TokenWindowDataset(version, 1, rank=0, world_size=3)
+    loader = prepare_loader(dataset, 0, 3, worker_count=2, use_stateful_dataloader=True)
+    loader.set_epoch(2)
+    with pytest.raises(tidepool.ConflictError, match=r"before Accelerator\.prepare"):
+        next(iter(loader))
+
+
+@pytest.mark.parametrize("rank", range(2))
+def test_skipping_batches_of_an_unprepared_loader_is_refused(version, rank):
+    loader = DataLoader(TokenWindowDataset(version, 1, rank=rank, world_size=2), 4)
+    loader.dataset.set_epoch(1)
+    with pytest.raises(tidepool.ConflictError, match="prepare the loader"):
+        next(iter(skip_first_batches(loader, 1)))
+
+
+@pytest.mark.parametrize("process_index", range(2))
+def test_accelerate_resumes_a_dataset_that_only_it_splits(version, epochs, process_index):
+    def create_loader():
+        dataset = TokenWindowDataset(version, 1, rank=0, world_size=1)
+        return prepare_loader(dataset, process_index, 2, use_stateful_dataloader=True)
+
+    first, resumed = create_loader(), create_loader()
+    states = [first.state_dict() for _ in first]
+    resumed.load_state_dict(states[-1])
+    assert take_batches(resumed) == epochs[1][process_index::2]
+    unprepared = DataLoader(TokenWindowDataset(version, 1), 4)
+    unprepared.load_state_dict(states[0])
+    assert take_batches(unprepared) == epochs[0][2:]
+
+
+def create_fabric_loaders(version):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    return loader, Fabric(accelerator="cpu", devices=1).setup_dataloaders(loader)
+
+
+@pytest.mark.parametrize("earlier_pass_count", [0, 1, 5])
+def test_fabric_counts_epochs_from_a_loaded_state(version, epochs, earlier_pass_count):
+    loader, fabric_loader = create_fabric_loaders(version)
+    for epoch in range(earlier_pass_count):
+        assert take_batches(fabric_loader, 2) == epochs[epoch][:2]
+    loader.load_state_dict(create_state(version, 2, 8))
+    assert take_batches(fabric_loader) == epochs[2][2:]
+    for expected in epochs[3:]:
+        assert take_batches(fabric_loader, 2) == expected[:2]
+
+
+def test_fabric_needs_the_epoch_after_an_unfinished_resumed_pass(version, epochs):
+    loader, fabric_loader = create_fabric_loaders(version)
+    loader.load_state_dict(create_state(version, 1, 8))
+    assert take_batches(fabric_loader, 2) == epochs[1][2:4]
+    with pytest.raises(tidepool.ConflictError, match="call set_epoch"):
+        take_batches(fabric_loader, 2)
+    for epoch in (2, 3, 0):
+        loader.set_epoch(epoch)
+        assert take_batches(fabric_loader, 2) == epochs[epoch][:2]
+
+
+@pytest.mark.parametrize("first_limit", [None, 2])
+def test_second_trainer_continues_training_and_validates_on_all_samples(
+    version, epochs, tmp_path, first_limit
+):
+    datasets = [TokenWindowDataset(version, 1) for _ in range(2)]
+    for limit in (first_limit, None):
+        trainer = create_trainer(tmp_path, limit_val_batches=limit, enable_checkpointing=False)
+        trainer.fit(model := RecordingModel(), *(DataLoader(dataset, 4) for dataset in datasets))
+    assert model.batches == list(itertools.chain(*epochs[3:6]))
+    validations = list(map(sorted, model.validation_tokens.values()))
+    assert validations == [list(range(SAMPLE_COUNT))] * 3

@@ -1,0 +1,182 @@
+"""Lightning resumes of wrapped, reloaded and mixed loaders."""
+
+import itertools
+
+import numpy as np
+import pytest
+import torch
+from lightning.pytorch.utilities import CombinedLoader
+
+import tidepool
+from tests.python.test_lightning_resume import (
+    Model,
+    assert_resumes_from_every_hook,
+    fit_model,
+)
+from tests.python.test_mixture import (
+    FIRST_TOKENS,
+    create_mixture,
+    create_source,
+    read_tokens,
+    select_tokens,
+)
+from tidepool.torch import DataLoader, MixtureDataset
+
+SIZES = {"web": 30, "code": 20, "math": 10}
+OLD_WEIGHTS = {"web": 4, "code": 1}
+STEP_HOOKS = ["on_train_epoch_start", "on_train_batch_end", "on_train_epoch_end"]
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
+
+
+@pytest.fixture
+def version(publish_objects):
+    return publish_objects(
+        {name: np.arange(size, dtype="u2") + FIRST_TOKENS[name] for name, size in SIZES.items()}
+    )
+
+
+def create_loader(version, batch_size=8):
+    return DataLoader(create_source(version, "web"), batch_size)
+
+
+class ForwardingLoader:
+    def __init__(self, loader):
+        self.loader = loader
+
+    def __len__(self):
+        return len(self.loader)
+
+    def __iter__(self):
+        return map(torch.clone, self.loader)
+
+    def state_dict(self):
+        return self.loader.state_dict()
+
+    def load_state_dict(self, state):
+        self.loader.load_state_dict(state)
+
+
+class NestingLoader(ForwardingLoader):
+    def state_dict(self):
+        return {"inner": self.loader.state_dict()}
+
+    def load_state_dict(self, state):
+        self.loader.load_state_dict(state["inner"])
+
+
+class OpaqueLoader(ForwardingLoader):
+    __slots__ = ("loader",)
+
+
+@pytest.mark.parametrize("wrapper_class", [ForwardingLoader, NestingLoader, OpaqueLoader])
+def test_wrapped_loader_resumes(version, tmp_path, wrapper_class):
+    hooks = STEP_HOOKS + ([] if wrapper_class is OpaqueLoader else ["on_before_backward"])
+    assert_resumes_from_every_hook(
+        lambda: Model(lambda _: wrapper_class(create_loader(version))), tmp_path, hooks
+    )
+
+
+def create_model_without_resume_point(version, batch_sizes):
+    model = Model(lambda _: [create_loader(version, size) for size in batch_sizes])
+    model.on_save_checkpoint = lambda checkpoint: checkpoint.pop("tidepool_resume_point")
+    return model
+
+
+@pytest.mark.parametrize("batch_sizes", [[8], [15, 6]])
+def test_checkpoint_without_a_resume_point_repeats_its_unfinished_step(
+    version, tmp_path, batch_sizes
+):
+    assert_resumes_from_every_hook(
+        lambda: create_model_without_resume_point(version, batch_sizes),
+        tmp_path,
+        ["on_before_backward"],
+    )
+
+
+def test_unfinished_step_without_a_resume_point_needs_its_batch_size(version, tmp_path):
+    model = create_model_without_resume_point(version, [8])
+    checkpoint = fit_model(model, tmp_path, hooks=["on_before_backward"], max_steps=2)[1]
+    with pytest.raises(tidepool.ConflictError, match="within step 2"):
+        fit_model(create_model_without_resume_point(version, [5]), tmp_path, checkpoint)
+
+
+def test_resume_repeats_the_batches_whose_gradients_were_only_accumulated(version, tmp_path):
+    assert_resumes_from_every_hook(
+        lambda: Model(lambda _: create_loader(version, 6)),
+        tmp_path,
+        ["on_train_batch_start", "on_train_batch_end"],
+        accumulate_grad_batches=3,
+    )
+
+
+@pytest.mark.parametrize("batch_sizes", [[15, 6], [10, 8]])
+def test_cycled_and_reloaded_loaders_resume(version, tmp_path, batch_sizes):
+    def create_loaders(_):
+        return CombinedLoader(
+            [create_loader(version, size) for size in batch_sizes], "max_size_cycle"
+        )
+
+    assert_resumes_from_every_hook(
+        lambda: Model(create_loaders), tmp_path, STEP_HOOKS, reload_dataloaders_every_n_epochs=1
+    )
+
+
+def test_loader_that_is_ahead_of_the_trainer_resumes(version, tmp_path):
+    def create_model():
+        loader = create_loader(version)
+        loader.set_epoch(1)
+        return Model(lambda _: loader)
+
+    fit_model(model := create_model(), tmp_path, limit_train_batches=2)
+    assert len({tuple(tokens) for _, tokens in model.steps}) == len(model.steps)
+    assert_resumes_from_every_hook(create_model, tmp_path, STEP_HOOKS, limit_train_batches=2)
+
+
+def create_mixture_model(version, *epoch_weights):
+    weights = dict(enumerate(epoch_weights))
+    return Model(
+        lambda epoch: DataLoader(create_mixture(version, weights.get(epoch, epoch_weights[-1])), 10)
+    )
+
+
+def assert_sources_continue(version, steps):
+    tokens = list(itertools.chain.from_iterable(tokens for _, tokens in steps))
+    for name in SIZES:
+        source_tokens = select_tokens(tokens, name)
+        assert source_tokens == read_tokens(create_source(version, name), 1, len(source_tokens))
+
+
+@pytest.mark.parametrize("reload_interval", [0, 1])
+@pytest.mark.parametrize(
+    "weights", [{"web": 1, "code": 4}, OLD_WEIGHTS | {"math": 2}, {"web": 1}], ids=str
+)
+def test_each_source_continues_in_a_changed_mixture(version, tmp_path, weights, reload_interval):
+    options = {"reload_dataloaders_every_n_epochs": reload_interval}
+    first = create_mixture_model(version, OLD_WEIGHTS)
+    hooks = ["on_before_backward", "on_train_batch_end"]
+    for checkpoint in fit_model(first, tmp_path / "first", hooks=hooks, max_epochs=1, **options):
+        fit_model(
+            resumed := create_mixture_model(version, weights), tmp_path, checkpoint, **options
+        )
+        assert resumed.steps[-1][0] == 2
+        assert_sources_continue(version, first.steps[: checkpoint.step_count] + resumed.steps)
+
+
+def test_each_source_continues_in_a_reloaded_mixture(version, tmp_path):
+    model = create_mixture_model(version, OLD_WEIGHTS, {"web": 1, "math": 3}, OLD_WEIGHTS)
+    fit_model(model, tmp_path, reload_dataloaders_every_n_epochs=1, max_epochs=4)
+    assert_sources_continue(version, model.steps)
+
+
+def test_other_content_in_a_mixture_needs_another_name(version, tmp_path):
+    def create_model(name):
+        datasets = {"web": create_source(version, "web"), name: create_source(version, "math")}
+        return Model(lambda _: DataLoader(MixtureDataset(datasets, {"web": 4, name: 1}), 10))
+
+    first = create_mixture_model(version, OLD_WEIGHTS)
+    (checkpoint,) = fit_model(first, tmp_path / "first", max_epochs=1)
+    with pytest.raises(tidepool.InvalidArgumentError, match=r"'code'.*another name"):
+        fit_model(create_model("code"), tmp_path, checkpoint)
+    fit_model(resumed := create_model("math"), tmp_path, checkpoint)
+    assert_sources_continue(version, first.steps + resumed.steps)

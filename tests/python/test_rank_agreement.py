@@ -1,0 +1,100 @@
+"""The ranks of each attempt of a job read one version in one order, or raise."""
+
+import contextlib
+import json
+import pickle
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch.distributed as dist
+
+import tidepool
+from tidepool.torch import DataLoader, MixtureDataset, TokenWindowDataset
+
+JOB_SCRIPT = Path(__file__).with_name("rank_agreement_job.py")
+SAMPLE_COUNT = 16
+
+
+@pytest.fixture
+def version(publish_objects):
+    shards = np.split(np.arange(SAMPLE_COUNT, dtype=np.uint16), 2)
+    return publish_objects(dict(zip("ab", shards, strict=True)))
+
+
+def run_job(start_ranks, dataset, scenario):
+    outputs = [
+        process.communicate()[0] for process in start_ranks(2, JOB_SCRIPT, dataset, scenario)
+    ]
+    return [json.loads(output.splitlines()[-1]) for output in outputs]
+
+
+def test_ranks_compare_everything_that_determines_the_order(version, start_ranks):
+    results = run_job(start_ranks, version.dataset, "arguments")
+    for result in results:
+        for name in ("weights", "keys", "seed", "shuffle"):
+            assert "different orders" in result[name], name
+        assert sorted(result["unsplit"]) == list(range(SAMPLE_COUNT))
+    assert any("different positions" in result["state"] for result in results)
+    assert len({*results[0]["equal"], *results[1]["equal"]}) == SAMPLE_COUNT - 4
+
+
+def test_late_rank_opens_the_version_that_retention_deleted(client, version, start_ranks):
+    client.set_retention(version.dataset, 1)
+    first, second = run_job(start_ranks, version.dataset, "retention")
+    assert sorted(first + second) == list(range(SAMPLE_COUNT))
+
+
+@pytest.fixture
+def enter_rank(monkeypatch):
+    """A context manager that runs one rank of two on a store that outlives it, as in torchrun."""
+    monkeypatch.setenv("TORCH_GLOO_LAZY_INIT", "1")
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    store = dist.HashStore()
+
+    @contextlib.contextmanager
+    def create_group(rank, node=0, restart_count=0):
+        monkeypatch.setenv("GROUP_RANK", str(node))
+        monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", str(restart_count))
+        dist.init_process_group("gloo", store=store, rank=rank, world_size=2)
+        try:
+            yield
+        finally:
+            dist.destroy_process_group()
+
+    return create_group
+
+
+# Each process is a rank, a node and that node's restart count.
+@pytest.mark.parametrize(
+    "attempts",
+    [
+        [[(0, 0, 0), (1, 0, 0)], [(1, 0, 1), (0, 0, 1)], [(0, 0, 2), (1, 0, 2)]],
+        [[(0, 0, 0), (1, 1, 0)], [(1, 1, 0), (0, 0, 1)], [(0, 0, 1), (1, 1, 0)]],
+        [[(0, 0, 0)], [(1, 0, 1), (0, 0, 1)]],
+    ],
+    ids=["one_node", "different_restart_counts", "rank_failed_before_its_dataset"],
+)
+def test_each_attempt_resolves_latest_once(dataset, publish_objects, enter_rank, attempts):
+    for processes in attempts:
+        published, opened = [], []
+        for process in processes:
+            published.append(publish_objects({"a": np.arange(4, dtype=np.uint16)}).number)
+            with enter_rank(*process):
+                opened.append(TokenWindowDataset(dataset, 1).version.number)
+        assert opened == published[:1] * len(processes)
+
+
+def test_ranks_without_a_process_group_need_a_fixed_version(client, version, monkeypatch):
+    monkeypatch.setenv("RANK", "1")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    latest = f"{version.dataset}@latest"
+    for argument in (latest, client.open(latest)):
+        dataset = TokenWindowDataset(argument, 1)
+        for source in (dataset, MixtureDataset({"a": dataset}, {"a": 1})):
+            with pytest.raises(tidepool.ConflictError, match=version.info.path):
+                next(iter(DataLoader(source)))
+    assert list(DataLoader(TokenWindowDataset(latest, 1, rank=0, world_size=1)))
+    received = pickle.loads(pickle.dumps(opened := client.open(latest)))
+    for argument in (opened.info.path, client.open(latest, pin="job"), received):
+        assert len(list(DataLoader(TokenWindowDataset(argument, 1)))) == SAMPLE_COUNT // 2
