@@ -1,0 +1,20 @@
+# A restarted job read its earlier attempt's version
+
+**Found by:** the model-run tester `loader`.
+
+**Symptom:** After `torchrun --max-restarts`, `@latest` was the old version, and ranks that all passed `@2` got `ConflictError`.
+
+**Cause:** The ranks agree through torchrun's store, which outlives an attempt. Its keys had no attempt in them.
+
+**Fix:** The store numbers the attempts. A process claims its rank, its node's restart count and the world size in the current
+attempt, and starts the next one if a claim is taken. A whole node that failed before it created any dataset can still join the
+dead attempt. The first pass therefore waits until all ranks confirm each other, and repeats its comparison if a newer attempt has
+begun. That case gives `ConflictError` and one more restart.
+
+**Cost:** About 30 more store requests for each rank and dataset. A rank that iterates while the others do not waits up to 10 s,
+once.
+
+**Test:** `test_each_attempt_resolves_latest_once` in tests/python/test_rank_agreement.py.
+
+**Rejected:** `TORCHELASTIC_RESTART_COUNT` as the prefix: each agent counts only its own workers' failures, so nodes disagree and
+would compare nothing. Deleting the keys after use: a killed attempt leaves them.
