@@ -94,7 +94,8 @@ class Client {
   [[nodiscard]] Result<Draft> Publish(std::string_view dataset,
                                       const PublishOptions& options = {}) const;
 
-  // Joins the attempt of Draft::GetHandle(). Fails with kConflict if it was fenced.
+  // Joins the attempt of Draft::GetHandle(). Fails with kConflict if it was fenced. A recently
+  // committed attempt can be joined to repeat its commit.
   [[nodiscard]] Result<Draft> JoinDraft(std::string_view handle, std::string_view writer) const;
 
   [[nodiscard]] Result<std::vector<DatasetInfo>> ListDatasets() const;

@@ -51,21 +51,22 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
 }
 
 void BindHistoryMethods(nb::class_<Client>& binding) {
-  binding.def("resolve_path", [](const Client& client, const ByteString& text) {
-    return ConvertRecord(CallBlocking([&] { return client.ResolvePath(text.bytes); }));
-  });
   binding.def("resolve_unique_path", [](const Client& client, const ByteString& text) {
     return ConvertRecord(CallBlocking([&] { return client.ResolveUniquePath(text.bytes); }));
   });
-  binding.def("roll_back", [](const Client& client, std::string_view dataset, uint64_t version) {
-    return ConvertRecord(CallBlocking([&] { return client.RollBack(dataset, version); }));
+  binding.def("roll_back", [](const Client& client, std::string_view dataset, uint64_t version,
+                              const std::string& draft) {
+    const DatasetPath path{.dataset = std::string(dataset), .version = version, .draft = draft};
+    return ConvertRecord(CallBlocking([&] { return client.RollBack(path); }));
   });
   binding.def(
       "measure_usage",
-      [](const Client& client, std::string_view dataset, std::optional<uint64_t> version) {
-        return ConvertRecords(CallBlocking([&] { return client.MeasureUsage(dataset, version); }));
+      [](const Client& client, std::string_view dataset, std::optional<uint64_t> version,
+         std::string_view draft) {
+        return ConvertRecords(
+            CallBlocking([&] { return client.MeasureUsage(dataset, version, draft); }));
       },
-      nb::arg("dataset"), nb::arg("version").none());
+      nb::arg("dataset"), nb::arg("version").none(), nb::arg("draft"));
 }
 
 void BindAdministrationMethods(nb::class_<Client>& binding) {

@@ -41,10 +41,6 @@ class Client:
         self.config_path = _find_config(config)
         self._native = _native.connect(self.config_path)
 
-    def _resolve_version(self, path: str) -> tuple[str, int]:
-        dataset, _, _ = _parse_version(path)
-        return dataset, self._native.resolve_path(path).version or _native.LATEST_VERSION
-
     def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
         """Pin and return the version at `DATASET[@VERSION]`.
 
@@ -136,12 +132,12 @@ class Client:
 
     def roll_back(self, path: str) -> records.VersionInfo:
         """Publish the objects of `DATASET@VERSION` as a new version, without copying bytes."""
-        return self._native.roll_back(*self._resolve_version(path))
+        return self._native.roll_back(*_parse_version(path))
 
     def measure_usage(self, path: str) -> list[records.VersionUsage]:
         """Return the usage of every version of `DATASET`, or only that of `DATASET@VERSION`."""
-        dataset, number = self._resolve_version(path)
-        return self._native.measure_usage(dataset, number if "@" in path else None)
+        dataset, number, draft = _parse_version(path)
+        return self._native.measure_usage(dataset, number if "@" in path else None, draft)
 
     def set_retention(self, dataset: str, retain_count: int) -> None:
         """Keep only the newest `retain_count` versions from now on, or all if it is 0."""

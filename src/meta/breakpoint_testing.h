@@ -32,15 +32,16 @@ class Breakpoint {
   }
 
   template <typename T>
-  Task<T> HoldWhileSourceIsSilent(Task<T> operation) {
-    while (is_source_silent) co_await resumed_.Wait();
+  Task<T> HoldWhileSourceIsSilent(Task<T> operation, std::string written_key = {}) {
+    while (is_source_silent || (!held_key_part.empty() && written_key.contains(held_key_part)))
+      co_await resumed_.Wait();
     co_return co_await operation;
   }
 
   // Faults of this node's access to the source.
   bool is_source_silent = false;
-  bool fails_reads = false;      // Of blobs, with kIoError.
-  std::string refused_key_part;  // If set, the writes of such keys are kUnavailable.
+  bool fails_reads = false;   // Of blobs, with kIoError.
+  std::string held_key_part;  // If set, the source is silent for the writes of such keys.
 
  private:
   Task<> TakeStep() {
@@ -92,9 +93,8 @@ class InterceptedSource final : public SourceStore {
     return Intercept(source_.ReadScattered(blob, offset, destinations, options));
   }
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
-    const std::string& part = breakpoint_.refused_key_part;
-    if (!part.empty() && key.contains(part)) return InjectError(ErrorCode::kUnavailable);
-    return Intercept(source_.Put(key, parts, options));
+    return breakpoint_.Intercept(
+        breakpoint_.HoldWhileSourceIsSilent(source_.Put(key, parts, options), key));
   }
   Task<Result<Buffer>> Get(std::string key) override { return Intercept(source_.Get(key)); }
   Task<Result<SourceObject>> Stat(BlobLocation blob) override {

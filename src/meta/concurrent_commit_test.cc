@@ -311,8 +311,11 @@ TEST_F(RebaseTest, RecoveryFindsNoCommitThatFollowsAnUnrecordedOne) {
   const std::array drafts = {PrepareDraft("unrecorded", kLatestVersion),
                              PrepareDraft("rebased", kLatestVersion)};
   for (MetaNode& meta : metas)
-    meta.breakpoint.refused_key_part = "versions/" + FormatSequenceNumber(2) + ".1";
-  for (const DraftInfo& draft : drafts) EXPECT_FALSE(Run(Commit(client, draft)));
+    meta.breakpoint.held_key_part = "versions/" + FormatSequenceNumber(2) + ".1";
+  Start(Commit(first, drafts.front()));
+  simulator.RunFor(200ms);
+  Start(Commit(second, drafts.back()));
+  simulator.RunFor(1s);
   Require(client.Recover());
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
 }
@@ -373,17 +376,20 @@ TEST_F(RebaseTest, OpenAfterAnElectionNeedsNoStampForARecordedDeletion) {
   Publish("old");
   Publish("new");
   Require(first.Open({kDataset}));  // Adds the client to the roster.
-  const auto refuse_writes = [&](const std::string& key_part) {
-    for (MetaNode& meta : metas) meta.breakpoint.refused_key_part = key_part;
+  const auto hold_writes = [&](const std::string& key_part) {
+    for (MetaNode& meta : metas) {
+      meta.breakpoint.held_key_part = key_part;
+      meta.breakpoint.Resume();
+    }
   };
-  refuse_writes("control/endpoints/");
+  hold_writes("control/endpoints/");
   const auto deletion = Start(second.DeleteVersion(kDataset, 1));
   simulator.RunFor(1s);
   ++etcd.term;
   EXPECT_EQ(Require(first.Open({kDataset})).version.number, 2);
   simulator.RunFor(5s);
   EXPECT_FALSE(deletion->has_value()) << "it was acknowledged without a stamp";
-  refuse_writes("");
+  hold_writes("");
   EXPECT_THAT(Await(deletion), IsOk());
 }
 

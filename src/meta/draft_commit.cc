@@ -80,9 +80,9 @@ CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draf
   if (inputs.is_rebased || parent != nullptr) inputs.parent = GetManifestRoot(parent);
   inputs.newest = GetManifestRoot(newest);
   inputs.expected = GetManifestRoot(expected);
-  // A commit on a numbered base would revert every version that the draft has not seen.
+  // A commit on a numbered base would revert every commit or deletion that the draft has not seen.
   if (!inputs.is_rebased && parent != nullptr && newest != nullptr &&
-      newest->number > draft.GetExpectedVersion()) {
+      newest->number != draft.GetExpectedVersion()) {
     inputs.unchanged_patterns = {""};
   }
   return {.newest = newest,
@@ -108,6 +108,19 @@ Status CheckExpectedVersionExists(const DraftRecord& draft, const CommitVersions
   }
   return MakeError(ErrorCode::kConflict, "version {}, which it expects, was collected",
                    draft.expected_version);
+}
+
+Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
+                              const CommitVersions& versions, CommitInputs& inputs,
+                              const MergedManifest& manifest) {
+  // Retention would delete a real version in favor of an empty one.
+  if (!inputs.parent && manifest.totals.object_count == 0) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "no writer has objects, and it has no base version");
+  }
+  inputs.merged = manifest.root;
+  const Status valid = co_await ValidateCommit(std::move(loader), inputs);
+  co_return valid ? CheckExpectedVersionExists(draft, versions, inputs) : valid;
 }
 
 // A commit without a base expects nothing, so it may be that of a job whose successor has
@@ -152,7 +165,7 @@ std::unexpected<Error> RefuseInvalidCommit(DatasetTransaction& transaction,
                                            const DraftRecord& draft,
                                            const wire::CommitRequestT& request,
                                            const Error& error) {
-  const auto refusal = AddContext(error, std::format("cannot commit draft {:?}", draft.name));
+  auto refusal = AddContext(error, std::format("cannot commit draft {:?}", draft.name));
   if (error.code != ErrorCode::kConflict && error.code != ErrorCode::kAlreadyExists)
     return RefuseRequest(transaction, draft, request, refusal.error());
   AbortAttempt(transaction, draft, "refused: " + error.message);
@@ -353,15 +366,9 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
 
   const Result<MergedManifest> manifest = co_await BuildManifest(request.dataset, **draft, *inputs);
   Status valid = DiscardValue(manifest);
-  if (valid) {
-    inputs->merged = manifest->root;
-    valid = co_await ValidateCommit(context_.MakeBoundedPageLoader(), *inputs);
-  }
-  if (valid) valid = CheckExpectedVersionExists(**draft, versions, *inputs);
-  // Retention would delete a real version in favor of an empty one.
-  if (valid && !inputs->parent && manifest->totals.object_count == 0)
-    valid =
-        MakeError(ErrorCode::kInvalidArgument, "no writer has objects, and it has no base version");
+  if (valid)
+    valid = co_await ValidateManifest(context_.MakeBoundedPageLoader(), **draft, versions, *inputs,
+                                      *manifest);
   if (!versions.is_independent && IsNewestPending(state)) {
     const Status recorded = co_await context_.records.RollForward(request.dataset);
     if (!recorded) co_return std::unexpected(recorded.error());

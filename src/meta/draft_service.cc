@@ -62,6 +62,12 @@ bool IsCollected(const VersionRecord* version) {
   return version == nullptr || version->state >= VersionState::kCollecting;
 }
 
+// The writers of a committed attempt need its base to repeat their changes.
+bool CanRepeatCommit(const DatasetState& state, const DraftRecord& draft) {
+  return !IsCollected(FindVersionOfAttempt(state, draft.attempt)) &&
+         (draft.base_version == 0 || !IsCollected(state.FindVersion(draft.base_version)));
+}
+
 bool HasSameBase(const DatasetState& state, const DraftRecord& draft,
                  const wire::DraftRequestT& request) {
   // A stored draft without `expected_version` expects its base to be the latest version.
@@ -93,10 +99,7 @@ Status CheckJoin(const DatasetState& state, const DraftRecord& draft,
   if (draft.state != DraftState::kOpen) {
     const VersionRecord* version = FindVersionOfAttempt(state, draft.attempt);
     if (version == nullptr) return std::unexpected(FindOpenDraft(state, draft.attempt).error());
-    // A writer needs the base to repeat its changes.
-    if (IsCollected(version) ||
-        (draft.base_version != 0 && IsCollected(state.FindVersion(draft.base_version))))
-      return MakeUsedTokenError(request, version->number);
+    if (!CanRepeatCommit(state, draft)) return MakeUsedTokenError(request, version->number);
   }
   if (HasSameBase(state, draft, request)) return {};
   return MakeError(ErrorCode::kConflict, "draft '{}' was opened with a different base version",
@@ -249,6 +252,10 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
 Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request) {
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
   if (!state) co_return std::unexpected(state.error());
+  const auto* record = (*state)->FindRecord<DraftRecord>(request.attempt);
+  if (record != nullptr && record->state == DraftState::kCommitted &&
+      CanRepeatCommit(**state, *record))
+    co_return EncodeDraft(**state, *record, context_.SerializeLocation());
   co_return FindOpenDraft(**state, request.attempt).transform([&](const DraftRecord* draft) {
     return EncodeDraft(**state, *draft, context_.SerializeLocation());
   });

@@ -187,7 +187,8 @@ TEST(CommitFaultTest, AnotherNodeRollsAnInterruptedCommitForward) {
     const DraftInfo draft = cluster.PrepareDraft("step");
     const auto wait_for_other_node = [&] {
       const bool was_visible = cluster.IsReadable(1);
-      const bool is_committed = !cluster.Run(cluster.second.JoinDraft(kDataset, draft.attempt));
+      const bool is_committed =
+          cluster.Require(cluster.second.JoinDraft(kDataset, draft.attempt)).committed_version != 0;
       pending_count += is_committed && !was_visible ? 1 : 0;
       cluster.simulator.RunFor(10s);
       EXPECT_EQ(cluster.IsReadable(1), is_committed);

@@ -136,3 +136,20 @@ def test_repeated_import_must_depend_on_the_same_originals(
     writer = ["--draft=import", "--attempt=1", "--writer=0", "--no-commit"]
     cluster.run("import", dataset, tmp_path / "a", "--allow-unversioned", *writer)
     cluster.run("import", dataset, tmp_path / directory, flag, *writer, exit_code=exit_code)
+
+
+def test_numbered_base_conflicts_with_the_deletion_of_latest(client, dataset, begin_draft):
+    invalid = commit_object(begin_draft(), "invalid")
+    draft = begin_draft(base=invalid.number)
+    client.delete_version(invalid.path)
+    with pytest.raises(tidepool.ConflictError, match="the dataset has changed"):
+        draft.commit()
+
+
+def test_restarted_committer_gets_its_version_by_handle(client, begin_draft):
+    with begin_draft(writer="worker") as worker:
+        worker.write("new", b"")
+    for _ in range(2):
+        assert client.join_draft(worker.handle, "committer").commit(["worker"]).number == 2
+    with pytest.raises(tidepool.ConflictError, match="already committed"):
+        client.join_draft(worker.handle, "late").finish()
