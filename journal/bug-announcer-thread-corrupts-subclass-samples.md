@@ -6,12 +6,14 @@
 
 **Cause:** The announcing thread and the training thread shared the file's position.
 
-**Fix:** Without workers, a dataset with its own `locate_sample` announces in the training thread, as PyTorch would call it. With
-workers, a lock orders the calls within a process, and a fork waits for it.
+**Fix:** The announcements of a dataset with its own `locate_sample` travel with the next batch request. Its reader, a worker or
+the training thread, makes them, so the subclass runs only where PyTorch would call it.
 
-**Cost:** Such a dataset's announcements count as waiting time if it has no workers.
+**Cost:** They take the reader's time, and the next epoch's last announcements wait for its first batch. The built-in datasets are
+unaffected.
 
-**Test:** `test_loader_without_workers_calls_a_subclass_from_one_thread`, `test_calls_of_locate_sample_do_not_overlap` in
+**Test:** `test_loader_without_workers_calls_a_subclass_from_one_thread`, `test_workers_announce_the_samples_of_a_subclass` in
 tests/python/test_loader_calls.py.
 
-**Rejected:** The lock alone, which leaves `decode_sample` and thread-bound objects exposed.
+**Rejected:** A lock around `locate_sample`. The training process still shared the offset of a local index file with its
+forked workers.

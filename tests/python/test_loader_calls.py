@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import multiprocessing
 import random
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import threading
 import numpy as np
 import pytest
 import torch
+from accelerate.data_loader import prepare_data_loader
 
 import tidepool
 from tests.python.test_dataset_properties import take_batches
@@ -227,19 +229,21 @@ def test_loader_without_workers_calls_a_subclass_from_one_thread(version):
     assert dataset.threads == {threading.current_thread()}
 
 
-def test_calls_of_locate_sample_do_not_overlap(version):
-    class InterruptedDataset(ThreadRecordingDataset):
-        def locate_sample(self, index):
-            if index == 0:
-                other_thread.start()
-                other_thread.join(0.5)
-                assert not self.threads
-            return super().locate_sample(index)
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_workers_announce_the_samples_of_a_subclass(version, monkeypatch, is_prepared):
+    announced_count = multiprocessing.Value("i")
+    prefetch = tidepool.Version.prefetch
 
-    samples = InterruptedDataset(version).get_samples()
-    other_thread = threading.Thread(target=samples.__getitem__, args=(1,))
-    assert samples[0] == 0
-    other_thread.join()
+    def count_ranges(self, ranges, **options):
+        announced_count.value += len(ranges)
+        prefetch(self, ranges, **options)
+
+    monkeypatch.setattr(tidepool.Version, "prefetch", count_ranges)
+    dataset = ThreadRecordingDataset(version)
+    loader = DataLoader(dataset, 4, num_workers=1, multiprocessing_context="fork")
+    list(prepare_data_loader(loader, None, 1, 0) if is_prepared else loader)
+    assert not dataset.threads
+    assert announced_count.value >= SAMPLE_COUNT
 
 
 def test_training_thread_outlives_the_main_thread(version):

@@ -104,6 +104,15 @@ def test_resumed_run_keeps_its_shuffle(version, monkeypatch, old_shuffle, new_sh
         assert read_indexes(resumed) == read_indexes(dataset)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without a state, nothing names the earlier order"
+)
+def test_run_that_began_with_the_full_shuffle_resumes_by_skipping(version):
+    indexes = read_indexes(TokenWindowDataset(version, WINDOW_LENGTH, shuffle="full"), 4, 30)
+    indexes += read_indexes(TokenWindowDataset(version, WINDOW_LENGTH))[len(indexes) :]
+    assert sorted(indexes) == list(range(WINDOW_COUNT))
+
+
 class AnnouncementLog:
     """Records announcements with a clock that advances by `step_seconds` a step."""
 

@@ -6,7 +6,7 @@ batch. That loader reads ahead, so each of its passes moves the position to the 
 
 import multiprocessing
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from multiprocessing.connection import Connection
 from multiprocessing.context import get_spawning_popen
 from typing import Any
@@ -26,6 +26,7 @@ class _BatchRequest(list[None]):
     def __init__(self, order: Order, schedule: Schedule, batch_index: int) -> None:
         super().__init__([None] * schedule.batch_size)
         self.order, self.schedule, self.batch_index = order, schedule, batch_index
+        self.announcements: Sequence[Callable[[Any], None]] = ()
         self.is_last = False  # The process that reads it reads no later batch in this pass.
         self.is_prepared = False  # Accelerate was iterating the loader when the pass started.
         self.process_count = schedule.world_size  # The processes that divide the requests.
@@ -80,6 +81,8 @@ class BatchReader(Dataset[Any]):
                 "or resume it with load_state_dict alone"
             )
         self.process_count = request.process_count
+        for announce in request.announcements:
+            announce(self.loader_sampler.dataset)
         positions = convert_range(schedule.get_batch_positions(request.batch_index))
         indexes = request.order.map_positions(start.epoch, positions)
         # torchdata skips a finished pass without starting the sampler, unless it has workers.
@@ -234,6 +237,8 @@ class JobBatchSampler:
                     request.is_prepared, request.process_count = is_prepared, process_count
                     request_index = batch_index * len(schedules) + schedule.rank
                     request.is_last = request_index + process_count >= end
+                    if schedule == current.schedule:
+                        request.announcements = sampler.announcer.deferred.take_announcements()
                     yield request
         epoch_requests.unfinished_epoch = None
 

@@ -1,6 +1,7 @@
 """Announces the reads of a rank ahead of time, with deadlines from its measured step rate."""
 
 import contextlib
+import dataclasses
 import math
 import time
 from collections import deque
@@ -9,6 +10,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 from tidepool.torch._order import BlockQuery, Order, convert_range
+from tidepool.torch._permutation import Indexes
 from tidepool.torch._schedule import Cursor, Schedule
 from tidepool.torch.resumable import OrderedDataset
 
@@ -85,10 +87,52 @@ class _Lookahead:
         self._batch_count = max(0, self._batch_count - 1)
 
 
+@dataclasses.dataclass(frozen=True)
+class _Announcement:
+    items: Indexes | list[range]  # Samples or blocks.
+    deadline: float  # By `time.monotonic`, which the processes of a host share.
+
+    def __call__(self, dataset: OrderedDataset[Any]) -> None:
+        needed_in = max(0.0, self.deadline - time.monotonic())
+        if isinstance(self.items, list):
+            dataset.announce_blocks(self.items, max(needed_in, _MIN_BLOCK_LEAD_SECONDS))
+        else:
+            dataset.announce_samples(self.items, needed_in)
+
+
+class DeferredAnnouncements:
+    """Collects the announcements of a dataset that is not thread-safe, for a batch's reader.
+
+    Its `locate_sample` then runs only where PyTorch would call it. Another thread, or the parent of
+    a forked worker, would share the offset of an index file with the reader.
+    """
+
+    def __init__(self) -> None:
+        self._announcements: deque[_Announcement] = deque()
+
+    def announce_samples(self, indexes: Indexes, needed_in: float) -> None:
+        self._announcements.append(_Announcement(indexes, time.monotonic() + needed_in))
+
+    def announce_blocks(self, blocks: list[range], needed_in: float) -> None:
+        self._announcements.append(_Announcement(blocks, time.monotonic() + needed_in))
+
+    def take_announcements(self) -> list[_Announcement]:
+        announcements = []
+        with contextlib.suppress(IndexError):  # The thread of an abandoned pass may take some.
+            while True:
+                announcements.append(self._announcements.popleft())
+        return announcements
+
+
 class _Stream:
     """What has been announced for a sequence of consecutive batches."""
 
-    def __init__(self, dataset: OrderedDataset[Any], order: Order, max_sample_count: int) -> None:
+    def __init__(
+        self,
+        dataset: OrderedDataset[Any] | DeferredAnnouncements,
+        order: Order,
+        max_sample_count: int,
+    ) -> None:
         self._dataset = dataset
         self._order = order
         self._max_sample_count = max_sample_count
@@ -171,7 +215,8 @@ class Announcer:
         self, dataset: OrderedDataset[Any], max_sample_count: int | None, queued_batch_count: int
     ) -> None:
         """Workers request `queued_batch_count` batches at once when a pass starts."""
-        self._dataset = dataset
+        self.deferred = DeferredAnnouncements()
+        self._dataset = dataset if dataset.is_thread_safe else self.deferred
         self._queued_batch_count = queued_batch_count
         self._max_sample_count = _MAX_SAMPLE_COUNT if max_sample_count is None else max_sample_count
         self._step_durations: deque[float] = deque(maxlen=_RATE_STEP_COUNT)
@@ -227,7 +272,7 @@ class Announcer:
         self, executor: ThreadPoolExecutor, function: Callable[..., None], *arguments: Any
     ) -> Future[None] | None:
         """Call `function` in `executor` if that is possible, and else in this thread."""
-        if self._queued_batch_count or self._dataset.is_thread_safe:
+        if self._dataset is not self.deferred:
             with contextlib.suppress(RuntimeError):  # Raised once the main thread has ended.
                 return executor.submit(function, *arguments)
         function(*arguments)

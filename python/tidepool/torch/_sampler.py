@@ -11,7 +11,7 @@ from tidepool.torch._order import Order, convert_range
 from tidepool.torch._progress import Progress
 from tidepool.torch._ranks import Ranks
 from tidepool.torch._schedule import Cursor, Schedule
-from tidepool.torch.resumable import OrderedDataset
+from tidepool.torch.resumable import IndexBatch, OrderedDataset
 
 # The order is computed for this many samples at a time, which amortizes NumPy's cost for a call.
 _ORDER_CHUNK_SIZE = 4096
@@ -136,7 +136,9 @@ class Sampler:
             if not offset:
                 positions = schedule.get_batch_positions(batch_index, chunk_batch_count)
                 indexes = order.map_positions(schedule.start.epoch, convert_range(positions))
-            yield indexes[offset : offset + self.batch_size].tolist()
+            batch = IndexBatch(indexes[offset : offset + self.batch_size].tolist())
+            batch.announcements = self.announcer.deferred.take_announcements()
+            yield batch
 
     def track_batches[Batch](self, current: Pass, batches: Iterator[Batch]) -> Iterator[Batch]:
         """Yield `batches`, which are the remainder of `current`, and move the position past each.

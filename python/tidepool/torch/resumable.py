@@ -4,9 +4,7 @@ import abc
 import copy
 import itertools
 import operator
-import os
-import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal, NoReturn, Self, TypedDict
 
 import numpy as np
@@ -28,15 +26,6 @@ from tidepool.torch._ranks import (
 from tidepool.torch._schedule import Cursor, Schedule
 from tidepool.version import Version
 
-# A loader with workers calls `locate_sample` from a thread, and datasets may share an index file.
-# A worker must not be forked in the middle of such a call.
-_locate_lock = threading.RLock()
-os.register_at_fork(
-    before=_locate_lock.acquire,
-    after_in_parent=_locate_lock.release,
-    after_in_child=_locate_lock.release,
-)
-
 
 class SplitOptions(TypedDict, total=False):
     drop_last: bool
@@ -49,6 +38,12 @@ class OrderOptions(SplitOptions, total=False):
 
     shuffle: bool | Literal["full"]
     seed: int
+
+
+class IndexBatch(list[int]):
+    """The sample indexes of a batch, and the announcements that its reader makes first."""
+
+    announcements: Sequence[Callable[["OrderedDataset[Any]"], None]] = ()
 
 
 class Samples[Sample](Dataset[Sample]):
@@ -64,6 +59,9 @@ class Samples[Sample](Dataset[Sample]):
         return self.__getitems__([index])[0]
 
     def __getitems__(self, indexes: Sequence[int]) -> list[Sample]:
+        if isinstance(indexes, IndexBatch):
+            for announce in indexes.announcements:
+                announce(self._dataset)
         array, count = np.fromiter(map(operator.index, indexes), np.int64), len(self)
         if (invalid := array[(array < -count) | (array >= count)]).size:
             raise IndexError(f"index {invalid[0]} is out of range for {count} samples")
@@ -111,7 +109,7 @@ class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
 
     @property
     def is_thread_safe(self) -> bool:
-        """Whether one thread may announce samples while another reads them."""
+        """Whether one thread or process may announce samples while another reads them."""
         return False
 
     @abc.abstractmethod
@@ -270,8 +268,7 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
 
     def _locate_block(self, block: range) -> list[Range]:
         """Return one range for each object that `block` has samples in."""
-        with _locate_lock:
-            first, last = self.locate_sample(block[0]), self.locate_sample(block[-1])
+        first, last = self.locate_sample(block[0]), self.locate_sample(block[-1])
         if first.key != last.key or last.offset < first.offset:
             middle = len(block) // 2
             left, right = self._locate_block(block[:middle]), self._locate_block(block[middle:])
@@ -281,8 +278,7 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         return [_join_ranges(first, last)]
 
     def _locate_samples(self, indexes: Indexes) -> list[Range]:
-        with _locate_lock:
-            return list(map(self.locate_sample, indexes.tolist()))
+        return list(map(self.locate_sample, indexes.tolist()))
 
     def _decode_samples(self, ranges: list[Range], contents: list[bytes]) -> list[Sample]:
         return list(map(self.decode_sample, ranges, contents))
