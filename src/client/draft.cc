@@ -130,8 +130,9 @@ Result<ObjectWriter> Draft::CreateObject(std::string_view key) {
 }
 
 Status Draft::WriteFile(std::string_view key, const std::filesystem::path& path) {
-  return impl_->writer.Run(
-      [&](DraftWriter& writer) { return PublishFile(writer, std::string(key), path); });
+  return impl_->writer.Run([&](DraftWriter& writer) {
+    return writer.RunInAttempt(PublishFile(writer, std::string(key), path));
+  });
 }
 
 Status Draft::WriteDirectory(const std::filesystem::path& directory, std::string_view key_prefix,
@@ -162,11 +163,13 @@ Status Draft::Import(std::string_view location, const ImportOptions& options,
 }
 
 Status Draft::Remove(std::string_view key) {
-  return impl_->writer.Run([&](DraftWriter& writer) { return writer.Remove(std::string(key)); });
+  return impl_->writer.Run(
+      [&](DraftWriter& writer) { return writer.RunInAttempt(writer.Remove(std::string(key))); });
 }
 
 Status Draft::Copy(std::vector<ObjectCopy> copies) {
-  return impl_->writer.Run([&](DraftWriter& writer) { return writer.Copy(std::move(copies)); });
+  return impl_->writer.Run(
+      [&](DraftWriter& writer) { return writer.RunInAttempt(writer.Copy(std::move(copies))); });
 }
 
 Status Draft::ExpectUnchanged(std::vector<std::string> keys, std::vector<std::string> prefixes) {
@@ -177,16 +180,20 @@ Status Draft::ExpectUnchanged(std::vector<std::string> keys, std::vector<std::st
 
 Result<Version> Draft::Preview() {
   return impl_->writer.Use([&](IoThread& thread, DraftWriter& writer) {
-    return thread.Run([&] { return writer.Preview(); })
+    return thread.Run([&] { return writer.RunInAttempt(writer.Preview()); })
         .transform(std::bind_front(WrapDraftPreview, impl_->client, std::ref(thread)));
   });
 }
 
-Status Draft::Finish() { return impl_->writer.Run(std::mem_fn(&DraftWriter::Finish)); }
+Status Draft::Finish() {
+  return impl_->writer.Run(
+      [](DraftWriter& writer) { return writer.RunInAttempt(writer.Finish()); });
+}
 
 Result<VersionInfo> Draft::Commit(std::vector<std::string> writers, const CommitOptions& options) {
-  return impl_->writer.Run(
-      [&](DraftWriter& writer) { return writer.Commit(std::move(writers), options); });
+  return impl_->writer.Run([&](DraftWriter& writer) {
+    return writer.RunInAttempt(writer.Commit(std::move(writers), options));
+  });
 }
 
 Status Draft::Abort() { return impl_->writer.Run(std::mem_fn(&DraftWriter::Abort)); }

@@ -12,6 +12,8 @@ namespace tidepool {
 namespace {
 
 constexpr size_t kFillConcurrency = 4;
+// Longer than a failover between metadata nodes.
+constexpr Duration kAttemptCheckTimeout = 5s;
 
 }  // namespace
 
@@ -160,13 +162,22 @@ Task<Status> DraftWriter::ReuseBaseObject(StoredObject object) {
 Task<Status> DraftWriter::RunAtomically(Task<Status> writes) {
   if (Status status = CheckWritable(); !status) co_return status;
   ++incomplete_batch_count_;
-  const Status status = co_await writes;
-  // A committed attempt does not pin its base, so a missing page of it is no damage.
-  if (info_.committed_version != 0 && GetErrorCode(status) == ErrorCode::kMalformedData) {
-    co_return MakeError(ErrorCode::kConflict, "draft {:?} was already committed as {}@{}",
-                        info_.name, info_.dataset, info_.committed_version);
-  }
-  co_return status.transform([&] { --incomplete_batch_count_; });
+  co_return (co_await RunInAttempt(std::move(writes))).transform([&] {
+    --incomplete_batch_count_;
+  });
+}
+
+Task<Error> DraftWriter::ExplainError(Error error) {
+  if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kMalformedData)
+    co_return error;
+  const Result<DraftInfo> draft =
+      co_await WithTimeout(context_.runtime.clock(), kAttemptCheckTimeout,
+                           context_.meta.JoinDraft(info_.dataset, info_.attempt));
+  if (GetErrorCode(draft) == ErrorCode::kConflict) co_return draft.error();
+  if (!draft || draft->committed_version == 0) co_return error;
+  co_return MakeError(ErrorCode::kConflict, "draft {:?} was already committed as {}@{}", info_.name,
+                      info_.dataset, draft->committed_version)
+      .error();
 }
 
 Task<Status> DraftWriter::Finish() {

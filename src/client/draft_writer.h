@@ -52,6 +52,15 @@ class DraftWriter {
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
 
+  // Runs `operation`, which may read this writer's pages or its base. Collection frees those once
+  // the attempt has ended, which is then the error.
+  template <typename T>
+  Task<Result<T>> RunInAttempt(Task<Result<T>> operation) {
+    Result<T> result = co_await operation;
+    if (!result) result.error() = co_await ExplainError(result.error());
+    co_return result;
+  }
+
   // Waits until the bytes of the objects added so far are durable.
   Task<Status> Flush() { return fragment_.Flush(); }
   Task<Status> Finish();
@@ -62,6 +71,7 @@ class DraftWriter {
  private:
   static Task<Result<StoredObject>> FindStoredObject(ManifestReader& manifest, std::string key);
   Task<Result<ManifestPagePtr>> BuildPreviewRoot();
+  Task<Error> ExplainError(Error error);
   Task<Result<bool>> HasBaseKey(std::string key);
   void AddUnchangedPattern(std::string pattern);
   [[nodiscard]] Status CheckWritable() const;

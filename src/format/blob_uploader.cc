@@ -18,7 +18,11 @@ std::string BlobUploader::GenerateName() { return FormatBlobName(prefix_, next_s
 
 void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {
   pending_bytes_ += bytes.size();
-  uploads_.Spawn(UploadBlob({.name = std::move(name), .bytes = std::move(bytes), .kind = kind}));
+  pending_indexes_.insert(started_count_);
+  uploads_.Spawn(UploadBlob({.name = std::move(name),
+                             .bytes = std::move(bytes),
+                             .kind = kind,
+                             .index = started_count_++}));
 }
 
 PageReference BlobUploader::AddPage(ByteView page) {
@@ -38,15 +42,19 @@ BlobPosition BlobUploader::AddPages(std::string pages) {
   return {.blob = page_blob_name_, .offset = offset};
 }
 
-Task<Status> BlobUploader::WaitForCapacity() { return WaitForPendingBytesBelow(capacity_); }
+Task<Status> BlobUploader::WaitForCapacity() {
+  return WaitForUploads([this] { return pending_bytes_ < capacity_; });
+}
 
 Task<Status> BlobUploader::Flush() {
   UploadPages();
-  co_return co_await WaitForPendingBytesBelow(1);
+  const uint64_t end_index = started_count_;
+  co_return co_await WaitForUploads(
+      [&] { return pending_indexes_.empty() || *pending_indexes_.begin() >= end_index; });
 }
 
-Task<Status> BlobUploader::WaitForPendingBytesBelow(size_t limit) {
-  while (pending_bytes_ >= limit) {
+Task<Status> BlobUploader::WaitForUploads(std::function<bool()> is_finished) {
+  while (!is_finished()) {
     for (Blob& blob : std::exchange(failed_blobs_, {})) uploads_.Spawn(UploadBlob(std::move(blob)));
     co_await upload_ended_.Wait();
     if (!failed_blobs_.empty()) co_return last_failure_;
@@ -63,6 +71,7 @@ void BlobUploader::UploadPages() {
 Task<> BlobUploader::UploadBlob(Blob blob) {
   if (const Status status = co_await sink_(blob.name, blob.bytes, blob.kind)) {
     pending_bytes_ -= blob.bytes.size();
+    pending_indexes_.erase(blob.index);
   } else {
     last_failure_ = AddContext(status.error(), std::format("cannot store blob '{}'", blob.name));
     failed_blobs_.push_back(std::move(blob));

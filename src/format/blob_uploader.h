@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,7 +37,7 @@ class BlobUploader {
   BlobPosition AddPages(std::string pages);
 
   Task<Status> WaitForCapacity();
-  // Waits until everything that was added is durable.
+  // Waits until everything that was added before the call is durable.
   Task<Status> Flush();
 
  private:
@@ -44,11 +45,12 @@ class BlobUploader {
     std::string name;
     Buffer bytes;
     ChunkKind kind;
+    uint64_t index;
   };
 
   void UploadPages();
   Task<> UploadBlob(Blob blob);
-  Task<Status> WaitForPendingBytesBelow(size_t limit);
+  Task<Status> WaitForUploads(std::function<bool()> is_finished);
 
   BlobSink sink_;
   std::string prefix_;
@@ -56,7 +58,9 @@ class BlobUploader {
   uint64_t next_sequence_ = 0;
   std::string page_blob_name_;
   std::string page_blob_;
-  size_t pending_bytes_ = 0;  // In blobs that are being uploaded or have failed.
+  size_t pending_bytes_ = 0;            // In blobs that are being uploaded or have failed.
+  std::set<uint64_t> pending_indexes_;  // Of the same blobs.
+  uint64_t started_count_ = 0;
   std::vector<Blob> failed_blobs_;
   Status last_failure_;
   Signal upload_ended_;

@@ -183,5 +183,22 @@ TEST_F(LateRequestTest, FencedAttemptStaysFencedAfterARollback) {
   EXPECT_EQ(Require(client.Recover()).version_count, 0);
 }
 
+TEST_F(LateRequestTest, RetentionAppliesCompletelyBeforeAConcurrentSetting) {
+  // The deletions need several transactions.
+  for (size_t index = 0; index < kMaxKeysPerTransaction; ++index) Publish("step");
+  for (MetaNode& meta : metas) meta.breakpoint.held_key_part = "/versions/";
+  const auto earlier = Start(first.SetRetention(kDataset, 1));
+  simulator.RunFor(100ms);
+  const auto later = Start(second.SetRetention(kDataset, 0));
+  simulator.RunFor(100ms);
+  for (MetaNode& meta : metas) {
+    meta.breakpoint.held_key_part.clear();
+    meta.breakpoint.Resume();
+  }
+  EXPECT_THAT(Await(earlier), IsOk());
+  EXPECT_THAT(Await(later), IsOk());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(kMaxKeysPerTransaction));
+}
+
 }  // namespace
 }  // namespace tidepool

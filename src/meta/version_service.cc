@@ -10,6 +10,18 @@
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
+namespace {
+
+// One transaction starts only some of a setting's deletions.
+bool HasUnstartedDeletions(const DatasetState& state) {
+  RetentionCounter counter(state.head.retention.retain_count);
+  const auto is_expired = [&](const VersionRecord& version) {
+    return version.state == VersionState::kLive && !counter.AddVersion(version.is_partial);
+  };
+  return state.IsApplyingRetention() && state.FindLastRecord<VersionRecord>(is_expired) != nullptr;
+}
+
+}  // namespace
 
 std::string GetContentId(const VersionRecord& version) {
   return ComputeContentId(DecodeBase64(version.manifest_root_base64));
@@ -105,7 +117,8 @@ Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
   // The sequence number that the request has, if it is or was applied.
   uint64_t sequence = 0;
   const auto set_retention = [&](DatasetTransaction& transaction) -> Result<RetentionRecord> {
-    const RetentionRecord& current = transaction.state().head.retention;
+    RetentionRecord current = transaction.state().head.retention;
+    current.is_pending |= HasUnstartedDeletions(transaction.state());
     if (request.highest_number == 0 || !transaction.state().CheckExists())
       return MakeError(ErrorCode::kNotFound, "dataset '{}' does not exist", request.dataset);
     sequence = request.retention_sequence.value_or(current.sequence) + 1;

@@ -153,3 +153,18 @@ def test_restarted_committer_gets_its_version_by_handle(client, begin_draft):
         assert client.join_draft(worker.handle, "committer").commit(["worker"]).number == 2
     with pytest.raises(tidepool.ConflictError, match="already committed"):
         client.join_draft(worker.handle, "late").finish()
+
+
+def test_fenced_writer_gets_a_conflict_after_its_pages_are_collected(start_cluster, dataset):
+    cluster = start_cluster(host_count=1)
+    client = tidepool.Client(cluster.client_config)
+    fenced = client.publish(dataset, draft="step")
+    for content in (b"old", b"new"):
+        fenced.preview()
+        for index in range(500):
+            fenced.write(f"shard-{index}", content)
+    client.publish(dataset, draft="step")
+    client.collect_garbage()
+    for call in (fenced.preview, fenced.commit):
+        with pytest.raises(tidepool.ConflictError, match="fenced"):
+            call()
