@@ -63,7 +63,7 @@ Lightning restores its own epoch and batch counters, and decides from them wheth
 
 The callback saves the epoch, batch count and positions of the last trained batch. `on_load_checkpoint` rewrites the checkpoint's counters from them, and
 `on_train_start` restores the loaders. Only then is the new `len` known, so it moves the batch count through `trainer.fit_loop`. No name that it uses
-starts with an underscore, but Lightning does not document the keys of `checkpoint["loops"]` or the members of `fit_loop`. The tests ran with 2.6.6.
+starts with an underscore, but Lightning does not document the keys of `checkpoint["loops"]` or the members of `fit_loop`. The tests ran with 2.5.6 and 2.6.6.
 
 The entry point has a cost: every `Trainer` in the environment imports `tidepool` and logs a line. The callback therefore lives outside `tidepool.torch`, whose import
 refuses an older PyTorch. If a program removes it, the loader refuses the resume, which it recognizes by a `set_epoch` between `iter` and the first batch.
@@ -86,3 +86,6 @@ They gave the same samples or the error that names the upgrade step, except:
 | `ChainDataset` | An assertion of PyTorch, because the datasets had become map-style. By the code, a subclass whose `__iter__` is a generator got `None` as each sample. Datasets are an `IterableDataset` again, whose `__iter__` raises |
 | A new shuffled run | The block order, as intended. A run that resumes by skipping batches has no state to show its order, and needs `shuffle="full"` |
 | Two live loaders of one dataset, used in turn | Each continues from its own position, where they shared one. It cannot be told from an evaluation pass, which must not move the training position |
+
+Two of these results were later fixed: [the checkpoint within a step](bug-checkpoint-without-resume-point-omits-batch.md) and
+[the two loaders](bug-two-loaders-repeat-samples.md).
