@@ -20,6 +20,10 @@ inline std::string GetMemberKey(std::string_view name = {}) {
   return std::format("tidepool/members/{}", name);
 }
 
+inline std::string GetRefusalKey(std::string_view refusal_id = {}) {
+  return std::format("tidepool/refusals/{}", refusal_id);
+}
+
 inline std::string GetDatasetHeadKey(std::string_view dataset = {}) {
   return std::format("tidepool/heads/{}", dataset);
 }

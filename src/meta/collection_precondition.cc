@@ -26,7 +26,6 @@ Task<Status> AuditVersions(ServiceContext& context,
 
 Task<Status> CheckCollectionIsSafe(ServiceContext& context, const DatasetState& state,
                                    const std::set<uint64_t>& versions) {
-  if (versions.empty()) co_return {};
   if (Status status = co_await context.stamps.CheckSource(); !status) co_return status;
   const auto expired = std::ranges::find_if(versions, [&](uint64_t number) {
     const VersionRecord& version = *state.FindVersion(number);

@@ -7,7 +7,7 @@
 
 namespace tidepool {
 
-// Must succeed before a collection frees `versions` of `state`. It checks that the source is the
+// Must succeed before a collection frees any blob of `state`. It checks that the source is the
 // current one and, if retention deleted any of `versions`, that it holds every blob of the visible
 // versions that replaced them.
 Task<Status> CheckCollectionIsSafe(ServiceContext& context, const DatasetState& state,

@@ -90,8 +90,11 @@ Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
   const auto states = co_await context_.datasets.ReadAllStates();
   if (!states) co_return std::unexpected(states.error());
   Result<std::set<std::string>> datasets_to_sweep;
-  if (mode != CollectionMode::kBackground)
+  if (mode != CollectionMode::kBackground) {
+    if (const Status status = co_await context_.stamps.CheckSource(); !status)
+      co_return std::unexpected(status.error());
     datasets_to_sweep = co_await sweep_filter_.FindDatasetsToSweep(*states);
+  }
   if (!datasets_to_sweep) co_return std::unexpected(datasets_to_sweep.error());
   std::set<std::string> datasets = *datasets_to_sweep;
   std::set<std::string> open_attempts;
@@ -308,6 +311,9 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
     if ((*current)->generation != plan.state->generation)
       co_return MakeError(ErrorCode::kUnavailable, "etcd restarted or failed during the sweep");
     std::erase_if(page, std::bind_front(is_retained, std::cref(**current)));
+    if (page.empty()) co_return {};
+    // The listing may have come from another disk.
+    if (Status status = co_await context_.stamps.CheckSource(); !status) co_return status;
     report.blob_count += page.size();
     if (mode == CollectionMode::kDryRun) co_return co_await PredictFreedBytes(page, report);
     co_return co_await ForEachConcurrently(

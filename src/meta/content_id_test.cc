@@ -17,6 +17,7 @@ class ContentIdTest : public ClusterTest {
   // Also empties the catalog.
   void RestoreSource(const SourceBackup& backup) {
     for (MetaNode& node : metas) node.service.reset();
+    source->SetIdentity({});  // The deletions would otherwise need the metadata nodes' stamp.
     for (const std::string& key : Require(ListSourceKeys(*source, "")))
       Require(source->Delete(key));
     for (const auto& [key, bytes] : backup) Require(source->Put(key, {bytes}, {}));

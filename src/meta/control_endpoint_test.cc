@@ -26,21 +26,44 @@ class ControlEndpointTest : public ClusterTest {
     StopMetas();
     etcd.data = {};
     config.source = {};
-    for (size_t index = 0; index < kEndpointCount; ++index) {
-      const std::string name = std::format("source-{}", index);
-      SimProcess& process = simulator.AddMachine(name).AddProcess();
-      const SourceServerConfig server_config{.listen = name + ":7400", .directory = "/source"};
-      endpoints.emplace_back(
-          process, Require(SourceServer::Start(process, server_config)),
-          OpenSourceStore(store_process, {.endpoints = {server_config.listen}}).value());
-      config.source.endpoints.push_back(server_config.listen);
-    }
+    for (size_t index = 0; index < kEndpointCount; ++index)
+      config.source.endpoints.push_back(AddEndpoint());
     source = OpenSourceStore(store_process, config.source).value();
     StartMetas();
     Publish("a");
     Require(second.CreatePin(kDataset, 1, "job"));
     for (const char* name : {"b", "c", "d"}) Publish(name);
     Delete(2);
+  }
+
+  Address AddEndpoint() {
+    const std::string name = std::format("source-{}", endpoints.size());
+    SimProcess& process = simulator.AddMachine(name).AddProcess();
+    const SourceServerConfig server_config{.listen = name + ":7400", .directory = "/source"};
+    endpoints.emplace_back(
+        process, Require(SourceServer::Start(process, server_config)),
+        OpenSourceStore(store_process, {.endpoints = {server_config.listen}}).value());
+    return server_config.listen;
+  }
+
+  // Returns the cluster's endpoints, with a copy in place of the first.
+  std::vector<Address> CopyFirstEndpoint() {
+    std::vector<Address> source_addresses = config.source.endpoints;
+    source_addresses[0] = AddEndpoint();
+    for (const std::string& key : Require(ListSourceKeys(*endpoints[0].store, "")))
+      Require(endpoints.back().store->Put(key, {Require(endpoints[0].store->Get(key))}, {}));
+    return source_addresses;
+  }
+
+  // Starts a metadata node with another etcd, and returns its client.
+  MetaClient& StartOtherCluster(std::vector<Address> source_addresses) {
+    SimProcess& process = simulator.AddMachine("other").AddProcess();
+    MetaConfig other_config = config;
+    other_config.listen = "other:7600";
+    other_config.source.endpoints = std::move(source_addresses);
+    other_service = Require(MetaService::Start(
+        process, other_config, {.catalog = std::make_unique<MemoryCatalog>(process, other_etcd)}));
+    return AddClient(client_machine, {.metadata = {other_config.listen}});
   }
 
   void StopMetas() {
@@ -80,6 +103,8 @@ class ControlEndpointTest : public ClusterTest {
 
   SimProcess& store_process = source_machine.AddProcess();
   std::vector<Endpoint> endpoints;
+  MemoryCatalogServer other_etcd;
+  std::unique_ptr<MetaService> other_service;
 };
 
 TEST_F(ControlEndpointTest, OpensNeedNoOtherEndpoint) {
@@ -158,6 +183,44 @@ TEST_F(ControlEndpointTest, DoesNotMigrateWhileADiskIsMissing) {
     simulator.RunFor(1s);
     ExpectWholeCatalog();
   }
+}
+
+TEST_F(ControlEndpointTest, NewClusterRefusesAnEndpointOfAnotherCluster) {
+  const auto status = Run(StartOtherCluster({config.source.endpoints[1]}).GetClusterStatus());
+  ASSERT_THAT(status, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(status.error().message, HasSubstr("needs an empty source"));
+  EXPECT_THAT(other_etcd.data.entries, testing::IsEmpty());
+}
+
+TEST_F(ControlEndpointTest, RecoveryRefusesAnyEndpointOfARunningCluster) {
+  const auto report = Run(StartOtherCluster(CopyFirstEndpoint()).Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("a running cluster"));
+  EXPECT_EQ(Publish("e"), 5);
+}
+
+TEST_F(ControlEndpointTest, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver) {
+  StopMetas();
+  MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
+  Require(other.Recover());
+  StartMetas();
+  const std::vector<std::string> blobs = ListBlobs();
+  EXPECT_THAT(Require(second.GetClusterStatus()).problems, ElementsAre(HasSubstr("taken over")));
+  EXPECT_THAT(Run(second.CollectGarbage(false)), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_EQ(ListBlobs(), blobs);
+
+  other_service.reset();
+  Require(second.Recover());
+  EXPECT_EQ(Publish("e"), 5);
+}
+
+TEST_F(ControlEndpointTest, MigrationExcludesNodesThatReadOnlyTheFirstClusterFormat) {
+  SpreadRecordsByHash();
+  std::string& record = etcd.data.entries.at(kClusterKey).value;
+  record.replace(record.find(R"("format":)"), 10, R"("format":1)");
+  StartMetas();
+  ExpectWholeCatalog();
+  EXPECT_THAT(etcd.data.entries.at(kClusterKey).value, HasSubstr(R"("format":2)"));
 }
 
 }  // namespace

@@ -4,29 +4,62 @@
 #include <utility>
 
 #include "base/log.h"
+#include "format/blob_name.h"
 #include "meta/catalog_keys.h"
 #include "meta/source_records.h"
+#include "source/source_identity.h"
 
 namespace tidepool {
 namespace {
+
+// Only a cluster's first endpoint has epochs, so the others are recognized by their content.
+Task<Status> CheckSourceIsUnused(SourceStore& source) {
+  for (const std::string_view prefix : {kEndpointsPrefix, kDatasetsPrefix}) {
+    SourceListing listing{.prefix = std::string(prefix)};
+    const Result<std::vector<SourceObject>> page = co_await source.List(listing);
+    if (!page) co_return AddContext(page.error(), "cannot read the source");
+    for (const SourceObject& object : *page) {
+      if (prefix == kDatasetsPrefix && !ValidateId("attempt", GetBlobAttempt(object.key))) continue;
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "a new cluster needs an empty source, and {:?} belongs to another "
+                          "cluster: correct the [source] table",
+                          object.key);
+    }
+  }
+  co_return {};
+}
+
+// Returns the source's epoch, after an activation of `cluster` if that is its next one.
+Task<Result<EpochRecord>> ActivateAndReadEpoch(SourceStore& source, const ClusterRecord& cluster) {
+  Result<std::optional<EpochRecord>> current = co_await ReadCurrentEpoch(source);
+  if (!current) co_return AddContext(current.error(), "cannot read the source");
+  const EpochRecord previous = current->value_or(EpochRecord{cluster.epoch.cluster_id});
+  if (cluster.state == ClusterState::kActivating &&
+      previous.cluster_id == cluster.epoch.cluster_id &&
+      previous.number + 1 == cluster.epoch.number) {
+    const auto created =
+        co_await CreateSourceRecord(source, GetEpochPath(cluster.epoch.number), cluster.epoch);
+    if (!created) co_return created;
+    current = co_await ReadCurrentEpoch(source);
+    if (!current) co_return AddContext(current.error(), "cannot read the source");
+  }
+  co_return current->value_or(EpochRecord{});
+}
 
 // Returns the cluster record that follows `stored`, which is `stored` itself once it is ready.
 Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, CatalogClient& catalog,
                                                  SourceStore& source, Random& random) {
   const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
   if (!cluster) co_return cluster;
-  if (cluster->state == ClusterState::kActivating) {
-    const auto created =
-        co_await CreateSourceRecord(source, GetEpochPath(cluster->epoch.number), cluster->epoch);
-    if (!created) co_return std::unexpected(created.error());
-  }
-  const Result<std::optional<EpochRecord>> current = co_await ReadCurrentEpoch(source);
-  if (!current) co_return AddContext(current.error(), "cannot read the source");
-  const EpochRecord source_epoch = current->value_or(EpochRecord{});
+  const Result<EpochRecord> current = co_await ActivateAndReadEpoch(source, *cluster);
+  if (!current) co_return std::unexpected(current.error());
+  const EpochRecord& source_epoch = *current;
 
   if (stored.revision == 0) {
     if (source_epoch.number != 0)
       co_return MakeError(ErrorCode::kConflict, "the catalog is empty and the source is not");
+    if (const Status status = co_await CheckSourceIsUnused(source); !status)
+      co_return std::unexpected(status.error());
     const Result<EpochRecord> epoch = co_await MakeNextEpoch(catalog, {GenerateId(random)}, random);
     if (!epoch) co_return std::unexpected(epoch.error());
     co_return ClusterRecord{ClusterState::kActivating, *epoch};
@@ -36,6 +69,9 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
                         "the catalog belongs to cluster {} and the source does not",
                         cluster->epoch.cluster_id);
   }
+  const uint64_t pending_count = cluster->state < ClusterState::kReady ? 1 : 0;
+  if (source_epoch.number + pending_count < cluster->epoch.number)
+    co_return MakeError(ErrorCode::kConflict, "{}", kOldSourceMessage);
   if (cluster->state == ClusterState::kRecovering) {
     co_return MakeError(ErrorCode::kConflict, "a recovery of the catalog has not finished");
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/random.h"
@@ -12,6 +13,11 @@
 #include "source/source_store.h"
 
 namespace tidepool {
+
+// The message of the one kConflict of EstablishEpoch for which a recovery would lose versions.
+inline constexpr std::string_view kOldSourceMessage =
+    "the source's first endpoint is an old disk, from before the last recovery: attach the current "
+    "disk. Only if that is lost, `tidepool recover` accepts the loss of all later changes";
 
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random);

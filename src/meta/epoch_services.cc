@@ -43,6 +43,7 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   Status status = co_await context.catalog.VerifyEpochIsCurrent();
   if (status) status = co_await context.catalog.VerifyEpoch();
   if (status) status = co_await context.stamps.Start();
+  if (status) status = co_await CheckCatalogIsNotACopy();
   // Later rounds start in the background, so that a node can start while the source is full.
   if (status && context.roster.current().header.round_epoch_id != context.epoch().id)
     status = DiscardValue(co_await rounds.CheckRound());
@@ -61,6 +62,12 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   }));
   tasks_.Spawn(RunPeriodically("roster poll", kRosterPollInterval,
                                [this] { return sessions.PollRoster(); }));
+  for (size_t index = kControlEndpointIndex + 1; index < context.config.source.CountEndpoints();
+       ++index) {
+    tasks_.Spawn(RunPeriodically("endpoint poll", kRosterPollInterval, [this, index] {
+      return context.stamps.PollEndpointRoster(index, context.config.etcd);
+    }));
+  }
   tasks_.Spawn(RunPeriodically("session freezing", kFreezeInterval,
                                [this] { return freezer.FreezeIdleSessions(); }));
   tasks_.Spawn(
@@ -74,6 +81,18 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
                                  [this] { return CollectInBackground(); }));
   }
   co_return {};
+}
+
+Task<Status> EpochServices::CheckCatalogIsNotACopy() {
+  const Takeover takeover{context.runtime, context.config, context.etcd, context.source,
+                          context.epoch()};
+  const bool has_moved = co_await takeover.HasEtcdMoved(context.roster.current().header);
+  if (!has_moved || !context.stamps.last_check()) co_return {};
+  LogInfo("etcd has moved, so this node asks whether another cluster uses the source");
+  const Status status = co_await takeover.RequestEndpoints(/*is_serving=*/false);
+  // Only a refusal prevents the start: a node must also start while the source is full.
+  if (GetErrorCode(status) != ErrorCode::kConflict) co_return {};
+  co_return co_await context.catalog.MarkOutdated("it is a copy: " + status.error().message);
 }
 
 Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat) {

@@ -43,6 +43,8 @@ class EpochServices {
   Collector collector{context, rounds};
 
  private:
+  // Marks the catalog as outdated if it is a copy of one that serves the source.
+  Task<Status> CheckCatalogIsNotACopy();
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
   Task<Status> RollForwardAll();

@@ -196,7 +196,8 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     const Result<EpochRecord> epoch = co_await MigrateAndEstablishEpoch();
     if (epoch) co_return MakeStartupError();
     if (epoch.error().code != ErrorCode::kConflict) co_return std::unexpected(epoch.error());
-    status.needs_recovery = true;
+    status.needs_recovery = epoch.error().message != kOldSourceMessage;
+    if (!status.needs_recovery) status.problems.push_back(epoch.error().message);
     co_return status;
   }
   // The status is needed most while etcd members or the source are down, which fails these steps.
@@ -236,8 +237,9 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT req
   const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(*source_);
   if (!previous) co_return std::unexpected(previous.error());
   const EpochRecord old_epoch = previous->value_or(EpochRecord{});
-  const Result<wire::RecoverReplyT> report = co_await RecoverCatalog(
-      runtime_, *catalog_, *source_, used_numbers_by_cluster_[old_epoch.cluster_id], request);
+  const Result<wire::RecoverReplyT> report =
+      co_await RecoverCatalog(runtime_, config_, *catalog_, *source_,
+                              used_numbers_by_cluster_[old_epoch.cluster_id], request);
   if (!report || report->epoch_number) co_return report;
   const TimePoint deadline = clock.Now() + config_.source.retry_timeout;
   while (!services_ || services_->context.epoch().number <= old_epoch.number) {
@@ -280,7 +282,8 @@ Task<> MetaService::FollowEpochs() {
       const Status measured = co_await space.MeasureUsage();
       if (measured && space.usage().has_alarm) std::ignore = co_await space.MaintainSpace();
     }
-    if (error.code == ErrorCode::kConflict) error.message += kRecoveryInstruction;
+    if (error.code == ErrorCode::kConflict && error.message != kOldSourceMessage)
+      error.message += kRecoveryInstruction;
     if (error.message != startup_error_.message)
       LogWarning("not serving", {{"reason", error.message}});
     startup_error_ = std::move(error);

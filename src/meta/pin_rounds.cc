@@ -47,6 +47,12 @@ Task<Status> PinRounds::WaitForReports() {
   }
 }
 
+bool PinRounds::IsForeignRound(const Roster& roster) const {
+  return !checked_process_ids_.empty() &&
+         std::ranges::find_first_of(checked_process_ids_, roster.header.etcd_processes) ==
+             checked_process_ids_.end();
+}
+
 Task<Status> PinRounds::UpdateRound() {
   const EpochRecord& epoch = context_.epoch();
   Clock& clock = context_.runtime.clock();
@@ -65,6 +71,7 @@ Task<Status> PinRounds::UpdateRound() {
       if (std::exchange(checked_round_id_, previous.round_id) != previous.round_id)
         round_start_time_ = clock.Now();
       checked_generation_ = reply->generation;
+      checked_process_ids_ = processes.ids;
       co_return {};
     }
     LogInfo("etcd has a new process, leader or epoch, so hosts register their pins again");
@@ -78,6 +85,7 @@ Task<Status> PinRounds::UpdateRound() {
       header.round_epoch_id = epoch.id;
       header.etcd_term = processes.term;
       header.etcd_processes = processes.ids;
+      header.round_endpoints = context_.config.etcd.endpoints;
       return true;
     });
     if (!status) co_return status;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <string>
 #include <variant>
+#include <vector>
 
 #include "meta/service_context.h"
 
@@ -20,6 +22,9 @@ class PinRounds {
   Task<Status> CheckNewGeneration();
   // Waits until no session is awaited, but only for the time that running hosts need to report.
   Task<Status> WaitForReports();
+  // Returns whether the round of `roster` shares no etcd process with this node's last check, as
+  // when a copy of the catalog uses the same source. This catalog's pins prove nothing to that one.
+  [[nodiscard]] bool IsForeignRound(const Roster& roster) const;
 
  private:
   Task<Status> UpdateRound();
@@ -28,6 +33,7 @@ class PinRounds {
   uint64_t checked_round_id_ = 0;
   TimePoint round_start_time_;  // When this node first saw `checked_round_id_`.
   Generation checked_generation_ = 0;
+  std::vector<std::string> checked_process_ids_;  // A majority of etcd, or empty before a check.
   Batcher<std::monostate, void> checks_;
 };
 

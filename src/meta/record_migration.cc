@@ -66,6 +66,18 @@ Task<Status> CopyRecords(const RecordMigration& migration) {
   co_return {};
 }
 
+// Afterwards, no metadata node that spreads its records can acknowledge a change.
+Task<Status> UpgradeClusterRecord(Catalog& catalog, CatalogEntry stored) {
+  const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
+  if (!cluster || stored.revision == 0 || EncodeRecord(*cluster) == stored.value)
+    co_return DiscardValue(cluster);
+  const CatalogTransaction transaction{.conditions = {{kClusterKey, stored.revision}},
+                                       .puts = {{kClusterKey, EncodeRecord(*cluster)}}};
+  const Result<CatalogReply> reply = co_await catalog.Execute(transaction);
+  if (!reply || reply->succeeded) co_return DiscardValue(reply);
+  co_return MakeError(ErrorCode::kUnavailable, "the catalog changed during the migration");
+}
+
 }  // namespace
 
 Task<Status> RecordMigration::Run() const {
@@ -85,6 +97,7 @@ Task<Status> RecordMigration::Run() const {
   const Result<SourceIdentity> identity = ParseSourceIdentity(reply->GetEntry(1).value);
   if (!identity) co_return std::unexpected(identity.error());
   status = co_await CheckSourceIdentity(source, config, *identity);
+  if (status) status = co_await UpgradeClusterRecord(catalog, reply->GetEntry(0));
   if (status) status = co_await CopyRecords(*this);
   if (status) status = co_await CheckSourceIdentity(source, config, *identity);
   if (status) status = co_await CreateRecord(source, kLayoutKey, {});

@@ -52,19 +52,26 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, member, list_numbe
                                                 description_number)
 // NOLINTEND
 
+// A metadata node serves only a catalog whose cluster record it can read. Version 2 has the fields
+// of version 1, and excludes the releases that store other records in another layout.
+template <typename Record>
+constexpr int kWrittenFormatVersion =
+    std::is_same_v<Record, ClusterRecord> ? 2 : kRecordFormatVersion;
+
 template <typename Record>
 std::string RecordCodec<Record>::Encode(const Record& record) {
   nlohmann::json json = record;
-  json["format"] = kRecordFormatVersion;
+  json["format"] = kWrittenFormatVersion<Record>;
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 template <typename Record>
 Result<Record> RecordCodec<Record>::Decode(std::string_view text) try {
   const nlohmann::json json = nlohmann::json::parse(text);
-  if (json.at("format") != kRecordFormatVersion) {
+  if (json.at("format") != kRecordFormatVersion &&
+      json.at("format") != kWrittenFormatVersion<Record>) {
     return MakeError(ErrorCode::kMalformedData, "the record's format version is not {}",
-                     kRecordFormatVersion);
+                     kWrittenFormatVersion<Record>);
   }
   return json.get<Record>();
 } catch (const nlohmann::json::exception& error) {

@@ -118,20 +118,25 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
   return *source_epoch;
 }
 
-// Returns whether the catalog with the cluster record `stored` is the one that serves `epoch`.
-Task<Result<bool>> IsServingCatalog(CatalogClient& catalog, const CatalogEntry& stored,
-                                    const EpochRecord& epoch) {
+// Returns whether the catalog with the cluster record `stored` is the one that serves the epoch.
+Task<Result<bool>> IsServingCatalog(const Takeover& takeover, const CatalogEntry& stored,
+                                    RosterStore& roster) {
+  const EpochRecord& epoch = takeover.epoch;
   if (stored.value != EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})) co_return false;
-  // The original of a restored snapshot may still be running.
-  co_return (co_await catalog.CountUnloggedRevisions()).transform([&](Revision unlogged_count) {
-    return unlogged_count <= epoch.unlogged_revision_count;
-  });
+  if (const Status status = co_await roster.Refresh(); !status)
+    co_return std::unexpected(status.error());
+  // The original of a copy or of a restored snapshot may still be running.
+  if (co_await takeover.HasEtcdMoved(roster.current().header)) co_return false;
+  co_return (co_await takeover.catalog.CountUnloggedRevisions())
+      .transform(
+          [&](Revision unlogged_count) { return unlogged_count <= epoch.unlogged_revision_count; });
 }
 
 }  // namespace
 
-Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient& catalog,
-                                                 SourceStore& source, UsedNumbers& used_numbers,
+Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
+                                                 CatalogClient& catalog, SourceStore& source,
+                                                 UsedNumbers& used_numbers,
                                                  wire::RecoverRequestT request) {
   Random& random = runtime.random();
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
@@ -142,11 +147,11 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient
   if (!old_epoch) co_return std::unexpected(old_epoch.error());
   if (request.epoch_number.value_or(old_epoch->number) != old_epoch->number)
     co_return wire::RecoverReplyT{.epoch_number = old_epoch->number};
-  const Result<bool> is_serving = co_await IsServingCatalog(catalog, *stored, *old_epoch);
-  if (!is_serving) co_return std::unexpected(is_serving.error());
+  const Takeover takeover{runtime, config, catalog, source, *old_epoch};
   RosterStore roster(source);
-  Status status;
-  if (!*is_serving) status = co_await RequestTakeover(runtime.clock(), roster, *old_epoch);
+  const Result<bool> is_serving = co_await IsServingCatalog(takeover, *stored, roster);
+  if (!is_serving) co_return std::unexpected(is_serving.error());
+  Status status = co_await takeover.RequestEndpoints(*is_serving);
   if (!status) {
     const Result<CatalogEntry> current = co_await catalog.ReadEntry(kClusterKey);
     if (current && current->value == stored->value) co_return std::unexpected(status.error());

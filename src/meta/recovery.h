@@ -12,8 +12,9 @@ namespace tidepool {
 // An interrupted recovery changes nothing that the next one needs. It refuses another cluster's
 // catalog, and a source that a running cluster uses. It adds the version numbers of the replaced
 // catalog to `used_numbers`.
-Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, CatalogClient& catalog,
-                                                 SourceStore& source, UsedNumbers& used_numbers,
+Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
+                                                 CatalogClient& catalog, SourceStore& source,
+                                                 UsedNumbers& used_numbers,
                                                  wire::RecoverRequestT request);
 
 }  // namespace tidepool

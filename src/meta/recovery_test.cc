@@ -169,14 +169,19 @@ class TwoClusterTest : public RecoveryTest {
  protected:
   TwoClusterTest() {
     Publish("a");
-    SimProcess& process = simulator.AddMachine("other").AddProcess();
+    StartOtherMeta();
+  }
+
+  void StartOtherMeta() {
+    other_service.reset();
     config.listen = "other:7600";
     other_service = Require(
-        MetaService::Start(process, config,
-                           {std::make_unique<MemoryCatalog>(process, other_etcd),
+        MetaService::Start(other_process, config,
+                           {std::make_unique<MemoryCatalog>(other_process, other_etcd),
                             std::make_unique<InterceptedSource>(*source, other_breakpoint)}));
   }
 
+  SimProcess& other_process = simulator.AddMachine("other").AddProcess();
   MemoryCatalogServer other_etcd;
   Breakpoint other_breakpoint;
   std::unique_ptr<MetaService> other_service;
@@ -210,6 +215,61 @@ TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
   for (MetaNode& node : metas) node.process.SetPaused(false);
   EXPECT_THAT(Await(stale_plan), FailsWith(ErrorCode::kUnavailable));
   EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(TwoClusterTest, CopyOfARunningCatalogAtOtherEndpointsNeverServes) {
+  config.etcd.endpoints = {"other:2379"};
+  other_etcd.Restart(etcd.data);
+  StartOtherMeta();
+  EXPECT_THAT(Run(other_client.DeleteVersion(kDataset, 1)), FailsWith(ErrorCode::kUnavailable));
+  const Result<RecoveryReport> report = Run(other_client.Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("a running cluster"));
+
+  for (MetaNode& node : metas) node.service.reset();
+  EXPECT_THAT(Run(other_client.DeleteVersion(kDataset, 1)), FailsWith(ErrorCode::kUnavailable));
+  config.etcd.endpoints.clear();
+  StartMeta(1);
+  EXPECT_TRUE(IsReadable(1));
+  EXPECT_EQ(Publish("b"), 2);
+}
+
+TEST_F(RecoveryTest, NodesOfAMovedCatalogDoNotRefuseEachOther) {
+  Publish("a");
+  for (Duration delay = 0s; delay <= 6s; delay += 250ms) {
+    for (MetaNode& node : metas) node.service.reset();
+    etcd.Restart(etcd.data);
+    config.etcd.endpoints = {std::format("etcd-{}:2379", delay / 1ms)};
+    StartMeta(0);
+    simulator.RunFor(delay);
+    StartMeta(1);
+    simulator.RunFor(8s);
+    ASSERT_TRUE(IsReadable(1)) << ToSeconds(delay);
+  }
+}
+
+TEST_F(TwoClusterTest, CopyOfTheCatalogFreesNoVersionThatTheOriginalPins) {
+  Host& host = AddHost("host");
+  simulator.RunFor(2s);
+  const CatalogData snapshot = etcd.data;
+  const ReadPlan plan = Require(AddReader(host, 100).Open({kDataset}));
+  other_etcd.Restart(snapshot);
+  simulator.RunFor(5s);
+  Require(other_client.DeleteVersion(kDataset, 1));
+  simulator.RunFor(3s);
+  EXPECT_THAT(Require(other_client.CollectGarbage(false)).awaited_hosts, ElementsAre("host"));
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
+TEST_F(TwoClusterTest, CopyOfTheCatalogAwaitsASessionThatStartedInItsRound) {
+  other_etcd.Restart(etcd.data);
+  simulator.RunFor(5s);
+  Require(other_client.CollectGarbage(false));
+  simulator.RunFor(2s);
+  const ReadPlan plan = Require(client.Open({kDataset}));
+  Require(other_client.DeleteVersion(kDataset, 1));
+  EXPECT_EQ(Require(other_client.CollectGarbage(false)).version_count, 0);
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
 }
 
 TEST_F(RecoveryTest, NewLogDetectsASnapshotThatEqualsTheSource) {

@@ -18,10 +18,6 @@ constexpr std::string_view kRosterPrefix = "control/roster/";
 constexpr size_t kRetainedRosterCount = 8;
 constexpr size_t kTrailerSize = 16;
 
-std::string GetRosterPath(uint64_t number) {
-  return std::format("{}{}", kRosterPrefix, FormatSequenceNumber(number));
-}
-
 std::string MakeTrailer(ByteView content) { return std::format("{:016x}", ComputeHash64(content)); }
 
 std::vector<Buffer> EncodeRoster(const Roster& roster) {
@@ -31,10 +27,10 @@ std::vector<Buffer> EncodeRoster(const Roster& roster) {
   return {content, Buffer::FromString(MakeTrailer(content.span()))};
 }
 
-Result<Roster> DecodeRoster(uint64_t number, const Buffer& bytes) {
+Result<Roster> DecodeRoster(uint64_t number, const std::string& path, const Buffer& bytes) {
   const ByteView content = bytes.span().first(std::max(bytes.size(), kTrailerSize) - kTrailerSize);
   if (!AsString(bytes.span()).ends_with(MakeTrailer(content)))
-    return MakeError(ErrorCode::kMalformedData, "{} is corrupt", GetRosterPath(number));
+    return MakeError(ErrorCode::kMalformedData, "{} is corrupt", path);
   return Deserialize<wire::RosterT>(content).transform([&](wire::RosterT stored) {
     Roster roster{.number = number};
     for (wire::SessionT& session : std::exchange(stored.sessions, {}))
@@ -78,9 +74,12 @@ void Roster::SetSessionState(wire::SessionT& session, wire::SessionState state) 
   session.groups.clear();
 }
 
-RosterStore::RosterStore(SourceStore& source, std::function<Task<Status>()> check_source)
+RosterStore::RosterStore(SourceStore& source, std::function<Task<Status>()> check_source,
+                         size_t endpoint_index)
     : source_(source),
       check_source_(std::move(check_source)),
+      prefix_(endpoint_index == kControlEndpointIndex ? std::string(kRosterPrefix)
+                                                      : GetEndpointKey(endpoint_index, "roster/")),
       reads_({}, [this](const auto&, const auto&) { return ReadLatest(); }),
       updates_({}, [this](const auto&, const auto& batch) { return ApplyChanges(batch); }) {}
 
@@ -95,12 +94,15 @@ std::span<const wire::SessionT* const> RosterStore::FindSessionsOfBoot(const std
   return entry->second;
 }
 
+std::string RosterStore::GetRosterPath(uint64_t number) const {
+  return prefix_ + FormatSequenceNumber(number);
+}
+
 Task<Status> RosterStore::ReadLatest() {
-  Result<std::vector<std::string>> paths =
-      co_await ListSourceKeys(source_, std::string(kRosterPrefix));
-  if (!paths) co_return AddContext(paths.error(), kRosterPrefix);
+  Result<std::vector<std::string>> paths = co_await ListSourceKeys(source_, prefix_);
+  if (!paths) co_return AddContext(paths.error(), prefix_);
   const uint64_t number =
-      paths->empty() ? 0 : ParseDecimal(paths->back().substr(kRosterPrefix.size())).value_or(0);
+      paths->empty() ? 0 : ParseDecimal(paths->back().substr(prefix_.size())).value_or(0);
   if (number < roster_.number) {
     // A disk that lacks no commit can still lack a roster.
     const Status status = co_await WriteRoster(roster_);
@@ -116,12 +118,28 @@ Task<Status> RosterStore::ReadLatest() {
     if (cleanup_.empty()) cleanup_.Spawn(DeleteObsoleteObjects());
     co_return {};
   }
-  Result<Roster> roster =
-      (co_await source_.Get(paths->back())).and_then(std::bind_front(DecodeRoster, number));
-  if (GetErrorCode(roster) == ErrorCode::kNotFound)
-    co_return MakeError(ErrorCode::kUnavailable, "{} was replaced", paths->back());
-  if (roster) roster_ = std::move(*roster);
-  co_return DiscardValue(roster);
+  Result<Roster> roster = co_await ReadRoster(number);
+  if (!roster) co_return DiscardValue(roster);
+  // Another cluster, and also a copy of this one, writes only rosters of its own rounds.
+  if (check_source_ && roster_.number != 0 &&
+      (roster->header.round_id != roster_.header.round_id ||
+       roster->header.round_epoch_id != roster_.header.round_epoch_id ||
+       roster->header.epoch_number != roster_.header.epoch_number)) {
+    if (Status checked = co_await check_source_(); !checked) co_return checked;
+    roster = co_await ReadRoster(number);
+    if (!roster) co_return DiscardValue(roster);
+    if (Status checked = co_await check_source_(); !checked) co_return checked;
+  }
+  roster_ = std::move(*roster);
+  co_return {};
+}
+
+Task<Result<Roster>> RosterStore::ReadRoster(uint64_t number) {
+  const std::string path = GetRosterPath(number);
+  const Result<Buffer> bytes = co_await source_.Get(path);
+  if (GetErrorCode(bytes) == ErrorCode::kNotFound)
+    co_return MakeError(ErrorCode::kUnavailable, "{} was replaced", path);
+  co_return bytes.and_then(std::bind_front(DecodeRoster, number, path));
 }
 
 // A write is confirmed only by the next read, because a paused writer can create a number that was

@@ -4,6 +4,9 @@
 // - A pin is acknowledged only while its session is active in the roster (SessionRegistry).
 // - The catalog is trusted to hold a session's pins only if the session has reported them in the
 //   current pin round, a period in which etcd cannot have lost a write (PinRounds).
+//
+// Each endpoint other than the control endpoint has a roster without sessions. Its `round_epoch_id`
+// is the epoch that owns the endpoint, and it carries the takeover requests for that endpoint.
 #pragma once
 
 #include <functional>
@@ -16,7 +19,7 @@
 #include "control/batcher.h"
 #include "control/control_generated.h"
 #include "meta/records.h"
-#include "source/source_store.h"
+#include "source/source_identity.h"
 
 namespace tidepool {
 
@@ -52,8 +55,10 @@ class RosterStore {
   // result, and never after its caller was cancelled.
   using Change = std::function<bool(Roster&)>;
 
-  // `check_source` precedes each write, and fails if the source is on a wrong disk. It is optional.
-  explicit RosterStore(SourceStore& source, std::function<Task<Status>()> check_source = {});
+  // The optional `check_source` fails if the endpoint is on a wrong disk. It precedes each write,
+  // and each change of current() to another pin round.
+  explicit RosterStore(SourceStore& source, std::function<Task<Status>()> check_source = {},
+                       size_t endpoint_index = kControlEndpointIndex);
 
   // The last roster that was read. A reference into it is invalid after a suspension.
   [[nodiscard]] const Roster& current() const { return roster_; }
@@ -67,13 +72,16 @@ class RosterStore {
  private:
   using ChangeBatcher = Batcher<Change, void>;
 
+  [[nodiscard]] std::string GetRosterPath(uint64_t number) const;
   Task<Status> ReadLatest();
+  Task<Result<Roster>> ReadRoster(uint64_t number);
   Task<Status> ApplyChanges(const ChangeBatcher::Batch& batch);
   Task<Status> WriteRoster(Roster roster);
   Task<> DeleteObsoleteObjects();
 
   SourceStore& source_;
   std::function<Task<Status>()> check_source_;
+  std::string prefix_;
   Roster roster_;
   Roster written_roster_;  // Saves reading it back.
   std::map<std::string, std::vector<const wire::SessionT*>> sessions_by_boot_id_;

@@ -59,6 +59,10 @@ wire::SessionT* FindUnchangedSession(Roster& roster, const std::string& id,
 
 Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
   if (Status status = co_await rounds_.CheckNewGeneration(); !status) co_return status;
+  if (!is_roster_complete_) {
+    if (Status status = co_await AddMissingSessions(); !status) co_return status;
+    is_roster_complete_ = true;
+  }
   if (const Selection idle = SelectIdleSessions(is_stopping); !idle.empty()) {
     const Status status = co_await context_.roster.Update([&](Roster& roster) {
       bool is_changed = false;
@@ -75,6 +79,30 @@ Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
   Result<std::vector<wire::SessionT>> sessions = co_await SelectSessionsToScan();
   if (!sessions || sessions->empty()) co_return DiscardValue(sessions);
   co_return co_await FreezeSessions(std::move(*sessions), round_id);
+}
+
+Task<Status> SessionFreezer::AddMissingSessions() {
+  std::map<std::string, wire::SessionT> missing;
+  const auto check_group = [&](const wire::PinGroupT& group) {
+    const wire::SessionT* session = context_.roster.current().FindSession(GetSessionId(group.id));
+    if (session == nullptr ||
+        (session->state == wire::SessionState::Frozen && !ContainsGroup(session->groups, group))) {
+      missing.try_emplace(std::string(GetSessionId(group.id)), DescribeSession(group));
+    }
+  };
+  Status status = co_await ScanPinGroups(context_.catalog, {}, check_group);
+  if (!status || missing.empty()) co_return status;
+  co_return co_await context_.roster.Update([&](Roster& roster) {
+    bool is_changed = false;
+    for (const auto& [id, session] : missing) {
+      const auto [entry, is_new] = roster.sessions.try_emplace(id, session);
+      if (!is_new && entry->second.state != wire::SessionState::Frozen) continue;
+      if (is_new) entry->second.reported_round_id = roster.header.round_id;
+      roster.SetSessionState(entry->second, wire::SessionState::Suspended);
+      is_changed = true;
+    }
+    return is_changed;
+  });
 }
 
 SessionFreezer::Selection SessionFreezer::SelectIdleSessions(bool is_stopping) {

@@ -29,6 +29,9 @@ class SessionFreezer {
   // The `change_number` on which a decision is based, by session id.
   using Selection = std::map<std::string, uint64_t>;
 
+  // Adds the holders of the catalog's pins that the roster omits. A roster write advances no stamp,
+  // so a copy of the source that passes every check can lack them.
+  Task<Status> AddMissingSessions();
   Selection SelectIdleSessions(bool is_stopping);
   // Returns the suspended sessions, and the frozen ones that the catalog shows to be out of date.
   Task<Result<std::vector<wire::SessionT>>> SelectSessionsToScan();
@@ -38,6 +41,7 @@ class SessionFreezer {
   const Membership& membership_;
   PinRounds& rounds_;
   SessionRegistry& sessions_;
+  bool is_roster_complete_ = false;
   // When this node first saw each active session, by id and `change_number`.
   std::map<std::pair<std::string, uint64_t>, TimePoint> activation_times_;
 };

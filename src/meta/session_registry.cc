@@ -63,6 +63,7 @@ Task<Result<uint64_t>> SessionRegistry::ActivateSession(const wire::SessionT& se
     if (!is_new && entry->second.state == wire::SessionState::Active) return false;
     // A session that the roster does not list has no pin to report.
     if (is_new) entry->second.reported_round_id = roster.header.round_id;
+    if (rounds_.IsForeignRound(roster)) entry->second.reported_round_id = 0;
     roster.SetSessionState(entry->second, wire::SessionState::Active);
     return true;
   };
@@ -101,10 +102,16 @@ Task<Status> SessionRegistry::ReadRoster() {
 }
 
 Task<Status> SessionRegistry::RecordReport(std::string id, uint64_t round_id) {
-  return context_.roster.Update([id = std::move(id), round_id](Roster& roster) {
+  if (rounds_.IsForeignRound(context_.roster.current())) {
+    // Another metadata node may have seen a restart of this catalog's etcd first.
+    Status status = DiscardValue(co_await context_.catalog.Execute({}));
+    if (status) status = co_await rounds_.CheckNewGeneration();
+    if (!status) co_return status;
+  }
+  co_return co_await context_.roster.Update([&](Roster& roster) {
     const auto entry = roster.sessions.find(id);
     if (entry == roster.sessions.end() || roster.header.round_id != round_id ||
-        !roster.IsAwaited(entry->second)) {
+        !roster.IsAwaited(entry->second) || rounds_.IsForeignRound(roster)) {
       return false;
     }
     entry->second.reported_round_id = round_id;
@@ -130,12 +137,13 @@ Task<Status> SessionRegistry::DismissSessions(std::vector<std::string> ids) {
 }
 
 Task<Status> SessionRegistry::PollRoster() {
-  if (Status status = co_await polls_.Submit({}, {}); !status) co_return status;
+  const Status polled = co_await polls_.Submit({}, {});
   std::erase_if(last_use_times_,
                 [this](const auto& entry) { return FindActiveSession(entry.first) == nullptr; });
-  co_return co_await WithTimeout(
-      clock_, kTakeoverTimeout,
-      RefuseTakeover(context_.catalog, context_.roster, context_.config.etcd));
+  // On a slow source every poll times out, but its read still reaches the cached roster.
+  const Status refused = co_await RefuseTakeover(context_.runtime.random(), context_.catalog,
+                                                 context_.roster, context_.config.etcd);
+  co_return polled ? refused : polled;
 }
 
 std::optional<TimePoint> SessionRegistry::GetLastUseTime(const std::string& id) const {

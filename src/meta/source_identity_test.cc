@@ -20,6 +20,14 @@ SimInode::Entries CopyEntries(const SimInode::Entries& entries) {
   return copy;
 }
 
+// Returns the disk of another cluster, with a higher epoch number and roster number.
+SimInode::Entries MakeForeignDisk() {
+  TestCluster other(2);
+  other.Publish("foreign");
+  for (int count = 0; count < 10; ++count) other.Require(other.second.Recover());
+  return CopyEntries(other.source_machine.file_system().Find("/source").value()->entries);
+}
+
 class SourceIdentityTest : public ClusterTest {
  protected:
   SimInode::Entries& GetDisk() {
@@ -38,6 +46,12 @@ class SourceIdentityTest : public ClusterTest {
     StartMeta(0);
     StartMeta(1);
     simulator.RunFor(1s);
+  }
+
+  std::vector<std::string> ListHostsAwaitedAfterRecovery() {
+    etcd.Restart({});
+    Require(second.Recover());
+    return Require(second.GetClusterStatus()).awaited_hosts;
   }
 
   // Leaves the catalog and the source as a release without identities wrote them.
@@ -230,6 +244,81 @@ TEST_F(SourceIdentityTest, ReadPlanCoversACommitOfAnotherMetadataNode) {
   EXPECT_FALSE(read->has_value());
   GetDisk() = disk;
   EXPECT_THAT(Await(read), IsOk());
+}
+
+TEST_F(SourceIdentityTest, CollectionDeletesNothingOnAnOldOrForeignDisk) {
+  Publish("a");
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Delete(1);
+  Collect();
+  for (const SimInode::Entries& disk : {backup, MakeForeignDisk()}) {
+    GetDisk() = disk;
+    const std::vector<std::string> blobs = ListBlobs();
+    ASSERT_FALSE(blobs.empty());
+    EXPECT_THAT(Run(second.CollectGarbage(false)), FailsWith(ErrorCode::kUnavailable));
+    EXPECT_EQ(ListBlobs(), blobs);
+  }
+}
+
+TEST(SourceIdentityRaceTest, BackupThatIsAttachedDuringACollectionKeepsItsBlobs) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    SimInode::Entries& disk = cluster.source_machine.file_system().Find("/source").value()->entries;
+    const SimInode::Entries backup = CopyEntries(disk);
+    const std::vector<std::string> blobs = cluster.ListBlobs();
+    cluster.Delete(1);
+    const auto attach_backup = [&] {
+      cluster.simulator.RunFor(100ms);  // The requests in progress end.
+      disk = backup;
+    };
+    if (!cluster.InterleaveAtStep(step, cluster.first.CollectGarbage(false), attach_backup)) break;
+    EXPECT_EQ(cluster.ListBlobs(), blobs) << "step " << step;
+  }
+}
+
+TEST_F(SourceIdentityTest, RosterOfAForeignDiskIsIgnored) {
+  Publish("a");
+  const DraftInfo draft = PrepareDraft("b");
+  MetaClient& reader = AddClient(simulator.AddMachine("laptop"), {.metadata = addresses});
+  Require(reader.Open({kDataset}));
+  simulator.network().Block("laptop", "*");
+  const SimInode::Entries disk = std::exchange(GetDisk(), MakeForeignDisk());
+  simulator.RunFor(4s);
+  GetDisk() = disk;
+  simulator.RunFor(4s);
+  EXPECT_THAT(Commit(draft), IsOk());
+  EXPECT_THAT(ListHostsAwaitedAfterRecovery(), ElementsAre("direct:laptop"));
+}
+
+TEST_F(SourceIdentityTest, HolderThatACopiedRosterOmitsIsAddedAgain) {
+  Publish("a");
+  simulator.RunFor(2s);
+  const SimInode::Entries copy = CopyEntries(GetDisk());
+  MetaClient& reader = AddClient(simulator.AddMachine("laptop"), {.metadata = addresses});
+  Require(reader.Open({kDataset}));
+  simulator.network().Block("laptop", "*");
+  for (MetaNode& node : metas) node.service.reset();
+  GetDisk() = copy;
+  RestartMetas();
+  simulator.RunFor(2s);
+  EXPECT_THAT(ListHostsAwaitedAfterRecovery(), ElementsAre("direct:laptop"));
+}
+
+TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  Require(second.Recover());
+  Publish("b");
+  std::swap(GetDisk(), disk);
+  RestartMetas();
+  const ClusterStatus status = Require(second.GetClusterStatus());
+  EXPECT_FALSE(status.needs_recovery);
+  EXPECT_THAT(status.problems, ElementsAre(HasSubstr("old disk")));
+  EXPECT_THAT(Run(second.ListVersions(kDataset)).error().message, HasSubstr("old disk"));
+
+  std::swap(GetDisk(), disk);
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "meta/catalog_keys.h"
 #include "meta/source_records.h"
+#include "meta/takeover.h"
 #include "source/source_identity.h"
 
 namespace tidepool {
@@ -19,7 +20,11 @@ SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCa
       cache_(cache),
       source_(source),
       identity_{catalog.epoch().cluster_id, config.CountEndpoints()},
-      batcher_({}, [this](const auto&, const auto&) { return AdvanceUntilConfirmed(); }) {}
+      batcher_({}, [this](const auto&, const auto&) { return AdvanceUntilConfirmed(); }) {
+  for (size_t index = kControlEndpointIndex + 1; index < config.CountEndpoints(); ++index)
+    endpoint_rosters_.try_emplace(
+        index, source, [this, index] { return CheckEndpointStamp(index); }, index);
+}
 
 Task<Status> SourceStamps::Start() {
   const Result<State> state = co_await ReadState();
@@ -37,10 +42,52 @@ Task<Status> SourceStamps::CheckSource() {
 }
 
 Task<Status> SourceStamps::CheckControlEndpoint() {
+  return CheckEndpointStamp(kControlEndpointIndex);
+}
+
+Task<Status> SourceStamps::CheckEndpointStamp(size_t endpoint_index) {
   const Result<State> state = co_await ReadState();
   if (!state) co_return std::unexpected(state.error());
   co_return MakeMismatchRetryable(
-      co_await CheckEndpointIdentity(source_, config_, state->identity, kControlEndpointIndex));
+      co_await CheckEndpointIdentity(source_, config_, state->identity, endpoint_index));
+}
+
+Task<Status> SourceStamps::CheckEndpoint(SourceIdentity identity, size_t endpoint_index) {
+  Status status = co_await CheckEndpointIdentity(source_, config_, identity, endpoint_index);
+  if (!status || endpoint_index == kControlEndpointIndex) co_return status;
+  RosterStore& roster = endpoint_rosters_.at(endpoint_index);
+  status = co_await roster.Refresh();
+  const std::string& owner_id = roster.current().header.round_epoch_id;
+  if (!status || owner_id.empty() || owner_id == catalog_.epoch().id) co_return status;
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "a recovery of another catalog has taken over source endpoint {} ({}): remove "
+      "it from the [source] table of the wrong cluster, and then use `tidepool "
+      "recover` in the right one",
+      endpoint_index, config_.endpoints[endpoint_index]);
+}
+
+// The roster is read before the epoch is verified, so an ended epoch cannot replace a later owner.
+Task<Status> SourceStamps::ClaimEndpoint(RosterStore& roster) {
+  const std::string owner_id = roster.current().header.round_epoch_id;
+  if (owner_id == catalog_.epoch().id) co_return {};
+  if (Status status = co_await catalog_.VerifyEpoch(); !status) co_return status;
+  co_return co_await roster.Update([&](Roster& next) {
+    if (next.header.round_epoch_id != owner_id) return false;
+    next.header.round_epoch_id = catalog_.epoch().id;
+    return true;
+  });
+}
+
+Task<Status> SourceStamps::PollEndpointRoster(size_t endpoint_index, const EtcdConfig& etcd) {
+  RosterStore& roster = endpoint_rosters_.at(endpoint_index);
+  Status status;
+  if (roster.current().number == 0) status = co_await CheckEndpointStamp(endpoint_index);
+  if (status) status = co_await roster.Refresh();
+  if (status && roster.current().header.round_epoch_id.empty())
+    status = co_await ClaimEndpoint(roster);
+  if (status) status = co_await RefuseTakeover(runtime_.random(), catalog_, roster, etcd);
+  co_return status;
 }
 
 SourceIdentity SourceStamps::GetIdentityCovering(const std::string& stamp) const {
@@ -64,11 +111,15 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
   state.sequence = position.sequence;
   state.identity = *stored;
   identity_ = GetIdentityCovering(stored->stamp);
+  source_.SetIdentity(identity_);  // Each deletion of a blob then requires the stamp.
   co_return state;
 }
 
 Task<Status> SourceStamps::CheckState(const State& state) {
-  co_return RecordCheck(co_await CheckSourceIdentity(source_, config_, state.identity));
+  const size_t endpoint_count = config_.CountEndpoints();
+  const auto check_endpoint = [&](size_t index) { return CheckEndpoint(state.identity, index); };
+  co_return RecordCheck(
+      co_await ForEachConcurrently(endpoint_count, endpoint_count, check_endpoint));
 }
 
 Status SourceStamps::RecordCheck(const Status& status) {
@@ -111,7 +162,7 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
     has_failed_write |= !status;
     // In this order, the checks fail if another disk was attached at any one time since the write.
     if (status) status = co_await CheckEndpointIdentity(source_, config_, state.identity, index);
-    if (status) status = co_await CheckEndpointIdentity(source_, config_, next, index);
+    if (status) status = co_await CheckEndpoint(next, index);
     co_return status;
   };
   Status status = co_await ForEachConcurrently(endpoint_count, endpoint_count, stamp_endpoint);
@@ -123,6 +174,7 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
   if (!reply) co_return std::unexpected(reply.error());
   if (!reply->succeeded) co_return MakeError(ErrorCode::kAlreadyExists, "the stamp has advanced");
   identity_ = GetIdentityCovering(next.stamp);
+  source_.SetIdentity(identity_);
   if (sequence % kStampsPerInterval == 0 && cleanup_task_.empty()) {
     cleanup_task_.Spawn([this, next]() -> Task<> {
       // The next cleanup deletes what a failed one leaves.
@@ -135,12 +187,21 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
 
 // The source is new, or was written by a release without identities, or a recovery accepted it.
 Task<Status> SourceStamps::AdoptSource(const SourceIdentity& identity) {
-  if (co_await CheckSourceIdentity(source_, config_, identity)) co_return {};
-  if (Status status = co_await CheckLatestVersions(); !status) co_return status;
+  const Status identified = co_await CheckSourceIdentity(source_, config_, identity);
+  if (!identified) {
+    if (Status status = co_await CheckLatestVersions(); !status) co_return status;
+  }
+  const auto adopt_endpoint = [&](size_t index) -> Task<Status> {
+    Status status;
+    if (!identified) status = co_await CreateEndpointIdentity(source_, index, identity);
+    if (index == kControlEndpointIndex) co_return status;
+    if (status) status = co_await CheckEndpointStamp(index);
+    if (status) status = co_await endpoint_rosters_.at(index).Refresh();
+    if (status) status = co_await ClaimEndpoint(endpoint_rosters_.at(index));
+    co_return status;
+  };
   const size_t endpoint_count = config_.CountEndpoints();
-  co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, [&](size_t index) {
-    return CreateEndpointIdentity(source_, index, identity);
-  });
+  co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, adopt_endpoint);
 }
 
 // Without a stamp, only the commit records show that a disk is old.

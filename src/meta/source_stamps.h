@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 
 #include "control/batcher.h"
 #include "meta/dataset_cache.h"
 #include "meta/epoch_catalog.h"
+#include "meta/etcd_catalog.h"
 
 namespace tidepool {
 
@@ -20,10 +22,13 @@ class SourceStamps {
   // Loads the catalog's stamp. Without one, it gives the source its identity and the first stamp.
   Task<Status> Start();
 
-  // Checks that every endpoint has the catalog's stamp. It does not write.
+  // Checks that every endpoint has the catalog's stamp, and that no other epoch owns it.
   Task<Status> CheckSource();
   // The same for the endpoint that holds the control records.
   Task<Status> CheckControlEndpoint();
+
+  // Refuses a takeover request for an endpoint other than the control endpoint.
+  Task<Status> PollEndpointRoster(size_t endpoint_index, const EtcdConfig& etcd);
 
   // Succeeds once the catalog names a stamp that was written after the call, to disks that had the
   // previous stamp. A disk that lacks an object written before the call then fails every check.
@@ -47,6 +52,10 @@ class SourceStamps {
 
   Task<Result<State>> ReadState();
   Task<Status> CheckState(const State& state);
+  Task<Status> CheckEndpointStamp(size_t endpoint_index);
+  // Fails with kConflict if the endpoint lacks the stamp of `identity`, or another epoch owns it.
+  Task<Status> CheckEndpoint(SourceIdentity identity, size_t endpoint_index);
+  Task<Status> ClaimEndpoint(RosterStore& roster);
   // Returns the error to report for the result of a check of all endpoints.
   Status RecordCheck(const Status& status);
   Task<Status> AdvanceUntilConfirmed();
@@ -61,6 +70,7 @@ class SourceStamps {
   DatasetCache& cache_;
   SourceStore& source_;
   SourceIdentity identity_;
+  std::map<size_t, RosterStore> endpoint_rosters_;  // By index, without the control endpoint.
   Status last_check_;
   Status availability_;
   TaskGroup cleanup_task_;

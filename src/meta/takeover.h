@@ -1,5 +1,6 @@
-// Keeps a recovery from taking the source away from a running cluster. The recovery posts a request
-// in the roster, and any metadata node that still serves the source's epoch refuses it.
+// Keeps a recovery, or a copy of the catalog, from taking a source endpoint away from a running
+// cluster. It posts a request in the endpoint's roster, and any metadata node that serves the epoch
+// which owns the endpoint refuses it.
 //
 // The timeout affects no stored data. A cluster that misses the request stops when it next reads
 // the roster, and the new cluster awaits its sessions.
@@ -7,17 +8,30 @@
 
 #include "io/clock.h"
 #include "meta/epoch_catalog.h"
-#include "meta/etcd_catalog.h"
+#include "meta/meta_config.h"
 
 namespace tidepool {
 
 inline constexpr Duration kRosterPollInterval = 1s;
 inline constexpr Duration kTakeoverTimeout = 4 * kRosterPollInterval;
 
-// Fails with kConflict if a metadata node serves `epoch`.
-Task<Status> RequestTakeover(Clock& clock, RosterStore& roster, const EpochRecord& epoch);
+struct Takeover {
+  // Returns whether the pin round of `roster` has other etcd endpoints and processes than
+  // `catalog`, which was then moved or copied.
+  [[nodiscard]] Task<bool> HasEtcdMoved(wire::RosterT roster) const;
+  // Fails with kConflict if a metadata node of another catalog uses an endpoint. If `is_serving`,
+  // `catalog` is the only catalog of `epoch`, so only the endpoints of other epochs are requested.
+  [[nodiscard]] Task<Status> RequestEndpoints(bool is_serving) const;
+
+  Runtime& runtime;
+  const MetaConfig& config;
+  CatalogClient& catalog;
+  SourceStore& source;
+  EpochRecord epoch;  // The source's current one.
+};
 
 // Refuses a request in the cached roster if `catalog`, which `etcd` stores, is still valid.
-Task<Status> RefuseTakeover(EpochCatalog& catalog, RosterStore& roster, const EtcdConfig& etcd);
+Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& roster,
+                            const EtcdConfig& etcd);
 
 }  // namespace tidepool

@@ -136,11 +136,12 @@ class RetryingSourceStore final : public SourceStore {
   }
 
   Task<Result<DeleteOutcome>> Delete(std::string key) override {
-    const auto target = FindTarget({.key = std::move(key)});
+    const auto target = FindTarget({.key = key});
     if (!target) co_return std::unexpected(target.error());
     DeleteOutcome outcome{};
     const Status status = co_await target->endpoint->writes.RunWithRetries(
         MakeBoundedPolicy({Priority::kPublish}), [&]() -> Task<Status> {
+          if (Status found = co_await CheckStampForDeletion(key); !found) co_return found;
           co_return (co_await target->backend().Delete(target->key))
               .transform([&](DeleteOutcome result) { outcome = result; });
         });
@@ -165,6 +166,14 @@ class RetryingSourceStore final : public SourceStore {
 
   [[nodiscard]] RequestPolicy MakeBoundedPolicy(Urgency urgency = {}) const {
     return {.urgency = urgency, .retry_timeout = router_->config().retry_timeout};
+  }
+
+  // Precedes each attempt, because a retry may reach a server that has restarted on another disk.
+  Task<Status> CheckStampForDeletion(const std::string& key) {
+    if (identity_.stamp.empty() || key.starts_with(kControlPrefix)) co_return {};
+    const SourceConfig& config = router_->config();
+    co_return co_await CheckEndpointIdentity(*this, config, identity_,
+                                             GetEndpointIndex(key, config.CountEndpoints()));
   }
 
   // Retries `attempt`, a request without side effects that returns a value.
