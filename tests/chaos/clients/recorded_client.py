@@ -163,7 +163,8 @@ class RecordedClient:
 
 
 def _generate_attempt_id():
-    return uuid.uuid4().hex[:12]
+    """It is also the default draft name, which must not consist of digits."""
+    return "a" + uuid.uuid4().hex[:12]
 
 
 def _describe_drafts(versions):
