@@ -126,7 +126,8 @@ Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
 // A commit without a base expects nothing, so it may be that of a job whose successor has
 // published.
 Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitRequestT& request,
-                                  uint64_t epoch_number) {
+                                  const CommitInputs& inputs, uint64_t epoch_number) {
+  if (inputs.parent) return {};
   const std::string end_attempt = FormatAttemptPrefix(epoch_number, state.head.attempt_count + 1);
   RetentionCounter without_commit(state.head.retention.retain_count);
   RetentionCounter with_commit = without_commit;
@@ -395,9 +396,9 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
       return false;
     }
     if (!manifest) return RefuseRequest(transaction, **open_draft, request, manifest.error());
-    const Status status = valid && !inputs->parent ? CheckSuccessorsAreRetained(
-                                                         current, request, context_.epoch().number)
-                                                   : valid;
+    const Status status = valid.and_then([&] {
+      return CheckSuccessorsAreRetained(current, request, *inputs, context_.epoch().number);
+    });
     if (!status) return RefuseInvalidCommit(transaction, **open_draft, request, status.error());
     if (std::ranges::contains((*open_draft)->refused_request_ids, request.request_id)) {
       return MakeError(ErrorCode::kConflict,
