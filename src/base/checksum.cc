@@ -4,6 +4,8 @@
 #include <openssl/sha.h>
 #include <xxhash.h>
 
+#include "base/openssl_guard.h"
+
 namespace tidepool {
 
 uint64_t ComputeChecksum(ByteView bytes, uint64_t previous) {
@@ -12,6 +14,7 @@ uint64_t ComputeChecksum(ByteView bytes, uint64_t previous) {
 }
 
 Sha256Digest ComputeSha256(ByteView bytes) {
+  const OpenSslGuard guard;
   Sha256Digest digest;
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
          reinterpret_cast<unsigned char*>(digest.data()));

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/config.h"
+#include "base/openssl_guard.h"
 #include "io/tls.h"
 
 namespace tidepool {
@@ -53,6 +54,7 @@ SecurityConfig ParseSecurityConfig(ConfigTable& table) {
 }
 
 Result<Security> LoadSecurity(const SecurityConfig& config) {
+  const OpenSslGuard guard;
   const std::array files = {config.ca_file, config.certificate_file, config.key_file};
   if (std::ranges::all_of(files, &std::string::empty)) return Security{.insecure = config.insecure};
   if (std::ranges::any_of(files, &std::string::empty)) {
@@ -68,11 +70,13 @@ Result<Security> LoadSecurity(const SecurityConfig& config) {
 }
 
 Result<Security> LoadPublicTls(const std::string& ca_file) {
+  const OpenSslGuard guard;
   auto context = std::make_shared<TlsContext>(/*checks_host_name=*/true);
   return RequirePeerCertificate(*context, ca_file).transform([&] { return Security{context}; });
 }
 
 Result<Security> LoadServerTls(const std::string& certificate_file, const std::string& key_file) {
+  const OpenSslGuard guard;
   auto context = std::make_shared<TlsContext>(/*checks_host_name=*/false);
   if (SSL_CTX_use_certificate_chain_file(context->get(), certificate_file.c_str()) != 1) {
     return MakeLoadError("certificate_file", certificate_file);

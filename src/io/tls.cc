@@ -11,6 +11,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/openssl_guard.h"
 #include "io/socket.h"
 
 namespace tidepool {
@@ -43,6 +44,7 @@ ByteView TakeRecordBytes(std::span<ByteView>& parts, size_t max_size, MutableByt
 }
 
 void ReadSubject(const X509& certificate, PeerIdentity& peer) {
+  const OpenSslGuard guard;
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   for (int index = 0; index < X509_NAME_entry_count(subject); ++index) {
     const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, index);
@@ -57,12 +59,21 @@ void ReadSubject(const X509& certificate, PeerIdentity& peer) {
   }
 }
 
+// Returns the SSL_ERROR_* code of `operation(ssl, arguments...)`.
+int RunSslOperation(auto operation, SSL* ssl, auto... arguments) {
+  const OpenSslGuard guard;
+  ERR_clear_error();
+  return SSL_get_error(ssl, operation(ssl, arguments...));
+}
+
 }  // namespace
 
 TlsContext::TlsContext(bool checks_host_name, uint64_t max_bytes_per_key)
-    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free),
+    : context_(CallOpenSsl(SSL_CTX_new, TLS_method()),
+               [](SSL_CTX* context) { CallOpenSsl(SSL_CTX_free, context); }),
       checks_host_name_(checks_host_name),
       max_bytes_per_key_(max_bytes_per_key) {
+  const OpenSslGuard guard;
   SSL_CTX_set_min_proto_version(get(), TLS1_2_VERSION);
   SSL_CTX_set_ciphersuites(get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   // Every protocol above TLS delimits its messages, so a missing close_notify hides no truncation.
@@ -110,7 +121,8 @@ TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPo
     : socket_(socket),
       buffers_(buffers),
       max_bytes_per_key_(context.max_bytes_per_key()),
-      ssl_(SSL_new(context.get()), SSL_free) {
+      ssl_(CallOpenSsl(SSL_new, context.get()), [](SSL* ssl) { CallOpenSsl(SSL_free, ssl); }) {
+  const OpenSslGuard guard;
   BIO* bio = BIO_new(GetBioMethod());
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
@@ -129,8 +141,7 @@ TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPo
 
 Task<Status> TlsSession::Handshake(PeerIdentity& peer) {
   while (true) {
-    ERR_clear_error();
-    const int ssl_error = SSL_get_error(ssl_.get(), SSL_do_handshake(ssl_.get()));
+    const int ssl_error = RunSslOperation(SSL_do_handshake, ssl_.get());
     Status status;
     if (ssl_error != SSL_ERROR_NONE && ssl_error != SSL_ERROR_WANT_READ) {
       status = MakeTlsError(ssl_error);
@@ -156,17 +167,17 @@ Task<Status> TlsSession::Handshake(PeerIdentity& peer) {
 
 Task<Result<size_t>> TlsSession::ReadSome(MutableByteView buffer, size_t expected_size) {
   size_t total_size = 0;
-  ERR_clear_error();
   while (read_status_ && total_size < buffer.size()) {
     const MutableByteView rest = buffer.subspan(total_size);
-    if (size_t size = 0; SSL_read_ex(ssl_.get(), rest.data(), rest.size(), &size) == 1) {
+    size_t size = 0;
+    const int ssl_error = RunSslOperation(SSL_read_ex, ssl_.get(), rest.data(), rest.size(), &size);
+    if (ssl_error == SSL_ERROR_NONE) {
       total_size += size;
       partial_record_size_ = 0;
       // A short record ends a part, and the caller may have another destination for the next.
       if (size < kGatherSize) break;
       continue;
     }
-    const int ssl_error = SSL_get_error(ssl_.get(), 0);
     if (ssl_error == SSL_ERROR_ZERO_RETURN) break;
     if (ssl_error != SSL_ERROR_WANT_READ) read_status_ = MakeTlsError(ssl_error);
     if (!read_status_ || total_size > 0) break;
@@ -215,6 +226,7 @@ Task<Status> TlsSession::WriteParts(std::span<const ByteView> parts) {
 
 Status TlsSession::EncryptBatch(std::span<ByteView>& parts, size_t record_size,
                                 std::string& batch) {
+  const OpenSslGuard guard;
   // Reads can leave records behind, such as the response to a key update.
   batch += std::exchange(pending_records_, {});
   pending_records_.swap(batch);
@@ -254,6 +266,7 @@ Task<Status> TlsSession::SendRecords(const std::string& records) {
 }
 
 std::unexpected<Error> TlsSession::MakeTlsError(int ssl_error) {
+  const OpenSslGuard guard;
   if (ssl_error != SSL_ERROR_SSL) {
     return socket_.MakeSocketError(ssl_error == SSL_ERROR_SYSCALL ? errno : ECONNRESET);
   }

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/base64.h"
+#include "base/openssl_guard.h"
 
 namespace tidepool {
 
@@ -16,6 +17,7 @@ std::string FormatChecksumHeader(uint64_t checksum) {
 }
 
 std::string FormatMd5Header(std::span<const Buffer> parts) {
+  const OpenSslGuard guard;
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
                                                                         EVP_MD_CTX_free);
   EVP_DigestInit_ex(context.get(), EVP_md5(), nullptr);

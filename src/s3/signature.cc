@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/openssl_guard.h"
 
 namespace tidepool {
 namespace {
@@ -49,6 +50,7 @@ CanonicalHeaders CanonicalizeHeaders(const HttpHeaders& headers) {
 }
 
 std::string ComputeHmac(std::string_view key, std::string_view text) {
+  const OpenSslGuard guard;
   Sha256Digest digest;
   HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
        reinterpret_cast<const unsigned char*>(text.data()), text.size(),

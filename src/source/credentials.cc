@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "base/openssl_guard.h"
 #include "http/syntax.h"
 
 namespace tidepool {
@@ -115,6 +116,7 @@ void JoinProviderThreads() {
 
 // The chain is built for each call, so that a forked child depends on none of its threads.
 Result<ExpiringCredentials> LoadDefaultCredentials() {
+  const OpenSslGuard guard;
   auto credentials = QueryNewProviderChain();
   JoinProviderThreads();
   return credentials;

@@ -1,7 +1,11 @@
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
+#include <fstream>
+#include <thread>
 
 #include "api_fixture.h"
 
@@ -39,6 +43,29 @@ TEST_F(ForkTest, ChildInheritsNoSocketAndSharesThePin) {
   }));
   EXPECT_EQ(CountPins(), 1);
   EXPECT_EQ(ReadObject(version, "key"), "content");
+}
+
+TEST_F(ForkTest, ForkWaitsForAThreadInsideOpenSsl) {
+  const std::filesystem::path directory = std::filesystem::temp_directory_path() / dataset_;
+  std::filesystem::create_directory(directory);
+  ASSERT_EQ(mkfifo((directory / "fifo").c_str(), 0600), 0);
+  std::ofstream(directory / "client.toml")
+      << "metadata = ['unused.invalid:1']\n[security]\n"
+         "ca_file = 'absent'\ncertificate_file = 'fifo'\nkey_file = 'absent'\n";
+  // It fails on the empty certificate, before any connection.
+  const std::jthread loader([&] {
+    EXPECT_FALSE(Client::Connect(
+        {.config_path = directory / "client.toml", .connect_timeout = std::chrono::seconds(1)}));
+  });
+  std::ofstream certificate(directory / "fifo");  // OpenSSL reads it until it is closed.
+  std::atomic<bool> is_closing = false;
+  const std::jthread closer([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    is_closing = true;
+    certificate.close();
+  });
+  EXPECT_TRUE(RunInChild([&] { EXPECT_TRUE(is_closing); }));
+  std::filesystem::remove_all(directory);
 }
 
 TEST_F(ForkTest, ChildDestroysInheritedHandlesWithoutAffectingTheParent) {
