@@ -140,25 +140,6 @@ Task<Result<std::optional<StoredObject>>> DraftWriter::FindBaseObject(std::strin
   co_return *std::move(object);
 }
 
-Task<Status> DraftWriter::ReuseBaseObject(StoredObject object) {
-  const auto warm_slice = [this](ChunkSlice slice) -> Task<Status> {
-    if (std::exchange(last_warmed_chunk_, slice.chunk->key) == slice.chunk->key) co_return {};
-    if (has_warming_timed_out_) co_return {};
-    // As with a fill, a failure only makes the restart read this chunk from the source.
-    const Status status =
-        co_await WithTimeout(context_.runtime.clock(), context_.config.source.retry_timeout,
-                             context_.engine.Warm(slice.chunk));
-    if (GetErrorCode(status) == ErrorCode::kDeadlineExceeded) has_warming_timed_out_ = true;
-    co_return {};
-  };
-  if (info_.is_checkpoint) {
-    const Result<uint64_t> length =
-        co_await base_->VisitSlices(object.key, 0, kToEnd, kFillConcurrency, warm_slice);
-    if (!length) co_return std::unexpected(length.error());
-  }
-  co_return co_await AddStoredObject(std::move(object));
-}
-
 Task<Status> DraftWriter::RunAtomically(Task<Status> writes) {
   if (Status status = CheckWritable(); !status) co_return status;
   ++incomplete_batch_count_;

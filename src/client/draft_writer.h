@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "client/client_context.h"
@@ -46,8 +47,9 @@ class DraftWriter {
   // Returns the base version's object with `key` if it has `size` bytes in the source tier.
   Task<Result<std::optional<StoredObject>>> FindBaseObject(std::string key, uint64_t size);
 
-  // Adds a result of FindBaseObject. A checkpoint also loads it into the caches.
-  Task<Status> ReuseBaseObject(StoredObject object);
+  // Adds a result of FindBaseObject, or returns false if its bytes in the source tier are damaged.
+  // A checkpoint also fills the caches with them.
+  Task<Result<bool>> TryReuseBaseObject(StoredObject object);
 
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
@@ -80,6 +82,9 @@ class DraftWriter {
   // Proves once for each endpoint that this process writes to the cluster's current disk.
   Task<Status> CheckEndpointOnce(const std::string& blob_name);
   Task<Status> StoreBlob(std::string name, Buffer bytes, ChunkKind kind);
+  Task<Status> VerifyReusedChunk(ChunkPtr chunk);
+  // Calls VerifyReusedChunk only once for a chunk that several objects can share.
+  Task<Status> VerifySharedChunk(ChunkPtr chunk);
   Task<Status> FillCache(std::string blob_name, Buffer blob, size_t chunk_index);
 
   ClientContext context_;
@@ -96,8 +101,7 @@ class DraftWriter {
   std::optional<ManifestRoot> finished_fragment_;
   bool is_finish_recorded_ = false;
   Semaphore finish_mutex_{1};
-  std::optional<ChunkKey> last_warmed_chunk_;  // Consecutive small objects share a chunk.
-  bool has_warming_timed_out_ = false;
+  std::unordered_map<ChunkKey, Status> verified_chunks_;
   std::set<size_t> checked_endpoints_;
   BlobUploader uploader_;
   FragmentWriter fragment_;

@@ -136,7 +136,8 @@ class FilePublisher {
     auto base = co_await draft_.FindBaseObject(key, content.size());
     if (!base) co_return std::unexpected(base.error());
     if (auto& object = *base; object && object->checksum == ComputeHash64(content)) {
-      co_return co_await draft_.ReuseBaseObject(*std::move(object));
+      const Result<bool> is_reused = co_await draft_.TryReuseBaseObject(*std::move(object));
+      if (is_reused != false) co_return DiscardValue(is_reused);
     }
     co_return co_await draft_.Write(key, content);
   }
@@ -151,10 +152,13 @@ class FilePublisher {
         co_return {};
       });
       if (!status) co_return status;
-      if (hasher.GetChecksum() == object->checksum) {
+      Result<bool> is_reused = false;
+      if (hasher.GetChecksum() == object->checksum)
+        is_reused = co_await draft_.TryReuseBaseObject(*std::move(object));
+      if (is_reused != false) {
         progress_.object_count.Add();
         progress_.byte_count.Add(file.info.size);
-        co_return co_await draft_.ReuseBaseObject(*std::move(object));
+        co_return DiscardValue(is_reused);
       }
     }
     co_return co_await UploadLargeFile(file);

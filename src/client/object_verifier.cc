@@ -14,14 +14,6 @@
 namespace tidepool {
 namespace {
 
-// Returns whether `error` shows that stored bytes are wrong, missing, truncated or replaced.
-bool IsDamage(const Error& error) {
-  constexpr std::array kCodes = {ErrorCode::kChecksumMismatch, ErrorCode::kMalformedData,
-                                 ErrorCode::kNotFound, ErrorCode::kOutOfRange,
-                                 ErrorCode::kConflict};
-  return std::ranges::contains(kCodes, error.code);
-}
-
 class ObjectVerifier {
  public:
   ObjectVerifier(ReadEngine& engine, Urgency urgency, DamageReport& report)
@@ -101,6 +93,13 @@ class ObjectVerifier {
 };
 
 }  // namespace
+
+bool IsDamage(const Error& error) {
+  constexpr std::array kCodes = {ErrorCode::kChecksumMismatch, ErrorCode::kMalformedData,
+                                 ErrorCode::kNotFound, ErrorCode::kOutOfRange,
+                                 ErrorCode::kConflict};
+  return std::ranges::contains(kCodes, error.code);
+}
 
 Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgency,
                            DamageReport& report, ProgressCounters& progress) {

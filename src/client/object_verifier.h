@@ -5,8 +5,11 @@
 
 namespace tidepool {
 
+// Returns whether `error` shows that stored bytes are wrong, missing, truncated or replaced.
+bool IsDamage(const Error& error);
+
 // Reads every block of `objects` once, also if many packed objects share it, and adds the objects
-// that cannot be read to `report`. A retryable error ends it.
+// that are damaged to `report`. Any other error ends it.
 Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgency,
                            DamageReport& report, ProgressCounters& progress);
 

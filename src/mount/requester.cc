@@ -1,5 +1,7 @@
 #include "mount/requester.h"
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdint>
 #include <format>
@@ -11,6 +13,10 @@
 namespace tidepool {
 namespace {
 
+// The kernel turns every fatal signal without a core dump into SIGKILL for each thread.
+constexpr std::array kFatalSignals = {SIGKILL, SIGQUIT, SIGABRT, SIGBUS,  SIGFPE, SIGILL,
+                                      SIGSEGV, SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
+
 // 0 if there is none, or if it is outside this process's PID namespace.
 thread_local pid_t requester_thread_id = 0;
 
@@ -18,18 +24,19 @@ thread_local pid_t requester_thread_id = 0;
 
 void RecordRequester() { requester_thread_id = fuse_get_context()->pid; }
 
-// The kernel turns every fatal signal without a core dump into SIGKILL for each thread.
 bool IsRequesterKilled() {
   if (requester_thread_id == 0) return false;
-  constexpr uint64_t kKillMask = uint64_t{1} << (SIGKILL - 1);
+  uint64_t pending = 0;
+  uint64_t handled = 0;
   std::ifstream status(std::format("/proc/{}/status", requester_thread_id));
   for (std::string line; std::getline(status, line);) {
-    if ((line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) &&
-        (std::stoull(line.substr(line.find(':') + 1), nullptr, 16) & kKillMask) != 0) {
-      return true;
-    }
+    const std::string name = line.substr(0, line.find(':'));
+    const auto parse_mask = [&] { return std::stoull(line.substr(name.size() + 1), nullptr, 16); };
+    if (name == "SigPnd" || name == "ShdPnd") pending |= parse_mask();
+    if (name == "SigBlk" || name == "SigIgn" || name == "SigCgt") handled |= parse_mask();
   }
-  return false;
+  return std::ranges::any_of(
+      kFatalSignals, [&](int number) { return ((pending & ~handled) >> (number - 1) & 1) != 0; });
 }
 
 }  // namespace tidepool

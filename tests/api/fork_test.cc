@@ -54,8 +54,8 @@ TEST_F(ForkTest, ForkWaitsForAThreadInsideOpenSsl) {
          "ca_file = 'absent'\ncertificate_file = 'fifo'\nkey_file = 'absent'\n";
   // It fails on the empty certificate, before any connection.
   const std::jthread loader([&] {
-    EXPECT_FALSE(Client::Connect(
-        {.config_path = directory / "client.toml", .connect_timeout = std::chrono::seconds(1)}));
+    EXPECT_FALSE(
+        Unwrap(Client::Connect({.config_path = directory / "client.toml"})).ListDatasets());
   });
   std::ofstream certificate(directory / "fifo");  // OpenSSL reads it until it is closed.
   std::atomic<bool> is_closing = false;

@@ -13,9 +13,16 @@ def damaged_dataset(cluster, dataset):
     return dataset
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an unchanged file reuses the base's blob unread"
-)
 def test_unchanged_file_replaces_its_corrupt_blob(cluster, damaged_dataset):
     cluster.publish(damaged_dataset, {"shard": b"content"}, "--base=latest")
     assert cluster.run("verify", damaged_dataset, exit_code=None).returncode == 0
+
+
+@pytest.mark.parametrize("blob_index", [0, -1], ids=["checksum_table", "data"])
+def test_unchanged_large_file_replaces_its_truncated_blob(cluster, dataset, blob_index):
+    objects = {"shard": bytes(48 << 20)}
+    cluster.publish(dataset, objects)
+    with cluster.list_blobs(dataset)[blob_index].open("r+b") as blob:
+        blob.truncate(32 << 10)
+    cluster.publish(dataset, objects, "--base=latest")
+    cluster.run("verify", dataset)

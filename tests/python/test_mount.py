@@ -3,6 +3,7 @@ import ctypes
 import errno
 import mmap
 import os
+import resource
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -196,7 +197,7 @@ def test_termination_ends_a_blocked_read(start_cluster, mount_version, mountpoin
     cluster.processes["source"].resume()
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGABRT])
 @pytest.mark.parametrize("flags", [[], ["iflag=direct"]], ids=["buffered", "direct"])
 def test_blocked_reader_can_be_killed(
     start_cluster, mount_version, mountpoint, flags, signal_number
@@ -216,6 +217,7 @@ def test_blocked_reader_can_be_killed(
         try:
             wait_until(lambda: "(dd) D" in Path(f"/proc/{reader.pid}/stat").read_text())
             other_read = executor.submit(path.read_bytes)
+            resource.prlimit(reader.pid, resource.RLIMIT_CORE, (0, 0))
             reader.send_signal(signal_number)
             assert reader.wait(timeout=60) == -signal_number
         finally:
@@ -275,3 +277,27 @@ def test_mounts_are_not_stacked(cluster, dataset, mount_version, mountpoint):
     mount_version(dataset)
     assert old_process.wait() == 0
     assert read_tree(mountpoint) == {"key": b"new"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
+@pytest.mark.xfail(
+    raises=subprocess.TimeoutExpired, reason="the mount cannot see the reader's signals"
+)
+def test_blocked_reader_outside_the_pid_namespace_can_be_killed(start_cluster, mountpoint):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"data": make_bytes(4 * MIB)})
+    command = ["unshare", "--pid", "--kill-child", "tidepool", "mount", "tokens", mountpoint]
+    with contextlib.ExitStack() as stack:
+        mount = stack.enter_context(
+            subprocess.Popen(command, env=os.environ | cluster.environment, stdout=subprocess.PIPE)
+        )
+        stack.callback(subprocess.run, ["fusermount3", "-uz", mountpoint])
+        assert mount.stdout.readline()
+        assert (mountpoint / "data").exists()
+        cluster.processes["source"].pause()
+        arguments = [f"if={mountpoint}/data", "of=/dev/null", "bs=4M", "iflag=direct"]
+        reader = stack.enter_context(subprocess.Popen(["dd", *arguments]))
+        stack.callback(cluster.processes["source"].resume)
+        wait_until(lambda: "(dd) D" in Path(f"/proc/{reader.pid}/stat").read_text())
+        reader.kill()
+        assert reader.wait(timeout=3) == -signal.SIGKILL

@@ -1,0 +1,13 @@
+# A mount's waiting reader survived a fatal signal
+
+- **Found by:** the model-run tester `connectors`.
+- **Symptom:** With the source stopped, readers survived SIGQUIT. Outside the mount's PID namespace, `stat` and direct reads also
+  survive SIGKILL.
+- **Cause:** The mount looked only for a pending SIGKILL, which a signal with a core dump does not set. A request from another
+  namespace has no process id.
+- **Fix:** Any pending signal with a core dump counts, unless it is blocked, ignored or caught. The other namespace remains open.
+- **Rejected:** FUSE_INTERRUPT, without a trial. The kernel sends none for a direct read, and sends one for a caught signal too,
+  which would fail a healthy program's `stat`.
+- **Cost:** None.
+- **Test:** `test_mount.py::test_blocked_reader_can_be_killed`, and `test_blocked_reader_outside_the_pid_namespace_can_be_killed`,
+  which is expected to fail.
