@@ -3,9 +3,6 @@
 - **Found by:** a model-run tester, as a lead.
 - **Symptom:** The rollback succeeded, and replaced an intact `latest` with a damaged one.
 - **Cause:** A commit checked only the blobs of its writers.
-- **Fix:** A commit on a base other than the newest version checks every blob of its result. A related lead
-  stays open: `publish --base` reuses a blob whose bytes are corrupt, because the manifest's checksum equals
-  the file's. Detecting that needs a read of every unchanged byte from the source, which is the cost that
-  `--base` exists to avoid, so it was not built.
+- **Fix:** A commit on a base other than the newest version checks every blob of its result.
 - **Cost:** Such a commit lists the version's blobs, as its first commit did.
 - **Test:** `RebaseTest.RollbackToAVersionWithAMissingBlobIsRefused`.
