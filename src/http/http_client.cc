@@ -34,6 +34,7 @@ HttpResponseStream::~HttpResponseStream() {
   if (connection_->IsReusable()) {
     pool_.Release(std::move(connection_));
   } else if (expected_body_size_ && !connection_->has_failed()) {
+    connection_->set_min_idle_timeout(0s);  // Other requests may wait for a draining connection.
     pool_.Drain(std::move(connection_), *expected_body_size_);
   }
 }
@@ -116,6 +117,7 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
     const HttpSendOptions& options) {
   if (options.on_send) options.on_send();
   const TimePoint send_time = runtime_.clock().Now();
+  connection->set_min_idle_timeout(options.min_idle_timeout);
   HttpResponseStream response(*this, std::move(connection), options);
   // A server may send a refusal before it reads the body.
   response.connection_->StartWrite(SerializeRequest(request, options_.host));

@@ -40,6 +40,7 @@ struct HttpSendOptions {
   std::optional<uint64_t> expected_body_size;
   // See ConnectOptions. It has no effect through a proxy.
   bool has_small_window = false;
+  Duration min_idle_timeout{};  // Raises the client's `idle_timeout` for this request.
 };
 
 // A response whose body has not been read. Destroying it returns the connection to the pool, or

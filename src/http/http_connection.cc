@@ -102,7 +102,8 @@ Task<Status> HttpConnection::WaitForIdleTimeout() {
     co_await clock_.SleepUntil(
         std::min(last_activity_time_ + timeout, clock_.Now() + idle_timeout_));
     const bool is_overloaded = is_peer_overloaded_ && is_peer_overloaded_();
-    timeout = idle_timeout_ * (is_overloaded ? kOverloadTimeoutFactor : 1);
+    timeout =
+        std::max(min_idle_timeout_, idle_timeout_ * (is_overloaded ? kOverloadTimeoutFactor : 1));
   }
   co_return MakeError(ErrorCode::kDeadlineExceeded, "no traffic with {} for {:.3g} s",
                       peer().address, ToSeconds(timeout));

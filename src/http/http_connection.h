@@ -48,6 +48,8 @@ class HttpConnection {
   // Returns whether the connection can carry another message.
   [[nodiscard]] bool IsReusable() const;
 
+  void set_min_idle_timeout(Duration timeout) { min_idle_timeout_ = timeout; }
+
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] HttpHead& head() const { return parser_->head(); }
   [[nodiscard]] const PeerIdentity& peer() const { return stream_.peer(); }
@@ -68,6 +70,7 @@ class HttpConnection {
   std::unique_ptr<Stream> owned_stream_;
   Stream& stream_;
   Duration idle_timeout_;
+  Duration min_idle_timeout_{};
   std::function<void()> on_receive_;
   std::function<bool()> is_peer_overloaded_;
   TimePoint last_activity_time_;

@@ -38,6 +38,15 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kUnavailable, 408, "RequestTimeout"},
     {ErrorCode::kUnavailable, 408, "RequestTimeoutException"},
     {ErrorCode::kUnavailable, 409, "ConditionalRequestConflict"},
+    // MinIO gives this to the requests in progress when it shuts down.
+    {ErrorCode::kUnavailable, 499, "ClientDisconnected"},
+    {ErrorCode::kUnavailable, 400, "IncompleteBody"},
+    {ErrorCode::kUnavailable, 403, "RequestTimeTooSkewed"},
+    // With SSE-KMS, S3 passes on the errors of the key service.
+    {ErrorCode::kOverloaded, 400, "KMS.ThrottlingException"},
+    {ErrorCode::kUnavailable, 400, "KMS.DependencyTimeoutException"},
+    {ErrorCode::kUnavailable, 400, "KMS.KeyUnavailableException"},
+    {ErrorCode::kUnavailable, 400, "KMS.KMSInternalException"},
 });
 
 // The codes that the standard retry mode of the AWS SDKs treats as throttling, with any status.

@@ -31,6 +31,8 @@ constexpr int kSilenceFactor = 4;
 constexpr Duration kMeasurementLifetime = 15s;
 // A delay that outlasts this time at the minimum window is not one that a window can remove.
 constexpr Duration kTargetRelaxationTime = 30s;
+// A slow store with a variable latency also has single fast reads.
+constexpr uint64_t kMinFastReadCount = 4;
 
 // Each class holds sizes up to four times those of the previous one.
 int GetSizeClass(size_t byte_count) {
@@ -175,7 +177,8 @@ void CongestionWindow::Read::RecordCompletion(size_t byte_count) {
   const TimePoint now = owner_.clock_.Now();
   DelayTarget& target = owner_.target_;
   target.RecordRead(byte_count, GetAge());
-  if (GetAge() > target.GetTarget(byte_count_)) {
+  UpdateLatencyEstimate();
+  if (GetAge() > GetTarget()) {
     RecordAge();
     if (now - kTargetRelaxationTime > flow_->min_window_start_time) target.RelaxTarget();
     return;
@@ -195,14 +198,37 @@ void CongestionWindow::Read::RecordCompletion(size_t byte_count) {
   owner_.SetWindow(*flow_, window);
 }
 
+void CongestionWindow::Read::UpdateLatencyEstimate() {
+  owner_.fast_read_count_ = GetAge() < DelayTarget::kMinTarget ? owner_.fast_read_count_ + 1 : 0;
+  if (owner_.fast_read_count_ >= kMinFastReadCount) {
+    owner_.latency_estimators_.clear();
+    return;
+  }
+  const LatencyEstimator::Sample sample{.duration = GetAge(),
+                                        .concurrency = send_position_,
+                                        .is_throttled = send_window_ < kMinSlotCount,
+                                        .has_large_window = send_window_ >= kInitialWindow,
+                                        .is_within_target = GetAge() <= GetTarget()};
+  if (owner_.latency_estimators_[flow_->key.size_class].RecordRead(sample, owner_.clock_.Now())) {
+    owner_.slow_start_time_ = TimePoint::min();
+    owner_.SetWindow(*flow_, kInitialWindow);
+  }
+}
+
+Duration CongestionWindow::Read::GetTarget() const {
+  const auto estimator = owner_.latency_estimators_.find(flow_->key.size_class);
+  const Duration target = owner_.target_.GetTarget(byte_count_);
+  if (estimator == owner_.latency_estimators_.end()) return target;
+  return std::max(target, estimator->second.target());
+}
+
 double CongestionWindow::Read::GetTargetToAgeRatio() const {
-  return ToSeconds(owner_.target_.GetTarget(byte_count_)) /
-         ToSeconds(std::max<Duration>(GetAge(), 1us));
+  return ToSeconds(GetTarget()) / ToSeconds(std::max<Duration>(GetAge(), 1us));
 }
 
 // Every store has a tail of slow responses, but only a standing queue delays all of them.
 bool CongestionWindow::Read::HasStandingDelay() const {
-  return flow_->target_met_time <= send_time_ && GetAge() > owner_.target_.GetTarget(byte_count_);
+  return flow_->target_met_time <= send_time_ && GetAge() > GetTarget();
 }
 
 }  // namespace tidepool

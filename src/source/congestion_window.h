@@ -8,6 +8,7 @@
 #include "base/sync.h"
 #include "source/delay_target.h"
 #include "source/fair_queue.h"
+#include "source/latency_estimator.h"
 
 namespace tidepool {
 
@@ -84,9 +85,11 @@ class CongestionWindow {
     void JoinFlow();
     void LeaveFlow();
     void ReleaseSlot();
+    void UpdateLatencyEstimate();
     Task<bool> WaitForSlot();
     Task<bool> WaitForDemand();
     [[nodiscard]] Duration GetAge() const { return owner_.clock_.Now() - send_time_; }
+    [[nodiscard]] Duration GetTarget() const;
     [[nodiscard]] double GetTargetToAgeRatio() const;
     [[nodiscard]] bool HasStandingDelay() const;
 
@@ -113,6 +116,8 @@ class CongestionWindow {
 
   Clock& clock_;
   DelayTarget target_;
+  std::map<int, LatencyEstimator> latency_estimators_;  // By size class. Empty for a fast store.
+  uint64_t fast_read_count_ = 0;                        // Since the last slow read.
   std::map<FlowKey, Flow> flows_;
   // A new flow starts with the window that was set last, until that expires.
   double latest_window_ = 0;

@@ -165,6 +165,17 @@ TEST_F(CongestionWindowTest, AdaptsToAStoreThatStaysSlowAtTheMinimumWindow) {
   EXPECT_GT(MeasureReadRate(30s), 0.9 * 64 / ToSeconds(service_time_));
 }
 
+TEST_F(CongestionWindowTest, ASharedQueueStaysShortForAnHour) {
+  for (int index = 0; index < 16; ++index) AddWarmHost();
+  workers_.SetCapacity(2);  // Reads then end together, as they do without a queue.
+  service_time_ = 200ms;
+  for (CongestionWindow& window : windows_) StartReaders(window, 16, {});
+  for (int minute = 0; minute < 60; ++minute) {
+    simulator_.RunFor(1min);
+    EXPECT_LT(pending_count_, 2 * std::ssize(windows_)) << minute;
+  }
+}
+
 TEST_F(CongestionWindowTest, OneReadWithinTheOrdinaryTargetRestoresIt) {
   CongestionWindow& window = AddWarmHost();
   service_time_ = 1500ms;

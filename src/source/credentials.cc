@@ -132,7 +132,7 @@ Task<Result<S3Credentials>> CredentialsCache::GetCredentials() {
   if (HasValidCredentials()) co_return cached_->credentials;
   if (last_load_) {
     reload_time_ = std::min(reload_time_, now + kMinReloadInterval);
-    co_return MakeError(ErrorCode::kUnavailable, "the AWS credentials have expired");
+    co_return cached_->credentials;  // This host's clock may be wrong, so the store decides.
   }
   Error error = last_load_.error();
   if (cached_) {
@@ -150,6 +150,9 @@ Task<Result<bool>> CredentialsCache::ReplaceCredentials(S3Credentials rejected) 
     co_await reload_task_.Join();
   }
   if (cached_->credentials != rejected) co_return true;
+  if (!HasValidCredentials()) {
+    co_return MakeError(ErrorCode::kUnavailable, "the AWS credentials have expired");
+  }
   if (last_load_ || !last_load_.error().IsRetryable()) co_return false;
   co_return std::unexpected(last_load_.error());
 }

@@ -31,8 +31,9 @@ class CredentialsCache {
 
   CredentialsCache(Runtime& runtime, Loader loader);
 
-  // Waits only if no unexpired credentials are cached. If the loader has never succeeded, and has
-  // returned kUnavailable for 30 s, the error becomes kPermissionDenied.
+  // Waits only if no unexpired credentials are cached. The result of the latest load is returned
+  // even if it seems expired. If the loader has never succeeded, and has returned kUnavailable for
+  // 30 s, the error becomes kPermissionDenied.
   Task<Result<S3Credentials>> GetCredentials();
 
   // Reloads after a server has refused `rejected`, and returns whether the credentials now differ.

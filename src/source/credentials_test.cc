@@ -12,7 +12,7 @@ class CredentialsCacheTest : public ::testing::Test {
   Result<ExpiringCredentials> LoadCredentials() {
     ++load_count_;
     if (key_id_.empty()) return MakeError(error_code_, "the provider failed");
-    return ExpiringCredentials{{key_id_}, process_.clock().GetWallTime() + 1h};
+    return ExpiringCredentials{{key_id_}, process_.clock().GetWallTime() + lifetime_};
   }
 
   Result<std::string> GetKeyId() {
@@ -25,6 +25,7 @@ class CredentialsCacheTest : public ::testing::Test {
   SimProcess& process_ = simulator_.AddMachine("host").AddProcess();
   std::string key_id_ = "first";
   ErrorCode error_code_ = ErrorCode::kPermissionDenied;
+  Duration lifetime_ = 1h;
   int load_count_ = 0;
   CredentialsCache cache_{process_, [this] { return LoadCredentials(); }};
 };
@@ -48,6 +49,13 @@ TEST_F(CredentialsCacheTest, SurvivesAProviderOutage) {
   key_id_ = "second";
   simulator_.RunFor(2s);
   EXPECT_EQ(GetKeyId(), "second");
+}
+
+TEST_F(CredentialsCacheTest, TheStoreDecidesWhetherNewCredentialsHaveExpired) {
+  lifetime_ = -24h;  // As on a host whose clock is ahead.
+  EXPECT_EQ(GetKeyId(), "first");
+  EXPECT_EQ(GetErrorCode(simulator_.Run(cache_.ReplaceCredentials({"first"}))),
+            ErrorCode::kUnavailable);
 }
 
 TEST_F(CredentialsCacheTest, ReportsMissingCredentials) {

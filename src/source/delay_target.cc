@@ -6,9 +6,6 @@ namespace tidepool {
 namespace {
 
 constexpr int kTargetFactor = 4;
-// The latency of a store without a queue varies up to about this value.
-constexpr Duration kMinTarget = 640ms;
-constexpr Duration kMinRelaxedTarget = 2s;
 constexpr Duration kMinQueueDelay = 50ms;
 
 }  // namespace

@@ -10,6 +10,10 @@ namespace tidepool {
 // reads so far, so slow reads do not raise it. Not thread-safe.
 class DelayTarget {
  public:
+  // The latency of a store without a queue varies up to about this value.
+  static constexpr Duration kMinTarget = 640ms;
+  static constexpr Duration kMinRelaxedTarget = 2s;
+
   // Records a read that took `duration` from its request to its last byte.
   void RecordRead(size_t byte_count, Duration duration);
   // Raises the lower bound of the target by one fixed step, until a read meets the old one.

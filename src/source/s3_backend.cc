@@ -24,6 +24,9 @@ namespace {
 constexpr Duration kStallCheckInterval = 50ms;
 // On a congested link, a live connection often has two retransmission timeouts in a row.
 constexpr Duration kMinCongestedReissueDelay = 1s;
+constexpr int kMaxTimeoutDoublingCount = 5;
+// A request with a doubled timeout may be lost too, so another one is sent at this interval.
+constexpr Duration kRepeatedReissueDelay = 20s;
 constexpr uint64_t kMinResponseCount = 16;
 constexpr size_t kVersionPageSize = 16;
 
@@ -56,6 +59,15 @@ struct RangeTransfer {
   TaskGroup reissued_request;
   TaskGroup stall_monitor;
 };
+
+// A response without the requested bytes says nothing about the object, so the error is retryable.
+Status CheckRangeStart(const HttpHeaders& headers, uint64_t begin) {
+  const std::string_view range = headers.Get("content-range");
+  const bool is_whole_object = range.empty() && headers.Find("etag");
+  if (is_whole_object ? begin == 0 : range.starts_with(std::format("bytes {}-", begin))) return {};
+  return MakeError(ErrorCode::kUnavailable, "Content-Range {:?} does not start at {}", range,
+                   begin);
+}
 
 class S3Backend final : public SourceBackend {
  public:
@@ -90,7 +102,7 @@ class S3Backend final : public SourceBackend {
     if (!response) co_return std::unexpected(response.error());
     const HttpHeaders& headers = response->headers();
     const auto size = ParseDecimal(headers.Get("content-length"));
-    if (!size) co_return MakeError(ErrorCode::kMalformedData, "the response lacks Content-Length");
+    if (!size) co_return MakeError(ErrorCode::kUnavailable, "the response lacks Content-Length");
     // The version "null" exists while versioning is off or suspended, and can be overwritten.
     const std::string_view version_id = headers.Find("x-amz-version-id").value_or("null");
     const bool is_versioned = version_id != "null";
@@ -116,7 +128,7 @@ class S3Backend final : public SourceBackend {
       const auto response = co_await client_.Send({"GET", target});
       if (!response) co_return std::unexpected(response.error());
       auto page = ParseListResponse(response->body);
-      if (!page) co_return std::unexpected(page.error());
+      if (!page) co_return ConvertTransportError(page.error());
       for (S3ObjectInfo& object : page->objects) {
         objects.push_back(
             {std::move(object.key), object.size, object.modification_time, std::move(object.etag)});
@@ -162,8 +174,16 @@ class S3Backend final : public SourceBackend {
   }
 
   HttpClientOptions AddOverloadCheck(HttpClientOptions options) {
-    options.is_server_overloaded = [this] { return IsCongested(); };
+    options.is_server_overloaded = [this, timeout = options.idle_timeout] {
+      return IsCongested() || 2 * last_head_latency_ > timeout;
+    };
     return options;
+  }
+
+  // A store whose latency exceeds a fixed timeout would complete no read.
+  [[nodiscard]] Duration GetIdleTimeout(const BackendRead& read) const {
+    const int factor = 1 << std::min(read.timeout_count, kMaxTimeoutDoublingCount);
+    return std::max(factor * client_.idle_timeout(), 2 * last_head_latency_);
   }
 
   [[nodiscard]] HttpTarget GetObjectTarget(const std::string& key) const {
@@ -201,7 +221,7 @@ class S3Backend final : public SourceBackend {
           (co_await client_.Send({"GET", listing})).and_then([&](const HttpResponse& response) {
             return ParseVersionIds(response.body, key);
           });
-      if (!version_ids) co_return std::unexpected(version_ids.error());
+      if (!version_ids) co_return ConvertTransportError(version_ids.error());
       // Oldest first, so that an interrupted deletion leaves the object listed.
       for (const std::string& version_id : *version_ids | std::views::reverse) {
         HttpTarget target = GetObjectTarget(key);
@@ -245,6 +265,11 @@ class S3Backend final : public SourceBackend {
       transfer.interval = {.start_size = transfer.filled_size};
       transfer.report_time = kNoDeadline;
       transfer.read.on_reissue();
+    }
+    // A listing omits noncurrent versions, so it cannot show that one is missing.
+    if (GetErrorCode(*transfer.status) == ErrorCode::kPermissionDenied &&
+        !transfer.read.version.starts_with(kVersionIdPrefix)) {
+      co_return co_await ExplainDenial(transfer.read.key, transfer.status->error());
     }
     if (!*transfer.status) co_return std::move(*transfer.status);
     window_read.RecordCompletion(transfer.filled_size - start_size);
@@ -294,12 +319,29 @@ class S3Backend final : public SourceBackend {
     transfer.ReportSilence(GetSilenceStart(transfer));
   }
 
+  [[nodiscard]] bool IsStalled(const RangeTransfer& transfer) const {
+    const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
+    const Duration min_delay =
+        IsCongested() ? kMinCongestedReissueDelay : StallPolicy::kMinReissueDelay;
+    return runtime_.clock().Now() >= std::max(stall_time, transfer.activity_time + min_delay) &&
+           client_.last_receive_time() > stall_time;
+  }
+
+  [[nodiscard]] bool IsRetryUnanswered(const RangeTransfer& transfer, TimePoint send_time) const {
+    return transfer.read.timeout_count > 0 && !transfer.original_request.empty() &&
+           runtime_.clock().Now() >
+               std::max(GetSilenceStart(transfer),
+                        std::max(send_time, transfer.activity_time) + kRepeatedReissueDelay);
+  }
+
   // Reports the progress of `transfer` to the window. Requests its missing bytes on a new
   // connection if it starves, or stalls while the store responds to other requests. Stops it if it
   // needs another receive window.
   Task<> MonitorTransfer(RangeTransfer& transfer) {
-    for (bool is_reissued = false;;) {
+    for (std::optional<TimePoint> reissue_time;;) {
       co_await runtime_.clock().Sleep(kStallCheckInterval);
+      // A request ends a few suspensions after its last byte, and leaves nothing to request.
+      if (transfer.filled_size == GetTotalSize(transfer.read.destinations)) co_return;
       const TimePoint now = runtime_.clock().Now();
       transfer.window_read.RecordAge();
       ReportBodyProgress(transfer);
@@ -309,20 +351,17 @@ class S3Backend final : public SourceBackend {
         co_return;
       }
       transfer.ReportSilence(GetSilenceStart(transfer));
-      const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
-      const TimePoint reissue_time = std::max(
-          stall_time, transfer.activity_time + (IsCongested() ? kMinCongestedReissueDelay
-                                                              : StallPolicy::kMinReissueDelay));
       if (!transfer.has_small_window &&
           starvation_.CheckStarvation(transfer.interval, transfer.filled_size,
                                       slow_link_.GetSmallWindowRate(GetBaseLatency(), now), now)) {
         // The new connection replaces the old one, so the link gets no additional flow.
         transfer.CancelRequests();
-      } else if (is_reissued || now < reissue_time || client_.last_receive_time() <= stall_time ||
-                 !stall_policy_.TrySpendBudget()) {
+      } else if (IsRetryUnanswered(transfer, reissue_time.value_or(transfer.activity_time))) {
+        transfer.reissued_request.CancelAll();
+      } else if (reissue_time || !IsStalled(transfer) || !stall_policy_.TrySpendBudget()) {
         continue;
       }
-      is_reissued = true;
+      reissue_time = now;
       transfer.read.on_reissue();
       transfer.reissued_request.Spawn(RunRequest(transfer, /*is_reissue=*/true));
     }
@@ -368,22 +407,23 @@ class S3Backend final : public SourceBackend {
       RecordActivity(transfer);
       if (transfer.stall_monitor.empty()) transfer.stall_monitor.Spawn(MonitorTransfer(transfer));
     };
-    operation.send_options = {start_monitor, is_reissue, end - begin, transfer.has_small_window};
+    operation.send_options = {start_monitor, is_reissue, end - begin, transfer.has_small_window,
+                              GetIdleTimeout(read)};
+    // A repeated reissue is cancelled because its connection seems dead, so that is not drained.
+    if (is_reissue && read.timeout_count > 0) operation.send_options.expected_body_size.reset();
     auto response = co_await client_.OpenStream(std::move(operation));
     if (!response) co_return std::unexpected(response.error());
     const TimePoint now = runtime_.clock().Now();
     record_activity();
     if (transfer.report_time == kNoDeadline) transfer.window_read.RecordHead();
     ++response_count_;
-    min_head_latency_ = std::min(min_head_latency_, now - send_time);
+    // The bound keeps a long pause of this process from becoming the next timeout.
+    last_head_latency_ = std::min(now - send_time, GetIdleTimeout(read));
+    min_head_latency_ = std::min(min_head_latency_, last_head_latency_);
     transfer.interval.start_time = std::min(transfer.interval.start_time, now);
     transfer.report_time = std::min(transfer.report_time, now);
     stall_policy_.RecordResponse(now - send_time, now);
-    const std::string_view range = response->headers().Find("content-range").value_or("bytes 0-");
-    if (!range.starts_with(std::format("bytes {}-", begin))) {
-      co_return MakeError(ErrorCode::kMalformedData, "Content-Range {:?} does not start at {}",
-                          range, begin);
-    }
+    if (Status status = CheckRangeStart(response->headers(), begin); !status) co_return status;
     for (const ReadDestination& part : DropPrefix(read.destinations, skipped_size)) {
       const Buffer destination = part.get_buffer();
       const auto record_progress = [&, start = transfer.filled_size](size_t size) {
@@ -392,7 +432,7 @@ class S3Backend final : public SourceBackend {
         if (read.offset + transfer.filled_size < end) read.on_progress(transfer.filled_size);
       };
       const auto count = co_await response->ReadBody(destination.span(), record_progress);
-      if (!count) co_return std::unexpected(count.error());
+      if (!count) co_return ConvertTransportError(count.error());
       if (*count < destination.size()) {
         co_return MakeError(ErrorCode::kOutOfRange, "the object ends before offset {}", end);
       }
@@ -407,6 +447,7 @@ class S3Backend final : public SourceBackend {
   S3Client client_;
   uint64_t response_count_ = 0;  // Of reads.
   Duration min_head_latency_ = Duration::max();
+  Duration last_head_latency_{};
   StallPolicy stall_policy_;
   StarvationDetector starvation_;
   SlowLinkDetector slow_link_;

@@ -8,9 +8,23 @@
 namespace tidepool {
 namespace {
 
-Task<S3Error> ReadError(HttpResponseStream& response) {
-  const auto body = co_await response.ReadWholeBody();
-  co_return S3Error::ParseResponse(response.status(), body.value_or(""));
+// S3 accepts a difference of 15 minutes.
+constexpr Duration kMaxClockSkew = 4min;
+
+// Returns the time of `response` if it is far from `signing_time`.
+std::optional<WallTime> FindSkewedTime(const HttpResponseStream& response, WallTime signing_time) {
+  const auto time = ParseHttpDate(response.headers().Get("date"));
+  constexpr auto kMaxTime = std::chrono::floor<std::chrono::seconds>(WallTime::max());
+  if (!time || *time < std::chrono::sys_seconds() || *time >= kMaxTime) return std::nullopt;
+  if (std::chrono::abs(*time - signing_time) <= kMaxClockSkew) return std::nullopt;
+  return *time;
+}
+
+// Status 400 can be a throttle or an expired token, 403 a wrong clock, and 404 a proxy's own.
+bool IsAmbiguousHeadError(const HttpResponseStream& response, WallTime signing_time) {
+  return response.status() == 400 ||
+         (response.status() == 403 && FindSkewedTime(response, signing_time)) ||
+         (response.status() == 404 && !response.headers().Find("x-amz-request-id"));
 }
 
 bool MayRejectCredentials(const S3Error& error) {
@@ -18,6 +32,11 @@ bool MayRejectCredentials(const S3Error& error) {
 }
 
 }  // namespace
+
+std::unexpected<Error> ConvertTransportError(Error error) {
+  if (error.code == ErrorCode::kMalformedData) error.code = ErrorCode::kUnavailable;
+  return std::unexpected(std::move(error));
+}
 
 S3Client::S3Client(Runtime& runtime, HttpClientOptions options, std::string region,
                    std::unique_ptr<CredentialsCache> credentials)
@@ -29,23 +48,30 @@ S3Client::S3Client(Runtime& runtime, HttpClientOptions options, std::string regi
 Task<Result<HttpResponse>> S3Client::Send(S3Operation operation) {
   auto stream = co_await OpenStream(std::move(operation));
   if (!stream) co_return std::unexpected(stream.error());
-  co_return (co_await stream->ReadWholeBody()).transform([&](std::string body) {
-    return HttpResponse{stream->status(), stream->headers(), std::move(body)};
-  });
+  auto body = co_await stream->ReadWholeBody();
+  if (!body) co_return ConvertTransportError(body.error());
+  // A store can fail after it has sent status 200. The AWS SDKs treat that as status 500.
+  if (body->contains("<Error>")) {
+    const S3Error error = S3Error::ParseResponse(500, *body);
+    if (!error.code.empty()) co_return std::unexpected(error.ToError());
+  }
+  co_return HttpResponse{stream->status(), stream->headers(), std::move(*body)};
 }
 
 Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto credentials = co_await credentials_->GetCredentials();
     if (!credentials) co_return std::unexpected(credentials.error());
-    auto response = co_await SendSigned(operation, *credentials);
-    if (!response || response->status() < 300) co_return response;
-    S3Error error = co_await ReadError(*response);
-    if (operation.method == "HEAD" && error.status == 400) {
-      Result<S3Error> cause = co_await FetchHeadError(operation, *credentials);
-      if (!cause) co_return std::unexpected(cause.error());
-      error = std::move(*cause);
-    }
+    const WallTime signing_time = GetSigningTime();
+    auto response = co_await SendSigned(operation, *credentials, signing_time);
+    if (!response) co_return ConvertTransportError(response.error());
+    if (response->status() < 300) co_return response;
+    auto get_error = operation.method == "HEAD" && IsAmbiguousHeadError(*response, signing_time)
+                         ? FetchHeadError(operation, *credentials)
+                         : ReadError(*response, signing_time);
+    const Result<S3Error> cause = co_await get_error;
+    if (!cause) co_return std::unexpected(cause.error());
+    const S3Error& error = *cause;
     if (is_first_attempt && MayRejectCredentials(error)) {
       const Result<bool> is_replaced = co_await credentials_->ReplaceCredentials(*credentials);
       if (!is_replaced) co_return AddContext(is_replaced.error(), error.ToError().message);
@@ -55,10 +81,36 @@ Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
   }
 }
 
+WallTime S3Client::GetSigningTime() const {
+  const Clock& clock = runtime_.clock();
+  return store_clock_origin_ ? *store_clock_origin_ + clock.Now().time_since_epoch()
+                             : clock.GetWallTime();
+}
+
+Task<Result<S3Error>> S3Client::ReadError(HttpResponseStream& response, WallTime signing_time) {
+  const auto body = co_await response.ReadWholeBody();
+  S3Error error = S3Error::ParseResponse(response.status(), body.value_or(""));
+  if (!body && !error.ToError().IsRetryable()) {
+    co_return MakeError(ErrorCode::kUnavailable, "HTTP status {} without its body: {}",
+                        error.status, body.error().message);
+  }
+  // A reverse proxy answers so while it has no route to a restarting store.
+  if (error.status == 404 && error.code.empty() && !response.headers().Find("x-amz-request-id")) {
+    co_return MakeError(ErrorCode::kUnavailable, "HTTP status 404 from {} is not an S3 response",
+                        client_.options().host);
+  }
+  if (error.code == "RequestTimeTooSkewed") {
+    store_clock_origin_ = FindSkewedTime(response, signing_time).transform([&](WallTime time) {
+      return time - runtime_.clock().Now().time_since_epoch();
+    });
+  }
+  co_return error;
+}
+
 Task<Result<HttpResponseStream>> S3Client::SendSigned(const S3Operation& operation,
-                                                      const S3Credentials& credentials) {
-  const SigningContext context{credentials, client_.options().host, region_,
-                               runtime_.clock().GetWallTime()};
+                                                      const S3Credentials& credentials,
+                                                      WallTime signing_time) {
+  const SigningContext context{credentials, client_.options().host, region_, signing_time};
   return client_.OpenStream(
       {operation.method, FormatHttpTarget(operation.target),
        SignRequest(operation.method, operation.target, operation.headers, context), operation.body},
@@ -68,12 +120,13 @@ Task<Result<HttpResponseStream>> S3Client::SendSigned(const S3Operation& operati
 Task<Result<S3Error>> S3Client::FetchHeadError(S3Operation operation, S3Credentials credentials) {
   operation.method = "GET";
   operation.headers.Add("range", "bytes=0-0");
-  auto response = co_await SendSigned(operation, credentials);
-  if (!response) co_return std::unexpected(response.error());
+  const WallTime signing_time = GetSigningTime();
+  auto response = co_await SendSigned(operation, credentials, signing_time);
+  if (!response) co_return ConvertTransportError(response.error());
   // Status 416 means that the object is empty.
   if (response->status() >= 300 && response->status() != 416)
-    co_return co_await ReadError(*response);
-  co_return MakeError(ErrorCode::kUnavailable, "HEAD had HTTP status 400, but a later GET did not");
+    co_return co_await ReadError(*response, signing_time);
+  co_return MakeError(ErrorCode::kUnavailable, "a HEAD request failed, but a later GET did not");
 }
 
 }  // namespace tidepool

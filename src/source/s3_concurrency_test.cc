@@ -135,6 +135,25 @@ TEST_F(S3ConcurrencyTest, RecoversFromALatencyThatItDidNotCause) {
   EXPECT_GT(MeasureReadRate(6s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
 }
 
+TEST_F(S3ConcurrencyTest, RecoversFromAConstantLatencyOfSeconds) {
+  latency_ = 20ms;
+  StartReaders(500);
+  simulator_.RunFor(500ms);
+  latency_ = 2500ms;
+  simulator_.RunFor(30s);
+  EXPECT_GT(MeasureReadRate(30s), 0.9 * kMaxConcurrency / ToSeconds(latency_));
+}
+
+TEST_F(S3ConcurrencyTest, RecoversFromAVariableLatencyOfSeconds) {
+  latency_ = 20ms;
+  StartReaders(500);
+  simulator_.RunFor(500ms);
+  latency_ = 4s;
+  latency_sigma_ = 0.3;
+  simulator_.RunFor(3min);
+  EXPECT_GT(MeasureReadRate(1min), 0.8 * kMaxConcurrency / ToSeconds(latency_));
+}
+
 TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
   workers_.SetCapacity(8);
   StartReaders(500);

@@ -44,6 +44,7 @@ struct BackendRead {
   Demand* demanded = nullptr;           // See SourceReadOptions.
   TimePoint* silence_start = nullptr;   // See SourceReadOptions.
   Duration lateness{};                  // How long it was overdue when it reached the SourceStore.
+  int timeout_count = 0;  // Attempts that have timed out since the read last received a byte.
 };
 
 // Makes single attempts of SourceStore's operations on one directory, bucket or server.

@@ -221,6 +221,7 @@ class RetryingSourceStore final : public SourceStore {
     const Duration lateness = clock_.Now() - policy.urgency.GetDeadline(clock_.Now());
     RequestScheduler* scheduler = &target->endpoint->early_reads;
     size_t filled_size = 0;
+    int timeout_count = 0;
     const auto attempt = [&]() -> Task<Status> {
       const size_t start = filled_size;
       if (start == GetTotalSize(destinations)) co_return {};
@@ -233,6 +234,7 @@ class RetryingSourceStore final : public SourceStore {
       read.demanded = policy.demanded;
       read.silence_start = silence_start;
       read.lateness = lateness;
+      read.timeout_count = timeout_count;
       read.on_reissue = [this] {
         router_->statistics().request_count.Add();
         router_->statistics().retry_count.Add();
@@ -241,9 +243,12 @@ class RetryingSourceStore final : public SourceStore {
       read.on_progress = [&](size_t count) {
         router_->statistics().read_bytes.Add(start + count - filled_size);
         filled_size = start + count;
+        timeout_count = 0;
         if (on_progress) on_progress(filled_size);
       };
-      co_return co_await target->backend().Read(std::move(read));
+      const Status result = co_await target->backend().Read(std::move(read));
+      if (GetErrorCode(result) == ErrorCode::kDeadlineExceeded) ++timeout_count;
+      co_return result;
     };
     std::optional<Status> status;
     if (policy.urgency.IsEarly(clock_.Now())) {

@@ -51,7 +51,7 @@ class TidepoolSource:
 class MinioSource:
     """A plain S3 store, which sends no heartbeats. It has no TLS."""
 
-    clock_offsets_s = (-600, 0, 600)  # S3 refuses a signature whose time is off by 15 minutes.
+    clock_offsets_s = TidepoolSource.clock_offsets_s
 
     def __init__(self, endpoint):
         self._endpoint = endpoint

@@ -7,6 +7,7 @@ import os
 import re
 import secrets
 import select
+import shutil
 import socket
 import socketserver
 import subprocess
@@ -159,6 +160,21 @@ def test_documented_policies_suffice(start_cluster, minio, is_versioned):
         cluster.publish("model", {"weights": b"new"})
     cluster.run("delete", "model@1")
     assert cluster.run_json("gc")["freed_bytes"] == len(CONTENT)
+
+
+@pytest.mark.parametrize("day_count", [-400, 400])
+def test_a_host_with_a_wrong_clock_publishes_and_reads(start_cluster, minio, tmp_path, day_count):
+    source = f"s3://{minio.create_bucket()}"
+    cluster = start_cluster("--source", source, host_count=0, environment=minio.environment)
+    offset_path = tmp_path / "clock_offset"
+    offset_path.write_text(str(day_count * 86_400))
+    library = Path(shutil.which("tidepool")).with_name("libclock_offset.so")
+    assert library.exists()
+    prefix = ["env", f"LD_PRELOAD={library}", f"CLOCK_OFFSET_FILE={offset_path}"]
+    prefix.append("ASAN_OPTIONS=verify_asan_link_order=0")
+
+    cluster.publish("model", {"weights": CONTENT}, command_prefix=prefix)
+    assert cluster.run_json("verify", "model", command_prefix=prefix)["damaged_count"] == 0
 
 
 class TunnelHandler(BaseHTTPRequestHandler):
