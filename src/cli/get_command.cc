@@ -21,9 +21,20 @@ struct DownloadTarget {
   }
 };
 
+// Returns the path that a write to `path` would reach, which need not exist. A link in /proc names
+// an open descriptor and not a path, so it is not followed.
+fs::path FollowLinks(fs::path path) {
+  while (fs::is_symlink(path)) {
+    const fs::path directory = fs::canonical(fs::absolute(path).parent_path());
+    if (directory.native().starts_with("/proc/")) break;
+    path = directory / fs::read_symlink(path);
+  }
+  return path;
+}
+
 DownloadTarget GetDownloadTarget(const ObjectSelection& selection, const fs::path& output) {
   if (selection.object() && output.has_filename() && !fs::is_directory(output)) {
-    const fs::path path = fs::is_symlink(output) ? fs::canonical(output) : fs::absolute(output);
+    const fs::path path = fs::absolute(FollowLinks(output));
     return {.directory = path.parent_path(), .file_name = path.filename()};
   }
   return {.directory = output, .prefix_length = selection.prefix().rfind('/') + 1};
@@ -31,7 +42,9 @@ DownloadTarget GetDownloadTarget(const ObjectSelection& selection, const fs::pat
 
 Status RunGet(const VersionContext& context, const ObjectSelection& selection,
               const fs::path& output) {
-  if (output == "-" || fs::is_other(output)) {
+  // is_other() throws for a cycle of links.
+  if (output == "-" || fs::is_other(output) ||
+      (!fs::is_directory(output) && fs::is_symlink(FollowLinks(output)))) {
     return MakeError(
         ErrorCode::kInvalidArgument,
         "{} is neither a regular file nor a directory; 'tidepool cat' writes to a stream",

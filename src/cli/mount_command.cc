@@ -31,6 +31,7 @@ Status MountVersion(const VersionContext& context, MountOptions options) {
   options.on_mounted = [&] {
     PrintMounted(context.version.GetInfo(), options.mountpoint, context.is_json);
   };
+  options.is_interrupted = IsInterrupted;
   return RunMount(context.version, options);
 }
 

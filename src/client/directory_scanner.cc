@@ -31,9 +31,11 @@ Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
   return {};
 }
 
+// The inodes show a file that was moved over another.
 uint64_t HashNames(const std::vector<DirectoryEntry>& entries) {
   uint64_t hash = 0;
-  for (const DirectoryEntry& entry : entries) hash = ComputeHash64(AsBytes(entry.name), hash);
+  for (const DirectoryEntry& entry : entries)
+    hash = ComputeHash64(AsBytes(entry.name), hash + entry.info.inode);
   return hash;
 }
 

@@ -79,9 +79,9 @@ bool HasTidepoolMount(const std::filesystem::path& mountpoint) {
 }
 
 // Unmounting takes a path and removes its topmost mount, so mounts must not be stacked.
-Status WaitForPreviousMount(const std::filesystem::path& mountpoint) {
+Status WaitForPreviousMount(const std::filesystem::path& mountpoint, const MountOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + kPreviousMountTimeout;
-  while (HasTidepoolMount(mountpoint)) {
+  while (!options.is_interrupted() && HasTidepoolMount(mountpoint)) {
     if (std::chrono::steady_clock::now() > deadline) {
       return MakeError(
           ErrorCode::kConflict,
@@ -105,7 +105,7 @@ std::optional<std::pair<uint32_t, uint32_t>> GetDeviceNumber(const std::filesyst
 Status RunMount(Version version, const MountOptions& options) {
   std::error_code error;
   const std::filesystem::path mountpoint = std::filesystem::canonical(options.mountpoint, error);
-  if (Status status = WaitForPreviousMount(mountpoint); !status) return status;
+  if (Status status = WaitForPreviousMount(mountpoint, options); !status) return status;
   if (error || !std::filesystem::is_directory(mountpoint, error)) {
     return MakeSystemError(error ? error.value() : ENOTDIR,
                            std::format("mountpoint {}", options.mountpoint.string()));
@@ -113,6 +113,8 @@ Status RunMount(Version version, const MountOptions& options) {
   // libfuse installs its handlers only for signals that have the default disposition.
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, SIG_DFL);
+  if (options.is_interrupted())
+    return MakeError(ErrorCode::kCancelled, "the mount was interrupted");
   MountState state = {std::move(version), PageCacheLoader(mountpoint)};
   const FusePointer file_system = CreateFileSystem(state, options);
   if (!file_system || fuse_set_signal_handlers(fuse_get_session(file_system.get())) != 0) {

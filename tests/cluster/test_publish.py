@@ -223,16 +223,17 @@ def test_write_through_a_mapping_publishes_nothing(start_cluster, command, paren
     cluster.run("ls", "model", exit_code=3)
 
 
-def test_file_that_moves_into_a_listed_directory_is_not_omitted(start_cluster, tmp_path):
+@pytest.mark.parametrize("target", ["a/moved", "a/.index"])
+def test_file_that_moves_into_a_listed_directory_is_not_omitted(start_cluster, tmp_path, target):
     cluster = start_slow_cluster(start_cluster)
     shards = {f"a/{index}": bytes(5 * MIB) for index in range(32)}
-    write_tree(tmp_path, shards | {"z/moved": b"content"})
+    write_tree(tmp_path, shards | {"a/.index": bytes(5 * MIB), "z/moved": b"content"})
 
     with cluster.spawn("publish", "model", tmp_path, text=True) as publisher:
         wait_for_upload(cluster)
-        (tmp_path / "z/moved").rename(tmp_path / "a/moved")
+        (tmp_path / "z/moved").rename(tmp_path / target)
         cluster.set_source_limits("")
-        assert "renamed" in publisher.communicate()[1]
+        assert "changed" in publisher.communicate()[1]
 
     assert publisher.returncode == 5
     cluster.run("ls", "model", exit_code=3)

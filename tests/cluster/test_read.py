@@ -246,8 +246,17 @@ def test_verify_reads_a_block_of_small_objects_once(start_cluster):
     assert [entry["key"] for entry in report["damaged_objects"]] == sorted(first_block_keys)
 
 
-def test_get_writes_through_a_link_that_is_its_output(cluster, tokens, tmp_path):
-    link = write_tree(tmp_path, {"target": b"old"}) / "link"
+def test_get_refuses_a_link_to_a_descriptor(cluster, tokens, tmp_path):
+    path = write_tree(tmp_path, {"log": b"earlier"}) / "log"
+    with path.open("ab") as file:
+        output = f"/dev/fd/{file.fileno()}"
+        cluster.run("get", f"{tokens}/empty", output, pass_fds=[file.fileno()], exit_code=2)
+    assert path.read_bytes() == b"earlier"
+
+
+@pytest.mark.parametrize("files", [{}, {"target": b"old"}])
+def test_get_writes_through_a_link_that_is_its_output(cluster, tokens, tmp_path, files):
+    link = write_tree(tmp_path, files) / "link"
     link.symlink_to("target")
     cluster.run("get", f"{tokens}/training-notes", link)
     assert link.is_symlink()

@@ -301,3 +301,14 @@ def test_blocked_reader_outside_the_pid_namespace_can_be_killed(start_cluster, m
         wait_until(lambda: "(dd) D" in Path(f"/proc/{reader.pid}/stat").read_text())
         reader.kill()
         assert reader.wait(timeout=3) == -signal.SIGKILL
+
+
+def test_mount_that_waits_for_its_predecessor_can_be_terminated(
+    cluster, dataset, mount_version, mountpoint
+):
+    cluster.publish(dataset, {"key": b"content"})
+    mount_version(dataset)
+    with cluster.spawn("mount", dataset, mountpoint) as process:
+        cluster.wait_for_pin_count(dataset, 2)
+        process.terminate()
+    assert process.returncode == 130
