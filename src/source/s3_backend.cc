@@ -24,6 +24,7 @@ namespace {
 constexpr Duration kStallCheckInterval = 50ms;
 // On a congested link, a live connection often has two retransmission timeouts in a row.
 constexpr Duration kMinCongestedReissueDelay = 1s;
+constexpr Duration kMinSecondReissueDelay = 2s;
 constexpr int kMaxTimeoutDoublingCount = 5;
 // A request with a doubled timeout may be lost too, so another one is sent at this interval.
 constexpr Duration kRepeatedReissueDelay = 20s;
@@ -319,7 +320,14 @@ class S3Backend final : public SourceBackend {
     transfer.ReportSilence(GetSilenceStart(transfer));
   }
 
-  [[nodiscard]] bool IsStalled(const RangeTransfer& transfer) const {
+  [[nodiscard]] bool IsStalled(const RangeTransfer& transfer,
+                               std::optional<TimePoint> reissue_time) const {
+    // A reissued request can be lost too. The next one follows once the silence has tripled.
+    if (reissue_time &&
+        runtime_.clock().Now() - transfer.activity_time <
+            std::max(kMinSecondReissueDelay, 3 * (*reissue_time - transfer.activity_time))) {
+      return false;
+    }
     const TimePoint stall_time = stall_policy_.GetStallTime(transfer.activity_time);
     const Duration min_delay =
         IsCongested() ? kMinCongestedReissueDelay : StallPolicy::kMinReissueDelay;
@@ -356,9 +364,10 @@ class S3Backend final : public SourceBackend {
                                       slow_link_.GetSmallWindowRate(GetBaseLatency(), now), now)) {
         // The new connection replaces the old one, so the link gets no additional flow.
         transfer.CancelRequests();
-      } else if (IsRetryUnanswered(transfer, reissue_time.value_or(transfer.activity_time))) {
+      } else if (IsRetryUnanswered(transfer, reissue_time.value_or(transfer.activity_time)) ||
+                 (IsStalled(transfer, reissue_time) && stall_policy_.TrySpendBudget())) {
         transfer.reissued_request.CancelAll();
-      } else if (reissue_time || !IsStalled(transfer) || !stall_policy_.TrySpendBudget()) {
+      } else {
         continue;
       }
       reissue_time = now;

@@ -61,7 +61,12 @@ class S3BackendTest : public ::testing::Test {
     const std::string head = std::format(
         "HTTP/1.1 206 Partial Content\r\ncontent-range: bytes {}\r\ncontent-length: {}\r\n\r\n",
         range, size);
-    co_await server_.clock().Sleep(head_delay_);
+    Duration delay = head_delay_;
+    if (request.method == "GET" && !next_head_delays_.empty()) {
+      delay = next_head_delays_.front();
+      next_head_delays_.pop_front();
+    }
+    co_await server_.clock().Sleep(delay);
     std::ignore = co_await stream.Write(AsBytes(head));
     if (request.method == "HEAD") co_return;
     co_await server_.clock().Sleep(body_delay_);
@@ -81,6 +86,7 @@ class S3BackendTest : public ::testing::Test {
   SimProcess& client_ = simulator_.AddMachine("host").AddProcess();
   const std::string content_ = std::string(kObjectSize, 'x');
   Duration head_delay_ = 10ms;
+  std::deque<Duration> next_head_delays_;  // They override `head_delay_` for GET requests.
   Duration body_delay_{};
   std::deque<std::string> next_responses_;  // Each also closes its connection.
   std::string listing_response_;            // If it is set, all other requests are denied.
@@ -158,6 +164,14 @@ TEST_F(S3BackendTest, ReadsCompleteAtALatencyAboveTheIdleTimeout) {
     ASSERT_TRUE(simulator_.Run(ReadObject(latency + 1s)));
     EXPECT_EQ(request_count_, 1);
   }
+}
+
+TEST_F(S3BackendTest, ALostReissueIsRepeated) {
+  next_head_delays_ = {1h, 1h};
+  tasks_.Spawn([this]() -> Task<> {
+    while (true) std::ignore = co_await store_->Stat({.key = "key"});
+  });
+  EXPECT_TRUE(simulator_.Run(ReadObject(3s)));
 }
 
 TEST_F(S3BackendTest, ALongTimeoutDoesNotDelayTheRecoveryFromLostRequests) {
