@@ -50,6 +50,9 @@ ErrorCode ConvertErrorNumber(int error_number) {
     case ENOSPC:
     case EDQUOT:
       return ErrorCode::kStorageFull;
+    case EMFILE:
+    case ENFILE:
+      return ErrorCode::kOverloaded;
     default:
       return ErrorCode::kIoError;
   }

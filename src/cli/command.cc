@@ -138,6 +138,8 @@ void SetAction(CLI::App& command, std::function<Status()> action) {
       status = action().and_then(FlushOutput);
     } catch (const std::filesystem::filesystem_error& error) {
       status = MakeSystemError(error.code().value(), error.path1().string());
+    } catch (const std::system_error& error) {
+      status = MakeSystemError(error.code().value(), "cannot run " + command.get_name());
     }
     if (status) return;
     const CLI::Option* json_flag = command.get_option_no_throw("--json");

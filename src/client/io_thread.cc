@@ -4,6 +4,7 @@
 
 #include <boost/scope/scope_exit.hpp>
 #include <csignal>
+#include <system_error>
 #include <unordered_map>
 #include <utility>
 
@@ -73,13 +74,21 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const ClientConfig& config,
                                                   const ClientOptions& options) {
   Result<Security> security = LoadSecurity(config.security);
   if (!security) return std::unexpected(security.error());
-  auto state = std::make_shared<LoopState>();
+  // This needs a descriptor briefly, and the event loop may take the last ones.
+  ProcessIdentity process = GetSystemProcessTable().GetOwnIdentity();
+  std::shared_ptr<LoopState> state;
+  std::unique_ptr<IoThread> thread;
+  try {
+    state = std::make_shared<LoopState>();
+    thread.reset(new IoThread(state, options.is_interrupted));
+  } catch (const std::system_error& error) {
+    return MakeSystemError(error.code().value(), "cannot start the client's I/O thread");
+  }
   ClientEnvironment environment{.security = *std::move(security),
                                 .host = GetHostName(),
-                                .process = GetSystemProcessTable().GetOwnIdentity(),
+                                .process = std::move(process),
                                 .processes = &GetSystemProcessTable(),
                                 .post = std::bind_front(&EventLoop::Post, state->loop.get())};
-  std::unique_ptr<IoThread> thread(new IoThread(state, options.is_interrupted));
   const Status status = thread->Run([&]() -> Task<Status> {
     state->core = std::make_unique<ClientCore>(*state->loop, config, std::move(environment));
     if (!options.connect_timeout) co_return {};

@@ -12,7 +12,7 @@ namespace tidepool {
 // Returns a number that changes in the child of each fork(). It makes no system call.
 uint64_t GetForkGeneration();
 
-// A lazily created value of which each process has its own. A forked child never uses, locks or
+// A lazily created value of which each process has its own. A forked child never locks or
 // destroys the value of its parent, whose threads may have held any lock at the fork. Thread-safe.
 template <typename T>
 class ProcessLocal {
@@ -27,6 +27,13 @@ class ProcessLocal {
   [[nodiscard]] T* Find() const {
     const Slot* slot = slot_.load(std::memory_order_acquire);
     return IsOwn(slot) ? slot->value.get() : nullptr;
+  }
+
+  // Returns the value of this process or of its nearest ancestor that had one, or null. The caller
+  // may use only its atomic and constant members.
+  [[nodiscard]] const T* FindInherited() const {
+    const Slot* slot = slot_.load(std::memory_order_acquire);
+    return slot == nullptr ? nullptr : slot->value.get();
   }
 
   // `create` returns a Result<std::unique_ptr<T>>. No lock is held, so racing threads may each call

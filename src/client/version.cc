@@ -14,7 +14,8 @@ namespace {
 
 // Releases the pin of `pinned` on destruction.
 struct ScopedPin {
-  explicit ScopedPin(std::shared_ptr<PinnedReader> pinned) : pinned(std::move(pinned)) {}
+  explicit ScopedPin(std::shared_ptr<PinnedReader> pinned, std::vector<std::string> ancestors = {})
+      : pinned(std::move(pinned)), ancestor_pins(std::move(ancestors)) {}
   ScopedPin(ScopedPin&&) = delete;
 
   ~ScopedPin() {
@@ -23,7 +24,16 @@ struct ScopedPin {
     thread.Post([pinned = std::move(pinned)] {});  // Only that thread may destroy it.
   }
 
+  // Returns the pins from which a forked child can pin the version, nearest process first.
+  [[nodiscard]] std::vector<std::string> ListPinsForChild() const {
+    std::vector<std::string> pins = ancestor_pins;
+    if (const VersionReader* reader = pinned->FindReader())
+      pins.insert(pins.begin(), reader->pin());
+    return pins;
+  }
+
   std::shared_ptr<PinnedReader> pinned;
+  std::vector<std::string> ancestor_pins;
 };
 
 struct OpenReader {
@@ -32,10 +42,16 @@ struct OpenReader {
 };
 
 Task<Result<std::shared_ptr<VersionReader>>> OpenInCore(ClientCore& core, OpenRequest request,
-                                                        std::string job, bool is_forked) {
-  auto reader = co_await core.Open(std::move(request), std::move(job));
+                                                        std::string job,
+                                                        std::vector<std::string> ancestor_pins) {
+  if (ancestor_pins.empty()) co_return co_await core.Open(std::move(request), std::move(job));
+  Result<std::shared_ptr<VersionReader>> reader;
+  for (const std::string& pin : ancestor_pins) {
+    request.parent_pin = pin;
+    reader = co_await core.Open(request, job);
+    if (GetErrorCode(reader) != ErrorCode::kNotFound) co_return reader;
+  }
   // A forked child pins during its first call, whose kNotFound would mean that a key is absent.
-  if (!is_forked || GetErrorCode(reader) != ErrorCode::kNotFound) co_return reader;
   co_return MakeError(ErrorCode::kConflict, "cannot pin the version of the parent process: {}",
                       reader.error().message);
 }
@@ -75,9 +91,13 @@ class Version::Impl {
     const auto create_pin = [&]() -> Result<std::unique_ptr<ScopedPin>> {
       if (is_preview_)
         return MakeError(ErrorCode::kInvalidArgument, "the preview belongs to the parent process");
+      std::vector<std::string> pins;
+      if (const ScopedPin* inherited = pin_.FindInherited()) pins = inherited->ListPinsForChild();
       return client_->GetThread().transform([&](IoThread* thread) {
-        return std::make_unique<ScopedPin>(std::make_shared<PinnedReader>(
-            *thread, std::bind_back(OpenInCore, request_, job_, info_.number != 0)));
+        return std::make_unique<ScopedPin>(
+            std::make_shared<PinnedReader>(*thread,
+                                           std::bind_back(OpenInCore, request_, job_, pins)),
+            pins);
       });
     };
     return pin_.GetOrCreate(create_pin).transform([](ScopedPin* pin) { return pin->pinned.get(); });

@@ -27,6 +27,7 @@ constexpr auto kActions = std::to_array<MethodAction>({
     {kSetRetention.GetId(), "set_retention"},
     {kCollectGarbage.GetId(), "gc"},
     {kRecoverCatalog.GetId(), "recover"},
+    {kPrepareHostRelease.GetId(), "release_host"},
     {kReleaseHost.GetId(), "release_host"},
 });
 

@@ -30,16 +30,15 @@ class HostAgentImpl final : public HostAgent {
         activity_sender_(rpc, options_.metadata),
         markers_(runtime, *options_.processes),
         pins_(runtime, service_,
-              {.host = options_.member.name,
-               .boot_ids = {boot_id_},
-               .processes = options_.processes}),
+              {.host = options_.member.name, .boot_ids = {boot_id_}, .markers = &markers_}),
         boot_file_(
             runtime.disk(), options_.state_directory, "boots.state",
             [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),
         pin_file_(runtime.disk(), options_.state_directory, "pins.state",
                   [this] { return Serialize(pins_.ExportState()); }),
-        membership_(runtime, rpc, options_, [this](uint64_t round_id) {
-          if (round_id != pins_.round_id()) round_changed_.NotifyAll();
+        membership_(runtime, rpc, options_, [this](uint64_t round_id, bool has_new_grants) {
+          if (has_new_grants) ++grants_change_count_;
+          if (round_id != pins_.round_id() || has_new_grants) round_changed_.NotifyAll();
           // The node follows its member list to a cluster that has replaced the earlier one.
           const std::string cluster_id = membership_.cache().MakeRequest().cluster_id;
           if (!cluster_id.empty() && cluster_id != service_.cluster_id())
@@ -50,6 +49,8 @@ class HostAgentImpl final : public HostAgent {
     const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
     std::ignore = co_await markers_.Refresh();
     pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history, markers_);
+    session_marker_ = options_.processes->AddMarker(ComputeMarkerId(pins_.id(), PinRole::kSession))
+                          .value_or(nullptr);
     boot_file_.StartSave();
     pin_file_.StartSave();
     co_await membership_.LoadAndStart(pins_.id());
@@ -117,16 +118,17 @@ class HostAgentImpl final : public HostAgent {
                        request.holders.size());
     }
     // The kernel translates the PID of a client in a container into this node's namespace.
-    ProcessIdentity process = DecodeHolder(request.holders.front());
+    const wire::HolderT reported = request.holders.front();
+    ProcessIdentity process = DecodeHolder(reported);
     if (peer.process && peer.process->pid != 0) {
       process = options_.processes->FindProcess(peer.process->pid).value_or(process);
     }
     // A sandbox can report a boot id of its own, which must not count as proof of a reboot.
     if (std::exchange(process.boot_id, boot_id_) != boot_id_) process.pid_namespace = 0;
     wire::HolderT& holder = request.holders.front();
-    const uint64_t open_id = holder.open_id;
     holder = EncodeHolder(process, peer.name);
-    holder.open_id = open_id;
+    holder.open_id = reported.open_id;
+    if (reported.boot_id == boot_id_) holder.marker_id = reported.marker_id;
     return {};
   }
 
@@ -139,11 +141,22 @@ class HostAgentImpl final : public HostAgent {
             .cluster_id = membership_.cache().MakeRequest().cluster_id};
   }
 
+  // A client that holds no markers releases its pin without regard to the processes that share it.
+  [[nodiscard]] bool IsReleasedThroughNode(const std::string& pin) const {
+    const wire::HolderT* holder = pins_.FindHolder(pin);
+    return holder != nullptr &&
+           (holder->marker_id != 0 || markers_.HasHolder(pin) || markers_.HasClientEnded(*holder));
+  }
+
   Task<Result<wire::LocalOpenReplyT>> HandleShare(wire::PinGroupT request,
                                                   const PeerIdentity& peer) {
     if (const Status status = IdentifyHolder(request, peer); !status)
       co_return std::unexpected(status.error());
     const std::string& pin = request.parent_pin;
+    if (!IsReleasedThroughNode(pin) && pins_.FindVersion(pin) != nullptr)
+      std::ignore = co_await markers_.Refresh();
+    if (!IsReleasedThroughNode(pin) || checked_grants_change_count_ != grants_change_count_)
+      co_return MakeMissingPinError(request.dataset, pin);
     const wire::VersionT* version = pins_.FindVersion(pin);
     const bool is_observable =
         markers_.is_supported() && request.holders.front().pid_namespace == pid_namespace_;
@@ -241,14 +254,14 @@ class HostAgentImpl final : public HostAgent {
 
   [[nodiscard]] bool HasEnded(const wire::HolderT& holder) const {
     return std::ranges::contains(abandoned_opens_, std::pair(holder.owner, holder.open_id)) ||
-           options_.processes->HasExited(DecodeHolder(holder));
+           markers_.HasClientEnded(holder);
   }
 
   Task<> ReleaseUnheldPins(std::vector<wire::PinGroupT> groups) {
     bool is_refreshed = false;
     for (const wire::PinGroupT& group : groups) {
       for (const wire::HolderT& holder : group.holders) {
-        if (!HasEnded(holder)) continue;
+        if (!HasEnded(holder) || pins_.IsOfOtherNode(GetSessionId(group.id))) continue;
         const std::string pin = FormatProcessPinName(group.id, holder.index);
         if (markers_.MayBeShared(pin) && !std::exchange(is_refreshed, true))
           std::ignore = co_await markers_.Refresh();
@@ -269,11 +282,15 @@ class HostAgentImpl final : public HostAgent {
   Task<> SynchronizePins() {
     co_await membership_.members_fetched().Wait();
     while (true) {
+      const uint64_t grants_change_count = grants_change_count_;
+      pins_.set_has_name_conflict(GetErrorCode(CheckJoined()) == ErrorCode::kAlreadyExists);
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
+        checked_grants_change_count_ = grants_change_count;
         co_await ReleaseUnheldPins(*direct_groups);
         pin_file_.StartSave();
       }
+      if (grants_change_count != grants_change_count_) continue;
       const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
       co_await WaitUntil(clock_, clock_.Now() + delay, round_changed_);
     }
@@ -288,6 +305,10 @@ class HostAgentImpl final : public HostAgent {
   Signal round_changed_;
   PinMarkers markers_;
   PinSession pins_;
+  Marker session_marker_;
+  // No pin is shared between a change of the grants and the synchronization that applies it.
+  uint64_t grants_change_count_ = 0;
+  uint64_t checked_grants_change_count_ = 0;
   std::deque<std::pair<std::string, uint64_t>> abandoned_opens_;  // Owner and open id.
   CreationBatcher pin_creations_{
       {}, [this](const auto&, const auto& batch) { return ForwardCreations(batch); }};

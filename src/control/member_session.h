@@ -14,9 +14,10 @@ namespace tidepool {
 // keeps the list across restarts. Not thread-safe; `runtime` and `rpc` must outlive it.
 class MemberSession {
  public:
-  // `on_reply` receives the pin round that each heartbeat's reply names.
+  // `on_reply` receives the pin round that each heartbeat's reply names, and whether its metadata
+  // node has other grants than before.
   MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options,
-                std::function<void(uint64_t round_id)> on_reply);
+                std::function<void(uint64_t round_id, bool has_new_grants)> on_reply);
 
   // Heartbeats keep the pin session `session_id` active.
   Task<> LoadAndStart(std::string session_id);
@@ -43,7 +44,8 @@ class MemberSession {
   Random& random_;
   RpcClient& rpc_;
   HostAgentOptions options_;
-  std::function<void(uint64_t)> on_reply_;
+  std::function<void(uint64_t, bool)> on_reply_;
+  std::map<Address, uint64_t> grants_hashes_;
   std::string boot_id_;
   std::string session_id_;
   int64_t start_time_ms_;

@@ -136,11 +136,24 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
 
 MetaClient::~MetaClient() = default;
 
+wire::HolderT MetaClient::MakeHolder() {
+  if (marker_id_ == 0 && options_.processes != nullptr) {
+    const uint64_t id = runtime_.random()() % kMarkerIdLimit;
+    if (Result<Marker> marker = options_.processes->AddMarker(id)) {
+      marker_ = *std::move(marker);
+      marker_id_ = id;
+    }
+  }
+  wire::HolderT holder = EncodeHolder(options_.process, {});
+  holder.marker_id = marker_id_;
+  return holder;
+}
+
 Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
   wire::PinGroupT group{
       .dataset = request.dataset,
       .version = request.version,
-      .holders = {EncodeHolder(options_.process, {})},
+      .holders = {MakeHolder()},
       .named_pin = request.named_pin,
       .parent_pin = request.parent_pin.substr(0, request.parent_pin.find(kShareSeparator)),
       .draft = request.draft};
@@ -514,8 +527,10 @@ Task<Status> MetaClient::ReleaseHost(std::string host) {
   if (status->needs_recovery)
     co_return MakeError(ErrorCode::kUnavailable, "run `tidepool recover` first");
   const bool is_awaited = std::ranges::contains(status->awaited_hosts, host);
-  co_return DiscardValue(
-      co_await service_->Call(kReleaseHost, {.host = host, .is_awaited = is_awaited}));
+  const Result<wire::HostRequestT> request =
+      co_await service_->Call(kPrepareHostRelease, {.host = host, .is_awaited = is_awaited});
+  if (!request) co_return std::unexpected(request.error());
+  co_return DiscardValue(co_await service_->Call(kReleaseHost, *request));
 }
 
 Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {

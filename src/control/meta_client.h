@@ -126,6 +126,7 @@ class MetaClient {
     Marker marker;
   };
 
+  wire::HolderT MakeHolder();
   Task<Result<ReadPlan>> OpenCopy(const wire::PinGroupT& request);
   Task<Result<ReadPlan>> SharePin(wire::PinGroupT request);
   // Returns only if it succeeds.
@@ -154,6 +155,8 @@ class MetaClient {
   std::map<std::string, NodePin> node_pins_;  // Those that the node holds for this client.
   std::map<std::string, Marker> shared_pins_;
   uint64_t share_count_ = 0;
+  Marker marker_;  // See Holder::marker_id in control.fbs.
+  uint64_t marker_id_ = 0;
   TaskGroup abandon_reporter_;
   TaskGroup tasks_;
 };

@@ -25,10 +25,6 @@ wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner) {
           .owner = std::move(owner)};
 }
 
-ProcessIdentity DecodeHolder(const wire::HolderT& holder) {
-  return {holder.boot_id, holder.pid_namespace, holder.pid, holder.start_time};
-}
-
 PinSession::PinSession(Runtime& runtime, MetaChannel& service, Options options)
     : clock_(runtime.clock()),
       service_(service),
@@ -53,6 +49,7 @@ Task<Status> PinSession::OpenBatch(const OpenBatcher::Batch& batch) {
   group.id = id_prefix_ + std::to_string(++group_count_);
   group.host = options_.host;
   group.is_direct = options_.is_direct;
+  group.is_bound_to_boot = true;
   group.holders.resize(batch.size());
   for (uint32_t index = 0; index < batch.size(); ++index) {
     group.holders[index] = batch[index]->request.holders.front();
@@ -109,6 +106,7 @@ Task<Status> PinSession::Release(std::string dataset, std::string pin) {
 Task<Status> PinSession::ReleaseBatch(const std::string& dataset,
                                       const ReleaseBatcher::Batch& batch) {
   wire::ReleaseRequestT request{.dataset = dataset};
+  if (!options_.is_direct) request.boot_ids = options_.boot_ids;
   for (const auto& entry : batch) request.pins.push_back(entry->request);
   co_return DiscardValue(co_await service_.Call(kReleaseProcessPins, std::move(request)));
 }
@@ -154,12 +152,11 @@ Task<Result<wire::HostPinsT>> PinSession::ExchangePins() {
 }
 
 bool PinSession::HasEnded(const wire::SessionT& session) const {
-  if (options_.processes == nullptr) return false;
+  if (options_.markers == nullptr || IsOfOtherNode(session.id)) return false;
   if (session.boot_id != options_.boot_ids.back() ||
       std::ranges::contains(adopted_session_ids_, session.id))
     return true;
-  return !session.process.empty() &&
-         options_.processes->HasExited(DecodeHolder(session.process.front()));
+  return !session.process.empty() && options_.markers->HasClientEnded(session.process.front());
 }
 
 Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
@@ -172,12 +169,14 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
   std::vector<std::string> adopted_ids;
   for (wire::PinGroupT& group : catalog->groups) {
     if (pending_opens_.contains(group.id)) continue;
-    if (group.id.starts_with(id_prefix_) || earlier_ids.contains(group.id) ||
-        settled_groups_.Contains(group.id)) {
+    if (IsOfOtherNode(GetSessionId(group.id))) {
+      groups_.erase(group.id);  // It may have been adopted while that node was down.
+    } else if (group.id.starts_with(id_prefix_) || earlier_ids.contains(group.id) ||
+               settled_groups_.Contains(group.id)) {
       ReleaseFormerHolders(group);
     } else if (group.is_direct) {
       direct_groups.push_back(std::move(group));
-    } else if (!options_.is_direct) {
+    } else if (!options_.is_direct && !has_name_conflict_) {
       group.round_id = round_id_;
       groups_.emplace(group.id, group);
       adopted_ids.push_back(group.id);
@@ -185,10 +184,16 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
   }
   for (const std::string& id : adopted_ids) settled_groups_.AddThrough(id);
   constexpr size_t kMaxAdoptedSessionCount = 32;
-  adopted_session_ids_.append_range(catalog->adopted_session_ids);
+  if (!has_name_conflict_) adopted_session_ids_.append_range(catalog->adopted_session_ids);
+  std::erase_if(adopted_session_ids_, std::bind_front(&PinSession::IsOfOtherNode, this));
   while (adopted_session_ids_.size() > kMaxAdoptedSessionCount)
     adopted_session_ids_.erase(adopted_session_ids_.begin());
   co_return direct_groups;
+}
+
+bool PinSession::IsOfOtherNode(std::string_view session_id) const {
+  return options_.markers != nullptr && session_id != id_ &&
+         options_.markers->IsHeld(ComputeMarkerId(session_id, PinRole::kSession));
 }
 
 void PinSession::ConfirmPins(const std::set<std::string>& ids,
@@ -202,12 +207,19 @@ void PinSession::ConfirmPins(const std::set<std::string>& ids,
   versions_ = std::move(held_versions);
   for (const wire::PinGroupT& group : listed) {
     for (const std::string& pin : GetPinNames(group)) unconfirmed_pins_.erase(pin);
+    if (const auto held = groups_.find(group.id); held != groups_.end())
+      held->second.is_revoked = group.is_revoked;
   }
 }
 
 void PinSession::ReleaseFormerHolders(const wire::PinGroupT& group) {
   for (const wire::HolderT& holder : group.holders) {
-    if (FindHolder(FormatProcessPinName(group.id, holder.index)) == nullptr)
+    const std::string pin = FormatProcessPinName(group.id, holder.index);
+    // The session's state can be outdated or another node's, so the markers take precedence.
+    const auto is_marked = [&](PinRole role) {
+      return options_.markers != nullptr && options_.markers->IsHeld(ComputeMarkerId(pin, role));
+    };
+    if (FindHolder(pin) == nullptr && !is_marked(PinRole::kHolder) && !is_marked(PinRole::kSharer))
       StartRelease(group, holder);
   }
 }
@@ -257,7 +269,7 @@ const wire::VersionT* PinSession::FindVersion(const std::string& pin) const {
   if (!name || FindHolder(pin) == nullptr || unconfirmed_pins_.contains(pin)) return nullptr;
   const wire::PinGroupT& group = groups_.at(name->group_id);
   const auto version = versions_.find({group.dataset, group.version, group.content_id});
-  return version == versions_.end() ? nullptr : &version->second;
+  return version == versions_.end() || group.is_revoked ? nullptr : &version->second;
 }
 
 const wire::HolderT* PinSession::FindHolder(const std::string& pin) const {

@@ -16,7 +16,6 @@
 namespace tidepool {
 
 wire::HolderT EncodeHolder(const ProcessIdentity& process, std::string owner);
-ProcessIdentity DecodeHolder(const wire::HolderT& holder);
 
 struct PinnedVersion {
   wire::VersionT version;
@@ -35,7 +34,7 @@ class PinSession {
     std::string host;
     std::vector<std::string> boot_ids;  // Of this machine, with the current one last.
     bool is_direct = false;
-    const ProcessTable* processes = nullptr;  // Proves the end of other sessions. Null if direct.
+    const PinMarkers* markers = nullptr;  // Proves the end of other sessions. Null if direct.
   };
 
   PinSession(Runtime& runtime, MetaChannel& service, Options options);
@@ -51,6 +50,10 @@ class PinSession {
   // pins that the node's state lacks, and releases those that a failed request or a rollback left.
   // Returns the groups that other clients on this machine created without a node.
   Task<Result<std::vector<wire::PinGroupT>>> Synchronize();
+  // A node adopts no pins while the cluster gives its name to another node.
+  void set_has_name_conflict(bool has_conflict) { has_name_conflict_ = has_conflict; }
+  // Returns whether another node that runs on this machine has the session `session_id`.
+  [[nodiscard]] bool IsOfOtherNode(std::string_view session_id) const;
 
   [[nodiscard]] wire::HostPinsT ExportState() const;
   // `boot_history` is a durable ExportBootHistory(), saved before any pin of its boot was used.
@@ -62,7 +65,7 @@ class PinSession {
 
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
   // Returns the read plan of `pin`. It is null unless the session holds the pin, has opened its
-  // version before, and knows of no release.
+  // version before, and knows of neither a release nor the loss of its owner's permission.
   [[nodiscard]] const wire::VersionT* FindVersion(const std::string& pin) const;
   [[nodiscard]] const std::map<std::string, wire::PinGroupT>& groups() const { return groups_; }
   [[nodiscard]] const std::string& id() const { return id_; }
@@ -96,6 +99,7 @@ class PinSession {
   Options options_;
   std::string id_;
   std::string id_prefix_;  // Of the groups that this object creates.
+  bool has_name_conflict_ = false;
   uint64_t group_count_ = 0;
   uint64_t round_id_ = 0;
   std::map<std::string, wire::PinGroupT> groups_;

@@ -1,7 +1,7 @@
 #include "control/process_identity.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -14,6 +14,7 @@
 #include <system_error>
 #include <vector>
 
+#include "io/close_on_fork.h"
 #include "io/file_descriptor.h"
 
 namespace tidepool {
@@ -78,12 +79,22 @@ Result<std::set<uint64_t>> ListLockedOffsets() {
   return all_offsets;
 }
 
+int OpenMarkerFile() { return eventfd(0, EFD_CLOEXEC); }
+
+struct flock MakeByteLock(int16_t type, uint64_t offset) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(offset), .l_len = 1};
+}
+
+std::string ReadBootId() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 class SystemProcessTable final : public ProcessTable {
  public:
-  SystemProcessTable() { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
-
   [[nodiscard]] ProcessIdentity GetOwnIdentity() const override {
-    return {boot_id_, GetPidNamespace(), getpid(),
+    return {ReadBootId(), GetPidNamespace(), getpid(),
             ReadProcessStat("self").value_or(ProcessStat{}).start_time};
   }
 
@@ -96,21 +107,30 @@ class SystemProcessTable final : public ProcessTable {
   [[nodiscard]] bool HasExited(const ProcessIdentity& process) const override {
     if (process.boot_id.empty() || boot_id_.empty() || process.pid <= 0) return false;
     if (process.boot_id != boot_id_) return true;
-    if (process.pid_namespace != pid_namespace_) return false;
+    if (process.pid_namespace == 0 || process.pid_namespace != pid_namespace_) return false;
     if (const auto stat = ReadProcessStat(std::to_string(process.pid))) {
-      return stat->is_zombie || stat->start_time != process.start_time;
+      return stat->is_zombie || (process.start_time != 0 && stat->start_time != process.start_time);
     }
     // A missing file is no proof: the hidepid mount option hides other users' processes.
     return kill(process.pid, 0) != 0 && errno == ESRCH;
   }
 
-  // A marker is a record lock on byte `id` of an anonymous file.
+  // A marker is an open file description lock on byte `id` of an eventfd. All eventfds of a kernel
+  // have one inode, so every process can test the lock, without a shared path or a permission.
   [[nodiscard]] Result<Marker> AddMarker(uint64_t id) const override {
-    auto file = std::make_shared<FileDescriptor>(memfd_create("tidepool-marker", MFD_CLOEXEC));
-    const struct flock lock{
-        .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(id), .l_len = 1};
-    if (!*file || fcntl(file->get(), F_SETLK, &lock) != 0) return MakeSystemError("lock a memfd");
+    auto file = std::make_shared<CloseOnForkDescriptor>(OpenCloseOnFork(OpenMarkerFile));
+    const struct flock lock = MakeByteLock(F_RDLCK, id);
+    if (!*file || fcntl(file->get(), F_OFD_SETLK, &lock) != 0)
+      return MakeSystemError("lock an eventfd");
     return file;
+  }
+
+  [[nodiscard]] Result<bool> HasMarker(uint64_t id) const override {
+    const FileDescriptor file(OpenMarkerFile());
+    struct flock lock = MakeByteLock(F_WRLCK, id);
+    if (!file || fcntl(file.get(), F_OFD_GETLK, &lock) != 0)
+      return MakeSystemError("test the locks of an eventfd");
+    return lock.l_type != F_UNLCK;
   }
 
   [[nodiscard]] Task<Result<std::set<uint64_t>>> ListMarkers(Runtime& runtime) const override {
@@ -123,8 +143,8 @@ class SystemProcessTable final : public ProcessTable {
     return stat("/proc/self/ns/pid", &info) == 0 ? info.st_ino : 0;
   }
 
-  std::string boot_id_;
-  // Of the node, which never forks. A client's child can be in another one.
+  // Both are of the node, which never forks. A client's child can be in another namespace.
+  std::string boot_id_ = ReadBootId();
   uint64_t pid_namespace_ = GetPidNamespace();
 };
 

@@ -15,7 +15,7 @@ struct ProcessIdentity {
   std::string boot_id;
   uint64_t pid_namespace = 0;
   int32_t pid = 0;
-  uint64_t start_time = 0;  // Clock ticks since boot.
+  uint64_t start_time = 0;  // Clock ticks since boot, or 0 if unknown.
 };
 
 // An id that the machine lists until the object is destroyed or its process exits. A forked child
@@ -35,6 +35,9 @@ class ProcessTable {
   [[nodiscard]] virtual bool HasExited(const ProcessIdentity& process) const = 0;
 
   [[nodiscard]] virtual Result<Marker> AddMarker(uint64_t id) const = 0;
+  // Returns whether any process of the machine, in any namespace, holds the marker. It is atomic.
+  // It is false on a system without markers, and for the markers of the previous release.
+  [[nodiscard]] virtual Result<bool> HasMarker(uint64_t id) const = 0;
   // Returns the ids of the markers that the processes which FindProcess() observes held throughout
   // the call, and possibly further ids. The set is empty on a system without markers.
   [[nodiscard]] virtual Task<Result<std::set<uint64_t>>> ListMarkers(Runtime& runtime) const = 0;

@@ -38,6 +38,29 @@ TEST(SystemProcessTableTest, ReusedPidIsProofOnlyInTheSameNamespace) {
   EXPECT_FALSE(table.HasExited(process));
 }
 
+TEST(SystemProcessTableTest, UnknownStartTimeIsNoProofOfAnExit) {
+  ProcessIdentity process = GetSystemProcessTable().GetOwnIdentity();
+  process.start_time = 0;
+  EXPECT_FALSE(GetSystemProcessTable().HasExited(process));
+}
+
+TEST(SystemProcessTableTest, MarkerLastsUntilItsLastHolderAndIsNotInherited) {
+  const ProcessTable& table = GetSystemProcessTable();
+  const uint64_t id = EventLoop::Create()->random()() % kMarkerIdLimit;
+  std::vector<Marker> markers = {table.AddMarker(id).value(), table.AddMarker(id).value()};
+  const pid_t pid = fork();
+  ASSERT_GE(pid, 0);
+  if (pid == 0) _exit(raise(SIGSTOP));
+  siginfo_t info{};
+  waitid(P_PID, pid, &info, WSTOPPED);
+  markers.pop_back();
+  EXPECT_EQ(table.HasMarker(id), true);
+  markers.pop_back();
+  EXPECT_EQ(table.HasMarker(id), false);
+  kill(pid, SIGKILL);
+  waitid(P_PID, pid, &info, WEXITED);
+}
+
 TEST(SystemProcessTableTest, ListsMarkersUntilTheyAreDestroyed) {
   const ProcessTable& table = GetSystemProcessTable();
   const auto loop = EventLoop::Create();

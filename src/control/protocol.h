@@ -91,6 +91,10 @@ inline constexpr ControlMethod<wire::CollectRequestT, wire::CollectReplyT> kColl
     20, kAdminRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::RecoverRequestT, wire::RecoverReplyT> kRecoverCatalog{
     21, kAdminRoles, CallDuration::kUnbounded};
+// Returns the request for kReleaseHost, which names what it releases so that a late duplicate
+// affects nothing else.
+inline constexpr ControlMethod<wire::HostRequestT, wire::HostRequestT> kPrepareHostRelease{
+    52, kAdminRoles};
 inline constexpr ControlMethod<wire::HostRequestT, wire::EmptyT> kReleaseHost{22, kAdminRoles};
 
 using RequestCheck = std::function<Task<Status>(const Message& request)>;

@@ -80,6 +80,17 @@ class Disk {
   virtual Task<Status> Rename(std::string from, std::string to, RenameMode mode) = 0;
   // Removes a file or an empty directory.
   virtual Task<Status> Remove(std::string path) = 0;
+  // Like ListDirectory() and Remove() for "`root`/`path`", but they follow no symbolic link below
+  // `root`: a link is listed as kOther, and a path through one is kNotFound. The defaults are for a
+  // file system without links.
+  virtual Task<Result<std::vector<DirectoryEntry>>> ListDirectoryBelow(std::string root,
+                                                                       std::string path) {
+    if (!path.empty()) root += "/" + path;
+    co_return co_await ListDirectory(std::move(root));
+  }
+  virtual Task<Status> RemoveBelow(std::string root, std::string path) {
+    co_return co_await Remove(root + "/" + path);
+  }
   virtual Task<Status> SyncDirectory(std::string path) = 0;
   // Returns the bytes available on the file system that holds `path`.
   virtual Task<Result<uint64_t>> GetFreeSpace(std::string path) = 0;

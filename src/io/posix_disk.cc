@@ -1,5 +1,6 @@
 #include "io/posix_disk.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/file.h>
@@ -57,6 +58,58 @@ Result<std::vector<DirectoryEntry>> ListEntries(const std::string& path) {
   if (error) return MakeSystemError(error.value(), std::format("cannot list '{}'", path));
   std::ranges::sort(entries, {}, &DirectoryEntry::name);
   return entries;
+}
+
+// Returns an O_PATH descriptor. Each step starts from the previous descriptor, so a directory that
+// is replaced by a symbolic link meanwhile does not redirect it.
+Result<FileDescriptor> OpenDirectoryBelow(const std::string& root,
+                                          const std::filesystem::path& path) {
+  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+  const std::string full_path = root / path;
+  FileDescriptor directory(open(root.c_str(), kFlags));
+  for (const std::filesystem::path& name : path) {
+    if (directory) directory.reset(openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW));
+  }
+  return CheckSystemCall(directory.get(), "open", full_path).transform([&] {
+    return std::move(directory);
+  });
+}
+
+Result<std::vector<DirectoryEntry>> ListEntriesBelow(const std::string& root,
+                                                     const std::string& path) {
+  const Result<FileDescriptor> directory = OpenDirectoryBelow(root, path);
+  if (!directory) return std::unexpected(directory.error());
+  const std::string full_path = std::format("{}/{}", root, path);
+  dirent** names = nullptr;
+  const int count = scandirat(directory->get(), ".", &names, nullptr, nullptr);
+  Status status = CheckSystemCall(count, "list", full_path);
+  const std::unique_ptr<void, void (*)(void*)> names_owner(static_cast<void*>(names), std::free);
+  std::vector<DirectoryEntry> entries;
+  for (int index = 0; index < count; ++index) {
+    const std::unique_ptr<dirent, void (*)(void*)> entry(names[index], std::free);
+    const std::string name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    struct stat info{};
+    if (fstatat(directory->get(), name.c_str(), &info, AT_SYMLINK_NOFOLLOW) == 0) {
+      entries.push_back({.name = name, .info = ConvertStat(info)});
+    } else if (errno != ENOENT) {
+      status = CheckSystemCall(-1, "list", full_path);
+    }
+  }
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  return status.transform([&] { return std::move(entries); });
+}
+
+Status RemoveEntryBelow(const std::string& root, const std::filesystem::path& path) {
+  const bool is_directory = !path.has_filename();
+  const std::filesystem::path entry = is_directory ? path.parent_path() : path;
+  const std::string name = entry.filename();
+  const std::string full_path = root / path;
+  return OpenDirectoryBelow(root, entry.parent_path()).and_then([&](const FileDescriptor& parent) {
+    int result = unlinkat(parent.get(), name.c_str(), is_directory ? AT_REMOVEDIR : 0);
+    if (result != 0 && errno == EISDIR) result = unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR);
+    return CheckSystemCall(result, "remove", full_path);
+  });
 }
 
 Status RenameFile(const std::string& from, const std::string& to, RenameMode mode) {
@@ -285,6 +338,17 @@ class PosixDisk final : public Disk {
     return runtime_.RunBlocking([path = std::move(path)] {
       return CheckSystemCall(std::remove(path.c_str()), "remove", path);
     });
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> ListDirectoryBelow(std::string root,
+                                                               std::string path) override {
+    return runtime_.RunBlocking(
+        [root = std::move(root), path = std::move(path)] { return ListEntriesBelow(root, path); });
+  }
+
+  Task<Status> RemoveBelow(std::string root, std::string path) override {
+    return runtime_.RunBlocking(
+        [root = std::move(root), path = std::move(path)] { return RemoveEntryBelow(root, path); });
   }
 
   Task<Result<uint64_t>> GetFreeSpace(std::string path) override {

@@ -113,7 +113,8 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
       .round_id = context.round_id(),
       .member_list_number = list_number,
       .name_conflict = std::move(name_conflict),
-      .source_identity = sends_identity ? SerializeSourceIdentity(context.stamps.identity()) : ""};
+      .source_identity = sends_identity ? SerializeSourceIdentity(context.stamps.identity()) : "",
+      .grants_hash = grants_hash};
 }
 
 Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(
@@ -124,7 +125,7 @@ Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(
   description.cluster_id = context.epoch().cluster_id;
   description.source = context.SerializeLocation();
   description.time_ms = ToUnixMilliseconds(context.runtime.clock().GetWallTime());
-  description.grants_hash = ComputeGrantsHash(context.config.grants);
+  description.grants_hash = grants_hash;
   co_return description;
 }
 

@@ -31,6 +31,7 @@ class EpochServices {
   Task<Result<wire::ClusterDescriptionT>> DescribeCluster(wire::DescribeRequestT request);
 
   ServiceContext context;
+  uint64_t grants_hash = ComputeGrantsHash(context.config.grants);
   Membership membership{context};
   PinRounds rounds{context};
   SessionRegistry sessions{context, rounds};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/protocol.h"
+#include "meta/grants.h"
 
 namespace tidepool {
 namespace {
@@ -49,6 +50,11 @@ Task<Result<wire::HostPinsT>> HostPinService::SynchronizePins(wire::HostPinsT re
       if (groups != index_.groups.end()) reply.groups.append_range(groups->second);
     }
   }
+  for (wire::PinGroupT& group : reply.groups) {
+    const Permissions owner(context_.config.grants, group.holders.front().owner,
+                            group.is_owner_admin);
+    group.is_revoked = !owner.CheckRead(group.dataset);
+  }
   co_return reply;
 }
 
@@ -86,47 +92,70 @@ Task<Status> HostPinService::RefreshIndex() {
 
 Task<Status> HostPinService::AcceptReport(const wire::HostPinsT& request,
                                           const PeerIdentity& peer) {
-  const bool is_node = peer.roles.Contains(Role::kNode);
-  if (is_node && !request.ended_session_ids.empty()) {
-    const Status status = co_await sessions_.DismissSessions(request.ended_session_ids);
+  // A node reports only for the sessions of its own machine.
+  const auto is_local_node = [&](const std::string& session_id) {
+    const wire::SessionT* listed = context_.roster.current().FindSession(session_id);
+    return peer.roles.Contains(Role::kNode) && listed != nullptr &&
+           std::ranges::contains(request.boot_ids, listed->boot_id);
+  };
+  const std::vector ended_ids(std::from_range,
+                              request.ended_session_ids | std::views::filter(is_local_node));
+  if (!ended_ids.empty()) {
+    const Status status = co_await sessions_.DismissSessions(ended_ids, request.round_id);
     if (!status) co_return status;
   }
   const wire::SessionT* session = context_.roster.current().FindSession(request.session_id);
   if (!request.is_complete || session == nullptr || !context_.roster.current().IsAwaited(*session))
     co_return {};
-  if (!is_node && !std::ranges::contains(session->process, peer.name, &wire::HolderT::owner))
+  if (!is_local_node(request.session_id) &&
+      !std::ranges::contains(session->process, peer.name, &wire::HolderT::owner))
     co_return {};
   co_return co_await sessions_.RecordReport(request.session_id, request.round_id);
 }
 
 Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
-  if (request.is_awaited) {
-    if (Status status = co_await context_.roster.Refresh(); !status) co_return status;
-    std::vector<std::string> ids;
-    for (const auto& [id, session] : context_.roster.current().sessions) {
-      if (GetHolderName(session) == request.host) ids.push_back(id);
-    }
-    co_return co_await sessions_.DismissSessions(std::move(ids));
+  if (request.round_id == 0 && request.groups.empty()) {  // The previous release prepares nothing.
+    Result<wire::HostRequestT> prepared = co_await PrepareHostRelease(request);
+    if (!prepared) co_return std::unexpected(prepared.error());
+    request = *std::move(prepared);
   }
+  if (request.is_awaited)
+    co_return co_await sessions_.DismissSessions(request.session_ids, request.round_id);
   std::vector<KeyRange> keys;
+  keys.reserve(request.groups.size());
+  for (const wire::PinGroupT& group : request.groups)
+    keys.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
+  for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
+    const auto reply =
+        co_await context_.catalog.Execute({.deletes = std::ranges::to<std::vector>(chunk)});
+    if (!reply) co_return std::unexpected(reply.error());
+  }
+  co_return {};
+}
+
+Task<Result<wire::HostRequestT>> HostPinService::PrepareHostRelease(wire::HostRequestT request) {
+  if (request.is_awaited) {
+    if (const Status status = co_await context_.roster.Refresh(); !status)
+      co_return std::unexpected(status.error());
+    request.round_id = context_.round_id();
+    for (const auto& [id, session] : context_.roster.current().sessions) {
+      if (GetHolderName(session) == request.host) request.session_ids.push_back(id);
+    }
+    co_return request;
+  }
   bool has_live_pins = false;
   const Status status =
       co_await ScanPinGroups(context_.catalog, {}, [&](const wire::PinGroupT& group) {
         if (GetHolderName(group) != request.host) return;
         // A replacement of the lost machine may run under the same name.
         if (group.is_direct || membership_.IsStale(group)) {
-          keys.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
+          request.groups.push_back({.dataset = group.dataset, .id = group.id});
         } else {
           has_live_pins = true;
         }
       });
-  if (!status) co_return status;
-  for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
-    const auto reply =
-        co_await context_.catalog.Execute({.deletes = std::ranges::to<std::vector>(chunk)});
-    if (!reply) co_return std::unexpected(reply.error());
-  }
-  if (!keys.empty()) co_return {};
+  if (!status) co_return std::unexpected(status.error());
+  if (!request.groups.empty()) co_return request;
   if (has_live_pins) {
     co_return MakeError(
         ErrorCode::kConflict,

@@ -19,6 +19,7 @@ class HostPinService {
                  SessionRegistry& sessions, ProcessPinService& pins);
 
   Task<Result<wire::HostPinsT>> SynchronizePins(wire::HostPinsT request, const PeerIdentity& peer);
+  Task<Result<wire::HostRequestT>> PrepareHostRelease(wire::HostRequestT request);
   Task<Status> ReleaseHost(wire::HostRequestT request);
 
  private:

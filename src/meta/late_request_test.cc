@@ -57,6 +57,22 @@ TEST(LateDuplicateTest, RetentionDoesNotReplaceALaterSetting) {
   }
 }
 
+TEST(LateDuplicateTest, HostReleaseSparesALaterPin) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    cluster.Require(cluster.second.Open({kDataset}));
+    MetaClient& client = AddClientOfFirstNode(cluster);
+    const auto open_again = [&](const Status& status) {
+      EXPECT_THAT(status, IsOk());
+      cluster.Require(cluster.second.Open({kDataset}));
+    };
+    if (!DelayDuplicateAtStep(cluster, step_count, client.ReleaseHost("direct:client"), open_again))
+      break;
+    EXPECT_EQ(cluster.ListPins().size(), 1) << step_count;
+  }
+}
+
 TEST(LateDuplicateTest, RefusedDeletionSparesALaterVersion) {
   for (size_t step_count = 0;; ++step_count) {
     TestCluster cluster;

@@ -142,6 +142,8 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
                       &ProcessPinService::ReleasePins);
   RegisterEpochMethod(kSynchronizePins, &Services::host_pins, &HostPinService::SynchronizePins);
+  RegisterEpochMethod(kPrepareHostRelease, &Services::host_pins,
+                      &HostPinService::PrepareHostRelease);
   RegisterEpochMethod(kReleaseHost, &Services::host_pins, &HostPinService::ReleaseHost);
   RegisterEpochMethod(kCreateNamedPin, &Services::named_pins, &NamedPinService::CreatePin);
   RegisterEpochMethod(kReleaseNamedPin, &Services::named_pins, &NamedPinService::ReleasePin);

@@ -185,6 +185,24 @@ TEST_F(PinTest, ReleaseDuringACatalogOutageCompletesLater) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(PinTest, CloseWhileTheNodeIsDownTakesEffectWithoutTheClient) {
+  SimProcess& process = host.process.machine().AddProcess();
+  RpcClient rpc(process, {});
+  {
+    MetaClient temporary(process, rpc,
+                         {.metadata = addresses,
+                          .node = "unix:/node",
+                          .process = {host.processes.boot_id, 1, 200},
+                          .processes = &host.processes});
+    const ReadPlan plan = Require(temporary.Open({kDataset}));
+    host.StopNode();
+    EXPECT_THAT(Run(temporary.Close(kDataset, plan.pin)), FailsWith(ErrorCode::kUnavailable));
+  }
+  StartNode(host);
+  simulator.RunFor(15s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
 TEST_F(PinTest, FullSourceRefusesOnlyHostsThatARecoveryWouldNotKnow) {
   source_machine.file_system().conditions().is_full = true;
   EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());

@@ -108,7 +108,8 @@ Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::P
 }
 
 Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
-                     const std::set<uint32_t>& indexes, const PeerIdentity& peer) {
+                     const std::set<uint32_t>& indexes, const std::vector<std::string>& boot_ids,
+                     const PeerIdentity& peer) {
   if (transaction.GetValue(key).empty()) return {};
   Result<wire::PinGroupT> group = DecodeGroup(transaction.GetValue(key));
   if (!group) return std::unexpected(group.error());
@@ -116,8 +117,11 @@ Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
     return indexes.contains(holder.index);
   };
   for (const wire::HolderT& holder : group->holders) {
-    // A node has checked the owner itself, or has proof that the holder exited.
-    if (!is_released(holder) || peer.roles.Contains(Role::kNode)) continue;
+    // A node on the holder's machine has checked the owner itself, or has proof of the exit.
+    const bool is_local_node =
+        peer.roles.Contains(Role::kNode) &&
+        (!group->is_bound_to_boot || std::ranges::contains(boot_ids, holder.boot_id));
+    if (!is_released(holder) || is_local_node) continue;
     const std::string pin = FormatProcessPinName(group->id, holder.index);
     if (Status allowed = CheckPinOwner(peer, holder.owner, group->dataset, pin); !allowed)
       return allowed;
@@ -222,8 +226,9 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
   releases.reserve(indexes_by_key.size());
   for (const auto& [key, indexes] : indexes_by_key) {
     releases.push_back(context_.datasets.UpdateKeys(
-        request.dataset, {key}, [key, indexes, &peer](DatasetTransaction& transaction) {
-          return RemoveHolders(transaction, key, indexes, peer);
+        request.dataset, {key},
+        [key, indexes, boot_ids = request.boot_ids, &peer](DatasetTransaction& transaction) {
+          return RemoveHolders(transaction, key, indexes, boot_ids, peer);
         }));
   }
   for (const Status& status : co_await WhenAll(std::move(releases))) {

@@ -21,6 +21,7 @@ RequestGuard::RequestGuard(std::span<const Grant> grants, Method method, Descrip
     : request_(std::move(request)),
       permissions_(GetPermissions(grants, peer, request_.client_name, request_.is_client_admin)),
       event_(MakeAuditEvent(method, peer)) {
+  if (method == kPrepareHostRelease.GetId()) request_.is_audited = false;  // It changes nothing.
   event_.identity = permissions_.name();
   event_.dataset = request_.dataset;
   event_.target = request_.target;

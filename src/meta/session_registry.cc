@@ -122,8 +122,9 @@ Task<Status> SessionRegistry::RecordReport(std::string id, uint64_t round_id) {
   });
 }
 
-Task<Status> SessionRegistry::DismissSessions(std::vector<std::string> ids) {
-  return context_.roster.Update([ids = std::move(ids)](Roster& roster) {
+Task<Status> SessionRegistry::DismissSessions(std::vector<std::string> ids, uint64_t round_id) {
+  return context_.roster.Update([ids = std::move(ids), round_id](Roster& roster) {
+    if (roster.header.round_id != round_id) return false;
     bool is_changed = false;
     for (const std::string& id : ids) {
       const auto entry = roster.sessions.find(id);

@@ -29,7 +29,7 @@ class SessionRegistry {
   Task<Status> RecordReport(std::string id, uint64_t round_id);
   // Stops awaiting the sessions `ids`, on proof or on an operator's word that they hold no pin
   // which the catalog lacks.
-  Task<Status> DismissSessions(std::vector<std::string> ids);
+  Task<Status> DismissSessions(std::vector<std::string> ids, uint64_t round_id);
 
   // Reads the roster, and answers a recovery that asks whether this cluster is running.
   Task<Status> PollRoster();

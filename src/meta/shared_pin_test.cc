@@ -1,3 +1,4 @@
+#include "control/pin_markers.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -113,6 +114,38 @@ TEST_F(SharedPinTest, ReleasedPinInAnOutdatedStateFileIsNotShared) {
   SetMetadataPaused(false);
   simulator.RunFor(15s);
   EXPECT_THAT(Run(OpenCopy(worker, original)), FailsWith(ErrorCode::kNotFound));
+}
+
+TEST_F(SharedPinTest, CopyOutlivesAListingThatSkipsItsMarker) {
+  const ReadPlan copy = Require(OpenCopy(worker, original));
+  host.processes.set_unlisted_id(ComputeMarkerId(original.pin, PinRole::kSharer));
+  host.processes.exited_pids = {100};
+  ExpectHeldUntilClose(worker, copy);
+}
+
+TEST_F(SharedPinTest, SecondNodeWithTheSameNameReleasesNoSharedPin) {
+  SimProcess& process = host.process.machine().AddProcess();
+  RpcClient rpc(process, {});
+  const auto second_node =
+      Require(HostAgent::Start(process, rpc,
+                               {.metadata = addresses,
+                                .member = {.name = "host", .addresses = {"host:7001"}},
+                                .processes = &host.processes}));
+  simulator.RunFor(15s);
+  const ReadPlan copy = Require(OpenCopy(worker, original));
+  host.processes.exited_pids = {100};
+  ExpectHeldUntilClose(worker, copy);
+}
+
+TEST_F(SharedPinTest, CopyOutlivesTheReleaseByAClientThatKnowsNoSharing) {
+  Require(parent.Close(kDataset, original.pin));
+  MetaClient& unaware = AddClient(
+      host.process.machine(),
+      {.metadata = addresses, .node = "unix:/node", .process = {host.processes.boot_id, 1, 300}});
+  const ReadPlan plan = Require(unaware.Open({kDataset}));
+  const ReadPlan copy = Require(OpenCopy(worker, plan));
+  Require(unaware.ReleasePin(kDataset, plan.pin));
+  ExpectHeldUntilClose(worker, copy);
 }
 
 TEST_F(SharedPinTest, OperatorReleasesAPinThatIsShared) {

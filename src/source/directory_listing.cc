@@ -4,6 +4,9 @@
 #include <format>
 #include <utility>
 
+#include "format/blob_name.h"
+#include "source/source_protocol.h"
+
 namespace tidepool {
 namespace {
 
@@ -18,11 +21,20 @@ struct PageWalk {
   SourceListing& listing;
   std::vector<SourceObject> objects;
 
-  Task<Status> OpenDirectory(const std::string& directory) {
-    if (listing.cursor.open_directories.contains(directory)) co_return {};
+  [[nodiscard]] Task<Result<std::vector<DirectoryEntry>>> ListEntries(
+      const std::string& directory) const {
+    if (std::optional<BlobPath> path = FindBlobPath(root, directory)) {
+      if (!path->relative_path.empty()) path->relative_path.pop_back();
+      return disk.ListDirectoryBelow(path->blob_directory, path->relative_path);
+    }
     std::string path = root + "/" + directory;
     if (path.size() > 1) path.pop_back();
-    auto entries = co_await disk.ListDirectory(std::move(path));
+    return disk.ListDirectory(std::move(path));
+  }
+
+  Task<Status> OpenDirectory(const std::string& directory) {
+    if (listing.cursor.open_directories.contains(directory)) co_return {};
+    auto entries = co_await ListEntries(directory);
     if (!entries && entries.error().code == ErrorCode::kNotFound) co_return {};
     if (!entries) co_return std::unexpected(entries.error());
     std::erase_if(*entries, [](const DirectoryEntry& entry) {
@@ -45,6 +57,7 @@ struct PageWalk {
 
   Task<Status> VisitDirectory(std::string directory, size_t depth) {
     if (depth > kMaxDepth) {
+      if (FindBlobPath(root, directory)) co_return {};
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "{:?} is more than {} levels deep or is a cycle of symbolic links",
                           directory, kMaxDepth);
@@ -77,6 +90,17 @@ std::string GetFileVersion(const FileInfo& info) {
 
 SourceObject DescribeFile(std::string key, const FileInfo& info) {
   return {std::move(key), info.size, info.modification_time, GetFileVersion(info)};
+}
+
+std::optional<BlobPath> FindBlobPath(std::string_view root, std::string_view key) {
+  if (root.empty()) return std::nullopt;
+  for (const std::string& prefix :
+       {std::string(kDatasetsPrefix), std::format("{}/{}", kSourceBucket, kDatasetsPrefix)}) {
+    if (!key.starts_with(prefix)) continue;
+    return BlobPath{std::format("{}/{}", root, key.substr(0, prefix.size() - 1)),
+                    std::string(key.substr(prefix.size()))};
+  }
+  return std::nullopt;
 }
 
 Task<Result<std::vector<SourceObject>>> ListFiles(Disk& disk, std::string root,

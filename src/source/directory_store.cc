@@ -7,9 +7,7 @@
 #include <utility>
 
 #include "base/units.h"
-#include "format/blob_name.h"
 #include "source/directory_listing.h"
-#include "source/source_protocol.h"
 
 namespace tidepool {
 namespace {
@@ -20,9 +18,10 @@ constexpr int kMaxRenameAttemptCount = 16;
 // Blobs leave this much space for the records that deletion writes before it frees any blob.
 constexpr uint64_t kReservedSize = 16 * kMiB;
 
-bool IsBlobKey(std::string_view key) {
-  return key.starts_with(kDatasetsPrefix) ||
-         key.starts_with(std::format("{}/{}", kSourceBucket, kDatasetsPrefix));
+Task<Status> RemoveKey(Disk& disk, std::string_view root, std::string_view key) {
+  if (const std::optional<BlobPath> path = FindBlobPath(root, key))
+    return disk.RemoveBelow(path->blob_directory, path->relative_path);
+  return disk.Remove(std::format("{}/{}", root, key));
 }
 
 std::string GetParentPath(const std::string& path) {
@@ -191,14 +190,15 @@ Task<Result<std::vector<SourceObject>>> DirectoryStore::List(SourceListing& list
 Task<Result<DeleteOutcome>> DirectoryStore::Delete(std::string key) {
   const auto path = GetPath(key);
   if (!path) co_return std::unexpected(path.error());
-  const Status removed = co_await runtime_.disk().Remove(*path);
+  const Status removed = co_await RemoveKey(runtime_.disk(), root_, key);
   if (!removed && !HasErrorCode(removed, ErrorCode::kNotFound))
     co_return std::unexpected(removed.error());
   const Status synced = co_await SyncAncestors(key);
   for (const std::string& directory : GetAncestors(key)) {
     if (!removed || directory == root_) break;
     // Prunes empty directories. The trailing slash keeps the call from removing a file.
-    if (!co_await runtime_.disk().Remove(directory + "/")) break;
+    const std::string prefix = directory.substr(root_.size() + 1) + "/";
+    if (!co_await RemoveKey(runtime_.disk(), root_, prefix)) break;
   }
   co_return synced.transform([] { return DeleteOutcome::kFreed; });
 }
@@ -236,7 +236,7 @@ Task<Result<DirectoryStore::OpenedObject>> DirectoryStore::OpenObject(std::strin
 }
 
 Task<Status> DirectoryStore::CheckFreeSpace(std::string_view key) {
-  if (!IsBlobKey(key)) co_return {};
+  if (!FindBlobPath(root_, key)) co_return {};
   const auto free_size = co_await runtime_.disk().GetFreeSpace(root_);
   if (!free_size) co_return std::unexpected(free_size.error());
   if (*free_size >= kReservedSize) co_return {};

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <fstream>
 #include <set>
 
+#include "io/event_loop.h"
 #include "sim/simulator.h"
 
 namespace tidepool {
@@ -85,6 +87,48 @@ TEST(DirectoryStoreTest, FindsAnObjectThatAnotherHostCreatedAfterAFailedLookup) 
   create_after_failed_lookup("datasets/b/blob");
   SourceListing listing{.prefix = "datasets/b/"};
   EXPECT_EQ(simulator.Run(reader.List(listing)).value().size(), 1);
+}
+
+class BlobDirectoryTest : public testing::Test {
+ protected:
+  BlobDirectoryTest() {
+    std::filesystem::create_directories(attempt_);
+    std::filesystem::create_directories(directory_ / "outside");
+    std::ofstream(attempt_ / "blob") << "blob";
+    std::ofstream(directory_ / "outside/file") << "file";
+  }
+  ~BlobDirectoryTest() override { std::filesystem::remove_all(directory_); }
+
+  size_t CountObjects(std::string prefix) {
+    SourceListing listing{.prefix = std::move(prefix)};
+    return loop_->Run(store_.List(listing)).value().size();
+  }
+
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  std::filesystem::path directory_ = testing::TempDir() + GenerateId(loop_->random());
+  std::filesystem::path attempt_ = directory_ / "source/datasets/a/00/attempt";
+  DirectoryStore store_{*loop_, directory_ / "source"};
+};
+
+TEST_F(BlobDirectoryTest, NeitherListsNorDeletesThroughASymbolicLink) {
+  std::filesystem::create_symlink(directory_ / "outside", attempt_ / "link");
+  std::filesystem::create_symlink("cycle", attempt_ / "cycle");
+  EXPECT_TRUE(loop_->Run(store_.Delete("datasets/a/00/attempt/link/file")));
+  EXPECT_TRUE(std::filesystem::exists(directory_ / "outside/file"));
+  EXPECT_EQ(CountObjects("datasets/"), 1);
+  EXPECT_EQ(CountObjects("datasets/a/00/attempt/link/"), 0);
+}
+
+TEST_F(BlobDirectoryTest, DeletionPrunesEmptyDirectories) {
+  EXPECT_TRUE(loop_->Run(store_.Delete("datasets/a/00/attempt/blob")));
+  EXPECT_FALSE(std::filesystem::exists(directory_ / "source/datasets/a"));
+}
+
+TEST_F(BlobDirectoryTest, ListingContinuesAfterADeeplyNestedDirectory) {
+  std::filesystem::path path = attempt_;
+  for (int depth = 0; depth < 40; ++depth) path /= "a";
+  std::filesystem::create_directories(path);
+  EXPECT_EQ(CountObjects("datasets/"), 1);
 }
 
 }  // namespace

@@ -211,6 +211,33 @@ def test_each_level_of_a_grant_includes_the_lower_ones(teams, dataset):
     teams.run("reader", f"cat vision-public-{dataset}/shard")
 
 
+def test_node_certificate_releases_no_pin_of_another_identity(teams, dataset):
+    teams.publish("alice", dataset)
+    with tidepool.open(dataset, config=teams.write_config("dave", uses_node=False)):
+        (pin,) = teams.cluster.run_json("pin", "list", dataset)
+        command = f"pin release {dataset} {pin['name']}"
+        teams.assert_refused("node", command, "belongs to 'dave'", uses_node=False)
+    assert teams.list_audit_events(dataset=dataset, identity="node", outcome="refused")
+
+
+def test_worker_cannot_share_a_pin_after_the_loss_of_the_permission(teams, dataset):
+    teams.publish("alice", dataset)
+    client = teams.connect("dave")
+
+    def is_worker_refused():
+        try:
+            client.open_handle(version.handle).close()
+        except tidepool.PermissionDeniedError:
+            return True
+        return False
+
+    with client.open(dataset) as version:
+        assert not is_worker_refused()
+        teams.add_grants(f'[[grants]]\nprefix = "{dataset}"\nread = ["alice"]\n')
+        wait_until(is_worker_refused)
+        assert version.read("shard") == b"content"
+
+
 def test_source_server_does_not_enforce_grants(teams, dataset):
     """docs/security.md states this limit."""
     name = f"vision-private-{dataset}"

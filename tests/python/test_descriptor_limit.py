@@ -60,3 +60,57 @@ def test_reads_succeed_with_more_servers_than_descriptors(start_cluster, pauses_
     offsets = range(0, len(content), 1 << 17)
     assert checksum == zlib.crc32(b"".join(content[offset : offset + 4096] for offset in offsets))
     assert descriptor_count <= 32 + 12  # Standard streams, the event loop and the listing itself.
+
+
+# Each call leaves one more descriptor free, so the shortage hits each step of the client's start.
+SHORTAGE_AT_START = """
+import contextlib, os, resource
+import tidepool
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+descriptors = []
+with contextlib.suppress(OSError):
+    while True:
+        descriptors.append(os.dup(0))
+for descriptor in descriptors[:4]:
+    os.close(descriptor)
+    with contextlib.suppress(tidepool.TidepoolError):
+        tidepool.Client()
+        break
+"""
+
+SHORTAGE_DURING_READS = """
+import os, resource, zlib
+import tidepool
+
+version = tidepool.open("tokens@1")
+limit = len(os.listdir("/proc/self/fd")) + 4
+resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+ranges = [("shard.bin", offset, 4096) for offset in range(0, 32 << 20, 1 << 17)]
+print(zlib.crc32(b"".join(version.read_many(ranges))))
+"""
+
+
+def run_script(cluster, script):
+    environment = os.environ | {"TIDEPOOL_CONFIG": str(cluster.client_config)}
+    command = [sys.executable, "-c", script]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def test_shortage_at_the_start_of_a_client_is_a_tidepool_error(cluster):
+    run_script(cluster, SHORTAGE_AT_START)
+
+
+def test_reads_from_a_directory_source_wait_for_descriptors(start_cluster, tmp_path):
+    cluster = start_cluster("--source", tmp_path, host_count=1)
+    content = make_bytes(32 * MIB)
+    cluster.publish("tokens", {"shard.bin": content})
+    for node in cluster.get_processes("host", "regional"):
+        node.stop()
+
+    checksum = int(run_script(cluster, SHORTAGE_DURING_READS))
+
+    offsets = range(0, len(content), 1 << 17)
+    assert checksum == zlib.crc32(b"".join(content[offset : offset + 4096] for offset in offsets))
