@@ -31,17 +31,19 @@ class FairQueue::Request {
   }
 
   void RaiseToDemand(TimePoint deadline) {
-    if (is_granted_ || entry_->first <= deadline) return;
-    urgency_.RaiseToDemand(deadline);
-    job_->second.requests.erase(entry_);
-    entry_ = job_->second.requests.emplace(deadline, this);
-    queue_.GrantRequests();
+    if (is_granted_) return;
+    if (deadline < entry_->first) {
+      urgency_.RaiseToDemand(deadline);
+      job_->second.requests.erase(entry_);
+      entry_ = job_->second.requests.emplace(deadline, this);
+    }
+    queue_.GrantRequests();  // An early request may also have become due with time.
   }
 
-  void Grant() {
+  void Grant(bool is_early) {
     Dequeue();
     is_granted_ = true;
-    permit_ = queue_.Grant(job_->first, cost_, urgency_.batch_id);
+    permit_ = queue_.Grant(job_->first, cost_, urgency_.batch_id, is_early);
     waiter_.Wake();
   }
 
@@ -52,6 +54,10 @@ class FairQueue::Request {
 
   [[nodiscard]] const Urgency& urgency() const { return urgency_; }
   [[nodiscard]] size_t cost() const { return cost_; }
+  // The deadline of a request that has waited for kMaxLeadTime makes it due.
+  [[nodiscard]] bool IsEarly(TimePoint now) const {
+    return urgency_.IsEarly(now) && entry_->first > now + kDueLeadTime;
+  }
 
  private:
   void Dequeue() {
@@ -73,14 +79,16 @@ void FairQueue::Releaser::operator()(FairQueue* queue) const {
   const auto job = queue->jobs_.find(job_id);
   --job->second.permit_count;
   job->second.held_cost -= cost;
+  if (is_early) job->second.early_cost -= cost;
   queue->used_cost_ -= cost;
   queue->EraseIfIdle(job);
   queue->GrantRequests();
 }
 
 Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand* demanded) {
-  if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id)) {
-    co_return Grant(urgency.job_id, cost, urgency.batch_id);
+  const bool is_early = urgency.IsEarly(clock_.Now());
+  if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id, is_early)) {
+    co_return Grant(urgency.job_id, cost, urgency.batch_id, is_early);
   }
   if (demanded != nullptr && demanded->is_set()) urgency.RaiseToDemand(demanded->deadline());
   Request request(*this, urgency, cost);
@@ -97,41 +105,45 @@ void FairQueue::SetCapacity(size_t capacity) {
   GrantRequests();
 }
 
-bool FairQueue::CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id) const {
+bool FairQueue::CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early) const {
   if (used_cost_ == 0 || used_cost_ + cost <= capacity_) return true;
   if (used_cost_ + cost > 2 * capacity_) return false;
-  if (batch_id != 0 && batch_id == latest_batch_id_) return true;
-  if (sharing_ == Sharing::kStrict) return false;
+  const bool continues_batch = batch_id != 0 && batch_id == latest_batch_id_;
+  if (sharing_ == Sharing::kStrict) return continues_batch;
   const auto job = jobs_.find(job_id);
-  return job == jobs_.end() || job->second.held_cost == 0 ||
-         job->second.held_cost + cost <= capacity_ / jobs_.size();
+  const size_t due_cost = job == jobs_.end() ? 0 : job->second.held_cost - job->second.early_cost;
+  if (!is_early && due_cost == 0) return true;
+  if (used_cost_ + cost > capacity_ + (capacity_ / 2)) return false;
+  return continues_batch || (!is_early && due_cost + cost <= capacity_ / jobs_.size());
 }
 
-FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_id) {
+FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early) {
+  is_early &= sharing_ == Sharing::kReserveShares;
   latest_batch_id_ = batch_id;
   Job& job = jobs_[job_id];
   ++job.permit_count;
   job.held_cost += cost;
+  if (is_early) job.early_cost += cost;
   used_cost_ += cost;
-  return {this, Releaser{job_id, cost}};
+  return {this, Releaser{job_id, cost, is_early}};
 }
 
 void FairQueue::GrantRequests() {
   if (waiting_count_ == 0) return;
-  const auto get_rank = [now = clock_.Now()](const auto& entry) {
+  const TimePoint now = clock_.Now();
+  const auto get_rank = [now](const auto& entry) {
     const Job& job = entry.second;
-    // The deadline of a request that has waited for kMaxLeadTime makes it due.
-    const auto head = job.requests.begin();
-    const bool is_early = !job.requests.empty() && head->second->urgency().IsEarly(now) &&
-                          head->first > now + kDueLeadTime;
-    return std::tuple(job.requests.empty(), is_early, job.held_cost, job.finish_tag);
+    const bool is_early = !job.requests.empty() && job.requests.begin()->second->IsEarly(now);
+    return std::tuple(job.requests.empty(), is_early,
+                      job.held_cost - (is_early ? 0 : job.early_cost), job.finish_tag);
   };
   while (waiting_count_ > 0) {
     auto& [job_id, job] = *std::ranges::min_element(jobs_, {}, get_rank);
     Request& request = *job.requests.begin()->second;
-    if (!CanGrant(job_id, request.cost(), request.urgency().batch_id)) return;
+    const bool is_early = request.IsEarly(now);
+    if (!CanGrant(job_id, request.cost(), request.urgency().batch_id, is_early)) return;
     virtual_time_ = std::max(virtual_time_, job.finish_tag);
-    request.Grant();
+    request.Grant(is_early);
     if (!job.requests.empty())
       job.finish_tag = virtual_time_ + job.requests.begin()->second->cost();
   }

@@ -24,15 +24,16 @@ class FairQueue {
     void operator()(FairQueue* queue) const;
     uint64_t job_id;
     size_t cost;
+    bool is_early;
   };
 
  public:
   // Returns its cost to the queue on destruction.
   using Permit = std::unique_ptr<FairQueue, Releaser>;
 
-  // With kReserveShares, a job that holds nothing, or less than an equal share, does not wait for
-  // the permits of other jobs, which may be held for long. The total stays below twice the
-  // capacity.
+  // With kReserveShares, a due request does not wait for the permits of other jobs or of early
+  // requests, which may be held for long, while its job's due requests hold less than an equal
+  // share. Shares extend the total to 1.5 times the capacity, and each job's first request to 2.
   enum class Sharing : uint8_t { kStrict, kReserveShares };
 
   FairQueue(Clock& clock, size_t capacity, Sharing sharing = Sharing::kStrict)
@@ -58,10 +59,11 @@ class FairQueue {
     uint64_t finish_tag = 0;  // Of its next grant.
     size_t permit_count = 0;
     size_t held_cost = 0;
+    size_t early_cost = 0;  // The part of `held_cost` that does not count toward a reserved share.
   };
 
-  [[nodiscard]] bool CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id) const;
-  Permit Grant(uint64_t job_id, size_t cost, uint64_t batch_id);
+  [[nodiscard]] bool CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early) const;
+  Permit Grant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early);
   void GrantRequests();
   void EraseIfIdle(std::map<uint64_t, Job>::iterator job);
 

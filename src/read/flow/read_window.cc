@@ -17,7 +17,7 @@ ReadWindow::ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size)
     : clock_(clock),
       max_job_size_(std::min(max_job_size, total_size / 2)),
       min_job_size_(std::min({max_job_size / 4, max_job_size_, kMinJobSize})),
-      total_(clock, total_size) {}
+      total_(clock, total_size, FairQueue::Sharing::kReserveShares) {}
 
 Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_count,
                                                Demand& demanded) {
