@@ -271,15 +271,17 @@ std::unexpected<Error> TlsSession::MakeTlsError(int ssl_error) {
     return socket_.MakeSocketError(ssl_error == SSL_ERROR_SYSCALL ? errno : ECONNRESET);
   }
   const int reason_code = ERR_GET_REASON(ERR_peek_error());
-  const bool is_damaged_record = reason_code == SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC ||
-                                 reason_code == SSL_R_SSLV3_ALERT_BAD_RECORD_MAC;
+  // Neither a damaged record nor the peer's internal error is a refusal of credentials.
+  const bool is_transient = reason_code == SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC ||
+                            reason_code == SSL_R_TLSV1_ALERT_INTERNAL_ERROR ||
+                            reason_code == SSL_R_SSLV3_ALERT_BAD_RECORD_MAC;
   std::string reason = TakeTlsErrorReason();
   if (reason_code == SSL_R_WRONG_VERSION_NUMBER && !is_established_)
     reason = "the peer does not use TLS";
   if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     reason += std::format(" ({})", X509_verify_cert_error_string(result));
   }
-  return MakeError(is_damaged_record ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+  return MakeError(is_transient ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                    "TLS with {} failed: {}", socket_.address(), reason);
 }
 

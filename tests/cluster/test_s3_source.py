@@ -11,6 +11,7 @@ import shutil
 import socket
 import socketserver
 import subprocess
+import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -25,6 +26,7 @@ from tests.support.s3_proxy import create_public_bucket, run_s3_proxy, serve_in_
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(MIB)
+TLS_INTERNAL_ERROR_ALERT = bytes([21, 3, 3, 0, 2, 2, 80])
 
 
 class CredentialHandler(BaseHTTPRequestHandler):
@@ -162,6 +164,27 @@ def test_documented_policies_suffice(start_cluster, minio, is_versioned):
     assert cluster.run_json("gc")["freed_bytes"] == len(CONTENT)
 
 
+def test_a_reader_with_the_documented_policy_reports_a_missing_blob(start_cluster, minio):
+    bucket, client = minio.create_bucket(), minio.make_client()
+    source = f"s3://{bucket}/pool"
+    cluster = start_cluster("--source", source, host_count=0, environment=minio.environment)
+    cluster.publish("model", {"weights": CONTENT})
+    blobs = client.list_objects_v2(Bucket=bucket, Prefix="pool/datasets/model/")["Contents"]
+    key = max(blobs, key=lambda blob: blob["Size"])["Key"]
+    client.delete_object(Bucket=bucket, Key=key)
+    reader = next(assume_documented_roles(minio, bucket))
+    cluster.environment |= reader
+
+    cluster.run("verify", "model", exit_code=6)
+
+    names = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION")
+    session = boto3.Session(*(reader[name] for name in names))
+    reader_client = session.client("s3", endpoint_url=minio.endpoint)
+    assert reader_client.list_objects_v2(Bucket=bucket, Prefix=key)["KeyCount"] == 0
+    with pytest.raises(reader_client.exceptions.ClientError, match="AccessDenied"):
+        reader_client.list_objects_v2(Bucket=bucket, Prefix="pool/datasets/model/")
+
+
 @pytest.mark.parametrize("day_count", [-400, 400])
 def test_a_host_with_a_wrong_clock_publishes_and_reads(start_cluster, minio, tmp_path, day_count):
     source = f"s3://{minio.create_bucket()}"
@@ -182,6 +205,11 @@ class TunnelHandler(BaseHTTPRequestHandler):
 
     def do_CONNECT(self):
         self.server.targets.add((self.path, self.headers["proxy-authorization"]))
+        if next(self.server.failed_handshakes, False):
+            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            self.connection.recv(MIB)
+            self.wfile.write(TLS_INTERNAL_ERROR_ALERT)
+            return
         with socket.create_connection(self.server.upstream) as upstream:
             self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
             peers = {upstream: self.connection, self.connection: upstream}
@@ -193,7 +221,7 @@ class TunnelHandler(BaseHTTPRequestHandler):
 def test_virtual_hosted_bucket_through_a_proxy(start_cluster, tmp_path):
     options = {"use_tls": True, "domain": "s3.test", "host_names": ["pool.s3.test"]}
     proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), TunnelHandler)
-    proxy.daemon_threads = True
+    proxy.daemon_threads, proxy.failed_handshakes = True, iter(())
     with run_minio(tmp_path / "minio", **options) as minio, serve_in_background(proxy) as address:
         proxy.upstream, proxy.targets = tuple(minio.address.split(":")), set()
         minio.make_client().create_bucket(Bucket="pool")
@@ -211,6 +239,9 @@ def test_virtual_hosted_bucket_through_a_proxy(start_cluster, tmp_path):
         cluster.publish("model", {"weights": CONTENT})
         assert cluster.run("cat", "model/weights").stdout == CONTENT
         assert proxy.targets == {("pool.s3.test:443", "Basic dXNlcjpwYXNzd29yZA==")}
+
+        proxy.failed_handshakes = iter([True] * 3)
+        assert cluster.run_json("verify", "model")["damaged_count"] == 0
 
 
 def test_every_throttling_code_of_botocore_is_retried(start_cluster, minio):
@@ -250,6 +281,33 @@ def test_a_throttled_head_request_is_retried(start_cluster, minio):
         cluster.publish("model", {"weights": b"text"})
         assert recovered_paths
         assert cluster.run("cat", "model/weights").stdout == b"text"
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a lost S3 request looks like a slow one"
+)
+def test_a_lost_request_to_a_slow_store_is_repeated_within_the_failover_bound(start_cluster, minio):
+    request_times, is_slow, is_repeated = [], threading.Event(), threading.Event()
+
+    def delay_request(request):
+        if not is_slow.is_set() or not re.match(r"/[^/]+/datasets/model/", request.path):
+            return
+        if "." not in request.path:
+            time.sleep(1.5)  # A page of the manifest shows the store's latency.
+            return
+        request_times.append(time.monotonic())
+        if len(request_times) == 1:
+            is_repeated.wait(60)
+        is_repeated.set()
+
+    with run_s3_proxy(minio, delay_request) as environment:
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        objects = {secrets.token_hex(100): b"1" for _ in range(2000)}
+        cluster.publish("model", objects)
+        is_slow.set()
+        cluster.run("cat", f"model/{min(objects)}")
+        assert request_times[1] - request_times[0] < 1.1
 
 
 @pytest.mark.parametrize("drops_connections", [True, False])
