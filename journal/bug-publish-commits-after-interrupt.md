@@ -10,5 +10,5 @@
 - **Rejected:** Checking at the start of every call. In Python that takes the interpreter lock, and it would also cancel the
   release of a pin.
 - **Cost:** An interrupted commit can take 10 s more. If the service stays silent that long, the exit code is 75.
-- **Test:** `test_publish.py::test_signal_before_a_short_publish_publishes_nothing`. Its first form passed without the fix,
-  because a new dataset's first call took over 50 ms.
+- **Test:** `test_publish.py::test_signal_before_a_short_publish_publishes_nothing`. Without the fix, its SIGHUP case
+  always fails. The others fail only if every call takes under 50 ms, which happened in one of five runs on a loaded machine.

@@ -1,4 +1,5 @@
-# Every role, etcd included, in one image. From the repository's root:
+# Every role of Tidepool in one image. Run etcd from the etcd project's image.
+# From the repository's root:
 #   ./dev package --only tarball
 #   docker build --file deploy/docker/Dockerfile --tag tidepool:0.1.0 dist
 FROM debian:12-slim

@@ -29,14 +29,15 @@ spec:
     metadata: {labels: {app: etcd}}
     spec:
       enableServiceLinks: false # etcd would read their ETCD_* variables as settings.
-      securityContext: {runAsNonRoot: true, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
+      securityContext:
+        {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: etcd}}}
       containers:
         - name: etcd
-          image: tidepool
+          image: etcd
           env:
             - {name: NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: DOMAIN, value: etcd.tidepool.svc.cluster.local}

@@ -6,6 +6,7 @@ namespace: tidepool
 resources: [namespace.yaml, etcd.yaml, meta.yaml, node.yaml]
 images:
   - {name: tidepool, newTag: 0.1.0}
+  - {name: etcd, newTag: v3.5.28} # Add the newName of the etcd project's image, or of its mirror.
 generatorOptions:
   disableNameSuffixHash: true # Jobs outside this kustomization refer to the names.
 configMapGenerator:

@@ -116,8 +116,9 @@ struct ClusterStatus {
   // Until they do, or an operator releases them, the versions that they may hold are not collected.
   std::vector<std::string> awaited_hosts;
   std::vector<NodeInfo> nodes;
-  std::vector<ClientInfo> clients;    // At most the 4,096 most recent reports.
-  std::vector<std::string> problems;  // Each names a cause of failing requests, and its remedy.
+  std::vector<ClientInfo> clients;       // At most the 4,096 most recent reports.
+  std::vector<std::string> problems;     // Each names a cause of failing requests, and its remedy.
+  std::string unsupported_etcd_version;  // Empty if every member runs a supported release.
 };
 
 }  // namespace tidepool

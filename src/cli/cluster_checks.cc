@@ -100,6 +100,18 @@ Task<MetadataFindings> CheckMetadata(Runtime& runtime, RpcClient& rpc,
   co_return findings;
 }
 
+Finding CheckEtcdVersion(const wire::ClusterDescriptionT& cluster,
+                         const std::vector<Address>& addresses) {
+  if (cluster.unsupported_etcd_version.empty())
+    return MakeFinding(Severity::kOk, "no member reports an unsupported release");
+  // The bundled release is meant for `tidepool up`, which listens only on loopback.
+  const bool is_local = std::ranges::all_of(
+      addresses, [](const Address& address) { return address.starts_with("127."); });
+  return MakeFinding(is_local ? Severity::kSkipped : Severity::kWarning,
+                     "{} is unsupported in production; run the latest patch release",
+                     cluster.unsupported_etcd_version);
+}
+
 Task<Finding> CheckSource(Runtime& runtime, SourceConfig source, Security security) {
   source.retry_timeout = kSourceRetryTimeout;
   const auto store = OpenSourceStore(runtime, source, std::move(security));

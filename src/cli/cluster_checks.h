@@ -20,6 +20,10 @@ struct MetadataFindings {
 Task<MetadataFindings> CheckMetadata(Runtime& runtime, RpcClient& rpc,
                                      std::vector<Address> addresses, std::string node_name);
 
+// Checks the release of etcd. `addresses` are those of the metadata nodes.
+Finding CheckEtcdVersion(const wire::ClusterDescriptionT& cluster,
+                         const std::vector<Address>& addresses);
+
 // Checks that this process can read `source`, and that it is the cluster's current one.
 Task<Finding> CheckSource(Runtime& runtime, SourceConfig source, Security security);
 

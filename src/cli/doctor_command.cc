@@ -60,6 +60,7 @@ class Examination {
     findings_.emplace_back("clock", metadata.clock);
     if (!metadata.cluster) co_return false;
     const wire::ClusterDescriptionT& cluster = *metadata.cluster;
+    findings_.emplace_back("etcd", CheckEtcdVersion(cluster, config_.metadata));
     const bool is_source_usable = co_await ExamineSource(cluster.source);
 
     const uint64_t host_count = std::max(cluster.node_count, arguments_.host_count);

@@ -26,6 +26,10 @@ void PrintStatus(const ClusterStatus& status) {
     return PrintLine("Catalog:  does not match the source; run 'tidepool recover'");
   if (status.problems.empty()) PrintLine("Catalog:  healthy");
   for (const std::string& problem : status.problems) PrintLine("Problem:  {}", EscapeText(problem));
+  if (!status.unsupported_etcd_version.empty()) {
+    PrintLine("etcd:     {} is unsupported in production; run the latest patch release",
+              EscapeText(status.unsupported_etcd_version));
+  }
   if (!status.awaited_hosts.empty()) {
     PrintLine(
         "Awaited:  {::?}\n          Collection waits for their pins; see 'tidepool pin release "
@@ -50,6 +54,7 @@ Status RunStatus(const CommandContext& context) {
                {"needs_recovery", status->needs_recovery},
                {"awaited_hosts", status->awaited_hosts},
                {"problems", status->problems},
+               {"unsupported_etcd_version", status->unsupported_etcd_version},
                {"nodes", status->nodes}});
   } else {
     PrintStatus(*status);

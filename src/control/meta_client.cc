@@ -542,7 +542,8 @@ Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
                           .awaited_hosts = reply->awaited_hosts,
                           .nodes = DecodeAll(reply->nodes, DecodeNode),
                           .clients = DecodeAll(reply->clients, DecodeClient),
-                          .problems = reply->problems};
+                          .problems = reply->problems,
+                          .unsupported_etcd_version = reply->unsupported_etcd_version};
 }
 
 }  // namespace tidepool

@@ -106,6 +106,7 @@ struct CatalogUsage {
   Revision revision = 0;
   // NOSPACE: every put fails with kStorageFull, and so does every read once the file is too large.
   bool has_alarm = false;
+  std::string unsupported_version;  // The release of a member, if one runs an unsupported release.
 };
 
 inline constexpr std::string_view kNoSpaceMessage =

@@ -126,6 +126,7 @@ Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(
   description.source = context.SerializeLocation();
   description.time_ms = ToUnixMilliseconds(context.runtime.clock().GetWallTime());
   description.grants_hash = grants_hash;
+  description.unsupported_etcd_version = context.space.usage().unsupported_version;
   co_return description;
 }
 

@@ -8,6 +8,7 @@
 
 #include "meta/etcd_member.h"
 #include "meta/etcd_messages.h"
+#include "meta/etcd_version.h"
 
 namespace tidepool {
 namespace {
@@ -60,6 +61,10 @@ class EtcdCatalog final : public CatalogClient {
     Result<CatalogUsage> usage =
         (co_await PostWithRetries(kStatusPath, "{}")).and_then(DecodeUsage);
     if (usage) usage->quota_bytes = members_[member_index_].quota_bytes();
+    for (const EtcdMember& member : members_) {
+      if (usage && !member.version().empty() && !IsSupportedEtcdVersion(member.version()))
+        usage->unsupported_version = member.version();
+    }
     co_return usage;
   }
 

@@ -74,6 +74,8 @@ Task<Status> EtcdMember::IdentifyProcess() {
   if (std::exchange(process_id_, id) != id) on_new_process_();
   const std::string quota(FindSample(*metrics, "etcd_server_quota_backend_bytes"));
   quota_bytes_ = static_cast<uint64_t>(std::max(0.0, std::strtod(quota.c_str(), nullptr)));
+  const std::string_view version = FindSample(*metrics, "etcd_server_version{server_version=\"");
+  version_ = version.substr(0, version.find('"'));
   identified_connection_count_ = connection_count;
   co_return {};
 }

@@ -25,6 +25,8 @@ class EtcdMember {
   [[nodiscard]] const std::string& process_id() const { return process_id_; }
   // The quota of that process, or 0 if it has none or does not report it.
   [[nodiscard]] uint64_t quota_bytes() const { return quota_bytes_; }
+  // Its release, or an empty string if it does not report it.
+  [[nodiscard]] const std::string& version() const { return version_; }
   [[nodiscard]] const Address& address() const { return client_.options().address; }
 
  private:
@@ -38,6 +40,7 @@ class EtcdMember {
   HttpClient metrics_client_;
   std::function<void()> on_new_process_;
   std::string process_id_;
+  std::string version_;
   uint64_t quota_bytes_ = 0;
   uint64_t identified_connection_count_ = 0;
   Batcher<uint64_t, void> identifications_;  // A request is a count of opened connections.

@@ -226,6 +226,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   if (const Status& source = services->context.stamps.availability(); !source)
     status.problems.push_back("the source is unavailable: " + source.error().message);
   status.nodes = services->membership.GetNodeStatuses();
+  status.unsupported_etcd_version = services->context.space.usage().unsupported_version;
   status.clients = client_activity_.GetReports();
   co_return status;
 }

@@ -28,10 +28,8 @@ def test_systemd_units_are_valid(tmp_path):
     shutil.copytree(DEPLOY_DIRECTORY / "systemd", tmp_path, dirs_exist_ok=True)
     units = sorted(tmp_path.glob("*.service"))
     for unit in units:
-        for program in ("tidepool", "etcd"):
-            unit.write_text(
-                unit.read_text().replace(f"/opt/tidepool/bin/{program}", shutil.which(program))
-            )
+        for path in ("/opt/tidepool/bin/tidepool", "/opt/etcd/etcd"):
+            unit.write_text(unit.read_text().replace(path, shutil.which(Path(path).name)))
     result = subprocess.run(
         ["systemd-analyze", "verify", *units], capture_output=True, text=True, check=True
     )

@@ -242,3 +242,10 @@ def test_read_check_skips_empty_objects(cluster, dataset):
     for blob in cluster.list_blobs(dataset):
         blob.write_bytes(b"")
     assert run_doctor(cluster, "--read", dataset, exit_code=FAILED)["read"].startswith("failure")
+
+
+def test_unsupported_etcd_release_is_named(cluster):
+    version = subprocess.check_output(["etcd", "--version"], text=True).split()[2]
+    expected = f"{version} is unsupported"
+    wait_until(lambda: expected in cluster.run("status").stdout.decode())
+    wait_until(lambda: expected in run_doctor(cluster)["etcd"])
