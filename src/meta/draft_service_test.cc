@@ -254,5 +254,10 @@ TEST(CommitFaultTest, CommitCompletesAPendingRetentionSetting) {
   }
 }
 
+TEST_F(DraftTest, WriteErrorOfADirectorySourceIsRetryable) {
+  source_machine.file_system().conditions().error_probability = 1;
+  EXPECT_THAT(Run(source->Put("datasets/tokens/blob", {}, {})), FailsWith(ErrorCode::kUnavailable));
+}
+
 }  // namespace
 }  // namespace tidepool

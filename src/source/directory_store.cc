@@ -162,10 +162,14 @@ Task<Status> DirectoryStore::Read(BackendRead read) {
 Task<Status> DirectoryStore::Put(std::string key, std::vector<Buffer> parts,
                                  SourcePutOptions options) {
   Upload upload(*this);
+  Status status;
   for (Buffer& part : parts) {
-    if (Status status = co_await upload.Append(std::move(part)); !status) co_return status;
+    if (status) status = co_await upload.Append(std::move(part));
   }
-  co_return DiscardValue(co_await upload.Commit(key, options.if_absent));
+  if (status) status = DiscardValue(co_await upload.Commit(key, options.if_absent));
+  // A read-only mount or a failing disk can be repaired, and the caller still has the bytes.
+  if (HasErrorCode(status, ErrorCode::kIoError)) status.error().code = ErrorCode::kUnavailable;
+  co_return status;
 }
 
 Task<Result<SourceObject>> DirectoryStore::Stat(std::string key) {
