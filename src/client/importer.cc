@@ -84,12 +84,14 @@ class Importer {
     BlobLocation blob;  // Bound to one version of the content.
     uint64_t size = 0;
     std::optional<InputFile> file;  // Absent for an object of a bucket.
+    bool needs_second_read = false;
 
     // A file's version omits its change time, so that `chmod` keeps it readable. But only that time
     // shows a rewrite that restores the modification time, as `cp -p` does.
     [[nodiscard]] BlobLocation GetLoggedBlob() const {
       BlobLocation logged = blob;
       if (file) logged.version += std::to_string(file->info.change_time.time_since_epoch().count());
+      if (needs_second_read) logged.version += '?';  // Such a record is never trusted unread.
       return logged;
     }
   };
@@ -164,6 +166,9 @@ class Importer {
     if (original.file) {
       const Status status = co_await RefreshFileInfo(*original.file);
       if (!status) co_return AddContext(status.error(), context);
+      if (log_)
+        original.needs_second_read = co_await draft_.context().runtime.RunBlocking(
+            std::bind_front(NeedsSecondRead, *original.file));
     }
     const Result<SourceObject> object = co_await source_.Stat(original.blob);
     if (!object) co_return AddContext(object.error(), context);
@@ -208,11 +213,23 @@ class Importer {
                          "without --copy, the import_roots of the metadata service apply too");
   }
 
+  // Returns whether the record of `original` with `checksum` still describes its content.
+  Task<bool> IsRecordCurrent(const Original& original, uint64_t checksum) {
+    if (!original.needs_second_read) co_return true;
+    ObjectHasher hasher;
+    const Status status = co_await ReadWindowsOnce(original, [&](ByteView bytes) -> Task<Status> {
+      hasher.Append(bytes);
+      co_return {};
+    });
+    co_return status.has_value() && hasher.GetChecksum() == checksum;
+  }
+
   Task<Status> CopyObject(const Original& original) {
     if (log_) {
       if (auto copy = co_await log_->FindCopy(original.GetLoggedBlob(), original.size)) {
         copy->key = original.key;
-        co_return co_await draft_.AddStoredObject(*std::move(copy));
+        if (co_await IsRecordCurrent(original, copy->checksum))
+          co_return co_await draft_.AddStoredObject(*std::move(copy));
       }
     }
     Permit permit;
@@ -256,8 +273,9 @@ class Importer {
 
   Task<Result<ObjectChecksums>> GetChecksums(const Original& original) {
     if (log_) {
-      if (auto logged = co_await log_->FindChecksums(original.GetLoggedBlob(), original.size))
-        co_return *logged;
+      if (auto logged = co_await log_->FindChecksums(original.GetLoggedBlob(), original.size)) {
+        if (co_await IsRecordCurrent(original, logged->object_checksum)) co_return *logged;
+      }
     }
     ObjectChecksums checksums;
     ObjectHasher hasher;

@@ -8,6 +8,7 @@
 #include <unordered_set>
 #include <utility>
 
+#include "base/log.h"
 #include "base/sync.h"
 #include "cache/block_mask.h"
 
@@ -41,7 +42,12 @@ class ObjectVerifier {
   }
 
   Status RecordDamage(const std::string& key, const Error& error) {
-    if (!IsDamage(error)) return std::unexpected(error);
+    if (error.IsRetryable() || error.code == ErrorCode::kCancelled) return std::unexpected(error);
+    if (!IsDamage(error)) {
+      if (first_refusal_)
+        first_refusal_ = AddContext(error, std::format("cannot verify {:?}", key));
+      return {};
+    }
     if (!damaged_key_hashes_.insert(ComputeHash128(AsBytes(key))).second) return {};
     ++report_.damaged_count;
     report_.errors.emplace(key, error);
@@ -50,6 +56,9 @@ class ObjectVerifier {
     }
     return {};
   }
+
+  // The first permanent error that is no evidence of damage.
+  [[nodiscard]] const Status& first_refusal() const { return first_refusal_; }
 
  private:
   struct PackedChunk {
@@ -87,6 +96,7 @@ class ObjectVerifier {
   ReadEngine& engine_;
   Urgency urgency_;
   DamageReport& report_;
+  Status first_refusal_;
   std::unordered_map<ChunkKey, PackedChunk> packed_chunks_;
   std::unordered_set<Hash128> verified_segments_;
   std::unordered_set<Hash128> damaged_key_hashes_;
@@ -105,9 +115,14 @@ Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgenc
                            DamageReport& report, ProgressCounters& progress) {
   urgency.priority = Priority::kPrefetch;  // No training step waits for these bytes.
   ObjectVerifier verifier(engine, urgency, report);
-  co_return co_await ForEachChunk(std::move(objects), progress,
-                                  std::bind_front(&ObjectVerifier::VerifySlices, &verifier),
-                                  std::bind_front(&ObjectVerifier::RecordDamage, &verifier));
+  const Status status = co_await ForEachChunk(
+      std::move(objects), progress, std::bind_front(&ObjectVerifier::VerifySlices, &verifier),
+      std::bind_front(&ObjectVerifier::RecordDamage, &verifier));
+  const Status& refusal = verifier.first_refusal();
+  if (!status || refusal) co_return status;
+  if (report.damaged_count == 0) co_return refusal;
+  LogWarning("further objects may be damaged", {{"error", refusal.error().message}});
+  co_return {};
 }
 
 }  // namespace tidepool

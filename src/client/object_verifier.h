@@ -9,7 +9,7 @@ namespace tidepool {
 bool IsDamage(const Error& error);
 
 // Reads every block of `objects` once, also if many packed objects share it, and adds the objects
-// that are damaged to `report`. Any other error ends it.
+// that are damaged to `report`. It fails if none is, but one cannot be read.
 Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgency,
                            DamageReport& report, ProgressCounters& progress);
 

@@ -2,12 +2,16 @@
 
 #include <utility>
 
+#include "base/scoped_count.h"
 #include "client/process_local.h"
 
 namespace tidepool {
 namespace {
 
 using ResultSlot = std::optional<Result<size_t>>;
+
+constexpr uint64_t kMaxCallbackDepth = 16;
+thread_local uint64_t callback_depth = 0;
 
 }  // namespace
 
@@ -26,7 +30,10 @@ class PendingRead::Impl {
   uint64_t fork_generation = GetForkGeneration();
 };
 
+bool IsCallbackDepthExhausted() { return callback_depth >= kMaxCallbackDepth; }
+
 PendingRead MakeCompletedRead(Result<size_t> result, ReadCallback callback) {
+  const ScopedCount nesting(callback_depth, uint64_t{1});
   if (callback) callback(result);
   auto impl = std::make_shared<PendingRead::Impl>();
   *impl->result = std::move(result);

@@ -254,6 +254,10 @@ PendingRead Version::ReadAsync(std::string_view key, uint64_t offset, std::span<
   if (!pinned) return MakeCompletedRead(std::unexpected(pinned.error()), std::move(callback));
   VersionReader* reader = (*pinned)->FindReader();
   const LocalRead local = reader == nullptr ? LocalRead() : reader->ReadLocal(key, offset, buffer);
+  if (local.is_complete && callback && IsCallbackDepthExhausted()) {
+    const auto get_length = [length = local.length]() -> Task<Result<size_t>> { co_return length; };
+    return StartPendingRead(*this, (*pinned)->thread(), get_length, std::move(callback));
+  }
   if (local.is_complete) return MakeCompletedRead(local.length, std::move(callback));
   auto finish_read = [owner = (*pinned)->shared_from_this(), reader, key = std::string(key), offset,
                       buffer, local, options] {

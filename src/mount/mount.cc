@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <mntent.h>
 #include <pthread.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <boost/scope/defer.hpp>
@@ -16,6 +17,7 @@
 
 #include "base/log.h"
 #include "base/result.h"
+#include "io/file_descriptor.h"
 #include "mount/fuse_operations.h"
 
 namespace tidepool {
@@ -93,6 +95,18 @@ Status WaitForPreviousMount(const std::filesystem::path& mountpoint, const Mount
   return {};
 }
 
+// Orders the mounts that start together. Another program may hold this lock for good, so the wait
+// for it is bounded.
+FileDescriptor LockParentDirectory(const std::filesystem::path& mountpoint) {
+  FileDescriptor parent(open(mountpoint.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const auto deadline = std::chrono::steady_clock::now() + kPreviousMountTimeout;
+  while (flock(parent.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+  return parent;
+}
+
 // Identifies the file system at `path` without sending it a request.
 std::optional<std::pair<uint32_t, uint32_t>> GetDeviceNumber(const std::filesystem::path& path) {
   struct statx status{};
@@ -105,6 +119,7 @@ std::optional<std::pair<uint32_t, uint32_t>> GetDeviceNumber(const std::filesyst
 Status RunMount(Version version, const MountOptions& options) {
   std::error_code error;
   const std::filesystem::path mountpoint = std::filesystem::canonical(options.mountpoint, error);
+  FileDescriptor lock = LockParentDirectory(mountpoint);
   if (Status status = WaitForPreviousMount(mountpoint, options); !status) return status;
   if (error || !std::filesystem::is_directory(mountpoint, error)) {
     return MakeSystemError(error ? error.value() : ENOTDIR,
@@ -132,6 +147,7 @@ Status RunMount(Version version, const MountOptions& options) {
   const boost::scope::defer_guard unmount([&, device = GetDeviceNumber(mountpoint)] {
     if (GetDeviceNumber(mountpoint) == device) fuse_unmount(file_system.get());
   });
+  lock.reset();
   if (options.on_mounted) options.on_mounted();
   return ServeRequests(file_system.get(), state.version);
 }

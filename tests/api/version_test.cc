@@ -86,6 +86,22 @@ TEST_F(VersionTest, CallbackCannotBlockButMayOwnTheLastHandle) {
   EXPECT_EQ(CountPins(), 1);
 }
 
+TEST_F(VersionTest, ChainOfLocalHitsDoesNotOverflowTheStack) {
+  size_t remaining_count = 200'000;
+  const auto finished = std::make_shared<std::promise<void>>();
+  std::future<void> end = finished->get_future();
+  std::function<void()> start_read = [&] {
+    const auto callback = [&, finished](const Result<size_t>& length) {
+      EXPECT_TRUE(length);
+      if (--remaining_count == 0) return finished->set_value();
+      start_read();
+    };
+    Version(version_).ReadAsync("empty", 0, buffer_, {}, callback).Detach();
+  };
+  start_read();
+  end.wait();
+}
+
 TEST_F(VersionTest, PinEndsWithCloseOrTheLastCopy) {
   {
     const Version other = Unwrap(client_.Open(dataset_));

@@ -1,6 +1,7 @@
 """`tidepool import` from MinIO and from a directory."""
 
 import json
+import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -283,3 +284,24 @@ def test_zero_padded_shard_index_is_decimal(cluster, dataset, tmp_path):
         return cluster.run_json("ls", dataset)
 
     assert list_shard("010") == list_shard("10")
+
+
+def test_resume_rereads_a_file_that_changed_through_a_mapping(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path / "originals", {"shard": bytes(3)})
+    flags = ["--allow-unversioned", "--resume-file", tmp_path / "resume"]
+    with (originals / "shard").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        for content in (b"old", b"new"):
+            mapping[:] = content
+            cluster.run("import", dataset, originals, *flags)
+    assert cluster.run("cat", f"{dataset}/shard").stdout == b"new"
+
+
+def test_verify_continues_after_a_refused_original(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path, {"refused": b"1", "removed": b"2"})
+    cluster.run("import", dataset, originals, "--allow-unversioned")
+    for key in ("refused", "removed"):
+        (originals / key).unlink()
+    (originals / "refused").mkdir()
+    result = cluster.run("verify", dataset, exit_code=6)
+    assert b'"removed"' in result.stdout
+    assert "refused" in result.stderr

@@ -1,6 +1,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import resource
@@ -312,3 +313,16 @@ def test_mount_that_waits_for_its_predecessor_can_be_terminated(
         cluster.wait_for_pin_count(dataset, 2)
         process.terminate()
     assert process.returncode == 130
+
+
+def test_mount_waits_for_another_that_is_starting(cluster, dataset, mount_version, mountpoint):
+    cluster.publish(dataset, {"key": b"content"})
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        parent = os.open(mountpoint.parent, os.O_RDONLY)
+        stack.callback(os.close, parent)
+        fcntl.flock(parent, fcntl.LOCK_EX)
+        mounting = executor.submit(mount_version, dataset)
+        with pytest.raises(TimeoutError):
+            mounting.result(timeout=2)
+    mounting.result()
+    assert read_tree(mountpoint) == {"key": b"content"}
