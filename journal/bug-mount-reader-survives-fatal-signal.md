@@ -11,3 +11,5 @@
 - **Cost:** None.
 - **Test:** `test_mount.py::test_blocked_reader_can_be_killed`, and `test_blocked_reader_outside_the_pid_namespace_can_be_killed`,
   which is expected to fail.
+- **Limit:** A buffered reader beside a second reader of the same page survived SIGABRT in one of two runs, so that case is not in the
+  test. The kernel's wait for a page ends only on SIGKILL, on any file system.

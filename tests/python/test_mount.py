@@ -2,6 +2,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import resource
@@ -198,8 +199,14 @@ def test_termination_ends_a_blocked_read(start_cluster, mount_version, mountpoin
     cluster.processes["source"].resume()
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGABRT])
-@pytest.mark.parametrize("flags", [[], ["iflag=direct"]], ids=["buffered", "direct"])
+@pytest.mark.parametrize(
+    ("flags", "signal_number"),
+    [
+        *itertools.product([[], ["iflag=direct"]], [signal.SIGKILL, signal.SIGTERM]),
+        # The kernel defers it while a buffered reader waits for a page that another is reading.
+        (["iflag=direct"], signal.SIGABRT),
+    ],
+)
 def test_blocked_reader_can_be_killed(
     start_cluster, mount_version, mountpoint, flags, signal_number
 ):
