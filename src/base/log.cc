@@ -25,11 +25,14 @@ LogLevel GetLevel() {
   return kLevel.value_or(default_level.load());
 }
 
-std::string QuoteValue(std::string_view value) {
+std::string QuoteValue(std::string_view text) {
+  constexpr size_t kMaxValueSize = 8192;
+  std::string value(text.substr(0, kMaxValueSize));
+  if (text.size() > kMaxValueSize) value += std::format("... ({} bytes)", text.size());
   const bool is_plain = !value.empty() && std::ranges::all_of(value, [](char character) {
     return character > ' ' && character <= '~' && !std::string_view("\"=\\").contains(character);
   });
-  return is_plain ? std::string(value) : std::format("{:?}", value);
+  return is_plain ? value : std::format("{:?}", value);
 }
 
 void WriteLog(spdlog::level::level_enum level, std::string_view message, LogFields fields) {

@@ -10,6 +10,10 @@ TEST(LogTest, FieldValuesCannotForgeLinesOrFields) {
             R"(message="read failed" key="a\nlevel=\"error\"" offset=7)");
 }
 
+TEST(LogTest, LongFieldValueIsTruncated) {
+  EXPECT_LT(FormatLogRecord("refused", {{"name", std::string(1 << 20, 'a')}}).size(), 10'000);
+}
+
 TEST(LogTest, UnknownLevelDoesNotDisableLogging) {
   EXPECT_EQ(ParseLogLevel("INFO"), LogLevel::kInfo);
   EXPECT_EQ(ParseLogLevel("off"), LogLevel::kOff);

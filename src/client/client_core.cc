@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "rpc/server_roles.h"
 
 namespace tidepool {
 namespace {
@@ -46,7 +47,8 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
                 [this](const Address& address) {
                   return !address.starts_with(kUnixAddressPrefix) &&
                          !std::ranges::contains(config_.metadata, address);
-                }}),
+                },
+            .check_server = MakeMetadataServerCheck(config_.metadata)}),
       meta_(runtime, rpc_,
             {.metadata = config_.metadata,
              .node = config_.GetNodeAddress(),

@@ -97,6 +97,12 @@ inline constexpr ControlMethod<wire::HostRequestT, wire::HostRequestT> kPrepareH
     52, kAdminRoles};
 inline constexpr ControlMethod<wire::HostRequestT, wire::EmptyT> kReleaseHost{22, kAdminRoles};
 
+// A request that holds only names is small. The others have the transport's limit.
+template <typename Request>
+inline constexpr size_t kMaxRequestSize = requires(Request request) {
+  request.groups;
+} || std::is_same_v<Request, wire::WriterRequestT> ? SIZE_MAX : size_t{4} << 20;
+
 using RequestCheck = std::function<Task<Status>(const Message& request)>;
 
 // `handler(Request, const PeerIdentity&)` returns a Task<Result<Reply>>, or a Task<Result<Buffer>>
@@ -104,24 +110,29 @@ using RequestCheck = std::function<Task<Status>(const Message& request)>;
 template <typename Request, typename Reply, typename Handler>
 void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> method, Handler handler,
                            RequestCheck check = {}) {
-  server.RegisterUnary(method.GetId(), method.allowed_roles,
-                       [handler = std::move(handler),
-                        check = std::move(check)](ServerCall& call) -> Task<Result<Message>> {
-                         if (check) {
-                           if (const Status status = co_await check(call.request()); !status)
-                             co_return std::unexpected(status.error());
-                         }
-                         Result<Request> request =
-                             Deserialize<Request>(call.request().header.span());
-                         if (!request) co_return std::unexpected(request.error());
-                         const auto reply = co_await handler(std::move(*request), call.peer());
-                         if (!reply) co_return std::unexpected(reply.error());
-                         if constexpr (std::is_same_v<decltype(*reply), const Buffer&>) {
-                           co_return Message{.header = *reply};
-                         } else {
-                           co_return Message{.header = Serialize<Reply>(*reply)};
-                         }
-                       });
+  server.RegisterUnary(
+      method.GetId(), method.allowed_roles,
+      [handler = std::move(handler),
+       check = std::move(check)](ServerCall& call) -> Task<Result<Message>> {
+        if (call.request().header.size() > kMaxRequestSize<Request>) {
+          co_return MakeError(ErrorCode::kInvalidArgument,
+                              "a request of {} bytes exceeds the limit of {}",
+                              call.request().header.size(), kMaxRequestSize<Request>);
+        }
+        if (check) {
+          if (const Status status = co_await check(call.request()); !status)
+            co_return std::unexpected(status.error());
+        }
+        Result<Request> request = Deserialize<Request>(call.request().header.span());
+        if (!request) co_return std::unexpected(request.error());
+        const auto reply = co_await handler(std::move(*request), call.peer());
+        if (!reply) co_return std::unexpected(reply.error());
+        if constexpr (std::is_same_v<decltype(*reply), const Buffer&>) {
+          co_return Message{.header = *reply};
+        } else {
+          co_return Message{.header = Serialize<Reply>(*reply)};
+        }
+      });
 }
 
 void RegisterControlPing(RpcServer& server);

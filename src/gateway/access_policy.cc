@@ -23,10 +23,13 @@ bool IsLoopbackAuthority(std::string_view authority) {
   return address && IsLoopbackHost(address->host);
 }
 
+Result<ClientConfig> ReadClientConfig(const GatewayConfig& config) {
+  return ParseConfig(FindClientConfig(config.client_config_path).and_then(ConfigTable::LoadFile),
+                     ParseClientConfig);
+}
+
 Status CheckExposure(const GatewayConfig& config, bool is_loopback) {
-  const auto client_config =
-      ParseConfig(FindClientConfig(config.client_config_path).and_then(ConfigTable::LoadFile),
-                  ParseClientConfig);
+  const auto client_config = ReadClientConfig(config);
   if (!client_config) return std::unexpected(client_config.error());
   const bool is_cluster_secure = !client_config->security.certificate_file.empty();
   // Server-side TLS authenticates no client, so it does not replace the key.
@@ -72,6 +75,21 @@ Result<AccessPolicy> AccessPolicy::Create(const GatewayConfig& config) {
   policy.requires_loopback_host_ = is_loopback && !security->tls;
   policy.listener_security_ = *std::move(security);
   return policy;
+}
+
+Result<Security> AccessPolicy::LoadMetricsSecurity(const GatewayConfig& config) const {
+  return ReadClientConfig(config).and_then([&](const ClientConfig& client) -> Result<Security> {
+    const bool needs_certificate =
+        !client.security.ca_file.empty() && !config.metrics_listen.empty();
+    if (needs_certificate && listener_security_.tls)
+      return LoadSecurity({client.security.ca_file, config.certificate_file, config.key_file});
+    if (needs_certificate && !config.insecure) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "the cluster authenticates its metrics ports: with --metrics-listen, pass "
+                       "--tls-certificate and --tls-key, or --insecure");
+    }
+    return Security{.tls = listener_security_.tls, .insecure = config.insecure};
+  });
 }
 
 S3Status AccessPolicy::AuthorizeRequest(const HttpRequest& request, const HttpTarget& target,

@@ -17,6 +17,8 @@ class AccessPolicy {
                                           WallTime now) const;
 
   [[nodiscard]] const Security& listener_security() const { return listener_security_; }
+  // The listener's TLS, which in a cluster with credentials also requires one of its certificates.
+  [[nodiscard]] Result<Security> LoadMetricsSecurity(const GatewayConfig& config) const;
 
  private:
   S3Credentials credentials_;  // Empty if requests need no signature.

@@ -40,6 +40,8 @@ Status RunGateway(const GatewayConfig& config) {
   const auto access_policy = AccessPolicy::Create(config);
   if (!access_policy) return std::unexpected(access_policy.error());
   const Security& security = access_policy->listener_security();
+  const Result<Security> metrics_security = access_policy->LoadMetricsSecurity(config);
+  if (!metrics_security) return std::unexpected(metrics_security.error());
   std::atomic<bool> is_stopping = false;
   const auto client = Client::Connect({.config_path = config.client_config_path,
                                        .is_interrupted = [&] { return is_stopping.load(); }});
@@ -52,7 +54,7 @@ Status RunGateway(const GatewayConfig& config) {
   const Status status =
       StartMonitoring(*loop, tasks,
                       {.listen = config.metrics_listen,
-                       .security = {.tls = security.tls, .insecure = config.insecure},
+                       .security = *metrics_security,
                        .write_metrics = std::bind_front(WriteMetrics, std::cref(state))});
   if (!status) return status;
   // The HTTP server's timeout, not the kernel's, ends a download whose client has paused.

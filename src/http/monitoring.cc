@@ -46,8 +46,7 @@ HttpResponse MakeResponse(const MonitoringOptions& options, std::string_view tar
 
 // Credentials are read only at start, so the value is constant.
 std::function<void(MetricsWriter&)> AddExpirationMetric(const MonitoringOptions& options) {
-  const WallTime time =
-      VerifyOwnCertificate(options.security).value_or(CertificateSummary()).expiration_time;
+  const WallTime time = GetOwnExpirationTime(options.security);
   return [time, write_metrics = options.write_metrics](MetricsWriter& writer) {
     write_metrics(writer);
     writer.AddGauge("tidepool_certificate_expiration_timestamp_seconds",

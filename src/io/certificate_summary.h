@@ -16,6 +16,9 @@ struct CertificateSummary {
 // Verifies the certificate of `security`, which has TLS, against its authorities at the current
 // time.
 Result<CertificateSummary> VerifyOwnCertificate(const Security& security);
+// Returns the expiration time of that summary. For a certificate of an authority that `security`
+// does not list, such as a gateway's public one, it is the certificate's own. It is 0 if invalid.
+WallTime GetOwnExpirationTime(const Security& security);
 
 using CertificateObserver = std::function<void(CertificateSummary)>;
 

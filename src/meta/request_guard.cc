@@ -3,6 +3,8 @@
 #include <format>
 #include <utility>
 
+#include "tidepool/dataset_path.h"
+
 namespace tidepool {
 namespace {
 
@@ -112,7 +114,8 @@ RequestGuard::Description RequestGuard::DescribeRequest(const wire::HostRequestT
 
 Task<Status> RequestGuard::Authorize(DatasetStore& datasets) {
   Status status;
-  if (request_.access >= Access::kRead) status = permissions_.CheckRead(request_.dataset);
+  if (request_.access >= Access::kRead) status = ValidateDatasetName(request_.dataset);
+  if (status && request_.access >= Access::kRead) status = permissions_.CheckRead(request_.dataset);
   // The creator of a dataset and the owner of a draft never change, so the check may precede the
   // transaction of the request.
   if (status && request_.access > Access::kRead && !permissions_.is_admin()) {
@@ -150,7 +153,9 @@ void RequestGuard::LogOutcome(const Status& status) const {
   // CheckPinOwner logs the refusal of a release, since a node can also decide it.
   const bool is_refused =
       GetErrorCode(status) == ErrorCode::kPermissionDenied && request_.access != Access::kPinOwner;
-  if (is_refused || request_.is_audited) LogAuditOutcome(event_, status);
+  // A host's release that fails in kPrepareHostRelease never reaches its audited request.
+  const bool is_failed_release = !status && event_.action == "release_host";
+  if (is_refused || is_failed_release || request_.is_audited) LogAuditOutcome(event_, status);
 }
 
 }  // namespace tidepool

@@ -11,6 +11,7 @@
 #include "node/node_address.h"
 #include "node/shard_runner.h"
 #include "node/source_monitor.h"
+#include "rpc/server_roles.h"
 
 namespace tidepool {
 namespace {
@@ -128,7 +129,9 @@ Task<Status> Node::StartAgent(const ProcessTable* processes) {
             source_monitor_->SetIdentity(ParseSourceIdentity(identity).value_or(SourceIdentity()));
           },
       .on_members_changed = [this](const MemberListPtr& members) { ApplyMembers(members); }};
-  control_rpc_ = std::make_unique<RpcClient>(runtime_, context_->security);
+  control_rpc_ = std::make_unique<RpcClient>(
+      runtime_, context_->security,
+      RpcClientOptions{.check_server = MakeMetadataServerCheck(context_->config.metadata)});
   auto agent = co_await HostAgent::Start(runtime_, *control_rpc_, std::move(options));
   if (!agent) co_return std::unexpected(agent.error());
   agent_ = std::move(*agent);

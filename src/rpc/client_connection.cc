@@ -19,9 +19,10 @@ ClientCallState::~ClientCallState() {
 }
 
 ClientConnection::ClientConnection(Runtime& runtime, Address address, Security security,
-                                   Duration connect_timeout, bool is_optional)
-    : runtime_(runtime), address_(std::move(address)) {
-  connection_task_.Spawn(RunConnection(std::move(security), connect_timeout, is_optional));
+                                   const RpcClientOptions& options)
+    : runtime_(runtime), address_(std::move(address)), check_server_(options.check_server) {
+  const bool is_optional = options.is_optional && options.is_optional(address_);
+  connection_task_.Spawn(RunConnection(std::move(security), options.connect_timeout, is_optional));
 }
 
 void ClientConnection::StartCall(ClientCallState& call, Method method, Message request) {
@@ -146,8 +147,9 @@ Task<Result<std::unique_ptr<Stream>>> ClientConnection::OpenStream(Security secu
   if (!stream) co_return stream;
   is_in_handshake_ = true;
   const boost::scope::defer_guard on_exit([this] { is_in_handshake_ = false; });
-  const Status status = co_await WithTimeout(clock, kHandshakeTimeout,
-                                             (*stream)->StartTls(std::move(security), address_));
+  Status status = co_await WithTimeout(clock, kHandshakeTimeout,
+                                       (*stream)->StartTls(std::move(security), address_));
+  if (status && check_server_) status = check_server_(address_, (*stream)->peer());
   if (!status) co_return std::unexpected(status.error());
   co_return stream;
 }

@@ -31,8 +31,8 @@ struct ClientCallState {
 // Internal to src/rpc.
 class ClientConnection {
  public:
-  ClientConnection(Runtime& runtime, Address address, Security security, Duration connect_timeout,
-                   bool is_optional);
+  ClientConnection(Runtime& runtime, Address address, Security security,
+                   const RpcClientOptions& options);
 
   void StartCall(ClientCallState& call, Method method, Message request);
   void SendUpdate(const ClientCallState& call, Buffer header);
@@ -62,6 +62,7 @@ class ClientConnection {
 
   Runtime& runtime_;
   Address address_;
+  decltype(RpcClientOptions::check_server) check_server_;
   FrameWriter writer_;
   // Both point into RunConnection's frame, and are null unless the connection is open.
   Stream* stream_ = nullptr;

@@ -95,9 +95,7 @@ ConnectionProgress RpcClient::GetProgress(const Address& address) const {
 std::shared_ptr<ClientConnection> RpcClient::GetConnection(const Address& address) {
   auto& entry = connections_[address];
   if (entry && !entry->is_closed()) return entry;
-  auto connection =
-      std::make_shared<ClientConnection>(runtime_, address, security_, options_.connect_timeout,
-                                         options_.is_optional && options_.is_optional(address));
+  auto connection = std::make_shared<ClientConnection>(runtime_, address, security_, options_);
   entry = connection;
   CloseExcessConnections();
   return connection;

@@ -63,6 +63,8 @@ struct RpcClientOptions {
   // Returns whether callers have an alternative to `address`. While the process is short of
   // descriptors, a call that needs a new connection to such an address fails with kOverloaded.
   std::function<bool(const Address& address)> is_optional;
+  // Optional. An error refuses the certificate of the TCP server before any request is sent.
+  std::function<Status(const Address& address, const PeerIdentity& server)> check_server;
 };
 
 // Multiplexes calls over one connection per address, opened on demand. It never retries: when a

@@ -1,8 +1,11 @@
 #include "source_server/object_service.h"
 
 #include <algorithm>
+#include <boost/scope/defer.hpp>
+#include <climits>
 #include <format>
 #include <list>
+#include <ranges>
 #include <utility>
 
 #include "base/audit_log.h"
@@ -11,6 +14,7 @@
 #include "format/stripe.h"
 #include "source/source_protocol.h"
 #include "source/source_rpc.h"
+#include "tidepool/dataset_path.h"
 
 namespace tidepool {
 namespace {
@@ -19,21 +23,56 @@ namespace {
 // order of job and deadline, and a cancelled one has cost nothing.
 constexpr size_t kMaxDiskReadCount = 64;
 
+bool IsHexadecimal(std::string_view text, size_t length) {
+  return text.size() == length &&
+         text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+// See format/blob_name.h. No blob has the name of a directory that another blob needs.
+bool IsBlobKey(std::string_view key) {
+  constexpr size_t kMaxKeyLength = 512;
+  constexpr size_t kAttemptLength = 32;
+  const std::string prefix = std::format("{}/{}", kSourceBucket, kDatasetsPrefix);
+  if (!key.starts_with(prefix) || key.size() > kMaxKeyLength) return false;
+  const auto segments = key.substr(prefix.size()) | std::views::split('/') |
+                        std::ranges::to<std::vector<std::string>>();
+  const bool has_shard = segments.size() == 4 && IsHexadecimal(segments[1], 2);
+  return (has_shard || segments.size() == 3) && ValidateDatasetName(segments.front()) &&
+         IsHexadecimal(segments[segments.size() - 2], kAttemptLength);
+}
+
+auto IncrementInScope(Gauge& gauge) {
+  gauge.Add(1);
+  return boost::scope::defer_guard([&gauge] { gauge.Add(-1); });
+}
+
+void LogRefusal(const PeerIdentity& peer, const Status& refusal) {
+  LogAuditOutcome({.action = "source_request", .identity = peer.name, .address = peer.address},
+                  refusal);
+}
+
 }  // namespace
+
+Task<Result<std::string>> CommitUpload(DirectoryStore::Upload& upload, const PeerIdentity& peer,
+                                       std::string key, bool if_absent) {
+  const bool may_overwrite = peer.roles.Contains(Role::kAdmin) && !if_absent;
+  Result<std::string> version = co_await upload.Commit(key, !may_overwrite);
+  if (!if_absent && GetErrorCode(version) == ErrorCode::kAlreadyExists) {
+    LogRefusal(peer,
+               MakeError(ErrorCode::kPermissionDenied, "replacing {:?} needs the admin role", key));
+  }
+  co_return version;
+}
 
 Status CheckObjectAccess(const PeerIdentity& peer, ObjectAccess access, std::string_view key) {
   RoleSet allowed = access == ObjectAccess::kRead ? kAllRoles : RoleSet{Role::kAdmin};
-  if (access == ObjectAccess::kWrite &&
-      key.starts_with(std::format("{}/{}", kSourceBucket, kDatasetsPrefix))) {
-    allowed.Add(Role::kPublisher);
-  }
+  if (access == ObjectAccess::kWrite && IsBlobKey(key)) allowed.Add(Role::kPublisher);
   if (peer.roles.Intersects(allowed)) return {};
   const Status refusal =
       MakeError(ErrorCode::kPermissionDenied, "{} {:?} needs one of the roles [{}], not [{}]",
-                access == ObjectAccess::kRead ? "reading" : "changing", key, allowed.ToString(),
-                peer.roles.ToString());
-  LogAuditOutcome({.action = "source_request", .identity = peer.name, .address = peer.address},
-                  refusal);
+                access == ObjectAccess::kRead ? "reading" : "changing", key.substr(0, PATH_MAX),
+                allowed.ToString(), peer.roles.ToString());
+  LogRefusal(peer, refusal);
   return refusal;
 }
 
@@ -73,12 +112,16 @@ Task<Status> ObjectService::SendObject(ThrottledRequest& request, ObjectRead rea
 
 Task<Status> ObjectService::SendPart(ThrottledRequest& request, ObjectRead& read, size_t size) {
   FairQueue::Permit permit;
-  if (read.send_window != nullptr) permit = co_await request.AcquirePermit(*read.send_window, size);
+  if (read.send_window != nullptr) {
+    const auto sending = IncrementInScope(limiter_.counters().sending_count);
+    permit = co_await request.AcquirePermit(*read.send_window, size);
+  }
   const Result<Buffer> part = co_await ReadPart(request, read, size);
   if (!part) co_return DiscardValue(part);
   limiter_.counters().read_bytes.Add(part->size());
   read.offset += part->size();
   if (!part->empty()) {
+    const auto sending = IncrementInScope(limiter_.counters().sending_count);
     if (Status status = co_await read.send_bytes(*part); !status) co_return status;
   }
   if (part->size() == size) co_return {};

@@ -19,6 +19,11 @@ enum class ObjectAccess : uint8_t { kRead, kWrite, kDelete };
 // A refusal is written to the audit log.
 Status CheckObjectAccess(const PeerIdentity& peer, ObjectAccess access, std::string_view key);
 
+// Commits `upload`. Only an administrator replaces an object. Anyone else gets kAlreadyExists,
+// which is written to the audit log unless the request had the condition `if_absent`.
+Task<Result<std::string>> CommitUpload(DirectoryStore::Upload& upload, const PeerIdentity& peer,
+                                       std::string key, bool if_absent);
+
 struct ObjectRead {
   std::string key;
   std::string version;  // If it is not empty, another version gives kConflict.

@@ -131,8 +131,8 @@ Task<Status> RpcHandler::PutObject(ServerCall& call, wire::SourcePutRequestT& me
   if (checksum != message.checksum) {
     co_return MakeError(ErrorCode::kUnavailable, "the content was corrupted in transit");
   }
-  const bool may_overwrite = call.peer().roles.Contains(Role::kAdmin) && !message.if_absent;
-  co_return DiscardValue(co_await upload.Commit(std::move(key), !may_overwrite));
+  co_return DiscardValue(
+      co_await CommitUpload(upload, call.peer(), std::move(key), message.if_absent));
 }
 
 // The client sends only the bytes that the write rate has granted, so a throttled upload never

@@ -108,9 +108,8 @@ class S3Call {
         expected && *expected != FormatChecksumHeader(checksum)) {
       co_return MakeS3Error(400, "BadDigest", "the body does not match {}", kChecksumHeader);
     }
-    const bool may_overwrite =
-        exchange_.peer().roles.Contains(Role::kAdmin) && !headers.Find("if-none-match");
-    const auto version = co_await upload.Commit(key_, !may_overwrite);
+    const bool if_absent = headers.Find("if-none-match").has_value();
+    const auto version = co_await CommitUpload(upload, exchange_.peer(), key_, if_absent);
     if (!version) co_return std::unexpected(version.error());
     co_return co_await exchange_.Respond({.headers = {{"etag", *version}}});
   }

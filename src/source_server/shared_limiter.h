@@ -26,6 +26,7 @@ struct SourceServerCounters {
   Counter read_request_count;  // Admitted reads of objects.
   Counter refused_count;
   Gauge pending_count;
+  Gauge sending_count;  // Pending reads that wait for their client to receive.
 };
 
 // The limits and counters that the threads of one source server share. It does no I/O. Thread-safe.

@@ -238,6 +238,23 @@ def test_worker_cannot_share_a_pin_after_the_loss_of_the_permission(teams, datas
         assert version.read("shard") == b"content"
 
 
+def test_refused_overwrite_is_logged(teams, dataset):
+    teams.publish("alice", dataset)
+    path = "/tidepool/" + teams.cluster.run_json("plan", f"{dataset}/shard")[0]["blob"]
+    source = teams.cluster.processes["source"].address
+    tls = make_tls_context(teams.cluster.credentials, "bob")
+
+    assert send_http_request(source, path, method="PUT", body=b"other", tls=tls)[0] == 412
+
+    events = teams.list_audit_events(identity="bob", action="source_request", outcome="refused")
+    assert any(dataset in event["reason"] for event in events)
+
+
+def test_dataset_name_is_validated_before_the_grants(teams):
+    with pytest.raises(tidepool.InvalidArgumentError):
+        teams.connect("dave").list_versions("vision-private-" + "a" * 1000)
+
+
 def test_source_server_does_not_enforce_grants(teams, dataset):
     """docs/security.md states this limit."""
     name = f"vision-private-{dataset}"

@@ -1,6 +1,7 @@
 """`tidepool source` as a real process, with real sockets, files and certificates."""
 
 import contextlib
+import http.client
 import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -125,6 +126,18 @@ def test_a_second_server_cannot_share_the_port(source, config_file):
     assert "in use" in result.stderr
 
 
+def test_downloads_that_wait_for_their_clients_block_no_upload(source):
+    source.send_request("PUT", "/b/large", body=bytes(32 << 20))
+    source.send_request("PUT", "/_admin/limits", body="max_pending_requests = 16")
+    with contextlib.ExitStack() as stack:
+        for _ in range(6):
+            connection = http.client.HTTPConnection(source.address)
+            stack.callback(connection.close)
+            connection.request("GET", "/b/large")
+            assert stack.enter_context(connection.getresponse()).status == 200
+        wait_until(lambda: source.send_request("PUT", "/b/other", body="x").status == 200, 20)
+
+
 def test_certificates_and_roles(config_file, tmp_path):
     credentials = tmp_path / "credentials"
     run_tidepool("init", credentials)
@@ -139,7 +152,9 @@ def test_certificates_and_roles(config_file, tmp_path):
             tls = make_tls_context(credentials, identity)
             return source.send_request(method, path, tls=tls).status
 
-        blob = "/tidepool/datasets/tokens/attempt/blob"
+        for key in ("tokens", "tokens/00", f"tokens/00/{'a' * 32}", "tokens" + "/a" * 40):
+            assert get_status("publisher", "PUT", f"/tidepool/datasets/{key}") == 403
+        blob = f"/tidepool/datasets/tokens/00/{'a' * 32}/blob"
         assert get_status("publisher", "PUT", blob) == 200
         assert get_status("publisher", "PUT", blob) == 412
         for identity in ("reader", "node"):
@@ -149,7 +164,8 @@ def test_certificates_and_roles(config_file, tmp_path):
             assert get_status(identity, "DELETE", blob) == 403
             assert get_status(identity, "PUT", "/tidepool/control/record") == 403
             assert get_status(identity, "PUT", "/_admin/limits") == 403
-        assert get_status("publisher", "PUT", "/tidepool/datasets/../control/record") == 400
+        assert get_status("publisher", "PUT", "/tidepool/datasets/../control/record") == 403
+        assert get_status("admin", "PUT", "/tidepool/datasets/../control/record") == 400
         assert get_status("admin", "DELETE", blob) == 204
         with pytest.raises(OSError, match=r"certificate required|reset|EOF|Broken pipe"):
             get_status(None, "GET", blob)
