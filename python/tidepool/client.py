@@ -95,7 +95,11 @@ class Client:
             options.writer = writer
         if base is not None:
             _, options.base_version, options.base_draft = _parse_version(f"{dataset}@{base}")
-        return Draft(self, self._native.publish(dataset, options), is_single_writer=writer is None)
+        opened = Draft(
+            self, self._native.publish(dataset, options), is_single_writer=writer is None
+        )
+        opened._replaces_latest = base != "latest"
+        return opened
 
     def join_draft(self, handle: str, writer: str) -> Draft:
         """Join the attempt of `Draft.handle` under the unique name `writer`."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn, Self
 from weakref import WeakValueDictionary
@@ -44,6 +44,12 @@ class Draft:
         self._is_aborted = False
         self._open_files: dict[ObjectWriter, str] = {}
         self._is_writable = True
+        self._replaces_latest = False  # Its base is known not to be "latest".
+        # Set by the fsspec file system: a guard of `finish` and `commit`, and why both must fail.
+        self._observe_end: Callable[[Draft], contextlib.AbstractContextManager[object]] = (
+            contextlib.nullcontext
+        )
+        self._refusal: str | None = None
         if client._has_visible_drafts:
             _drafts_by_name[client.config_path, self.dataset, self.name] = self
 
@@ -112,7 +118,8 @@ class Draft:
         """Make this writer's objects durable and accept no further writes."""
         self._require_files_closed()
         self._is_writable = False
-        self._native.finish()
+        with self._observe_end(self):
+            self._native.finish()
 
     def commit(
         self,
@@ -135,7 +142,8 @@ class Draft:
         """
         self._require_files_closed()
         self._is_writable = False
-        self.published = self._native.commit(list(writers), rebase, overwrite, is_partial)
+        with self._observe_end(self):
+            self.published = self._native.commit(list(writers), rebase, overwrite, is_partial)
         return self.published
 
     def abort(self) -> None:
@@ -145,6 +153,8 @@ class Draft:
         self._native.abort()
 
     def _require_files_closed(self) -> None:
+        if self._refusal:
+            raise ConflictError(f"cannot publish draft {self.name!r}: {self._refusal}")
         if keys := list(self._open_files.values()):
             raise ConflictError(f"close the files of draft {self.name!r} first: {keys}")
 
