@@ -192,6 +192,48 @@ TEST_P(FailoverTest, AbandonsATricklingOwner) {
   EXPECT_LT(MeasureDuration(ReadFirstChunk()), 500ms);
 }
 
+TEST_P(FailoverTest, AbandonsARegionalNodeWithASlowDownlink) {
+  for (const double rate : {64.0 * kKiB, 512.0 * kKiB}) {
+    SCOPED_TRACE(rate);
+    StartCluster(48 * kMiB, {.host_count = 2, .network = {.segment_size = 4 * kKiB}});
+    cluster_->regional().machine.link().downlink.set_rate(rate);
+    for (size_t step = 0; step < 12; ++step) {
+      const auto read_chunk = [&](size_t index) {
+        return cluster_->Read(GetReader(), chunks_[(step * 4) + index]);
+      };
+      EXPECT_LT(MeasureDuration(ForEachConcurrently(4, 4, read_chunk)), kFailoverBound);
+    }
+  }
+}
+
+TEST_P(FailoverTest, AbandonsARegionalNodeThatGetsErrorsFromTheSource) {
+  StartCluster(
+      16 * kMiB,
+      {.host_count = 1, .memory_size = 128 * kMiB, .regional_source_address = "source:7401"});
+  const SourceServerConfig config{.listen = "source:7401",
+                                  .directory = "/failing",
+                                  .security = {.insecure = true},
+                                  .limits = {.error_fraction = 1}};
+  const auto server =
+      ExpectSuccess(SourceServer::Start(cluster_->source_machine().AddProcess(), config));
+  const auto read_chunk = [&](size_t index) {
+    return cluster_->Read(GetReader(), chunks_[index], 0, kChunkSize, {.job_id = index});
+  };
+  EXPECT_LT(MeasureDuration(ForEachConcurrently(16, 16, read_chunk)), kFailoverBound);
+}
+
+TEST_P(FailoverTest, AbandonsAnOwnerWithASlowDownlink) {
+  StartCluster(kMiB, {.network = {.segment_size = 4 * kKiB}});
+  GetOwner().machine.link().downlink.set_rate(256 * kKiB);
+  EXPECT_LT(MeasureDuration(ReadFirstChunk()), kFailoverBound);
+}
+
+TEST_P(FailoverTest, AbandonsNoNodeInBulkWhenTheSourcesOwnLinkIsSlow) {
+  StartCluster(64 * kMiB, {.source_limits = {}});
+  cluster_->source_machine().link().uplink.set_rate(2 * kMiB);
+  EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 8})), 32s * 5 / 4);
+}
+
 // The connection never stalls, because it delivers the blocks of one request after another.
 TEST_P(FailoverTest, AbandonsASlowRegionalNodeWithManyQueuedRequests) {
   for (const double rate : {0.5 * kMiB, 1.0 * kMiB, 2.0 * kMiB}) {

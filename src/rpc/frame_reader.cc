@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kSkipBufferSize = 64 << 10;
 // Sampling a stream costs a system call, and timers have no finer resolution than this.
 constexpr Duration kMinSampleInterval = 1ms;
+constexpr Duration kLinkSampleInterval = 100ms;
+constexpr double kMinLinkRate = 10 << 20;  // In bytes per second.
 
 Status ValidatePrefix(const FramePrefix& prefix, const Address& sender) {
   if (prefix.version != kProtocolVersion || prefix.type > FrameType::kAcknowledgement) {
@@ -43,8 +45,24 @@ Task<Result<Frame>> FrameReader::ReadHeader() {
   co_return frame;
 }
 
+void FrameReader::RecordPayloadWait(TimePoint now, bool is_waiting) {
+  if (payload_wait_start_ < now) link_sample_.payload_wait += now - payload_wait_start_;
+  payload_wait_start_ = is_waiting ? now : kNoDeadline;
+}
+
+void FrameReader::SampleLink(TimePoint now) {
+  const Duration elapsed = now - link_sample_.start_time;
+  if (elapsed < kLinkSampleInterval) return;
+  RecordPayloadWait(now, payload_wait_start_ != kNoDeadline);
+  const auto byte_count = static_cast<double>(progress_.received_bytes - link_sample_.start_bytes);
+  progress_.is_link_slow = link_sample_.payload_wait > elapsed / 2 &&
+                           byte_count < kMinLinkRate * ToSeconds(link_sample_.payload_wait);
+  link_sample_ = {now, progress_.received_bytes};
+}
+
 ConnectionProgress FrameReader::SampleProgress() {
   const TimePoint now = clock_.Now();
+  SampleLink(now);
   if (now < next_sample_time_) return progress_;
   next_sample_time_ = now + kMinSampleInterval;
   const UnreadInput input = stream_.GetUnreadInput();
@@ -76,6 +94,7 @@ Task<Status> FrameReader::ReadBytes(MutableByteView output) {
     const bool bypasses_buffer = output.size() >= kBufferSize;
     if (bypasses_buffer) next_sample_time_ = progress_.last_receive_time + kMinSampleInterval;
     auto read = bypasses_buffer ? stream_.ReadExpected(output) : stream_.ReadSome(buffer_.span());
+    if (GetPosition() < frame_end_) RecordPayloadWait(progress_.last_receive_time, true);
     const auto size = co_await read;
     next_sample_time_ = kNoDeadline;
     if (!size) co_return std::unexpected(size.error());
@@ -89,6 +108,7 @@ Task<Status> FrameReader::ReadBytes(MutableByteView output) {
     received_bytes_ += *size;
     progress_.received_bytes = std::max(progress_.received_bytes, received_bytes_);
     progress_.last_receive_time = clock_.Now();
+    RecordPayloadWait(progress_.last_receive_time, false);
     if (bypasses_buffer) {
       output = output.subspan(*size);
     } else {

@@ -30,6 +30,9 @@ class FrameReader {
 
   Task<Status> ReadBytes(MutableByteView output);
   Task<Status> SkipPayload();
+  // Accounts for the time since the previous call.
+  void RecordPayloadWait(TimePoint now, bool is_waiting);
+  void SampleLink(TimePoint now);
   [[nodiscard]] uint64_t GetPosition() const { return received_bytes_ - buffered_.size(); }
 
   Stream& stream_;
@@ -40,6 +43,12 @@ class FrameReader {
   uint64_t frame_end_ = 0;
   ConnectionProgress progress_{.is_connected = true};
   TimePoint next_sample_time_ = kNoDeadline;  // Set during Stream::ReadExpected().
+  TimePoint payload_wait_start_ = kNoDeadline;
+  struct LinkSample {
+    TimePoint start_time;
+    uint64_t start_bytes = 0;
+    Duration payload_wait{};
+  } link_sample_{clock_.Now()};
 };
 
 }  // namespace tidepool

@@ -48,7 +48,9 @@ Task<Error> FrameWriter::WriteFrames(std::function<Task<Status>(const FrameBatch
       batch.parts.emplace_back(frame.message.header.span());
       batch.parts.emplace_back(frame.message.payload.span());
     }
+    is_writing_ = true;
     if (const Status status = co_await write_batch(batch); !status) co_return status.error();
+    is_writing_ = false;
     for (const auto& written : written_signals) written->NotifyAll();
     written_signals.clear();
     batch.frames.clear();

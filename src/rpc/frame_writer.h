@@ -40,6 +40,7 @@ class FrameWriter {
   Task<Error> WriteFrames(std::function<Task<Status>(const FrameBatch&)> write_batch);
 
   [[nodiscard]] size_t queued_count() const { return queue_.size(); }
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:
   struct Entry {
@@ -52,6 +53,7 @@ class FrameWriter {
 
   Queue queue_;
   uint64_t next_sequence_ = 0;
+  bool is_writing_ = false;
   Signal frame_queued_;
 };
 

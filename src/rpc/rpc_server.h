@@ -37,6 +37,12 @@ class ServerCall {
   // Sets a reply that is sent when the handler succeeds, in the frame that ends the call.
   virtual void SetLastReply(Message reply, TimePoint deadline) = 0;
 
+  // Returns how long the connection's current write has been waiting for the socket, or 0.
+  [[nodiscard]] virtual Duration GetBlockedDuration() const = 0;
+  // Cancels the handler, withdraws its queued replies, and ends the call with `header` as the last
+  // reply. It destroys this object, so the handler must not call it.
+  virtual void Abort(Buffer header) = 0;
+
   // Queues a small reply, such as an acknowledgement, without waiting. It overtakes queued
   // payloads, also those of this call.
   virtual void Notify(Buffer header) = 0;

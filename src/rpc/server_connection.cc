@@ -58,6 +58,19 @@ class ServerConnection::Call final : public ServerCall {
     last_reply_deadline_ = deadline;
   }
 
+  [[nodiscard]] Duration GetBlockedDuration() const override {
+    if (!connection_.writer_.is_writing()) return 0s;
+    return connection_.server_.runtime_.clock().Now() - connection_.last_write_time_;
+  }
+
+  void Abort(Buffer header) override {
+    FrameWriter& writer = connection_.writer_;
+    if (status_ticket_) writer.Remove(*status_ticket_);
+    writer.Enqueue({{.type = FrameType::kLastReply, .call_id = id_}, {std::move(header)}},
+                   FrameWriter::kUrgent);
+    connection_.calls_.extract(id_);  // Destroys this object.
+  }
+
   void Notify(Buffer header) override { EnqueueNotification(std::move(header)); }
 
   void NotifyStatus(Buffer header) override {
@@ -238,6 +251,7 @@ Status ServerConnection::StartCall(Frame request) {
   if (server_.is_draining_)
     return MakeError(ErrorCode::kUnavailable, "the server is shutting down");
   if (calls_.size() >= server_.options_.max_calls_per_connection ||
+      writer_.queued_count() >= 2 * kMaxQueuedFrameCount ||  // Of aborted calls.
       request_bytes_ + request.message.size() > server_.options_.max_request_bytes_per_connection) {
     return MakeError(ErrorCode::kOverloaded, "the connection already has {} calls of {} bytes",
                      calls_.size(), request_bytes_);

@@ -33,6 +33,8 @@ class ProbingBackend final : public SourceBackend {
   Task<Result<DeleteOutcome>> Delete(std::string key) override {
     return backend_->Delete(std::move(key));
   }
+  [[nodiscard]] bool IsLinkSlow() const override { return backend_->IsLinkSlow(); }
+
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return backend_->GetLastResponseTime();
   }

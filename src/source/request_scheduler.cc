@@ -56,7 +56,8 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
     const TimePoint start_time = clock.Now();
     statistics_.request_count.Add();
     const Status status = co_await RunAttempt(job, attempt);
-    if (status || !status.error().IsRetryable()) {
+    is_failing_ = !status && status.error().IsRetryable();
+    if (!is_failing_) {
       job.limit += kIncreasePerSuccess;
       SetConcurrencyLimit(concurrency_limit_ + (is_in_slow_start_ ? 1 : kIncreasePerSuccess));
       backoff_ = Backoff(kInitialBackoff, kMaxBackoff);

@@ -49,6 +49,8 @@ class RequestScheduler {
   void RemoveSlot(uint64_t job_id) { RemoveSlot(job_queues_.at(job_id)); }
 
   [[nodiscard]] const std::string& name() const { return name_; }
+  // Returns whether the latest attempt that ended had a retryable error.
+  [[nodiscard]] bool is_failing() const { return is_failing_; }
 
  private:
   struct JobQueue {
@@ -77,6 +79,7 @@ class RequestScheduler {
   double max_concurrency_;
   double concurrency_limit_;
   bool is_in_slow_start_ = true;  // The limit doubles with each round trip until it first falls.
+  bool is_failing_ = false;
   SourceStatistics& statistics_;
   Backoff backoff_;  // Shared by all requests, and reset by any success.
 

@@ -164,6 +164,10 @@ class S3Backend final : public SourceBackend {
                          "s3:DeleteObjectVersion");
   }
 
+  [[nodiscard]] bool IsLinkSlow() const override {
+    return slow_link_.IsLinkSlow(GetBaseLatency(), runtime_.clock().Now());
+  }
+
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return std::min(runtime_.clock().Now(),
                     std::max(client_.last_receive_time(), window_.congestion_end_time()));

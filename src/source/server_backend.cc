@@ -156,6 +156,8 @@ class SourceServerBackend final : public SourceBackend {
     co_return reply.transform([](const Message&) { return DeleteOutcome::kFreed; });
   }
 
+  [[nodiscard]] bool IsLinkSlow() const override { return rpc_.GetProgress(address_).is_link_slow; }
+
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return rpc_.GetProgress(address_).last_receive_time;
   }

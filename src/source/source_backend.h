@@ -60,6 +60,8 @@ class SourceBackend {
   virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
   virtual Task<Result<DeleteOutcome>> Delete(std::string key) = 0;
   [[nodiscard]] virtual TimePoint GetLastResponseTime() const = 0;
+  // Returns whether responses arrive slowly once they have started.
+  [[nodiscard]] virtual bool IsLinkSlow() const { return false; }
 };
 
 }  // namespace tidepool

@@ -148,6 +148,11 @@ class RetryingSourceStore final : public SourceStore {
     co_return target->Annotate(status, "delete").transform([&] { return outcome; });
   }
 
+  [[nodiscard]] bool IsDegraded(const BlobLocation& blob) const override {
+    const auto target = FindTarget(blob);
+    return target && (target->backend().IsLinkSlow() || target->endpoint->reads.is_failing());
+  }
+
   [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {
     const auto target = FindTarget(blob);
     return target ? target->backend().GetLastResponseTime() : TimePoint();

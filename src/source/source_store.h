@@ -142,6 +142,10 @@ class SourceStore {
   // queues a request, `tidepool source` sends a heartbeat every 100 ms.
   [[nodiscard]] virtual TimePoint GetLastResponseTime(const BlobLocation& blob) const = 0;
 
+  // Returns whether the link from the endpoint that holds `blob` is slow, or the latest read from
+  // it failed with a retryable error. Another host may then read it faster.
+  [[nodiscard]] virtual bool IsDegraded(const BlobLocation& /*blob*/) const { return false; }
+
   // Any thread may read the values.
   [[nodiscard]] virtual const SourceStatistics& statistics() const = 0;
 };

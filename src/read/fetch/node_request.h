@@ -41,6 +41,8 @@ class NodeRequest {
   // Returns the second longest time by which a reply was late. It measures congestion and lack of
   // CPU on this hop, and one pause of the node does not change it.
   [[nodiscard]] Duration status_delay() const { return reply_delays_[1]; }
+  // Returns FetchReply::is_degraded of the latest Waiting reply.
+  [[nodiscard]] bool is_degraded() const { return is_degraded_; }
 
  private:
   Status VerifyReply(NodeReply& reply);
@@ -54,6 +56,7 @@ class NodeRequest {
   bool accepts_shared_blocks_;
   ClientCall call_;
   bool is_server_waiting_ = false;
+  bool is_degraded_ = false;
   TimePoint start_time_;
   TimePoint activity_time_;
   TimePoint progress_time_ = kNever;

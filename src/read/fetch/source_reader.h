@@ -36,6 +36,7 @@ class SourceReader {
   [[nodiscard]] TimePoint GetLastResponseTime(const Chunk& chunk) const {
     return store_.GetLastResponseTime(chunk.blob);
   }
+  [[nodiscard]] bool IsDegraded(const Chunk& chunk) const { return store_.IsDegraded(chunk.blob); }
 
   // Returns whether a fetch that has timed out may read a block now. One fetch of an engine may in
   // each interval at which its waiters expect progress.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "read/fetch/source_reader.h"
 #include "read/fetch/upstream_fetch.h"
 #include "read/routing/routing.h"
 
@@ -98,6 +99,13 @@ TimePoint Subscription::GetProgressTime() const {
     if (!fetch->is_finished()) progress_time = std::min(progress_time, fetch->GetProgressTime());
   }
   return progress_time;
+}
+
+bool Subscription::IsDegraded() const {
+  // Each connection is slow on a link that is merely busy.
+  if (dependencies_.stalls.IsReceivingFast()) return false;
+  if (fetches_.empty()) return !IsCovered() && dependencies_.source.IsDegraded(chunk());
+  return std::ranges::any_of(fetches_, &UpstreamFetch::IsDegraded);
 }
 
 bool Subscription::CanJoin(const UpstreamFetch& fetch, int level) const {

@@ -42,6 +42,8 @@ class Subscription {
   [[nodiscard]] bool has_fetches() const { return !fetches_.empty(); }
   // Returns the earliest progress time of its running fetches, or the present time if it has none.
   [[nodiscard]] TimePoint GetProgressTime() const;
+  // See FetchReply::is_degraded. A request without fetches is queued behind reads of the source.
+  [[nodiscard]] bool IsDegraded() const;
 
  private:
   [[nodiscard]] bool CanJoin(const UpstreamFetch& fetch, int level) const;

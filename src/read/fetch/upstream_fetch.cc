@@ -22,6 +22,9 @@ constexpr Duration kMaxGracePeriod = 50ms;
 constexpr Duration kMinDeadlineAdvance = 20ms;
 // While the source does not answer, the cache tiers are tried again at this interval.
 constexpr Duration kCacheRetryInterval = 2s;
+// How long a fetch waits for a degraded node. In a restore, every link is busy.
+constexpr Duration kDegradedNodeTimeout = 200ms;
+constexpr Duration kDegradedNodeRestoreTimeout = 1600ms;
 
 // Converts the tier that a server reports to the tier as seen from this host.
 Tier GetObservedTier(HopKind kind, Tier reported) {
@@ -89,6 +92,12 @@ TimePoint UpstreamFetch::GetProgressTime() {
                                                                            : kNoDeadline));
 }
 
+bool UpstreamFetch::IsDegraded() const {
+  if (is_reading_source()) return dependencies_.source.IsDegraded(transfer_->chunk());
+  return !attempts_.empty() && attempts_.back().request &&
+         dependencies_.rpc.GetProgress(attempts_.back().hop.address).is_link_slow;
+}
+
 void UpstreamFetch::RaiseToDemand(TimePoint deadline) {
   if (urgency_.priority == Priority::kDemand &&
       urgency_.needed_at < deadline + kMinDeadlineAdvance) {
@@ -152,6 +161,11 @@ void UpstreamFetch::Finish(Status status) {
       attempt.request->SampleConnection();
       monitor_.RecordLostAttempt(attempt.hop, attempt.request->GetStallStartTime());
     }
+    if (attempt.failover) {
+      dependencies_.stalls.failover_window().RecordEnd(*attempt.failover, status && attempt.request,
+                                                       dependencies_.clock.Now());
+    }
+    attempt.failover.reset();
     attempt.request.reset();
   }
   is_finished_ = true;
@@ -377,7 +391,9 @@ TimePoint UpstreamFetch::CheckCacheAttempts() {
         std::max(progress.stall_start_time, attempt.request->GetStallStartTime());
   }
   const StallDecision decision = monitor_.GetNextAction(attempts_.back().hop, progress);
-  if (decision.check_time) return *decision.check_time;
+  if (decision.check_time) {
+    return std::min(*decision.check_time, CheckDegradedNode(dependencies_.clock.Now()));
+  }
 
   attempts_.back().is_stalled |= decision.is_stalled;
   has_timed_out_ = decision.has_timed_out;
@@ -389,6 +405,26 @@ TimePoint UpstreamFetch::CheckCacheAttempts() {
   return dependencies_.clock.Now();
 }
 
+// A degraded node reports progress however slow it is, so no timeout passes it. The host's own node
+// has the same link as its clients, and a restore's relays have their own rule for a slow edge.
+TimePoint UpstreamFetch::CheckDegradedNode(TimePoint now) {
+  Attempt& attempt = attempts_.back();
+  if (!attempt.request || !attempt.request->is_degraded() || urgency_.IsEarly(now) ||
+      attempt.hop.kind == HopKind::kHostNode ||
+      (IsRestore() && attempt.hop.kind != HopKind::kRegional)) {
+    return kNoDeadline;
+  }
+  const TimePoint failover_time =
+      attempt.start_time + (IsRestore() ? kDegradedNodeRestoreTimeout : kDegradedNodeTimeout);
+  if (now < failover_time) return failover_time;
+  FailoverWindow& window = dependencies_.stalls.failover_window();
+  if (!window.CanStart(now)) return now + kPollInterval;
+  attempt.failover.emplace(window, now, now - attempt.start_time);
+  dependencies_.stats.failover_bytes.Add(CountMaskBytes(GetMissingBlocks()));
+  StartNextAttempt();
+  return now;
+}
+
 TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
   const TimePoint retry_time =
       std::max(monitor_.observation_time(), GetProgressTime()) + kCacheRetryInterval;
@@ -397,6 +433,9 @@ TimePoint UpstreamFetch::CheckSourceAttempt(TimePoint now) {
     attempts_.clear();
     route_.Restart();
     StartNextAttempt();
+  } else if (attempts_.back().hop.kind == HopKind::kHostNode) {
+    // The request may be queued behind reads that wait for the source, while a peer has its blocks.
+    StartNextNodeAttempt();
   }
   // A fetch that depends on no other host holds up all readers of the chunk, and the alternate may
   // still reach the source.

@@ -34,6 +34,8 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
 
   // Returns when the fetch last had evidence of progress, or kNever.
   TimePoint GetProgressTime();
+  // Returns whether the latest attempt has a slow link, or gets errors from the source.
+  [[nodiscard]] bool IsDegraded() const;
   void RaiseToDemand(TimePoint deadline);
 
  private:
@@ -44,6 +46,7 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
     LatencyClass latency_class = LatencyClass::kPeer;
     std::optional<NodeRequest> request;  // Set while the attempt runs.
     bool is_stalled = false;
+    std::optional<FailoverWindow::Failover> failover;  // Past this node, which is degraded.
   };
 
   [[nodiscard]] BlockMask GetMissingBlocks() const;
@@ -78,6 +81,7 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   Task<> MonitorProgress();
   // Each starts another attempt if one is due, and returns when to check again.
   TimePoint CheckCacheAttempts();
+  TimePoint CheckDegradedNode(TimePoint now);
   TimePoint CheckSourceAttempt(TimePoint now);
 
   const FetchDependencies& dependencies_;

@@ -27,6 +27,11 @@ struct FlowControl {
     return std::max<uint64_t>(max_job_bytes, kMaxStripeSize) / kMinRequestCost;
   }
 
+  // Returns whether `unsent_bytes` may grow by `byte_count`.
+  [[nodiscard]] bool CanHoldUnsent(uint64_t byte_count) const {
+    return unsent_bytes + byte_count <= std::max<uint64_t>(buffer_limit / 2, kMaxStripeSize);
+  }
+
   const uint64_t buffer_limit;
   const uint64_t max_job_bytes;  // The largest window of a job.
   // The queues are separate so that none waits for another: a saturated source does not delay flash
@@ -36,6 +41,8 @@ struct FlowControl {
   FairQueue peer_flash_hits;
   FairQueue peer_misses;
   FairQueue source_reads;
+  // Of the requests that hold no permit because their requesters read slowly or not at all.
+  uint64_t unsent_bytes = 0;
 };
 
 }  // namespace tidepool

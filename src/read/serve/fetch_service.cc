@@ -73,18 +73,19 @@ Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& r
 
 Task<Status> FetchService::ServeLocalClient(ServerCall& call, Subscription& subscription,
                                             wire::FetchMode mode) {
-  {
-    StatusReporter::Registration registration(local_status_, call, subscription);
-    const bool is_miss = subscription.GetMissingBlocks() != 0;
-    if (is_miss) registration.ReportWaiting();
-    const Status status =
-        co_await local_reader_.FetchBlocks(subscription, 0, subscription.chunk().length);
-    if (!status) co_return status;
-    if (is_miss) registration.RecordSend();
-  }
+  std::optional<StatusReporter::Registration> registration(std::in_place, local_status_, call,
+                                                           subscription);
+  const bool is_miss = subscription.GetMissingBlocks() != 0;
+  if (is_miss) registration->ReportWaiting();
+  Result<ReadWindow::Slot> slot =
+      co_await local_reader_.FetchBlocks(subscription, 0, subscription.chunk().length);
+  if (!slot) co_return std::unexpected(slot.error());
+  registration->HoldSlot(std::move(*slot));
+  registration->RecordSend(is_miss);
   BlockMask unsent = subscription.blocks();
   if (mode == wire::FetchMode::ReadShared && CountSetBlocks(unsent) >= kMinSharedBlockCount &&
       (unsent & ~subscription.transfer()->cache_handle()->GetPresentBlocks()) == 0) {
+    registration.reset();
     AnnounceSharedBlocks(call, subscription);
     co_await clock_.Sleep(kSharedBlockTimeout);
     co_return Status{};

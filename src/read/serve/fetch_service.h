@@ -31,7 +31,7 @@ class FetchService {
   PeerServer& peer_server_;
   Clock& clock_ = dependencies_.clock;
   ChunkCache& cache_ = *dependencies_.cache;
-  StatusReporter local_status_{clock_};
+  StatusReporter local_status_{clock_, dependencies_.flow};
 };
 
 }  // namespace tidepool

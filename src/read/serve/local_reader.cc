@@ -11,12 +11,13 @@ void LocalReader::SetSharedMemoryReader(SharedMemoryReader read_shared) {
   dependencies_.transfers.set_accepts_shared_memory(read_shared_ != nullptr);
 }
 
-Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end) {
+Task<Result<ReadWindow::Slot>> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin,
+                                                        uint32_t end) {
   const TimePoint start_time = clock_.Now();
   RecordOrigin(subscription.chunk().key, subscription.blocks());
-  const Status status = co_await FetchWithinWindow(subscription);
+  Result<ReadWindow::Slot> slot = co_await FetchWithinWindow(subscription);
   RecordRead(subscription.chunk().key, subscription.blocks());
-  if (!status) co_return status;
+  if (!slot) co_return slot;
   const Duration latency = clock_.Now() - start_time;
   const BlockMask data_blocks =
       subscription.chunk().kind == ChunkKind::kData ? subscription.blocks() : 0;
@@ -31,7 +32,7 @@ Task<Status> LocalReader::FetchBlocks(Subscription& subscription, uint32_t begin
                                        subscription.transfer()->server_name(),
                                        CountMaskBytes(data_blocks), latency);
   }
-  co_return status;
+  co_return slot;
 }
 
 Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
@@ -45,7 +46,7 @@ Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView 
   const BlockRange blocks{offset / kBlockSize, static_cast<uint32_t>(CountBlocks(end))};
   Subscription subscription(dependencies_, chunk, ToBlockMask(blocks), kReaderLevel, urgency,
                             chunk->sectors);
-  Status status = co_await FetchBlocks(subscription, offset, end);
+  Status status = DiscardValue(co_await FetchBlocks(subscription, offset, end));
   while (status) {
     if (co_await CopyBlocks(subscription, offset, destination)) break;
     subscription.transfer()->RejectSharedMemory();
@@ -84,7 +85,7 @@ Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, 
   Subscription subscription(dependencies_, chunk, blocks, kReaderLevel, urgency, chunk->sectors);
   dependencies_.transfers.TrackOrigin(chunk->key, subscription.GetMissingBlocks());
   reservation.pin = subscription.transfer();
-  const Status status = co_await FetchWithinWindow(subscription);
+  const Status status = DiscardValue(co_await FetchWithinWindow(subscription));
   co_return status.transform([&] { return subscription.GetSlowestTier(); });
 }
 
@@ -104,9 +105,9 @@ void LocalReader::RecordRead(const ChunkKey& key, BlockMask blocks) {
   reservations_.RecordRead(key, blocks);
 }
 
-Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
+Task<Result<ReadWindow::Slot>> LocalReader::FetchWithinWindow(Subscription& subscription) {
   const uint64_t missing_bytes = CountMaskBytes(subscription.GetMissingBlocks());
-  std::optional<ReadWindow::Slot> slot;
+  ReadWindow::Slot slot;
   TaskGroup pacing;
   if (missing_bytes > 0) {
     slot = co_await dependencies_.flow.read_window.AcquireSlot(
@@ -114,7 +115,7 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
     // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
     if (dependencies_.cache != nullptr && subscription.urgency().priority == Priority::kDemand &&
         !dependencies_.routing.IsHerd(subscription.chunk())) {
-      co_await PaceFetch(subscription, *slot, pacing);
+      co_await PaceFetch(subscription, slot, pacing);
     }
   }
   if (dependencies_.routing.router().node_role() &&
@@ -122,8 +123,10 @@ Task<Status> LocalReader::FetchWithinWindow(Subscription& subscription) {
     loader_.RecordOwnerRead(subscription);
   }
   const Status status = co_await subscription.WaitForBlocks();
-  if (slot && status) dependencies_.flow.read_window.RecordCompletion(*slot);
-  co_return status;
+  if (!status) co_return std::unexpected(status.error());
+  if (slot.job) dependencies_.flow.read_window.RecordCompletion(slot);
+  pacing.CancelAll();  // Its permit must not outlive the job's window.
+  co_return slot;
 }
 
 Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot,

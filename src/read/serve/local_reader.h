@@ -18,7 +18,9 @@ class LocalReader {
 
   // Waits until the blocks of `subscription` are available, and counts their part of the chunk's
   // bytes [begin, end) as delivered.
-  Task<Status> FetchBlocks(Subscription& subscription, uint32_t begin, uint32_t end);
+  // The returned slot keeps the blocks counted in the read window.
+  Task<Result<ReadWindow::Slot>> FetchBlocks(Subscription& subscription, uint32_t begin,
+                                             uint32_t end);
 
   // See ReadEngine::Read and ReadEngine::Prefetch.
   Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination, Urgency urgency);
@@ -33,7 +35,7 @@ class LocalReader {
  private:
   Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
                                      Urgency urgency, bool is_early);
-  Task<Status> FetchWithinWindow(Subscription& subscription);
+  Task<Result<ReadWindow::Slot>> FetchWithinWindow(Subscription& subscription);
   // Waits for the turn of `slot`, and spawns in `tasks` the release of its permit.
   Task<> PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot, TaskGroup& tasks);
   [[nodiscard]] bool ShouldRecordActivity(const Subscription& subscription) const;

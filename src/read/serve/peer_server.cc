@@ -52,6 +52,7 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   std::optional<ScopedCount> queued_request;
   StatusReporter::Registration registration(queue != nullptr ? queue->status : unqueued_status_,
                                             call, subscription);
+  if (request.fields.mode == wire::FetchMode::Warm) registration.SetStatusOnly();
   if (queue != nullptr) {
     queued_request.emplace(queue->request_count, 1);
     registration.ReportWaiting();

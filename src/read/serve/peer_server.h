@@ -47,9 +47,11 @@ class PeerServer {
   Clock& clock_ = dependencies_.clock;
   TokenBucket upload_limit_;
   UploadMonitor uploads_{clock_};
-  StatusReporter unqueued_status_{clock_};
-  LoadQueue flash_queue_{dependencies_.flow.peer_flash_hits, StatusReporter(clock_)};
-  LoadQueue miss_queue_{dependencies_.flow.peer_misses, StatusReporter(clock_)};
+  // Hits and relayed blocks are shared between requesters, whose writes are slow in a restore.
+  StatusReporter unqueued_status_{clock_, dependencies_.flow, /*blocked_timeout=*/1s};
+  LoadQueue flash_queue_{dependencies_.flow.peer_flash_hits,
+                         StatusReporter(clock_, dependencies_.flow)};
+  LoadQueue miss_queue_{dependencies_.flow.peer_misses, StatusReporter(clock_, dependencies_.flow)};
   TaskGroup abandoned_fetches_;
 };
 

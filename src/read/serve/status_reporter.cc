@@ -10,8 +10,6 @@ namespace {
 
 // Older progress is of no use to a requester.
 constexpr Duration kMaxProgressAge = 1s;
-// A requester that accepts no reply for this long must not delay the others.
-constexpr Duration kMaxSendTime = 200ms;
 
 }  // namespace
 
@@ -32,10 +30,13 @@ void StatusReporter::Registration::ReportWaiting() {
   }
 }
 
-void StatusReporter::Registration::RecordSend() {
+void StatusReporter::Registration::RecordSend(bool is_queue_progress) {
   is_sending_ = true;
   reported_progress_time_.reset();
-  reporter_.latest_progress_time_ = send_time_ = reporter_.clock_.Now();
+  send_time_ = reporter_.clock_.Now();
+  if (unsent_bytes_) slot_.reset();
+  if (!is_queue_progress) return;
+  reporter_.latest_progress_time_ = send_time_;
   const auto job = reporter_.progress_time_by_job_.find(job_id());
   if (job != reporter_.progress_time_by_job_.end()) job->second = send_time_;
 }
@@ -56,11 +57,25 @@ void StatusReporter::Registration::SendStatus() {
   if (!is_sending_) {
     const TimePoint progress_time = GetProgressTime();
     reported_progress_time_ = progress_time;
+    reply.is_degraded = subscription_.IsDegraded();
     if (const TimePoint now = reporter_.clock_.Now(); progress_time + kMaxProgressAge > now) {
       reply.progress_age_ms = static_cast<uint32_t>((now - progress_time) / 1ms);
     }
   }
   call_.NotifyStatus(Serialize(reply));
+}
+
+bool StatusReporter::Registration::LimitUnsentBytes() {
+  const bool is_blocked = call_.GetBlockedDuration() > reporter_.blocked_timeout_;
+  const bool is_late = is_sending_ && reporter_.clock_.Now() - send_time_ > kMaxSendTime;
+  if (is_status_only_ || (!is_blocked && !(is_late && slot_))) return true;
+  if (!unsent_bytes_) {
+    const uint64_t cost = std::max(CountMaskBytes(subscription_.blocks()), kMinRequestCost);
+    if (!reporter_.flow_.CanHoldUnsent(cost)) return !is_blocked;
+    unsent_bytes_.emplace(reporter_.flow_.unsent_bytes, cost);
+  }
+  if (is_sending_) slot_.reset();
+  return true;
 }
 
 TimePoint StatusReporter::GetQueueProgressTime(uint64_t job_id) const {
@@ -97,10 +112,12 @@ Task<> StatusReporter::SendPeriodically() {
     co_await RefreshStaleReports(status_time);
     co_await clock_.SleepUntil(status_time);
     SampleLatestProgress();
-    for (Registration& registration : registrations_) {
-      registration.SendStatus();
-      if (registration.is_sending_ && clock_.Now() - registration.send_time_ > kMaxSendTime) {
-        registration.permit_.reset();
+    for (auto next = registrations_.begin(); next != registrations_.end();) {
+      Registration& registration = *next++;  // Abort() destroys it.
+      if (registration.LimitUnsentBytes()) {
+        registration.SendStatus();
+      } else {
+        registration.call_.Abort(Serialize(MakeReply(wire::ReplyKind::Declined)));
       }
     }
   }

@@ -2,8 +2,10 @@
 
 #include <map>
 
+#include "base/scoped_count.h"
 #include "base/task_group.h"
 #include "read/fetch/subscription.h"
+#include "read/flow/flow_control.h"
 #include "read/protocol.h"
 #include "rpc/rpc_server.h"
 #include "source/fair_queue.h"
@@ -13,6 +15,9 @@ namespace tidepool {
 // Sends a status reply for every unfinished request each kStatusInterval, so that requesters can
 // tell a saturated upstream from a stalled node. One timer serves all requests, which lets the
 // transport batch the replies of a connection.
+//
+// A requester that does not read its replies must not delay others, so the timer also moves its
+// requests from their permits to FlowControl::unsent_bytes, and declines those that do not fit.
 class StatusReporter {
  public:
   // Reports on one request for as long as it exists.
@@ -23,9 +28,13 @@ class StatusReporter {
     // Tells the requester that the request is waiting, unless it was told so recently.
     void ReportWaiting();
     // Records that blocks are queued for the network.
-    void RecordSend();
-    // Keeps `permit` until the request ends or its requester stops reading.
-    void HoldPermit(FairQueue::Permit permit) { permit_ = std::move(permit); }
+    // With `is_queue_progress`, that counts as progress of the requests that are queued.
+    void RecordSend(bool is_queue_progress = true);
+    // Keeps the permits of `slot` until the request ends or its requester stops reading.
+    void HoldSlot(ReadWindow::Slot slot) { slot_.emplace(std::move(slot)); }
+    void HoldPermit(FairQueue::Permit permit) { HoldSlot({.total_permit = std::move(permit)}); }
+    // For a request whose replies have no blocks. It is never declined.
+    void SetStatusOnly() { is_status_only_ = true; }
 
    private:
     friend class StatusReporter;
@@ -33,17 +42,26 @@ class StatusReporter {
     [[nodiscard]] TimePoint GetProgressTime() const;
     [[nodiscard]] bool HasStaleReport() const;
     void SendStatus();
+    // Returns false if the request must be declined.
+    bool LimitUnsentBytes();
 
     StatusReporter& reporter_;
     ServerCall& call_;
     const Subscription& subscription_;
-    FairQueue::Permit permit_;
+    std::optional<ReadWindow::Slot> slot_;
+    std::optional<ScopedCount> unsent_bytes_;
+    bool is_status_only_ = false;
     bool is_sending_ = false;
     TimePoint send_time_;
     std::optional<TimePoint> reported_progress_time_;  // Of the latest reply, if it was Waiting.
   };
 
-  explicit StatusReporter(Clock& clock) : clock_(clock) {}
+  // A requester that accepts no reply for this long must not delay the others.
+  static constexpr Duration kMaxSendTime = 200ms;
+
+  // Requests may be declined once their connection has been blocked for `blocked_timeout`.
+  StatusReporter(Clock& clock, FlowControl& flow, Duration blocked_timeout = kMaxSendTime)
+      : clock_(clock), flow_(flow), blocked_timeout_(blocked_timeout) {}
 
  private:
   [[nodiscard]] TimePoint GetQueueProgressTime(uint64_t job_id) const;
@@ -53,6 +71,8 @@ class StatusReporter {
   Task<> SendPeriodically();
 
   Clock& clock_;
+  FlowControl& flow_;
+  Duration blocked_timeout_;
   IntrusiveList<Registration> registrations_;
   // Of any request. It stands for the progress of those that are queued behind the others.
   TimePoint latest_progress_time_ = kNever;

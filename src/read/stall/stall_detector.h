@@ -7,6 +7,7 @@
 #include "read/activity.h"
 #include "read/read_stats.h"
 #include "read/routing/router.h"
+#include "read/stall/failover_window.h"
 #include "read/stall/peer_health.h"
 #include "read/stall/rate_estimator.h"
 
@@ -25,6 +26,7 @@ class StallDetector {
                 const ReadEngineConfig& config, uint64_t buffer_limit);
 
   PeerHealth& health() { return health_; }
+  FailoverWindow& failover_window() { return failover_window_; }
 
   // Counts the bytes of one request to a node, with which other requests share the link.
   [[nodiscard]] ScopedCount TrackDownload(uint64_t byte_count) {
@@ -34,6 +36,7 @@ class StallDetector {
 
   [[nodiscard]] LatencyClass ClassifyHop(const Hop& hop) const;
   void RecordReceivedBytes(uint64_t byte_count) { rate_.RecordBytes(byte_count, clock_.Now()); }
+  [[nodiscard]] bool IsReceivingFast() const { return rate_.IsReceivingFast(clock_.Now()); }
   void RecordFirstReply(LatencyClass latency_class, TimePoint request_time);
   // Returns a time to the first reply that few requests to healthy nodes exceed.
   [[nodiscard]] Duration GetNormalLatency(LatencyClass latency_class) const;
@@ -66,6 +69,7 @@ class StallDetector {
   std::array<SlidingQuantile<Duration, 32, 90>, 4> latencies_;  // By LatencyClass.
   SlidingQuantile<Duration, 32, 49> median_first_contact_;      // Of two samples, the lower.
   PeerHealth health_;
+  FailoverWindow failover_window_;
 };
 
 }  // namespace tidepool

@@ -21,8 +21,10 @@ constexpr const char* kNodeSocket = "unix:/node";
 
 Security GetSecurity() { return {.insecure = true}; }
 
-std::unique_ptr<SourceStore> OpenSource(Runtime& runtime) {
-  return OpenSourceStore(runtime, {.endpoints = {kSourceAddress}}, GetSecurity()).value();
+std::unique_ptr<SourceStore> OpenSource(Runtime& runtime, const Address& address = {}) {
+  return OpenSourceStore(runtime, {.endpoints = {address.empty() ? kSourceAddress : address}},
+                         GetSecurity())
+      .value();
 }
 
 Task<bool> ReadSharedMemory(ArenaView arena, ChunkPtr chunk, uint32_t offset,
@@ -50,7 +52,8 @@ EngineProcess::EngineProcess(SimProcess& process, const ReadClusterOptions& opti
                              const Member& member, ReadStats& stats, std::shared_ptr<Arena> arena)
     : process(process),
       rpc(process, GetSecurity()),
-      source(OpenSource(process)),
+      source(OpenSource(process,
+                        member.role == NodeRole::kRegional ? options.regional_source_address : "")),
       cache(CreateCache(process, options, member.role, std::move(arena))),
       engine(process, options.engine,
              {.rpc = rpc,
@@ -63,14 +66,13 @@ EngineProcess::EngineProcess(SimProcess& process, const ReadClusterOptions& opti
 
 ReadCluster::ReadCluster(const ReadClusterOptions& options)
     : options_(options), simulator_(options.seed, options.network) {
-  SimMachine& source_machine = simulator_.AddMachine("source");
   const SourceServerConfig source_config{.listen = kSourceAddress,
                                          .directory = "/source",
                                          .security = {.insecure = true},
                                          .limits = options.source_limits};
   source_server_ =
-      simulator_.Run(SourceServer::Start(source_machine.AddProcess(), source_config)).value();
-  publisher_ = OpenSource(source_machine.AddProcess());
+      simulator_.Run(SourceServer::Start(source_machine_.AddProcess(), source_config)).value();
+  publisher_ = OpenSource(source_machine_.AddProcess());
 
   for (size_t index = 0; index < options.host_count; ++index) {
     AddMachine(std::format("host-{:05}", index), NodeRole::kHost,

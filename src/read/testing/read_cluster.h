@@ -28,6 +28,7 @@ struct ReadClusterOptions {
   size_t regional_count = 1;
   uint64_t regional_size = 64 * kMiB;
   double regional_rate = 600 * kMiB;
+  Address regional_source_address;  // If set, regional nodes read this server instead.
   SourceLimits source_limits = {
       .read_rate = 200 * kMiB, .latency_median = 10ms, .latency_p99 = 40ms};
   ReadEngineConfig engine;
@@ -89,6 +90,7 @@ class ReadCluster {
 
   // Starts or restarts a node, with empty memory.
   Task<> StartNode(ClusterMachine& machine);
+  void StartClient(ClusterMachine& host);
 
   // Reads through the client of `host`, and fails with kInternal if the bytes are wrong.
   Task<Status> Read(ClusterMachine& host, ChunkPtr chunk, uint32_t offset = 0,
@@ -103,17 +105,18 @@ class ReadCluster {
   Clock& clock() { return simulator_.clock(); }
   std::deque<ClusterMachine>& hosts() { return hosts_; }
   ClusterMachine& regional() { return regional_nodes_.front(); }
+  SimMachine& source_machine() { return source_machine_; }
   SharedLimiter& source_limiter() { return source_server_->limiter(); }
 
  private:
   void AddMachine(const std::string& name, NodeRole role, double link_rate);
   void AssignRacks();
-  void StartClient(ClusterMachine& host);
   std::shared_ptr<Arena> CreateArena(NodeRole role);
   Buffer GenerateContent(size_t size);
 
   ReadClusterOptions options_;
   Simulator simulator_;
+  SimMachine& source_machine_ = simulator_.AddMachine("source");
   std::unique_ptr<SourceServer> source_server_;
   std::unique_ptr<SourceStore> publisher_;
   std::map<std::string, Buffer> blobs_;
