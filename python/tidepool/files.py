@@ -68,13 +68,42 @@ class _RawObjectReader(io.RawIOBase):
 
 
 class ObjectReader(io.BufferedReader):
-    """A seekable binary file over one object. It pickles with its version and position."""
+    """A seekable binary file over one object. It pickles with its version and position.
+
+    A read that raises leaves the position unchanged, so the same call can be repeated.
+    """
 
     mode = "rb"
 
     def __init__(self, raw: _RawObjectReader, size: int) -> None:
         super().__init__(raw, _BUFFER_SIZE)
         self.size = size
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        return self._read_or_rewind(super().read, size)
+
+    def readinto(self, buffer: Buffer, /) -> int:
+        return self._read_or_rewind(super().readinto, buffer)
+
+    def readinto1(self, buffer: Buffer, /) -> int:
+        return self._read_or_rewind(super().readinto1, buffer)
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        return self._read_or_rewind(super().readline, size)
+
+    def readlines(self, hint: int = -1, /) -> list[bytes]:
+        return self._read_or_rewind(super().readlines, hint)
+
+    def _read_or_rewind[Argument, Result](
+        self, read: Callable[[Argument], Result], argument: Argument
+    ) -> Result:
+        # If a raw read raises, `BufferedReader` discards the bytes that the call had collected.
+        position = self.tell()
+        try:
+            return read(argument)
+        except BaseException:
+            self.seek(position)
+            raise
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         # `copy.copy` does not copy the arguments, and two buffers cannot share a raw position.

@@ -127,6 +127,37 @@ def test_ctrl_c_cancels_a_read(blocked_version, source, is_background):
     assert not any(buffer)
 
 
+def read_into_bytes(read_into):
+    buffer = bytearray(16 * MIB)
+    return buffer[: read_into(buffer)]
+
+
+@pytest.mark.parametrize(
+    "read_rest",
+    [
+        pytest.param(lambda file: file.read(), id="read_all"),
+        pytest.param(lambda file: file.read(16 * MIB), id="read"),
+        pytest.param(lambda file: read_into_bytes(file.readinto), id="readinto"),
+        pytest.param(lambda file: read_into_bytes(file.readinto1), id="readinto1"),
+        pytest.param(lambda file: b"".join(file.readlines()), id="readlines"),
+        pytest.param(next, id="next"),
+    ],
+)
+def test_interrupted_file_read_keeps_its_position(publish_objects, source, read_rest):
+    content = make_bytes(16 * MIB).replace(b"\n", b" ")
+    with publish_objects({"data": content}).open("data") as file:
+        assert file.read(8) == content[:8]
+        source.pause()
+        previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
+            read_rest(file)
+        signal.signal(signal.SIGINT, previous_handler)
+        source.resume()
+        assert file.tell() == 8
+        assert read_rest(file) == content[8:]
+
+
 def test_interpreter_exits_while_daemon_threads_read(blocked_version, start_process):
     script = """
 import contextlib, sys, threading, time, tidepool
