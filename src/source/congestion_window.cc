@@ -15,6 +15,8 @@ constexpr double kMinWindow = 0.5;
 constexpr double kMaxIncreasePerRead = 2;  // Triples the window in one round trip.
 // One slow response does not stop a flow. A lower limit leaves these slots idle between requests.
 constexpr double kMinSlotCount = 2;
+// On a slow link, a backlog's reads take seconds each. With fewer, some of its hosts complete none.
+constexpr double kMinSlowLinkSlotCount = 3;
 constexpr Duration kMaxPacingDelay = 3s;
 
 constexpr size_t kSmallestClassSize = 32 * kKiB;
@@ -69,7 +71,10 @@ Duration CongestionWindow::Flow::GetPacingDelay() const {
 
 void CongestionWindow::Flow::ApplyLimit() {
   const double limit = GetLimit();
-  slots.SetCapacity(static_cast<size_t>(std::max(limit, kMinSlotCount)));
+  const bool is_link_slow =
+      body_duration > std::max(DelayTarget::kMinRelaxedTarget, 4 * head_latency);
+  slots.SetCapacity(
+      static_cast<size_t>(std::max(limit, is_link_slow ? kMinSlowLinkSlotCount : kMinSlotCount)));
   if (limit >= kMinSlotCount) pacing_ended.NotifyAll();
 }
 
@@ -101,9 +106,7 @@ bool CongestionWindow::Read::IsDemanded() const {
 void CongestionWindow::Read::JoinFlow() {
   const TimePoint now = owner_.clock_.Now();
   if (demanded_ != nullptr && demanded_->is_set()) urgency_.RaiseToDemand(demanded_->deadline());
-  // Overdue reads keep their order of arrival. In deadline order, a host whose own window is full
-  // of newer reads would wait for the whole backlog of the other hosts.
-  urgency_.needed_at = std::max(now, urgency_.GetDeadline(now));
+  urgency_.needed_at = urgency_.GetDeadline(now);  // A later AcquireSlot() keeps the position.
   const FlowKey key{urgency_.job_id, GetSizeClass(byte_count_), IsDemanded()};
   const double window =
       now < owner_.latest_window_expiry_time_ ? owner_.latest_window_ : kInitialWindow;
@@ -157,7 +160,7 @@ void CongestionWindow::Read::RecordSend() {
   if (send_position_ == 0) send_position_ = ++flow_->sent_read_count;
 }
 
-void CongestionWindow::Read::RecordHead() { flow_->head_latency = GetAge(); }
+void CongestionWindow::Read::RecordHead() { flow_->head_latency = head_latency_ = GetAge(); }
 
 // Only a response shows that the store is slow, and not unreachable.
 void CongestionWindow::Read::RecordReceive() {
@@ -177,6 +180,7 @@ void CongestionWindow::Read::RecordCompletion(size_t byte_count) {
   const TimePoint now = owner_.clock_.Now();
   DelayTarget& target = owner_.target_;
   target.RecordRead(byte_count, GetAge());
+  flow_->body_duration = GetAge() - head_latency_;
   UpdateLatencyEstimate();
   if (GetAge() > GetTarget()) {
     RecordAge();

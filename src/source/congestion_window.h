@@ -49,6 +49,7 @@ class CongestionWindow {
     size_t late_read_count = 0;
     size_t sent_read_count = 0;
     Duration head_latency{};                        // Of the latest response.
+    Duration body_duration{};                       // Of the latest completed read.
     TimePoint target_met_time = TimePoint::min();   // When a read last ended within the target.
     TimePoint min_window_start_time = kNoDeadline;  // Unset above the minimum window.
     Signal pacing_ended;
@@ -101,6 +102,7 @@ class CongestionWindow {
     Flow* flow_ = nullptr;
     FairQueue::Permit slot_;
     TimePoint send_time_;
+    Duration head_latency_{};
     double send_window_ = 0;    // The flow's window at `send_time_`.
     size_t send_position_ = 0;  // Among the flow's sent reads, from 1. It is 0 until RecordSend().
   };

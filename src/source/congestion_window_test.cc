@@ -38,6 +38,7 @@ class CongestionWindowTest : public ::testing::Test {
     --pending_count_;
     ++completed_count_;
     read.RecordHead();
+    if (body_duration_ > 0s) co_await clock_.Sleep(body_duration_);
     read.RecordReceive();
     read.RecordCompletion(request.byte_count);
     co_return clock_.Now() - start_time;
@@ -67,6 +68,7 @@ class CongestionWindowTest : public ::testing::Test {
   Simulator simulator_;
   Clock& clock_ = simulator_.clock();
   Duration service_time_ = 5ms;
+  Duration body_duration_{};
   Semaphore workers_{SIZE_MAX / 2};
   int pending_count_ = 0;
   int completed_count_ = 0;
@@ -111,6 +113,14 @@ TEST_F(CongestionWindowTest, UnansweredRequestsLowerTheWindowButExplainNoSilence
   simulator_.RunFor(1s);
   EXPECT_EQ(pending_count_, 1 + 2);
   EXPECT_LT(window.congestion_end_time(), clock_.Now());
+}
+
+TEST_F(CongestionWindowTest, ABacklogKeepsThreeReadsOnASlowLink) {
+  CongestionWindow& window = AddWarmHost();
+  body_duration_ = 6s;
+  StartReaders(window, 32, {});
+  simulator_.RunFor(7s);
+  EXPECT_EQ(MeasureReadRate(6s), 3 / ToSeconds(6s));
 }
 
 TEST_F(CongestionWindowTest, ASlowResponseExplainsSilenceUntilAFastOneArrives) {

@@ -7,6 +7,11 @@
 #include "base/task_group.h"
 
 namespace tidepool {
+namespace {
+
+constexpr Duration kStarvationDelay = 5s;
+
+}  // namespace
 
 // A waiting Acquire(). It stays in the queue until it is granted or destroyed.
 class FairQueue::Request {
@@ -19,6 +24,7 @@ class FairQueue::Request {
     Job& job = job_->second;
     if (job.requests.empty()) job.finish_tag = queue_.virtual_time_ + cost;
     entry_ = job.requests.emplace(urgency.GetDeadline(queue.clock_.Now()), this);
+    AddWaitEntry(std::max(queue.clock_.Now(), entry_->first));
     ++queue_.waiting_count_;
   }
   Request(Request&&) = delete;
@@ -36,6 +42,9 @@ class FairQueue::Request {
       urgency_.RaiseToDemand(deadline);
       job_->second.requests.erase(entry_);
       entry_ = job_->second.requests.emplace(deadline, this);
+      const TimePoint wait_start = wait_entry_->first;
+      job_->second.requests_by_wait_start.erase(wait_entry_);
+      AddWaitEntry(std::min(wait_start, std::max(queue_.clock_.Now(), deadline)));
     }
     queue_.GrantRequests();  // An early request may also have become due with time.
   }
@@ -60,14 +69,20 @@ class FairQueue::Request {
   }
 
  private:
+  void AddWaitEntry(TimePoint wait_start) {
+    wait_entry_ = job_->second.requests_by_wait_start.emplace(wait_start, this);
+  }
+
   void Dequeue() {
     --queue_.waiting_count_;
+    job_->second.requests_by_wait_start.erase(wait_entry_);
     job_->second.requests.erase(entry_);
   }
 
   FairQueue& queue_;
   std::map<uint64_t, Job>::iterator job_;
   RequestsByDeadline::iterator entry_;
+  RequestsByDeadline::iterator wait_entry_;
   size_t cost_;
   Urgency urgency_;
   bool is_granted_ = false;
@@ -128,6 +143,17 @@ FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_
   return {this, Releaser{job_id, cost, is_early}};
 }
 
+// Other hosts can keep supplying older deadlines from their backlogs, so deadline order alone would
+// starve a host whose window is full of newer reads.
+FairQueue::Request& FairQueue::SelectRequest(const Job& job) const {
+  Request& earliest = *job.requests.begin()->second;
+  const bool continues_batch =
+      latest_batch_id_ != 0 && earliest.urgency().batch_id == latest_batch_id_;
+  if (continues_batch || !job.was_grant_in_deadline_order) return earliest;
+  const auto& [wait_start, oldest] = *job.requests_by_wait_start.begin();
+  return clock_.Now() - wait_start > kStarvationDelay ? *oldest : earliest;
+}
+
 void FairQueue::GrantRequests() {
   if (waiting_count_ == 0) return;
   const TimePoint now = clock_.Now();
@@ -139,10 +165,11 @@ void FairQueue::GrantRequests() {
   };
   while (waiting_count_ > 0) {
     auto& [job_id, job] = *std::ranges::min_element(jobs_, {}, get_rank);
-    Request& request = *job.requests.begin()->second;
+    Request& request = SelectRequest(job);
     const bool is_early = request.IsEarly(now);
     if (!CanGrant(job_id, request.cost(), request.urgency().batch_id, is_early)) return;
     virtual_time_ = std::max(virtual_time_, job.finish_tag);
+    job.was_grant_in_deadline_order = &request == job.requests.begin()->second;
     request.Grant(is_early);
     if (!job.requests.empty())
       job.finish_tag = virtual_time_ + job.requests.begin()->second->cost();

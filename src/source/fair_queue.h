@@ -15,7 +15,8 @@ namespace tidepool {
 // A counting semaphore that grants by urgency. The waiting job that holds the least cost goes
 // first, so a job whose requests are slow does not set the pace of the others. Jobs that hold the
 // same cost receive equal shares (self-clocked fair queuing). Within a job the earliest deadline
-// goes first. An early request also yields to the due requests of other jobs.
+// goes first, but requests that have waited for seconds while due get every second grant. An early
+// request also yields to the due requests of other jobs.
 //
 // Not thread-safe. It must outlive its permits and waiting tasks.
 class FairQueue {
@@ -56,7 +57,9 @@ class FairQueue {
   // Exists only while it has a waiting request or a permit.
   struct Job {
     RequestsByDeadline requests;
-    uint64_t finish_tag = 0;  // Of its next grant.
+    RequestsByDeadline requests_by_wait_start;  // By the later of arrival and deadline.
+    bool was_grant_in_deadline_order = true;    // Of the latest one.
+    uint64_t finish_tag = 0;                    // Of its next grant.
     size_t permit_count = 0;
     size_t held_cost = 0;
     size_t early_cost = 0;  // The part of `held_cost` that does not count toward a reserved share.
@@ -64,6 +67,7 @@ class FairQueue {
 
   [[nodiscard]] bool CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early) const;
   Permit Grant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early);
+  [[nodiscard]] Request& SelectRequest(const Job& job) const;
   void GrantRequests();
   void EraseIfIdle(std::map<uint64_t, Job>::iterator job);
 

@@ -44,6 +44,16 @@ TEST_F(FairQueueTest, OrdersByPriorityAndDeadline) {
   EXPECT_EQ(DrainQueue(), "abcd");
 }
 
+TEST_F(FairQueueTest, RequestsThatHaveWaitedLongAlternateWithOlderDeadlines) {
+  simulator_.RunFor(10s);
+  const TimePoint older_deadline = simulator_.clock().Now() - 1s;
+  for (const char name : {'x', 'y'}) AddRequest(name, {});
+  AddRequest('z', {Priority::kPrefetch, 0, simulator_.clock().Now() + 30s});
+  simulator_.RunFor(6s);
+  for (const char name : {'a', 'b', 'c'}) AddRequest(name, {.needed_at = older_deadline});
+  EXPECT_EQ(DrainQueue(), "xaybcz");
+}
+
 TEST_F(FairQueueTest, OrdersPastDeadlinesByTheirTime) {
   simulator_.RunFor(10s);
   AddRequest('c', {});
