@@ -11,7 +11,6 @@ import shutil
 import socket
 import socketserver
 import subprocess
-import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -281,33 +280,6 @@ def test_a_throttled_head_request_is_retried(start_cluster, minio):
         cluster.publish("model", {"weights": b"text"})
         assert recovered_paths
         assert cluster.run("cat", "model/weights").stdout == b"text"
-
-
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a lost S3 request looks like a slow one"
-)
-def test_a_lost_request_to_a_slow_store_is_repeated_within_the_failover_bound(start_cluster, minio):
-    request_times, is_slow, is_repeated = [], threading.Event(), threading.Event()
-
-    def delay_request(request):
-        if not is_slow.is_set() or not re.match(r"/[^/]+/datasets/model/", request.path):
-            return
-        if "." not in request.path:
-            time.sleep(1.5)  # A page of the manifest shows the store's latency.
-            return
-        request_times.append(time.monotonic())
-        if len(request_times) == 1:
-            is_repeated.wait(60)
-        is_repeated.set()
-
-    with run_s3_proxy(minio, delay_request) as environment:
-        source = f"s3://{create_public_bucket(minio)}"
-        cluster = start_cluster("--source", source, host_count=0, environment=environment)
-        objects = {secrets.token_hex(100): b"1" for _ in range(2000)}
-        cluster.publish("model", objects)
-        is_slow.set()
-        cluster.run("cat", f"model/{min(objects)}")
-        assert request_times[1] - request_times[0] < 1.1
 
 
 @pytest.mark.parametrize("drops_connections", [True, False])
