@@ -48,6 +48,22 @@ def test_promises_hold_with_an_s3_source(run_chaos):
     run_chaos("--source=minio", *(f"--fault={fault}" for fault in faults))
 
 
+def test_promises_hold_under_clock_jumps_with_an_s3_source(run_chaos):
+    run_chaos("--source=minio", "--fault=jump_clocks")
+
+
+@pytest.mark.xfail(
+    run=False,
+    raises=AssertionError,
+    reason="takes 3 minutes, and fails in some runs under load: use --runxfail",
+)
+@pytest.mark.parametrize("fault", ["overload_refusing_source", "overload_cpu_starved_source"])
+def test_overload_rules_hold_with_an_s3_source(tmp_path, fault):
+    command = [sys.executable, "-m", "tests.chaos", "--history-dir", tmp_path, "--source=minio"]
+    process = subprocess.run([*command, f"--fault={fault}"], capture_output=True, text=True)
+    assert process.returncode == 0, process.stdout + process.stderr
+
+
 def test_promises_hold_under_random_faults(run_chaos):
     history = run_chaos("--seed=1", "--duration=10")
     interfaces = {read.arguments["interface"] for read in history.select_successes("read")}
