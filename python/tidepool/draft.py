@@ -6,7 +6,7 @@ import contextlib
 import os
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn, Self
+from typing import TYPE_CHECKING, Any, NoReturn, Self
 from weakref import WeakValueDictionary
 
 from tidepool import _native
@@ -34,6 +34,7 @@ class Draft:
     Writes are buffered: only `finish` and `commit` promise durability. Leaving the `with` block
     commits a single-writer draft and finishes a named writer. After an exception in the block, a
     single-writer draft is aborted and a named writer stays unfinished, so nothing is published.
+    If a `commit` in the block has failed, the block's own commit has the same arguments.
     """
 
     def __init__(self, client: Client, native: _native.Draft, *, is_single_writer: bool) -> None:
@@ -42,6 +43,7 @@ class Draft:
         self._native = native
         self._is_single_writer = is_single_writer
         self._is_aborted = False
+        self._commit_arguments: dict[str, Any] = {}  # Of the last call of `commit`.
         self._open_files: dict[ObjectWriter, str] = {}
         self._is_writable = True
         self._replaces_latest = False  # Its base is known not to be "latest".
@@ -140,10 +142,17 @@ class Draft:
             is_partial: The version is an intermediate state. Retention also keeps complete ones.
                 By default it is partial if the version that it changes is.
         """
+        writers = list(writers)
+        self._commit_arguments = {
+            "writers": writers,
+            "rebase": rebase,
+            "overwrite": overwrite,
+            "is_partial": is_partial,
+        }
         self._require_files_closed()
         self._is_writable = False
         with self._observe_end(self):
-            self.published = self._native.commit(list(writers), rebase, overwrite, is_partial)
+            self.published = self._native.commit(writers, rebase, overwrite, is_partial)
         return self.published
 
     def abort(self) -> None:
@@ -165,7 +174,7 @@ class Draft:
         if self.published or self._is_aborted:
             return
         if exception_type is None and self._is_single_writer:
-            self.commit()
+            self.commit(**self._commit_arguments)
         elif exception_type is None:
             self.finish()
         elif self._is_single_writer:

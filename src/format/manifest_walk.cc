@@ -79,7 +79,10 @@ Status ManifestWalker::VisitLeaf(const ManifestPage& leaf) {
 
 void ManifestWalker::VisitSegment(const Segment& segment) {
   if (segment.checksum_table) visit_blob_(segment.checksum_table->blob);
-  if (!segment.blob.store.empty()) return;
+  if (!segment.blob.store.empty()) {
+    if (visit_import_) visit_import_(segment);
+    return;
+  }
   for (uint32_t index = 0; index < segment.CountParts(); ++index) {
     visit_blob_(segment.GetPartName(index));
   }

@@ -20,6 +20,11 @@ class ManifestWalker {
   ManifestWalker(PageLoader loader, BlobVisitor visit_blob)
       : loader_(std::move(loader)), visit_blob_(std::move(visit_blob)) {}
 
+  // Sets a function that is called with each segment that is imported in place.
+  void SetImportVisitor(std::function<void(const Segment&)> visit) {
+    visit_import_ = std::move(visit);
+  }
+
   // After an error, later calls may omit blobs.
   Task<Status> Walk(ManifestRoot root);
 
@@ -31,6 +36,7 @@ class ManifestWalker {
 
   PageLoader loader_;
   BlobVisitor visit_blob_;
+  std::function<void(const Segment&)> visit_import_;
   boost::unordered_flat_set<Hash128, std::hash<Hash128>> visited_pages_;
   boost::unordered_flat_map<Hash128, ManifestPagePtr, std::hash<Hash128>> tables_;
   size_t table_bytes_ = 0;

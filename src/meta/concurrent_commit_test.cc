@@ -48,6 +48,29 @@ TEST(RebaseInterleavingTest, SurvivesTheCollectionOfItsBaseAtAnyStep) {
   }
 }
 
+// The draft expects the version that is collected, and pins it only with the base `latest`.
+TEST(RebaseInterleavingTest, CollectionOfTheExpectedVersionAtAnyStepDamagesNothing) {
+  for (const auto base : {std::optional(kLatestVersion), std::optional<uint64_t>()}) {
+    for (size_t step_count = 0;; ++step_count) {
+      TestCluster cluster;
+      cluster.Publish("old");
+      cluster.Require(cluster.second.SetRetention(kDataset, 1));
+      const DraftInfo draft = cluster.PrepareDraft("rebased", base);
+      const auto result = cluster.InterleaveAtStep(step_count, Commit(cluster.first, draft), [&] {
+        cluster.Publish("replacement");
+        cluster.Collect();
+      });
+      if (!result) break;
+      if (base || result->has_value()) {
+        EXPECT_EQ(result->value().object_count, 2 * kObjectsPerDraft) << step_count;
+      } else {
+        EXPECT_THAT(*result, FailsWith(ErrorCode::kConflict)) << step_count;
+      }
+      EXPECT_TRUE(cluster.IsReadable(result->has_value() ? 3 : 2)) << step_count;
+    }
+  }
+}
+
 TEST_F(RebaseTest, DeletedVersionIsNotTheBase) {
   Publish("a");
   Delete(Publish("b", 1));
@@ -399,6 +422,14 @@ TEST_F(RebaseTest, RollbackToAVersionWithAMissingBlobIsRefused) {
   Publish("intact");
   EXPECT_THAT(Run(Commit(client, PrepareChange(*this, 1, "none", 0), {})),
               FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(RebaseTest, PartialVersionsDoNotStarveASnapshotUnderARetention) {
+  Publish("first");
+  Require(client.SetRetention(kDataset, 1));
+  const DraftInfo snapshot = PrepareDraft("snapshot");
+  Require(Commit(client, PrepareDraft("log", kLatestVersion), kPartial));
+  EXPECT_THAT(Run(Commit(client, snapshot, {})), IsOk());
 }
 
 }  // namespace

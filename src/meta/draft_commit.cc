@@ -136,6 +136,8 @@ Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitR
     if (version.state >= VersionState::kDeleting) continue;
     const bool is_deleted =
         without_commit.AddVersion(version.is_partial) != with_commit.AddVersion(version.is_partial);
+    // An intermediate state, such as a log write, is no successor of a complete version.
+    if (version.is_partial && request.is_partial != true) continue;
     if (!is_deleted || version.attempt < request.attempt || version.attempt >= end_attempt)
       continue;
     return MakeError(

@@ -1,11 +1,13 @@
 #include "meta/draft_service.h"
 
 #include <algorithm>
+#include <unordered_set>
 #include <utility>
 
 #include "base/base64.h"
 #include "base/checksum.h"
 #include "base/serialization.h"
+#include "format/manifest_walk.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 #include "tidepool/dataset_path.h"
@@ -79,18 +81,35 @@ bool HasSameBase(const DatasetState& state, const DraftRecord& draft,
   return base != nullptr && base->draft == request.base_draft;
 }
 
-// Returns whether the `recorded` finish of a writer has every effect that `request` would have.
+// Returns whether the `recorded` finish of a writer has the objects and expectations of `request`.
 bool IsRepeatedFinish(const wire::WriterRequestT& recorded, const wire::WriterRequestT& request) {
   const auto is_recorded = [&](const std::string& pattern) {
     return std::ranges::contains(recorded.unchanged_patterns, pattern);
   };
-  const bool has_same_originals = recorded.fragment == request.fragment ||
-                                  recorded.in_place_hash == 0 ||
-                                  recorded.in_place_hash == request.in_place_hash;
-  return has_same_originals &&
-         GetFragmentTotals(recorded.fragment).value_or(ManifestTotals()) ==
+  return GetFragmentTotals(recorded.fragment).value_or(ManifestTotals()) ==
              GetFragmentTotals(request.fragment) &&
          std::ranges::all_of(request.unchanged_patterns, is_recorded);
+}
+
+// Returns whether `request` is proven to have every original that `recorded` imports in place.
+Task<bool> HasOriginalsOf(PageLoader loader, const wire::WriterRequestT& request,
+                          const wire::WriterRequestT& recorded) {
+  if (recorded.fragment == request.fragment || recorded.in_place_hash == 0) co_return true;
+  if (recorded.in_place_hash && request.in_place_hash)
+    co_return recorded.in_place_hash == request.in_place_hash;
+  std::unordered_set<Hash128> originals;
+  const auto visit_imports = [&](ManifestRoot root,
+                                 std::function<void(const Segment&)> visit) -> Task<Status> {
+    ManifestWalker walker(loader, [](const std::string&) {});
+    walker.SetImportVisitor(std::move(visit));
+    co_return co_await walker.Walk(std::move(root));
+  };
+  Status status = co_await visit_imports(
+      recorded.fragment, [&](const Segment& segment) { originals.insert(segment.GetId()); });
+  if (status)
+    status = co_await visit_imports(
+        request.fragment, [&](const Segment& segment) { originals.erase(segment.GetId()); });
+  co_return status.has_value() && originals.empty();
 }
 
 // Checks that `request` may share the attempt `draft`, which has its name and token.
@@ -188,10 +207,17 @@ void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::strin
 
 Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state) {
   std::vector<Task<Status>> writes;
+  const auto save_token = [&](const VersionRecord& version, const std::string& token) {
+    writes.push_back(
+        WriteSourceRecord(source, GetUsedTokenPath(state.name, version.draft, token), version));
+  };
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
-    if (!version.IsTombstone() || version.token.empty()) continue;
-    writes.push_back(WriteSourceRecord(
-        source, GetUsedTokenPath(state.name, version.draft, version.token), version));
+    if (version.IsTombstone() && !version.token.empty()) save_token(version, version.token);
+    // A stored version may lack the token that its draft still has.
+    const auto* draft = state.FindRecord<DraftRecord>(version.attempt);
+    if (version.token.empty() && draft != nullptr && !draft->has_random_token &&
+        version.state != VersionState::kCommitting)
+      save_token(version, draft->token);
   }
   co_return co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                          [&](size_t index) { return std::move(writes[index]); });
@@ -199,7 +225,7 @@ Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state) {
 
 Task<Status> DraftService::CheckTokenIsUnused(const wire::DraftRequestT& request) {
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
-  if (!state || (*state)->head.erase_count == 0 || FindDraftOfToken(**state, request) != nullptr)
+  if (!state || (*state)->head.last_version == 0 || FindDraftOfToken(**state, request) != nullptr)
     co_return DiscardValue(state);
   const Result<VersionRecord> version = co_await ReadSourceRecord<VersionRecord>(
       context_.source, GetUsedTokenPath(request.dataset, request.name, request.token));
@@ -272,8 +298,9 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
   }
 
   const std::string key = GetWriterKey(request.attempt, request.writer);
-  const auto record_fragment = [&](DatasetTransaction& transaction) -> Status {
-    const std::string& recorded = transaction.GetValue(key);
+  // Returns the value of an earlier finish, if there is one.
+  const auto record_fragment = [&](DatasetTransaction& transaction) -> Result<std::string> {
+    std::string recorded = transaction.GetValue(key);
     const auto draft = FindOpenDraft(transaction.state(), request.attempt);
     // A retry may arrive after another process has committed this writer's fragment.
     if (!draft && (recorded.empty() ||
@@ -283,15 +310,20 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
     if (recorded.empty()) {
       transaction.PutValue(key, std::string(AsString(Serialize(request).span())));
       transaction.PutValue(GetLastWriterKey(request.attempt), request.writer);
-    } else if (!IsRepeatedFinish(DecodeWriter(request.attempt, recorded), request)) {
-      return MakeError(ErrorCode::kConflict,
-                       "writer '{}' already finished with different content, expectations or "
-                       "originals in place: use another attempt token",
-                       request.writer);
     }
-    return {};
+    return recorded;
   };
-  co_return co_await context_.datasets.UpdateKeys(request.dataset, {key}, record_fragment);
+  const Result<std::string> value =
+      co_await context_.datasets.UpdateKeys(request.dataset, {key}, record_fragment);
+  if (!value || value->empty()) co_return DiscardValue(value);
+  const wire::WriterRequestT recorded = DecodeWriter(request.attempt, *value);
+  if (IsRepeatedFinish(recorded, request)) {
+    if (co_await HasOriginalsOf(context_.MakeBoundedPageLoader(), request, recorded)) co_return {};
+  }
+  co_return MakeError(ErrorCode::kConflict,
+                      "writer '{}' already finished with different content, expectations or "
+                      "originals in place: use another attempt token",
+                      request.writer);
 }
 
 Task<Status> DraftService::AbortDraft(wire::AttemptRequestT request) {

@@ -24,7 +24,7 @@ Result<ManifestTotals> GetFragmentTotals(std::string_view fragment);
 wire::WriterRequestT DecodeWriter(std::string_view attempt, const std::string& value);
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason);
 
-// Records the tokens of the collected versions in the source, before the catalog forgets them.
+// Records the tokens of committed attempts in the source, before the catalog forgets them.
 Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state);
 
 // Drafts, from their first writer to their commit. See MetaClient for the operations.

@@ -216,5 +216,67 @@ TEST_F(LateRequestTest, RetentionAppliesCompletelyBeforeAConcurrentSetting) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(kMaxKeysPerTransaction));
 }
 
+TEST_F(LateRequestTest, EqualRetentionSettingsShareTheirRecords) {
+  Publish("step");
+  std::vector<std::shared_ptr<std::optional<Status>>> settings(64);
+  for (auto& setting : settings) setting = Start(client.SetRetention(kDataset, 3));
+  for (const auto& setting : settings) EXPECT_THAT(Await(setting), IsOk());
+  EXPECT_THAT(Require(ListSourceKeys(*source, "control/")),
+              testing::Contains(HasSubstr("/retention/")).Times(testing::Le(3)));
+}
+
+// Release e71df29 stored neither a version's token nor a writer's `in_place_hash`.
+TEST_F(LateRequestTest, StoredAttemptWithoutTokenOrHashIsRecognized) {
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  const DraftInfo draft = Require(client.BeginDraft(request));
+  const auto finish_writer = [&] {
+    return Run(client.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+  };
+  ASSERT_THAT(finish_writer(), IsOk());
+  std::string& writer = etcd.data.entries.at(GetWriterKey(draft.attempt, "main")).value;
+  writer = DecodeWriter(draft.attempt, writer).fragment;
+  EXPECT_THAT(finish_writer(), IsOk());
+
+  const auto restart_with_flag = [&](bool has_random_token) {
+    std::string& value =
+        etcd.data.entries.at(GetKeyOfRecord(kDataset, DraftRecord{.attempt = draft.attempt})).value;
+    DraftRecord record = DecodeRecord<DraftRecord>(value).value();
+    record.has_random_token = has_random_token;
+    value = EncodeRecord(record);
+    StartMeta(0);
+    StartMeta(1);
+    simulator.RunFor(1s);
+  };
+  restart_with_flag(true);  // The commit then stores no token.
+  Require(client.Commit(kDataset, draft.attempt, {"main"}));
+  restart_with_flag(false);
+  simulator.RunFor(3 * kTombstoneLifetime);
+  Require(client.Recover());
+  EXPECT_THAT(Run(client.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(LateRequestTest, FinishWithoutAHashCannotReplaceOriginalsByCopies) {
+  const DraftInfo draft = Require(client.BeginDraft({.dataset = kDataset}));
+  const std::string key = "step/0";
+  Segment original{.blob = {.store = "file:///imports", .key = key},
+                   .length = static_cast<uint32_t>(key.size())};
+  AppendBlockChecksums(AsBytes(key), original.checksums);
+  BlobUploader uploader(MakeBlobSink(*source), "unused");
+  FragmentWriter writer(uploader);
+  writer.AddStoredObject(
+      {key, key.size(), ComputeHash64(AsBytes(key)), {std::make_shared<const Segment>(original)}});
+  SimProcess& process = client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel channel(process, rpc, addresses, 30s);
+  wire::WriterRequestT request{.dataset = kDataset,
+                               .attempt = draft.attempt,
+                               .writer = "main",
+                               .fragment = Require(writer.Finish(MakePageLoader(*source)))};
+  Require(channel.Call(kFinishWriter, request));
+  const ManifestRoot imported = std::exchange(request.fragment, WriteFragment(draft, "step", 1));
+  ASSERT_EQ(GetFragmentTotals(imported).value(), GetFragmentTotals(request.fragment).value());
+  EXPECT_THAT(Run(channel.Call(kFinishWriter, request)), FailsWith(ErrorCode::kConflict));
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -137,7 +137,10 @@ Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
     setting = co_await context_.datasets.UpdateRecords(request.dataset, 1, set_retention);
     if (!setting) co_return std::unexpected(setting.error());
     const Status status = co_await context_.records.RollForward(request.dataset);
-    if (!status || setting->request_id == request.request_id) co_return status;
+    // Equal concurrent settings share one record. A duplicate cannot apply once its number is used.
+    const bool is_shared = setting->retain_count == request.retain_count &&
+                           (!request.retention_sequence || sequence <= setting->sequence);
+    if (!status || is_shared || setting->request_id == request.request_id) co_return status;
   }
   if (sequence < setting->sequence) {
     const RecordPath path = GetRecordPath(request.dataset, RetentionRecord{.sequence = sequence});

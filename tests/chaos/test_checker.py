@@ -267,8 +267,14 @@ def test_timed_out_pin_creation_takes_effect_at_most_once(history):
 @pytest.mark.parametrize("numbers", [(1, 2), (None,)], ids=["repeated", "refused"])
 def test_append_that_takes_effect_wrongly(history, numbers):
     for number in numbers:
-        history.add_operation("append", {"version": number}, key="a")
+        history.add_call("append", {"version": number}, key="a")
     history.add_call("observe_latest", {"version": 2, "keys": ["a"]})
+    assert history.find_violated_promises() == {Promise.DURABLE_PUBLISH}
+
+
+def test_acknowledged_append_that_is_lost(history):
+    history.add_call("append", {"version": 1}, key="a")
+    history.add_call("observe_latest", {"version": 2, "keys": ["b"]})
     assert history.find_violated_promises() == {Promise.DURABLE_PUBLISH}
 
 

@@ -168,3 +168,13 @@ def test_fenced_writer_gets_a_conflict_after_its_pages_are_collected(start_clust
     for call in (fenced.preview, fenced.commit):
         with pytest.raises(tidepool.ConflictError, match="fenced"):
             call()
+
+
+def test_block_repeats_a_failed_commit_with_its_arguments(client, dataset, begin_draft):
+    with begin_draft(base=None) as draft:
+        draft.write("new", b"")
+        with pytest.raises(tidepool.ConflictError, match="has not finished"):
+            draft.commit(["main", "other"], rebase=True, is_partial=True)
+        client.join_draft(draft.handle, "other").finish()
+    assert draft.published.is_partial
+    assert read_objects(client, dataset) == OBJECTS | {"new": b""}

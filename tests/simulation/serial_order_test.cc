@@ -26,6 +26,11 @@ struct AppendHistory {
         if (keys.contains(key))
           oracle.ReportViolation(std::format("version {} has the refused {}", number, key));
       }
+      // Only `latest` is deleted, so a key leaves with the version that added it.
+      for (const auto& [key, version] : acknowledged_keys) {
+        if (version <= number && !requested_deletions.contains(version) && !keys.contains(key))
+          oracle.ReportViolation(std::format("version {} lacks the acknowledged {}", number, key));
+      }
       for (const Observation& observation : observations) {
         if (number > observation.latest && !observation.requested_deletions.contains(number) &&
             keys.contains(observation.deleted_key)) {
@@ -38,6 +43,7 @@ struct AppendHistory {
 
   size_t append_count = 0;
   std::set<std::string> refused_keys;
+  std::map<std::string, uint64_t> acknowledged_keys;  // With their versions.
   std::set<uint64_t> requested_deletions;
   std::map<uint64_t, std::set<std::string>> keys_by_version;
   std::vector<Observation> observations;
@@ -84,6 +90,7 @@ Task<> RunAppender(Oracle& oracle, AppendHistory& history, Program& program) {
     co_await runtime.clock().Sleep(DrawDuration(runtime.random(), 1ms, 3s));
     if (!version || version->number == 0) continue;
     oracle.RecordEvent("append", key);
+    history.acknowledged_keys[key] = version->number;
     const Result<VersionInfo> repeated = co_await AppendKey(*client, key);
     if (repeated && repeated->number > version->number)
       oracle.ReportViolation(key + " was published twice");

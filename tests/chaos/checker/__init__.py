@@ -23,6 +23,7 @@ def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
         *content.check_released_buffers(history),
         *linearizability.check_datasets(history, versions, clock_tolerance_s),
         *serial_order.check_appends(history),
+        *serial_order.check_acknowledged_appends(history),
         *serial_order.check_deleted_appends(history),
         *availability.check_errors(history, versions, clock_tolerance_s),
         *availability.check_completion(history),

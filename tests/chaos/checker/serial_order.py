@@ -32,3 +32,18 @@ def check_deleted_appends(history):
         for observation in observations if absence_times else ():
             if observation.start > min(absence_times) and key in observation.result["keys"]:
                 yield Violation(Promise.LINEARIZABILITY, f"{key} was deleted", observation)
+
+
+def check_acknowledged_appends(history):
+    """Later versions have an acknowledged key, unless the version that added it is deleted."""
+    deleted_keys = {each.arguments["key"] for each in history.select_operations("delete_append")}
+    observations = history.select_successes("observe_latest")
+    for append in history.select_successes("append"):
+        key, number = append.arguments["key"], append.result["version"]
+        for observation in observations if number and key not in deleted_keys else ():
+            if (
+                observation.arguments["dataset"] == append.arguments["dataset"]
+                and observation.start > append.end
+                and key not in observation.result["keys"]
+            ):
+                yield Violation(Promise.DURABLE_PUBLISH, f"{key} is lost", observation)

@@ -42,7 +42,7 @@ async def append_during_deletions_and_recoveries(cluster):
 
     def append_key(client, key, base="latest"):
         append = functools.partial(_append_key, client.library, dataset, key, base)
-        return client.call_recorded("append", append, dict, key=key)
+        return client.call_recorded("append", append, dict, dataset=dataset, key=key)
 
     def observe_latest():
         observe = functools.partial(_observe_latest, deleter.library, dataset)
