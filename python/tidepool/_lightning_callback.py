@@ -20,6 +20,7 @@ from tidepool._lightning_loaders import (
     find_state,
     is_stateful,
     is_tidepool_state,
+    is_wrapper,
     read_state,
 )
 from tidepool._lightning_strategies import check_checkpoint_directories, guard_strategies
@@ -126,9 +127,13 @@ class ResumeHooks:
     def on_test_start(self, trainer: Any, *_: Any) -> None:
         self._restart_loaders(trainer.test_dataloaders)
 
+    def on_predict_start(self, trainer: Any, *_: Any) -> None:
+        self._restart_loaders(trainer.predict_dataloaders)
+
     def on_train_epoch_start(self, trainer: Any, *_: Any) -> None:
         previous_samplers = self._samplers
         self._attach_samplers(trainer)
+        self._set_wrapped_epochs(trainer)
         if len(self._samplers) == len(previous_samplers):
             for sampler, state in zip(self._samplers, self._point.states, strict=True):
                 if sampler not in previous_samplers:  # Lightning has reloaded it.
@@ -155,13 +160,18 @@ class ResumeHooks:
         if trainer.state.fn != "fit" or "loops" not in checkpoint:
             return
         loop_state, saved = checkpoint["loops"]["fit_loop"], checkpoint.get(_CHECKPOINT_KEY)
-        if point := _ResumePoint(**saved) if saved else _infer_point(loop_state):
+        for sampler in map(find_sampler, self._list_loaders(trainer)):
+            if sampler is not None:
+                sampler.rewind_tuning()
+        if self._samplers and saved:  # A tuner has run within the fit: no `on_train_start` follows.
+            self._rewind_loaders(_Restore(_ResumePoint(**saved), loop_state))
+        elif point := _ResumePoint(**saved) if saved else _infer_point(loop_state):
             self._restore = _Restore(point, loop_state)
             checkpoint["loops"]["fit_loop"] = self._restore.create_loop_state()
 
     def on_train_start(self, trainer: Any, *_: Any) -> None:
         self._attach_samplers(trainer)
-        restore, self._restore = self._restore, None
+        restore, self._restore = self._restore or self._reopen_epoch(trainer), None
         if not restore or not (self._samplers or self._has_unknown_wrapper(trainer, restore)):
             self._record_point(trainer, _ResumePoint(trainer.current_epoch))
             return
@@ -175,6 +185,7 @@ class ResumeHooks:
             self._record_point(trainer, _ResumePoint(trainer.current_epoch))
         else:
             self._resume_epoch(trainer, restore.point)
+            self._set_wrapped_epochs(trainer)
             self._record_batch(trainer, trainer.current_epoch)
 
     def _list_loaders(self, trainer: Any) -> list[Any]:
@@ -188,6 +199,33 @@ class ResumeHooks:
         for sampler in map(find_sampler, self._flatten_loaders(loaders)):
             if sampler is not None:
                 sampler.restart_epoch()
+
+    def _set_wrapped_epochs(self, trainer: Any) -> None:
+        """Give reloaded loaders their epoch, which Lightning cannot do through a wrapper."""
+        for loader, sampler in zip(self._loaders, self._samplers, strict=True):
+            if trainer.reload_dataloaders_every_n_epochs and is_wrapper(loader, sampler):
+                sampler.set_epoch(trainer.current_epoch)
+
+    def _rewind_loaders(self, restore: _Restore) -> None:
+        for loader, sampler in zip(self._loaders, self._samplers, strict=True):
+            self._restore_sampler(restore.point, sampler, has_own_state=False)
+            if restore.is_epoch_processed and not is_wrapper(loader, sampler):
+                sampler.set_epoch(restore.point.epoch + 1)
+
+    def _reopen_epoch(self, trainer: Any) -> _Restore | None:
+        """Restore the epoch that this trainer's previous `fit` interrupted, on the same data."""
+        point, loop = self._point, trainer.fit_loop
+        if not point.is_in_epoch or point.is_last_batch or not self._samplers:
+            return None
+        if trainer.global_step != self._step_counts[1] or len(point.states) != len(self._samplers):
+            return None
+        pairs = zip(self._samplers, point.states, strict=True)
+        if not all(sampler.can_continue(state) for sampler, state in pairs):
+            return None
+        restore = _Restore(point, loop.state_dict())
+        loop.load_state_dict(restore.create_loop_state())
+        loop.reset()
+        return restore
 
     def _has_unknown_wrapper(self, trainer: Any, restore: _Restore) -> bool:
         """Return whether a loader awaits a state that `create_loop_state` took from Lightning."""

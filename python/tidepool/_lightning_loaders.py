@@ -50,10 +50,13 @@ def find_sampler(loader: Any, depth: int = _MAX_WRAPPER_DEPTH) -> TrainerSampler
     return samplers[0] if len(samplers) == 1 and read_state(loader, samplers[0]) else None
 
 
+def is_wrapper(loader: Any, sampler: TrainerSampler) -> bool:
+    return getattr(loader, "sampler", None) is not sampler
+
+
 def read_state(loader: Any, sampler: TrainerSampler) -> dict[str, Any]:
     """Return the position of `loader`, or nothing. A wrapper's may be behind that of `sampler`."""
-    is_wrapper = getattr(loader, "sampler", None) is not sampler
-    if is_wrapper:
+    if is_wrapper(loader, sampler):
         # Raised if the loader has not started, and the other loaders of its dataset disagree.
         with contextlib.suppress(ConflictError):
             return dict(find_state(loader.state_dict()) or {})

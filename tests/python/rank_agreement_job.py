@@ -1,10 +1,12 @@
 """A rank that prints, as JSON, the tokens or the error of each scenario.
 
-Usage: rank_agreement_job.py DATASET arguments|retention
+Usage: rank_agreement_job.py DATASET arguments|retention|copy|dispatch
 """
 
+import copy
 import json
 import sys
+from unittest import mock
 
 import numpy as np
 import torch.distributed as dist
@@ -51,12 +53,32 @@ def open_around_publish():
     return read_tokens(dataset)
 
 
+def resume_after_reading_copy():
+    mixture = MixtureDataset({"a": create_dataset()}, {"a": 1})
+    if not rank:
+        with mock.patch("tidepool.torch._job_store.wait_for_arrivals", side_effect=AssertionError):
+            read_tokens(copy.copy(mixture))
+    dist.barrier()
+    return read_tokens(mixture, {"position": 4})
+
+
+def skip_dispatched_batches():
+    import accelerate
+
+    configuration = accelerate.DataLoaderConfiguration(dispatch_batches=True)
+    accelerator = accelerate.Accelerator(cpu=True, dataloader_config=configuration)
+    loader = accelerator.prepare(DataLoader(create_dataset(shuffle=False)))
+    return list(map(int, accelerator.skip_first_batches(loader, 3)))
+
+
 name, scenario = sys.argv[1:]
 dist.init_process_group("gloo")
 rank = dist.get_rank()
 scenarios = {
     "arguments": compare_arguments,
     "retention": open_around_publish,
+    "copy": resume_after_reading_copy,
+    "dispatch": skip_dispatched_batches,
 }
 print(json.dumps(scenarios[scenario]()))
 dist.destroy_process_group()

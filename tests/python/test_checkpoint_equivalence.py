@@ -269,6 +269,15 @@ def test_default_stager_is_refused_a_wrapper_that_it_cannot_copy(client, dataset
     assert len(client.list_versions(dataset)) == 1
 
 
+@pytest.mark.parametrize("layout", ["conjugate", "negated"])
+def test_default_stager_is_refused_a_view_whose_sign_it_drops(dataset, layout):
+    state = {"weight": LAYOUTS[layout](torch.tensor([1 + 2j, 3 + 4j]))}
+    stager = DefaultStager(StagingOptions(False, False, False, False))
+    assert not stager.stage(state)["weight"].equal(state["weight"])
+    with pytest.raises(dcp.CheckpointException, match="view: omit async_stager"):
+        save_in_background(state, storage_writer=CheckpointWriter(dataset), async_stager=stager)
+
+
 def test_saved_and_loaded_tensors_stay_resizable(dataset):
     saved, loaded = torch.ones(4), torch.zeros(4)
     dcp.save({"weight": saved}, storage_writer=CheckpointWriter(dataset))

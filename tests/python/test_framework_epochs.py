@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from accelerate.data_loader import prepare_data_loader, skip_first_batches
 from lightning.fabric import Fabric
+from lightning.pytorch.callbacks import LearningRateFinder
+from lightning.pytorch.tuner import Tuner
 
 import tidepool
 from tests.python.test_dataset_frameworks import (
@@ -157,3 +159,98 @@ def test_second_trainer_continues_training_and_validates_on_all_samples(
     assert model.batches == list(itertools.chain(*epochs[3:6]))
     validations = list(map(sorted, model.validation_tokens.values()))
     assert validations == [list(range(SAMPLE_COUNT))] * 3
+
+
+def test_prediction_has_all_samples_after_a_limited_validation(version, tmp_path):
+    datasets = [TokenWindowDataset(version, 1, shuffle=False) for _ in range(2)]
+    trainer = create_trainer(tmp_path, limit_val_batches=2, enable_checkpointing=False)
+    trainer.fit(model := RecordingModel(), *(DataLoader(dataset, 4) for dataset in datasets))
+    predictions = create_trainer(tmp_path).predict(model, DataLoader(datasets[1]))
+    assert list(map(int, predictions)) == list(range(SAMPLE_COUNT))
+
+
+def test_new_loader_continues_the_state_of_its_dataset(version, epochs, tmp_path):
+    first, fabric_loader = create_fabric_loaders(version)
+    take_batches(fabric_loader, 2)
+    first.dataset.load_state_dict(first.state_dict())
+    second = DataLoader(first.dataset, 4)
+    assert take_batches(Fabric(accelerator="cpu").setup_dataloaders(second), 2) == epochs[0][2:4]
+    first.dataset.load_state_dict(second.state_dict())
+    trainer = create_trainer(tmp_path, max_epochs=1, limit_val_batches=0)
+    trainer.fit(model := RecordingModel(), DataLoader(first.dataset, 4))
+    assert model.batches == epochs[0][4:]
+
+
+@pytest.mark.parametrize("is_loader_reused", [False, True])
+@pytest.mark.parametrize("limit", [None, 2])
+def test_each_fabric_wrapper_starts_a_new_epoch(version, epochs, limit, is_loader_reused):
+    fabric, dataset = Fabric(accelerator="cpu"), TokenWindowDataset(version, 1)
+    loader = DataLoader(dataset, 4)
+    for expected in epochs:
+        wrapper = fabric.setup_dataloaders(loader if is_loader_reused else DataLoader(dataset, 4))
+        assert take_batches(wrapper, limit) == expected[:limit]
+
+
+def create_model(version, reused_object):
+    """Return a model whose loaders have the same "loader" or "dataset", or only "version"."""
+    model, dataset = RecordingModel(), TokenWindowDataset(version, 1)
+    loader = DataLoader(dataset, 4)
+    model.batch_size = 4
+    model.val_dataloader = lambda: DataLoader(TokenWindowDataset(version, 1), SAMPLE_COUNT)
+    model.train_dataloader = {
+        "loader": lambda: loader,
+        "dataset": lambda: DataLoader(dataset, model.batch_size),
+        "version": lambda: DataLoader(TokenWindowDataset(version, 1), model.batch_size),
+    }[reused_object]
+    return model
+
+
+@pytest.mark.parametrize("reused_object", ["loader", "dataset", "version"])
+@pytest.mark.parametrize("limit", [None, 5])
+def test_later_fit_continues_the_interrupted_epoch(version, epochs, tmp_path, limit, reused_object):
+    model = create_model(version, reused_object)
+    trainer = create_trainer(tmp_path, max_epochs=-1, limit_train_batches=limit)
+    expected = [batch for batches in epochs for batch in batches[:limit]]
+    for step_count in (3, 4, 8, 10, 19, 26):
+        trainer.fit_loop.epoch_loop.max_steps = step_count
+        trainer.fit(model)
+        assert model.batches == expected[:step_count]
+
+
+@pytest.mark.parametrize("reused_object", ["loader", "dataset", "version"])
+@pytest.mark.parametrize("step_count", [3, 12])
+@pytest.mark.parametrize("method", ["lr_find", "scale_batch_size"])
+def test_tuner_consumes_no_samples(version, epochs, tmp_path, method, step_count, reused_object):
+    model, trainer = create_model(version, reused_object), create_trainer(tmp_path)
+    if method == "lr_find":
+        Tuner(trainer).lr_find(
+            model, num_training=step_count, early_stop_threshold=None, update_attr=False
+        )
+    else:
+        Tuner(trainer).scale_batch_size(model, steps_per_trial=step_count, max_trials=2)
+    model.batches, model.batch_size = [], 4
+    trainer.fit(model)
+    assert model.batches == list(itertools.chain(*epochs[:3]))
+
+
+@pytest.mark.parametrize("reused_object", ["loader", "dataset", "version"])
+def test_tuner_within_a_fit_consumes_no_samples(version, epochs, tmp_path, reused_object):
+    class SecondEpochFinder(LearningRateFinder):
+        def on_fit_start(self, *_):
+            pass
+
+        def on_train_epoch_start(self, trainer, model):
+            if trainer.current_epoch == 1:
+                self.lr_find(trainer, model)
+                del model.batches[len(epochs[0]) :]
+
+    finder = SecondEpochFinder(num_training_steps=12, early_stop_threshold=None, update_attr=False)
+    model, trainer = (
+        create_model(version, reused_object),
+        create_trainer(tmp_path, callbacks=finder),
+    )
+    trainer.fit(model)
+    assert model.batches == list(itertools.chain(*epochs[:3]))
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    create_trainer(tmp_path, max_epochs=4).fit(model, ckpt_path=path)
+    assert model.batches == list(itertools.chain(*epochs[:4]))

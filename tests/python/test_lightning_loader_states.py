@@ -77,6 +77,19 @@ def test_wrapped_loader_resumes(version, tmp_path, wrapper_class):
     )
 
 
+@pytest.mark.parametrize(("reload_interval", "limit"), [(1, None), (1, 3), (2, 3)])
+def test_reloaded_wrapper_has_the_epochs_of_its_loader(version, tmp_path, reload_interval, limit):
+    def create_model(wrap_loader=ForwardingLoader):
+        return Model(lambda _: wrap_loader(DataLoader(create_mixture(version, OLD_WEIGHTS), 13)))
+
+    options = {"reload_dataloaders_every_n_epochs": reload_interval, "limit_train_batches": limit}
+    wrapped, unwrapped = create_model(), create_model(lambda loader: loader)
+    for model in (wrapped, unwrapped):
+        fit_model(model, tmp_path, **options)
+    assert wrapped.steps == unwrapped.steps
+    assert_resumes_from_every_hook(create_model, tmp_path, STEP_HOOKS, **options)
+
+
 def create_model_without_resume_point(version, batch_sizes):
     model = Model(lambda _: [create_loader(version, size) for size in batch_sizes])
     model.on_save_checkpoint = lambda checkpoint: checkpoint.pop("tidepool_resume_point")

@@ -45,6 +45,17 @@ def test_late_rank_opens_the_version_that_retention_deleted(client, version, sta
     assert sorted(first + second) == list(range(SAMPLE_COUNT))
 
 
+def test_ranks_resume_after_one_has_read_a_copy(version, start_ranks):
+    first, second = run_job(start_ranks, version.dataset, "copy")
+    expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))
+    assert (first, second) == (expected[4::2], expected[5::2])
+
+
+def test_dispatching_loader_skips_the_batches_of_every_rank(version, start_ranks):
+    expected = [list(range(6 + rank, SAMPLE_COUNT, 2)) for rank in range(2)]
+    assert run_job(start_ranks, version.dataset, "dispatch") == expected
+
+
 @pytest.fixture
 def enter_rank(monkeypatch):
     """A context manager that runs one rank of two on a store that outlives it, as in torchrun."""
@@ -72,8 +83,19 @@ def enter_rank(monkeypatch):
         [[(0, 0, 0), (1, 0, 0)], [(1, 0, 1), (0, 0, 1)], [(0, 0, 2), (1, 0, 2)]],
         [[(0, 0, 0), (1, 1, 0)], [(1, 1, 0), (0, 0, 1)], [(0, 0, 1), (1, 1, 0)]],
         [[(0, 0, 0)], [(1, 0, 1), (0, 0, 1)]],
+        pytest.param(
+            [[(0, 0, 0)], [(1, 1, 0), (0, 0, 1)]],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the node joins the failed attempt"
+            ),
+        ),
     ],
-    ids=["one_node", "different_restart_counts", "rank_failed_before_its_dataset"],
+    ids=[
+        "one_node",
+        "different_restart_counts",
+        "rank_failed_before_its_dataset",
+        "node_failed_before_its_dataset",
+    ],
 )
 def test_each_attempt_resolves_latest_once(dataset, publish_objects, enter_rank, attempts):
     for processes in attempts:

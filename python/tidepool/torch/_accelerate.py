@@ -4,6 +4,7 @@
 batch. That loader reads ahead, so each of its passes moves the position to the next epoch.
 """
 
+import itertools
 import multiprocessing
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -212,6 +213,10 @@ class JobBatchSampler:
         return sum(map(Schedule.count_batches, schedules))
 
     def __iter__(self) -> Iterator[_BatchRequest]:
+        skip_count = _count_unskipped_requests(_find_prepared_loader(self.source))
+        yield from itertools.islice(self._iterate_requests(), skip_count, None)
+
+    def _iterate_requests(self) -> Iterator[_BatchRequest]:
         sampler: Sampler = self.source.loader_sampler
         epoch_requests: EpochRequests = self.source.epoch_requests
         self.source.receive_worker_state()
@@ -248,6 +253,20 @@ def _find_prepared_loader(reader: BatchReader) -> Any:
     module = sys.modules.get("accelerate.state")
     loader = module.GradientState().active_dataloader if module else None
     return loader if getattr(loader, "dataset", None) is reader else None
+
+
+def _count_unskipped_requests(loader: Any) -> int:
+    """Return how many requests of the skipped steps `skip_first_batches` leaves in `loader`.
+
+    It skips one for each step, but a step with `dispatch_batches` takes one for each process.
+    """
+    module = sys.modules.get("accelerate.data_loader")
+    if not module or not isinstance(loader, module.DataLoaderDispatcher) or loader.split_batches:
+        return 0
+    step_count, sampler = 0, loader.batch_sampler
+    while isinstance(sampler, module.SkipBatchSampler):
+        step_count, sampler = step_count + sampler.skip_batches, sampler.batch_sampler
+    return int(step_count * (loader.state.num_processes - 1))
 
 
 def _list_schedules(schedule: Schedule) -> list[Schedule]:

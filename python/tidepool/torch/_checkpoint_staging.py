@@ -116,10 +116,14 @@ class _MappedMemoryStager(StateDictStager):
 
 
 def require_default_stager_support(state: dict[str, Any]) -> None:
-    """Raise if PyTorch's `DefaultStager` would leave the copy of a tensor uninitialized."""
+    """Raise if PyTorch's `DefaultStager` would not copy the value of a tensor."""
     for tensor in tree_leaves(state):
         if not isinstance(tensor, torch.Tensor) or isinstance(tensor, ShardedTensor):
             continue
+        if tensor.is_conj() or tensor.is_neg():
+            raise InvalidArgumentError(
+                "DefaultStager cannot copy a conjugate or negative view: omit async_stager"
+            )
         if not has_custom_dispatch(tensor) or has_memory(tensor):
             require_elements(tensor)
         elif isinstance(tensor, DTensor) or type(

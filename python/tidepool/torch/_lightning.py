@@ -25,6 +25,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         self._sampler = sampler
         self._is_resuming_epoch = False
         self._requires_callback = False
+        self._is_pass_prepared = False
 
     def __len__(self) -> int:
         return len(self._sampler.dataset)
@@ -36,30 +37,36 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         """Apply a framework's epoch counter, which may have restarted at 0.
 
         A loaded state or `DataLoader.set_epoch` defines the next pass, and the counter advances
-        from there. The same value again repeats a pass, as a validation needs.
+        from there. The same value again repeats a pass, as a validation needs. Fabric counts the
+        passes of each wrapper from 0, so its new counter continues the previous one.
         """
         is_new = not self._sampler.has_progress()
-        is_inherited = is_new and self._sampler.get_progress().has_trainer
         progress = self._sampler.acquire_progress(is_replaced=True)
-        if is_inherited:  # The restore was for another loader.
-            progress.is_restored = False
         progress.has_trainer, progress.successor = True, None
         self._requires_callback = epoch > 0 or progress.is_restored
         previous = progress.counter
-        if previous and epoch < previous.value + is_new:  # It was another counter.
+        is_restarted = not (epoch or self.has_callback or progress.is_explicit)
+        if previous and previous.is_pass_counter and is_restarted:
+            previous = previous._replace(value=-1, offset=previous.offset + previous.value + 1)
+        elif previous and epoch < previous.value + is_new:  # It was another counter.
             previous = None
         if not self._is_resuming_epoch and (start := _choose_start(progress, previous, epoch)):
             progress.move_cursor(start)
         pass_start = progress.cursor if self._is_resuming_epoch else None
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
+        if self.has_callback:
+            progress.tuning_start = None
+        elif self._is_pass_prepared:  # Only a `Trainer` calls `iter` before `set_epoch`.
+            progress.tuning_start = progress.tuning_start or progress.cursor
 
     def prepare_pass(self) -> None:
-        self._requires_callback = False
+        self._requires_callback, self._is_pass_prepared = False, True
 
     def start_pass(self) -> Pass | None:
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
+        self._is_pass_prepared = False
         is_restored = self._sampler.get_progress().is_restored
         if self.is_exhausted or not (current := self._sampler.start_pass()):
             return None
@@ -67,7 +74,9 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if (counter := progress.counter) and not counter.pass_start:
             offset = start.epoch - counter.value
             is_ambiguous = bool(is_restored and offset and start.position and not self.has_callback)
-            progress.counter = EpochCounter(counter.value, offset, start, is_ambiguous)
+            progress.counter = EpochCounter(
+                counter.value, offset, start, is_ambiguous, is_pass_counter=not self.has_callback
+            )
         return current
 
     def verify_pass(self) -> None:
@@ -99,9 +108,23 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def restart_epoch(self) -> None:
         """Make the next pass a whole epoch, unless it continues a loaded state."""
         progress = self._sampler.acquire_progress(is_replaced=True)
-        progress.has_trainer = True
+        progress.has_trainer = self.has_callback = True
         if not progress.is_restored:
             progress.move_cursor(Cursor(progress.epoch))
+
+    def rewind_tuning(self) -> None:
+        """Undo the passes of Lightning's tuner, which discards the steps that it has trained."""
+        if start := self._sampler.get_progress().tuning_start:
+            progress = self._sampler.acquire_progress(is_replaced=True)
+            progress.move_cursor(start)
+            progress.counter = progress.tuning_start = None
+
+    def can_continue(self, state: Mapping[str, Any]) -> bool:
+        """Return whether the loader has the order of `state`, and is unread or in its epoch."""
+        progress = self._sampler.get_progress()
+        if progress.is_explicit or not self.has_order_of(state):
+            return False
+        return progress.cursor == Cursor(0) or progress.cursor.epoch == state["epoch"]
 
     def continue_loader(self, state: Mapping[str, Any], epoch: int) -> None:
         """Start `epoch` after the loader that this one replaces, which stopped at `state`."""
@@ -109,9 +132,9 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         order, start = progress.order, max(Cursor(epoch), progress.get_next_cursor())
         if self.has_order_of(state):
             progress.order, cursor = order.parse_state(state)
-            is_explicit = progress.is_restored or progress.is_epoch_selected
-            if cursor.epoch > start.epoch and not is_explicit:  # Lightning has cycled the loader.
-                progress.move_cursor(cursor)
+            if not progress.is_explicit:
+                # `cursor` is in a later epoch if Lightning has cycled the loader.
+                progress.move_cursor(cursor if cursor.epoch > start.epoch else start)
         # A mixture with an `origin` has received a state from the program.
         elif isinstance(order, MixtureOrder) and "mixture" in state and not order.origin:
             progress.order, progress.cursor = order.continue_sources(state, start), start

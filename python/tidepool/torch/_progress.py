@@ -20,6 +20,7 @@ class EpochCounter(NamedTuple):
     offset: int = 0  # The loader's epoch minus `value`.
     pass_start: Cursor | None = None
     is_ambiguous: bool = False  # Unless that pass finishes, the epoch of the next one is unknown.
+    is_pass_counter: bool = False  # The pass ran without the callback, as under Fabric.
 
 
 @dataclasses.dataclass(eq=False)
@@ -35,10 +36,16 @@ class Progress:
     is_pass_skipped: bool = False  # The selected epoch precedes the restored `cursor`.
     counter: EpochCounter | None = None
     successor: "Progress | None" = None  # Another loader that has delivered the next samples.
+    tuning_start: Cursor | None = None  # Where a `Trainer` began to read without the callback.
 
     @property
     def epoch(self) -> int:
         return self.cursor.epoch + (self.cursor.position >= self.order.sample_count)
+
+    @property
+    def is_explicit(self) -> bool:
+        """Whether `load_state_dict` or `set_epoch` defines the next pass."""
+        return self.is_restored or self.is_epoch_selected
 
     def move_cursor(self, cursor: Cursor, *, is_exact: bool = True) -> None:
         self.cursor, self.is_exact = cursor, is_exact

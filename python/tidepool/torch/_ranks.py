@@ -8,7 +8,7 @@ import abc
 import contextlib
 import hashlib
 import os
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import torch.distributed as dist
 
@@ -79,6 +79,12 @@ class _RankCheck(abc.ABC):
     def __getstate__(self) -> dict[str, object]:
         return self.__dict__ | {"_job": None}
 
+    def __copy__(self) -> Self:
+        """Return the check for a copy of the dataset, which waits for no other rank."""
+        duplicate = object.__new__(type(self))
+        vars(duplicate).update(vars(self), _is_on_all_ranks=False)
+        return duplicate
+
     @abc.abstractmethod
     def _submit_value(self, store: dist.Store) -> None: ...
 
@@ -141,6 +147,11 @@ class OrderCheck(_RankCheck):
         self._submitted_start: str | None = None
         super().__init__(f"order/{name}", ranks is None)
 
+    def __copy__(self) -> Self:
+        duplicate = super().__copy__()
+        duplicate._is_start_verified = True  # The other ranks may have no corresponding copy.
+        return duplicate
+
     def verify_order(self) -> None:
         if store := self._wait_for_values():
             _require_agreement(
@@ -163,7 +174,10 @@ class OrderCheck(_RankCheck):
                     self._submitted_start = _describe_order(order, start)
                     self._submit_description(store, self._submitted_start)
                 _require_agreement(
-                    store, "positions", "call load_state_dict and set_epoch alike on every rank"
+                    store,
+                    "positions",
+                    "call load_state_dict and set_epoch alike on every rank, and use a copy.copy "
+                    "of the dataset for batches that only one rank reads",
                 )
                 self._is_start_verified = True
 

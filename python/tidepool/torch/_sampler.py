@@ -116,8 +116,7 @@ class Sampler:
         else:
             cursors.append(Cursor(current.cursor.epoch + 1))
         # A framework selects an epoch again after it has read ahead, or to validate on the loader.
-        is_explicit = progress.is_restored or progress.is_epoch_selected
-        if progress.has_trainer and not is_explicit:
+        if progress.has_trainer and not progress.is_explicit:
             cursors.append(progress.cursor._replace(epoch=current.cursor.epoch))
         is_moved = progress.cursor not in cursors or progress.is_pass_skipped
         if is_moved or progress.order != current.order:

@@ -1,11 +1,12 @@
 """A weighted mixture of datasets."""
 
 import bisect
+import copy
 import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from typing import Unpack
+from typing import Self, Unpack
 
 import numpy as np
 
@@ -59,6 +60,11 @@ class MixtureDataset[Sample](OrderedDataset[Sample]):
         mixture_order = MixtureOrder(tuple(sources), seed)
         self._offsets = mixture_order.list_offsets()
         super().__init__(mixture_order, "/mixture", **options)
+
+    def __copy__(self) -> Self:
+        duplicate = super().__copy__()
+        duplicate._datasets = list(map(copy.copy, self._datasets))
+        return duplicate
 
     @property
     def is_thread_safe(self) -> bool:

@@ -181,6 +181,7 @@ class OrderedDataset[Sample](IterableDataset[Sample], abc.ABC):
     def __copy__(self) -> Self:
         duplicate = object.__new__(type(self))
         vars(duplicate).update(vars(self), progress_group=copy.copy(self.progress_group))
+        duplicate._order_check = copy.copy(self._order_check)
         return duplicate
 
     def __iter__(self) -> NoReturn:
@@ -239,6 +240,11 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
             world_size=world_size,
         )
         self._version_check = None if world_size == 1 else VersionCheck(version, rank is None)
+
+    def __copy__(self) -> Self:
+        duplicate = super().__copy__()
+        duplicate._version_check = copy.copy(self._version_check)
+        return duplicate
 
     @abc.abstractmethod
     def locate_sample(self, index: int) -> Range:
