@@ -15,3 +15,5 @@ fit, that hook applies the resume point at once.
 
 **Test:** `test_tuner_consumes_no_samples` and `test_tuner_within_a_fit_consumes_no_samples` in
 tests/python/test_framework_epochs.py.
+
+**Rejected:** Recognizing the tuner by its `set_epoch` calls, which do not reach a wrapped loader.

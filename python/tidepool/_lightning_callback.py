@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import copy
 import importlib
+import weakref
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
     from tidepool.torch._lightning import TrainerSampler
 
 _CHECKPOINT_KEY = "tidepool_resume_point"
+_trainers: weakref.WeakSet[Any] = weakref.WeakSet()  # Those that began a fit with the callback.
 
 
 class _ResumePoint(NamedTuple):
@@ -117,6 +119,7 @@ class ResumeHooks:
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
         if stage == "fit":
             self._restore, self._samplers, self._loaders = None, [], []
+            _trainers.add(trainer)
 
     def on_fit_start(self, trainer: Any, *_: Any) -> None:
         check_checkpoint_directories(trainer)
@@ -375,6 +378,15 @@ def create_callback(package_name: str = "lightning.pytorch") -> Any:
 def create_standalone_callback() -> Any:
     """The entry point for the `pytorch_lightning` package, which has its own `Callback` class."""
     return create_callback("pytorch_lightning")
+
+
+def is_tuning() -> bool:
+    """Return whether a running trainer has lost the callback, as it does during a tuner's steps."""
+    return any(
+        trainer.state.status == "running"
+        and not any(isinstance(callback, ResumeHooks) for callback in trainer.callbacks)
+        for trainer in _trainers
+    )
 
 
 def _get_batch_progress(trainer: Any) -> Any:

@@ -18,6 +18,7 @@ from tests.python.test_dataset_frameworks import (
     stop_loader_workers,  # noqa: F401
     take_batches,
 )
+from tests.python.test_lightning_loader_states import ForwardingLoader
 from tidepool.torch import DataLoader, TokenWindowDataset
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
@@ -192,12 +193,13 @@ def test_each_fabric_wrapper_starts_a_new_epoch(version, epochs, limit, is_loade
 
 
 def create_model(version, reused_object):
-    """Return a model whose loaders have the same "loader" or "dataset", or only "version"."""
+    """Return a model whose training loaders share `reused_object`."""
     model, dataset = RecordingModel(), TokenWindowDataset(version, 1)
     loader = DataLoader(dataset, 4)
     model.batch_size = 4
     model.val_dataloader = lambda: DataLoader(TokenWindowDataset(version, 1), SAMPLE_COUNT)
     model.train_dataloader = {
+        "wrapped_loader": lambda: ForwardingLoader(loader),
         "loader": lambda: loader,
         "dataset": lambda: DataLoader(dataset, model.batch_size),
         "version": lambda: DataLoader(TokenWindowDataset(version, 1), model.batch_size),
@@ -217,7 +219,7 @@ def test_later_fit_continues_the_interrupted_epoch(version, epochs, tmp_path, li
         assert model.batches == expected[:step_count]
 
 
-@pytest.mark.parametrize("reused_object", ["loader", "dataset", "version"])
+@pytest.mark.parametrize("reused_object", ["wrapped_loader", "loader", "dataset", "version"])
 @pytest.mark.parametrize("step_count", [3, 12])
 @pytest.mark.parametrize("method", ["lr_find", "scale_batch_size"])
 def test_tuner_consumes_no_samples(version, epochs, tmp_path, method, step_count, reused_object):

@@ -5,6 +5,7 @@ from typing import Any
 
 import torch.utils.data
 
+from tidepool._lightning_callback import is_tuning
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._mixture_order import MixtureOrder
 from tidepool.torch._progress import EpochCounter, Progress
@@ -25,7 +26,6 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         self._sampler = sampler
         self._is_resuming_epoch = False
         self._requires_callback = False
-        self._is_pass_prepared = False
 
     def __len__(self) -> int:
         return len(self._sampler.dataset)
@@ -55,22 +55,18 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         pass_start = progress.cursor if self._is_resuming_epoch else None
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
-        if self.has_callback:
-            progress.tuning_start = None
-        elif self._is_pass_prepared:  # Only a `Trainer` calls `iter` before `set_epoch`.
-            progress.tuning_start = progress.tuning_start or progress.cursor
 
     def prepare_pass(self) -> None:
-        self._requires_callback, self._is_pass_prepared = False, True
+        self._requires_callback = False
 
     def start_pass(self) -> Pass | None:
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
-        self._is_pass_prepared = False
         is_restored = self._sampler.get_progress().is_restored
         if self.is_exhausted or not (current := self._sampler.start_pass()):
             return None
         progress, start = self._sampler.get_progress(), current.cursor
+        progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if (counter := progress.counter) and not counter.pass_start:
             offset = start.epoch - counter.value
             is_ambiguous = bool(is_restored and offset and start.position and not self.has_callback)
