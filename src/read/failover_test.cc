@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "read/testing/read_fixture.h"
@@ -159,6 +161,22 @@ TEST_P(FailoverTest, LateProgressOnACongestedLinkCostsOneBlock) {
   ScheduleFault(650ms, [&] { network().Unblock("source", GetOwner().member.name); });
   ExpectSuccess(ReadFirstChunk());
   EXPECT_EQ(cluster_->GetSourceBytes(), kMiB + kBlockSize);
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_P(FailoverTest, BulkReadMeetsTheBoundWhenPeersAnswerLate) {
+  StartCluster(16 * kMiB, {.host_count = 16, .memory_size = 64 * kMiB});
+  ForEachMachine([&](ClusterMachine& machine) {
+    if (&machine == &GetReader()) return;
+    network().Block("source", machine.member.name);
+    faults_.Spawn([this, &machine]() -> Task<> {
+      while (true) co_await PauseNode(*cluster_, machine, 20ms, 250ms);
+    });
+  });
+  const Duration duration = MeasureDuration(ReadAllChunks(GetReader(), 16));
+  const Duration transfer_time = 160ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kFailoverBound + transfer_time), "kFailoverBound");
+  EXPECT_LT(duration, 3s);
 }
 
 TEST_P(FailoverTest, BoundsFailoverUnderRandomFaults) {
