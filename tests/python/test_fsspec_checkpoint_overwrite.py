@@ -286,6 +286,8 @@ def test_stored_backup_loads_until_the_next_save(file_system, dataset, use_colle
     save_checkpoint(str(tmp_path), 1, use_collectives=use_collectives)
     file_system.put(f"{tmp_path}/", f"{url}/.tidepool-backup", recursive=True)
     file_system.pipe(f"{url}/__0_0.distcp", b"the first shard of a killed overwrite")
+    shard = (tmp_path / "__0_0.distcp").read_bytes()
+    assert file_system.cat_ranges([f"{url}/__0_0.distcp"], 0, None) == [shard]
     assert load_values(url) == {1}
     file_system.rm(f"{url}/__0_0.distcp")
     save_checkpoint(url, 2)

@@ -383,7 +383,7 @@ def test_tasks_lose_no_increment(file_system, dataset):
 def read_many_files(file_system, dataset, monkeypatch):
     """A function that reads ten times as many files as a read set has buckets."""
     monkeypatch.setattr(_read_set, "_BUCKET_COUNT", 4)
-    monkeypatch.setattr(_read_set.get_context_read_set(), "_buckets", {})
+    monkeypatch.setattr(_read_set, "_process_reads", _read_set._ProcessReadSet())
     paths = [f"{dataset}/{index}" for index in range(40)]
     file_system.pipe(dict.fromkeys(paths, b"old"))
     return lambda: [file_system.cat_file(path) for path in paths]
@@ -393,7 +393,7 @@ def test_earliest_of_many_reads_still_conflicts(
     file_system, dataset, write_elsewhere, read_many_files
 ):
     read_many_files()
-    assert sum(map(len, _read_set.get_context_read_set()._buckets.values())) == 40 * 16
+    assert sum(map(len, _read_set._process_reads.totals._buckets.values())) == 40 * 40
     write_elsewhere("0", b"concurrent")
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         file_system.pipe(f"{dataset}/0", b"derived")
@@ -466,3 +466,134 @@ def test_write_through_a_cache_is_refused(file_system, dataset, layer, is_failin
             raise MemoryError
     with fsspec.open(url, **options) as file:
         assert file.read() == file_system.cat(f"{dataset}/a") == b"old"
+
+
+def read_url(path):
+    return fsspec.filesystem("tidepool").cat_file(path)
+
+
+def write_url(path, content):
+    fsspec.filesystem("tidepool").pipe_file(path, content)
+
+
+@pytest.mark.parametrize("is_by_url", [False, True])
+def test_repeated_read_hides_no_change(file_system, dataset, write_elsewhere, is_by_url):
+    read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
+    paths = [f"{dataset}/{key}" for key in "ab"]
+    write(paths[0], b"")
+    for content in (b"old", b"concurrent"):
+        for key in "ab":
+            write_elsewhere(key, content)
+        file_system.invalidate_cache()
+        assert list(map(read, paths)) == [content] * 2
+    with pytest.raises(tidepool.ConflictError):
+        write(paths[0], b"old, derived")
+    for path in paths:  # One conflict permits the retry for every file.
+        write(path, read(path) + b", derived")
+        assert read(path) == b"concurrent, derived"
+
+
+def test_new_instance_expects_only_its_own_read(file_system, dataset, write_elsewhere):
+    write_url(path := f"{dataset}/a", b"old")
+    read_url(path)
+    write_elsewhere("a", b"1")
+    file_system.pipe(path, file_system.cat(path) + b"2")
+    assert read_url(path) == b"12"
+
+
+def test_hand_off_by_url(dataset, write_elsewhere):
+    write_url(path := f"{dataset}/a", b"old")
+    content = run_in_new_thread(lambda: read_url(path))
+    write_elsewhere("a", b"concurrent")
+    with pytest.raises(tidepool.ConflictError):
+        run_in_new_thread(lambda: write_url(path, content))
+
+
+@pytest.mark.parametrize("is_by_url", [False, True])
+def test_work_items_of_one_thread_conflict(file_system, dataset, is_by_url):
+    read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
+    write(path := f"{dataset}/a", b"1")
+    with ThreadPoolExecutor(1) as pool:
+        first, second = pool.map(read, [path] * 2)
+        pool.submit(write, path, first + b"2").result()
+        with pytest.raises(tidepool.ConflictError):
+            pool.submit(write, path, second + b"3").result()
+
+
+def test_readers_do_not_fail_periodic_saves_by_url(dataset):
+    write_url(path := f"{dataset}/state", b"0")
+    read_url(path)
+    for content in (b"1", b"2"):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(write_url, path, content).result()
+    assert read_url(path) == b"2"
+    for content in (b"3", b"4", b"5"):
+        write_url(path, content)
+        assert [run_in_new_thread(lambda: read_url(path)) for _ in range(2)] == [content] * 2
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_read_by_number(file_system, dataset, write_elsewhere, is_listed):
+    file_system.pipe(path := f"{dataset}/a", b"old")
+    read_url("tidepool://" + file_system.find(dataset)[0] if is_listed else f"{dataset}@1/a")
+    write_elsewhere("a", b"1")
+    with pytest.raises(tidepool.ConflictError):
+        write_url(path, b"derived")
+    write_url(path, read_url(path) + b"2")
+    assert read_url(path) == b"12"
+
+
+def test_restore_and_resume_from_an_earlier_version(file_system, dataset):
+    for content in (b"1", b"2"):
+        file_system.pipe({f"{dataset}/a": content, f"{dataset}/last.ckpt": content})
+    with file_system.transaction:
+        file_system.cp(f"{dataset}@1/a", f"{dataset}/a")
+    write_url(f"{dataset}/last.ckpt", read_url(f"{dataset}@1/last.ckpt"))
+    assert set(file_system.cat(f"{dataset}/*").values()) == {b"1"}
+
+
+def test_read_before_a_named_draft(file_system, client, dataset, write_elsewhere):
+    file_system.pipe(path := f"{dataset}/a", b"old")
+    file_system.cat(path)
+    write_elsewhere("a", b"1")
+    draft_path = f"{dataset}@update/a"
+    with client.publish(dataset, draft="update", base="latest"):
+        with pytest.raises(tidepool.ConflictError):
+            file_system.pipe(draft_path, b"derived")
+        file_system.pipe(draft_path, file_system.cat(draft_path) + b"2")
+    file_system.pipe(path, file_system.cat(path) + b"3")
+    assert file_system.cat(path) == b"123"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda fs, dataset: fs.rm(f"{dataset}/inbox", recursive=True),
+        lambda fs, dataset: fs.cp(f"{dataset}@1/inbox/a", f"{dataset}/inbox/a"),
+        lambda fs, dataset: fs.mv(f"{dataset}/inbox/a", f"{dataset}/inbox/a.bak"),
+    ],
+)
+def test_indirect_change_expects_the_read(file_system, dataset, write_elsewhere, change):
+    file_system.pipe(path := f"{dataset}/inbox/a", b"old")
+    file_system.cat(path)
+    write_elsewhere("inbox/a", b"concurrent")
+    with pytest.raises(tidepool.ConflictError):
+        change(file_system, dataset)
+    assert file_system.cat(path) == b"concurrent"
+    change(file_system, dataset)
+
+
+@pytest.mark.parametrize("stop", [2, 4])
+def test_zarr_read_and_write_by_url(dataset, write_elsewhere, stop):
+    def increment_twice():  # In a thread that has not used fsspec.
+        url = f"tidepool://{dataset}/array"
+        zarr.create_array(url, shape=(4,), dtype="uint8", compressors=None)[:] = 1
+        values = zarr.open_array(url)[:stop]
+        write_elsewhere("array/c/0", bytes([100, 1, 1, 1]))
+        with pytest.raises(tidepool.ConflictError):
+            zarr.open_array(url)[:stop] = values + 1
+        for _ in range(2):
+            zarr.open_array(url)[:stop] = zarr.open_array(url)[:stop] + 1
+        return zarr.open_array(url)[:2].tolist()
+
+    assert run_in_new_thread(increment_twice) == [102, 3]

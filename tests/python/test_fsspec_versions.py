@@ -9,6 +9,7 @@ import fsspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import torch
 
 from tests.support.cluster import wait_until
 
@@ -135,3 +136,47 @@ def test_spawned_worker_reads_a_deleted_listed_version(client, dataset, publish_
     client.delete_version(f"{dataset}@1")
     with multiprocessing.get_context("spawn").Pool(1) as pool:
         assert pool.map(read_url, urls) == [b"old"]
+
+
+@pytest.mark.parametrize("options", [{}, {"use_listings_cache": False}])
+def test_deleted_named_version_stays_readable(client, dataset, options):
+    with client.publish(dataset, draft="raw") as draft:
+        draft.write("a", b"1")
+    file_system = fsspec.filesystem("tidepool", **options)
+    assert file_system.cat(f"{dataset}@raw/a") == b"1"
+    file_system.pipe(f"{dataset}/result", b"2")
+    client.delete_version(f"{dataset}@1")
+    assert file_system.cat(f"{dataset}@raw/a") == b"1"
+
+
+def test_commit_of_a_named_draft_moves_the_view(file_system, client, dataset):
+    file_system.pipe(f"{dataset}/a", b"old")
+    with client.publish(dataset, draft="cleaned", base="latest"):
+        file_system.pipe(f"{dataset}@cleaned/a", b"new")
+        assert file_system.cat(f"{dataset}/a") == b"old"
+    assert file_system.cat(f"{dataset}/a") == b"new"
+
+
+def test_copy_to_another_dataset_reads_the_view(file_system, dataset, publish_objects):
+    for key in "ab":
+        publish_objects(dict.fromkeys("ab", key.encode()))
+        file_system.cp(f"{dataset}/{key}", f"{dataset}-copy/{key}")
+    assert list(file_system.cat(f"{dataset}-copy/*").values()) == [b"a", b"a"]
+
+
+def test_pinned_instance_copies_no_newer_content(dataset, publish_objects):
+    publish_objects({"a": b"pinned"})
+    file_system = fsspec.filesystem("tidepool", pin="job")
+    assert file_system.cat(f"{dataset}/a") == b"pinned"
+    publish_objects({"a": b"newer"})
+    with pytest.raises(ValueError, match=f"use {dataset}@1/a"):
+        file_system.cp(f"{dataset}/a", f"{dataset}/b")
+    file_system.cp(f"{dataset}@1/a", f"{dataset}/b")
+    assert read_url(f"tidepool://{dataset}/b") == b"pinned"
+
+
+def test_checkpoint_with_a_listed_path_loads(file_system, dataset, publish_objects, tmp_path):
+    publish_objects({"größe": b""})
+    torch.save(file_system.find(dataset), tmp_path / "state")
+    (path,) = torch.load(tmp_path / "state", weights_only=True)
+    assert (type(path), path) == (str, f"{dataset}/größe")

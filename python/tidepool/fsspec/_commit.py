@@ -1,15 +1,20 @@
 """The drafts behind fsspec writes, and the transactions that share one."""
 
 import contextlib
-import itertools
 import os
 import secrets
+import sys
 import threading
+import traceback
 from contextvars import ContextVar
-from typing import Any, Literal, Self
+from pathlib import Path
+from types import FrameType
+from typing import Any, Self
+from weakref import WeakSet
 
 from fsspec.transaction import Transaction
 
+from tidepool._call_stack import is_signal_handler
 from tidepool.client import Client
 from tidepool.draft import Draft
 from tidepool.errors import (
@@ -19,38 +24,31 @@ from tidepool.errors import (
     PermissionDeniedError,
     TidepoolError,
 )
-from tidepool.files import DiscardableFile
+from tidepool.fsspec._caller import Caller, get_caller
 from tidepool.fsspec._distributed_checkpoint import (
-    is_shard,
     is_whole_checkpoint,
     record_shard_checksum,
 )
+from tidepool.fsspec._draft_state import (
+    DirectorySet,
+    advance_write_stamp,
+    created_directories,
+    record_commit,
+)
 from tidepool.fsspec._read_set import (
     ABSENT,
-    UNREAD,
+    ChangeMode,
+    FileAccess,
     FileId,
-    ReadSet,
+    create_conflict_error,
     get_fingerprint,
-    is_unchanged,
-    require_unchanged,
 )
+from tidepool.fsspec._worker_processes import TransactionToken, end_inheritance, start_inheritance
+from tidepool.fsspec._writable_file import WritableFile
 from tidepool.version import Version
 
-type ChangeMode = Literal["derived", "append", "independent"]
-
-_write_counter = itertools.count(1)
-_write_stamps: dict[str, int] = {}
 # By dataset, the checkpoints that this process has stored last.
 _last_checkpoints: dict[str, set[int]] = {}
-
-
-def get_write_stamp(dataset: str) -> int:
-    """Return a number that changes when this process writes to `dataset` through fsspec."""
-    return _write_stamps.get(dataset, 0)
-
-
-def advance_write_stamp(dataset: str) -> None:
-    _write_stamps[dataset] = next(_write_counter)
 
 
 class PendingCommit:
@@ -60,30 +58,63 @@ class PendingCommit:
     earlier reads. `operation` prefixes the draft's name. `overwrite` is as in `Draft.commit`.
     """
 
-    def __init__(self, client: Client, operation: str, *, overwrite: bool = True) -> None:
+    def __init__(
+        self, client: Client, config_path: Path, operation: str, *, overwrite: bool = True
+    ) -> None:
         self.operation = operation
         self.draft: Draft | None = None
         self.base: Version | None = None  # The latest version when the draft began.
         self.reads: dict[FileId, int] = {}  # Fingerprints that every change may depend on.
-        self.files: list[DiscardableFile] = []
+        self.files: list[WritableFile] = []
+        self.directories: DirectorySet = set()  # They exist for other callers after the commit.
+        self.named_drafts: set[Draft] = set()  # Those that it has changed, which it cannot undo.
         self.is_rolled_back = False  # Set by a nested transaction.
+        self.is_committed = False
+        self.config_path = config_path
+        self.callers: WeakSet[Caller] = WeakSet()  # Those that have made a change.
+        self.owners = {get_caller()}  # Those that have started or ended it.
+        self.token: TransactionToken | None = None
         self._client = client
         self._overwrite = overwrite
-        self._changes: dict[FileId, list[ReadSet]] = {}  # With the read sets that it updates.
+        self._changes: dict[FileId, set[FileAccess]] = {}  # With the accesses whose reads it ends.
         self._process_id: int | None = os.getpid()  # None after the commit or abort.
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal handler may end the transaction.
+        self._start_frames: set[FrameType] = set()
+        if operation == "transaction":
+            self._start_frames = {frame for frame, _ in traceback.walk_stack(sys._getframe(1))}
+            self.token = TransactionToken.create_token()
+            start_inheritance(self.token)
 
-    def accepts_changes(self, client: Client) -> bool:
-        return self._process_id == os.getpid() and client.config_path == self._client.config_path
+    @property
+    def has_failed(self) -> bool:
+        return self._process_id is None and not self.is_committed
+
+    def accepts_changes(self, config_path: Path) -> bool:
+        is_open = self._process_id == os.getpid() and config_path == self.config_path
+        return is_open and not self._is_interrupted()
+
+    def _is_interrupted(self) -> bool:
+        """Return whether the caller is a signal handler that has interrupted the transaction."""
+        if not self.token or threading.current_thread() is not threading.main_thread():
+            return False
+        frame: FrameType | None = sys._getframe(1)
+        while frame and frame not in self._start_frames:
+            module = frame.f_globals.get("__name__", "")
+            if not module.startswith(("tidepool.", "fsspec.")) and is_signal_handler(frame):
+                return True
+            frame = frame.f_back
+        return False
 
     def get_draft(self, dataset: str, copy_source: int | None = None) -> Draft:
         """Return the draft. If this call begins it, it can copy from the version `copy_source`."""
         with self._lock:
-            if self._process_id is None:
+            if self.draft is None and self._process_id is not None:
+                draft = self._begin_draft(dataset, copy_source)
+                # The service checks from the draft's beginning, so a later version will also do.
+                self.base = self._client.open(dataset) if copy_source else draft.preview()
+                self.draft = draft
+            if self.draft is None or self._process_id is None:
                 raise ConflictError(f"the {self.operation} has already ended")
-            if self.draft is None:
-                self.draft = self._begin_draft(dataset, copy_source)
-                self.base = None if copy_source else self.draft.preview()
             draft = self.draft
         if draft.dataset != dataset:
             raise InvalidArgumentError(
@@ -103,49 +134,37 @@ class PendingCommit:
             return self._client.publish(dataset, draft=name, base="latest")
         return first_draft
 
-    def add_change(self, file_id: FileId, read_sets: list[ReadSet], mode: ChangeMode) -> None:
-        """Register a write or removal. A derived one requires the file to be as last read."""
-        updated_sets = self._changes.get(file_id, [])
-        for read_set in read_sets:
-            fingerprint = read_set.get_fingerprint(file_id)
-            if mode == "derived" and self.base is not None:
-                read_set.require_current(file_id, self.base)
-            # After an append, the caller still does not know what another writer has changed.
-            if mode != "append" or is_unchanged(self.base, file_id[2], fingerprint):
-                updated_sets.append(read_set)
-        self._changes[file_id] = updated_sets
+    def add_change(self, access: FileAccess, mode: ChangeMode) -> None:
+        """Register a write or removal. A derived one requires the file to be as it was read."""
+        accesses = self._changes.get(access.file_id, set())
+        if not access.is_tracked() or access.check_change(
+            get_fingerprint(self.base, access.file_id[2]), mode
+        ):
+            accesses.add(access)
+        self._changes[access.file_id] = accesses
 
     def _expect_reads(self, draft: Draft) -> None:
-        dataset_id = self._client.config_path, draft.dataset
+        dataset_id = self.config_path, draft.dataset
         file_ids = [file_id for file_id in list(self.reads) if file_id[:2] == dataset_id]
         for file_id in file_ids:
-            require_unchanged(self.base, file_id, self.reads[file_id])
+            if get_fingerprint(self.base, file_id[2]) != self.reads[file_id]:
+                raise create_conflict_error(file_id)
         draft.expect_unchanged(file_id[2] for file_id in file_ids if file_id not in self._changes)
 
     def _commit_draft(self, draft: Draft) -> None:
         """Only a new checkpoint makes a version complete. Other atomic changes inherit the flag."""
         is_partial = None if self.operation in ("transaction", "mv") else True
         keys = [] if is_partial else [key for *_, key in self._changes if is_whole_checkpoint(key)]
-        modified_reads = {
-            (read_set, file_id)
-            for file_id, read_sets in self._changes.items()
-            for read_set in read_sets
-            if read_set.tracks_writes(file_id)
-        }
-        preview = draft.preview() if keys or modified_reads else None
+        preview = draft.preview() if keys else None
         checkpoints = {get_fingerprint(preview, key) for key in keys} - {ABSENT}
         if keys:
             # Lightning saves a step under its own name and as `last.ckpt`, which counts once.
             is_partial = not checkpoints or checkpoints == _last_checkpoints.get(draft.dataset)
-        written = {file_id: get_fingerprint(preview, file_id[2]) for _, file_id in modified_reads}
         for *_, key in self._changes:
             record_shard_checksum(draft, key)
         draft.commit((), rebase=True, overwrite=self._overwrite, is_partial=is_partial)
         if checkpoints:
             _last_checkpoints[draft.dataset] = checkpoints
-        for read_set, file_id in modified_reads:
-            # Opening a shard has only counted as a read, to protect it from PyTorch's cleanup.
-            read_set.add_write(file_id, UNREAD if is_shard(file_id[2]) else written[file_id])
 
     def commit(self) -> None:
         try:
@@ -154,8 +173,13 @@ class PendingCommit:
             if self.is_rolled_back:
                 raise ConflictError("nothing was committed: a nested transaction was rolled back")
             if (draft := self.draft) and self._changes:
-                self._expect_reads(draft)
-                self._commit_draft(draft)
+                with record_commit(draft, set().union(*self._changes.values())):
+                    self._expect_reads(draft)
+                    self._commit_draft(draft)
+            self.is_committed = True
+            created_directories.update(self.directories)
+            if self.token:
+                self.token.mark_committed()
         finally:
             self.end()
 
@@ -164,14 +188,19 @@ class PendingCommit:
         with self._lock:
             draft, self.draft, self.base, self._process_id = self.draft, None, None, None
         while self.files:
-            self.files.pop().discard()
-        self._changes, self.reads = {}, {}
+            self.files.pop().abort_write()
+        if self.token:
+            end_inheritance(self.token)
+            self.owners.add(get_caller())
+            for named_draft in () if self.is_committed else self.named_drafts:
+                named_draft._refusal = "a transaction that changed it was rolled back: start again"
+        self._changes, self.reads, self.named_drafts, self._start_frames = {}, {}, set(), set()
         if draft:
             # The collector removes an abandoned draft, so the original exception takes priority.
             with contextlib.suppress(TidepoolError):
                 if not draft.published:
                     draft.abort()
-            advance_write_stamp(draft.dataset)
+            advance_write_stamp(f"{draft.dataset}@latest")
 
     def __enter__(self) -> Self:
         return self
@@ -195,6 +224,7 @@ class VersionTransaction(Transaction):
 
     fs: Any
     _pending: PendingCommit | None = None
+    _outer: PendingCommit | None = None
     _is_nested = False
 
     def start(self) -> None:
@@ -202,13 +232,25 @@ class VersionTransaction(Transaction):
             raise InvalidArgumentError("this file system instance is already in a transaction")
         super().start()
         outer = context_transaction.get()
-        self._is_nested = outer is not None and outer.accepts_changes(self.fs.client)
-        self._pending = outer if self._is_nested else PendingCommit(self.fs.client, "transaction")
+        self._is_nested = outer is not None and outer.accepts_changes(self.fs._config_path)
+        self._outer = outer if outer and not (outer.is_committed or outer.has_failed) else None
+        self._pending = (
+            outer
+            if self._is_nested
+            else PendingCommit(self.fs.client, self.fs._config_path, "transaction")
+        )
         self.fs._pending = self._pending
         context_transaction.set(self._pending)
 
     def complete(self, commit: bool = True) -> None:
+        if self.fs is None or not self.fs._intrans:
+            previous = self._pending if self.fs is None else self.fs._pending
+            if commit and previous and (previous.has_failed or previous.is_rolled_back):
+                raise ConflictError("the transaction has failed: repeat it from its start")
+            return
         super().complete(commit)
+        if context_transaction.get() is self._pending:
+            context_transaction.set(self._outer)
         if self._pending and self._is_nested:
             self._pending.is_rolled_back |= not commit
         elif self._pending and commit:

@@ -4,6 +4,7 @@ Libraries such as Hugging Face datasets drop the file system that expanded a glo
 paths, and open each one as a URL. The path is then the only object that can hold the version.
 """
 
+import codecs
 from multiprocessing.reduction import ForkingPickler
 from typing import Any, Self
 from weakref import WeakValueDictionary
@@ -24,6 +25,16 @@ def share_version(version: Version) -> Version:
 def find_listed_version(client: Client, root: str) -> Version | None:
     """Return the version `DATASET@NUMBER` if a listing in this process still pins it."""
     return _listed_versions.get((client, root))
+
+
+class _Rot13Text:
+    """Unpickles as the ROT13 encoding of `text`, so that the pickle shows `text` itself."""
+
+    def __init__(self, text: str) -> None:
+        self._text = text
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return codecs.encode, (self._text, "rot13")
 
 
 class PinnedPath(str):
@@ -50,7 +61,9 @@ class PinnedPath(str):
 
     def __reduce_ex__(self, _protocol: object) -> tuple[Any, ...]:
         # Pickles are stored in checkpoints and hashed into cache keys, which outlive a pin.
-        return str, (str(self),)
+        # A subclass pickles only as a call. `torch.load` refuses `str`, but allows this function,
+        # and ROT13 is its own inverse.
+        return codecs.encode, (_Rot13Text(str(self)), "rot13")
 
 
 # A worker process takes its own pin, even if the version has been deleted since the listing.

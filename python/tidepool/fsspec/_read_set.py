@@ -1,28 +1,47 @@
-"""The content that a caller last read from each key of `latest`, which its next write expects."""
+"""The content that was read from each file, which a later change of the file expects.
 
-import asyncio
+A written value can derive from any earlier read, so a repeated read does not replace the first.
+Only a write or a reported conflict ends a read. journal/fsspec-conflicts.md gives the reasons.
+"""
+
+import collections
 import os
+import struct
 import threading
-from contextvars import ContextVar
 from pathlib import Path, PurePosixPath
+from typing import Literal, NamedTuple
 from weakref import WeakKeyDictionary
 
 from tidepool.errors import ConflictError, InvalidArgumentError, NotFoundError
+from tidepool.fsspec._caller import (
+    Caller,
+    get_caller,
+    get_creator,
+    is_delegated_by_task,
+    is_native_thread,
+)
 from tidepool.version import Version
 
-type FileId = tuple[Path, str, str]  # A client's configuration, a dataset and a key.
+type FileId = tuple[Path, str, str]  # A client's resolved configuration, a dataset and a key.
+# An "indirect" change removes a file with its directory, or as the source of a rename.
+type ChangeMode = Literal["derived", "indirect", "append", "independent"]
 
 # A fingerprint is the hash of a file's size and checksum, or one of these values.
 UNREAD = 0
 ABSENT = 1  # A read found no file.
-NOT_FOUND = 2  # `exists` found no file.
-WRITTEN = 3  # The reader has since written the file.
+_NOT_FOUND = 2  # `exists` found no file.
+_MIXED = 3  # Reads found different contents.
+
+# A reader or writer is a `Caller.id`, or one of these values.
+_NO_CALLER = 0
+_SEVERAL_CALLERS = -1
 
 _BUCKET_COUNT = 1 << 14  # Keeps the search of a bucket short with tens of millions of files.
 _HASH_SIZE = 8
+_RECORD_FORMAT = struct.Struct("4q")
 _ZARR_METADATA_NAMES = ("zarr.json", ".zarray", ".zattrs")
-_SUM_MODULUS = 1 << 63
 
+_conflict_counts: collections.Counter[str] = collections.Counter()  # By dataset.
 _lock = threading.RLock()
 os.register_at_fork(
     before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release
@@ -37,176 +56,305 @@ def get_fingerprint(version: Version | None, key: str) -> int:
     return hash((entry.size, entry.checksum)) if entry else ABSENT
 
 
-def is_unchanged(version: Version | None, key: str, fingerprint: int) -> bool:
-    if version is None or fingerprint == UNREAD:
-        return True
-    return get_fingerprint(version, key) == (ABSENT if fingerprint == NOT_FOUND else fingerprint)
-
-
-def require_unchanged(version: Version | None, file_id: FileId, fingerprint: int) -> None:
+def create_conflict_error(file_id: FileId) -> ConflictError:
     _, dataset, key = file_id
-    if not is_unchanged(version, key, fingerprint):
-        raise ConflictError(
-            f"{key!r} of dataset {dataset!r} has changed since it was read: read it again, "
-            "and repeat the change"
-        )
+    return ConflictError(
+        f"{key!r} of dataset {dataset!r} has changed since it was first read: read it again from "
+        "the latest version, and repeat the change"
+    )
 
 
-def _is_zarr_metadata(file_id: FileId) -> bool:
-    return file_id[2].rpartition("/")[2] in _ZARR_METADATA_NAMES
+def record_conflict(dataset: str, callers: set[Caller]) -> None:
+    """Let the next reads of `callers` replace their earlier ones, after a failed change."""
+    with _lock:
+        _conflict_counts[dataset] += 1
+        for caller in callers:
+            caller.conflict_counts[dataset] = _conflict_counts[dataset]
 
 
-def _encode_hash(value: int) -> bytes:
-    return value.to_bytes(_HASH_SIZE, signed=True)
+class _Record(NamedTuple):
+    fingerprint: int = UNREAD
+    conflict_count: int = 0  # That of the dataset, at the first read or the last write.
+    reader: int = _NO_CALLER  # No caller once the reader itself has written the file.
+    writer: int = _NO_CALLER  # The last caller that has written it since another one's read.
+
+    def matches(self, fingerprint: int) -> bool:
+        expected = ABSENT if self.fingerprint == _NOT_FOUND else self.fingerprint
+        return expected in (UNREAD, fingerprint)
 
 
-class ReadSet:
-    """Maps each file to a fingerprint in 16 bytes, because forgetting a read loses an update."""
+class _RecordTable:
+    """Maps each file to a record in 40 bytes, because forgetting a read loses an update."""
 
     def __init__(self) -> None:
-        # Records of a file's hash and its fingerprint. None moves, so threads need no lock.
-        self._buckets: dict[int, bytearray] = {}
+        self._buckets: dict[int, bytearray] = {}  # Each record follows its file's hash.
 
-    def get_fingerprint(self, file_id: FileId) -> int:
+    def __getitem__(self, file_id: FileId) -> _Record:
         file_hash = hash(file_id)
         bucket = self._buckets.get(file_hash % _BUCKET_COUNT, b"")
-        if (offset := bucket.find(_encode_hash(file_hash))) < 0:
-            return UNREAD
-        return int.from_bytes(bucket[offset + _HASH_SIZE : offset + 2 * _HASH_SIZE], signed=True)
+        if (offset := bucket.find(file_hash.to_bytes(_HASH_SIZE, signed=True))) < 0:
+            return _Record()
+        return _Record(*_RECORD_FORMAT.unpack_from(bucket, offset + _HASH_SIZE))
 
-    def set_fingerprint(self, file_id: FileId, fingerprint: int) -> None:
+    def __setitem__(self, file_id: FileId, record: _Record) -> None:
         file_hash = hash(file_id)
         bucket = self._buckets.setdefault(file_hash % _BUCKET_COUNT, bytearray())
-        record = _encode_hash(file_hash) + _encode_hash(fingerprint)
-        if (offset := bucket.find(record[:_HASH_SIZE])) < 0:
-            bucket += record
+        entry = file_hash.to_bytes(_HASH_SIZE, signed=True) + _RECORD_FORMAT.pack(*record)
+        if (offset := bucket.find(entry[:_HASH_SIZE])) < 0:
+            bucket += entry
         else:
-            bucket[offset : offset + len(record)] = record
-
-    def require_current(self, file_id: FileId, version: Version) -> None:
-        """Refuse a write that may derive from older content than that of `version`."""
-        require_unchanged(version, file_id, self.get_fingerprint(file_id))
-
-    def tracks_writes(self, file_id: FileId) -> bool:
-        """Return whether a write of the file sets what the next one expects."""
-        return self.get_fingerprint(file_id) != UNREAD
-
-    def add_write(self, file_id: FileId, fingerprint: int) -> None:
-        """Replace a read by its modification, from which zarr, for one, derives the next."""
-        is_kept = fingerprint != ABSENT and self.get_fingerprint(file_id) != NOT_FOUND
-        self.set_fingerprint(file_id, fingerprint if is_kept else UNREAD)
+            bucket[offset : offset + len(entry)] = entry
 
 
-class InstanceReadSet(ReadSet):
-    """The last reads through one file system instance, overall and by each thread or task."""
+class _ReadSet:
+    """The reads through one instance, or through all, in total and by caller. Requires `_lock`."""
 
     def __init__(self) -> None:
-        super().__init__()
-        # An array keeps its metadata after creating it, and in pickled copies.
-        self.zarr_metadata: dict[FileId, int] = {}
-        self._totals = _ReadTotals()
-        self._callers: WeakKeyDictionary[ReadSet, ReadSet] = WeakKeyDictionary()
-
-    def get_caller_read_set(self, private_set: ReadSet) -> ReadSet:
-        if private_set not in self._callers:
-            self._callers[private_set] = _CallerReadSet(self._totals, self.zarr_metadata)
-        return self._callers[private_set]
-
-    def tracks_writes(self, file_id: FileId) -> bool:
-        return _is_zarr_metadata(file_id) or super().tracks_writes(file_id)
-
-    def set_fingerprint(self, file_id: FileId, fingerprint: int) -> None:
-        super().set_fingerprint(file_id, fingerprint)
-        if _is_zarr_metadata(file_id):
-            self.zarr_metadata[file_id] = fingerprint
-
-
-class _ReadTotals:
-    """The count and the sum of the fingerprints that an instance's callers last read from a file.
-
-    They show whether all equal one fingerprint, in constant space, also after a caller has ended.
-    """
-
-    def __init__(self) -> None:
-        self._counts, self._sums = ReadSet(), ReadSet()
+        self.totals = _RecordTable()
+        self._callers: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
         self._refused_files: set[FileId] = set()
 
-    def replace_read(self, file_id: FileId, old: int, new: int) -> None:
-        old, new = ({NOT_FOUND: ABSENT, WRITTEN: UNREAD}.get(item, item) for item in (old, new))
-        with _lock:
-            count = self._counts.get_fingerprint(file_id) + (new != UNREAD) - (old != UNREAD)
-            total = self._sums.get_fingerprint(file_id) + new - old
-            self._counts.set_fingerprint(file_id, count)
-            self._sums.set_fingerprint(file_id, total % _SUM_MODULUS)
+    def get_records(self, caller: Caller) -> _RecordTable:
+        return self._callers.setdefault(caller, _RecordTable())
 
-    def require_current(self, file_id: FileId, version: Version) -> None:
+    def _has_ended_reads(self, total: _Record, caller: Caller) -> bool:
+        """Return whether a write has ended the reads of `total`, for a new read by `caller`."""
+        return total.reader == _NO_CALLER or (total.reader == caller.id and bool(total.writer))
+
+    def _allows_writer(self, total: _Record, caller: Caller) -> bool:
+        """Return whether `caller`, which has not read the file, may replace the last write."""
+        return not total.writer
+
+    def _is_forgotten(self, total: _Record, fingerprint: int) -> bool:
+        """Return whether writing `fingerprint` leaves no expectation from other callers' reads."""
+        return False
+
+    def add_read(
+        self, caller: Caller, file_id: FileId, fingerprint: int, *, is_first: bool = False
+    ) -> bool:
+        """Record a read, and return whether it agrees with every unended one of `caller`.
+
+        `is_first` ends those reads.
+        """
+        if fingerprint != _NOT_FOUND:
+            self.end_lookup(caller, file_id)
+        records = self.get_records(caller)
+        own, total = records[file_id], self.totals[file_id]
+        has_ended_reads = self._has_ended_reads(total, caller)
+        is_only_reader = total.reader == caller.id
+        is_first |= (
+            own.reader == _NO_CALLER
+            or own.conflict_count < caller.conflict_counts.get(file_id[1], 0)
+            or (has_ended_reads and is_only_reader)
+        )
+        read = _Record(fingerprint, _conflict_counts[file_id[1]], caller.id)
+        records[file_id] = own = read if is_first else _merge_reads(own, read)
+        is_only_read = has_ended_reads or (is_first and is_only_reader)
+        self.totals[file_id] = read if is_only_read else _merge_reads(total, read)
+        return own.fingerprint != _MIXED
+
+    def end_lookup(self, caller: Caller, file_id: FileId) -> None:
+        """Forget that `exists` has not found the file, which `caller` may have polled for."""
+        for records in (self.get_records(caller), self.totals):
+            record = records[file_id]
+            if record.fingerprint == _NOT_FOUND and record.reader == caller.id:
+                records[file_id] = _Record()
+
+    def require_current(
+        self, caller: Caller, file_id: FileId, fingerprint: int, mode: ChangeMode
+    ) -> None:
+        """Refuse a change that may derive from other content than that of `fingerprint`."""
         _, dataset, key = file_id
-        with _lock:
-            count, total = (item.get_fingerprint(file_id) for item in (self._counts, self._sums))
-        if count and total != count * get_fingerprint(version, key) % _SUM_MODULUS:
-            # If the stale reader has ended, a loop that retries each conflict would never end.
+        own, total = self.get_records(caller)[file_id], self.totals[file_id]
+        if own.fingerprint != UNREAD:
+            # Idle readers never read again, so they fail only the first attempt.
+            is_retry = total.conflict_count < _conflict_counts[dataset]
+            if not (own.matches(fingerprint) and (is_retry or total.matches(fingerprint))):
+                raise create_conflict_error(file_id)
+        elif not (
+            total.matches(fingerprint)
+            and (mode == "indirect" or self._allows_writer(total, caller))
+        ):
+            # A loop that retries each conflict would never end.
             error_type = InvalidArgumentError if file_id in self._refused_files else ConflictError
             self._refused_files.add(file_id)
             raise error_type(
-                f"{key!r} of dataset {dataset!r} has changed since another thread or task read it "
-                "through this file system instance: read it again in the thread or task that "
-                "writes it, or use a new instance for each read and its write"
+                f"{key!r} of dataset {dataset!r} has changed since another thread or task read "
+                "it: read it again in the thread or task that writes it, or use a new instance "
+                "of the file system for each read and its write"
             )
+
+    def add_write(self, caller: Caller, file_id: FileId, fingerprint: int) -> None:
+        """Replace a read by its modification, from which zarr, for one, derives the next."""
         self._refused_files.discard(file_id)
+        written = _Record(fingerprint, _conflict_counts[file_id[1]])
+        for records in (self.get_records(caller), self.totals):
+            record = records[file_id]
+            if record.fingerprint == UNREAD:
+                continue
+            if record.reader in (_NO_CALLER, caller.id):
+                is_modified = fingerprint != ABSENT and record.fingerprint != _NOT_FOUND
+                records[file_id] = written if is_modified else _Record()
+            elif fingerprint == UNREAD or self._is_forgotten(record, fingerprint):
+                records[file_id] = _Record()
+            else:
+                records[file_id] = written._replace(reader=record.reader, writer=caller.id)
 
 
-class _CallerReadSet(ReadSet):
-    """The reads of one thread or task through one instance."""
+def _merge_reads(first: _Record, second: _Record) -> _Record:
+    fingerprints = {first.fingerprint, second.fingerprint}
+    is_equal = len(fingerprints) == 1 or fingerprints == {ABSENT, _NOT_FOUND}
+    return first._replace(
+        fingerprint=min(fingerprints) if is_equal else _MIXED,
+        reader=first.reader if first.reader == second.reader else _SEVERAL_CALLERS,
+    )
 
-    def __init__(self, totals: _ReadTotals, zarr_metadata: dict[FileId, int]) -> None:
-        super().__init__()
-        self._totals = totals
-        self._zarr_metadata = zarr_metadata
 
-    def set_fingerprint(self, file_id: FileId, fingerprint: int) -> None:
-        if (previous := self.get_fingerprint(file_id)) != fingerprint:
-            self._totals.replace_read(file_id, previous, fingerprint)
-            super().set_fingerprint(file_id, fingerprint)
+class _ProcessReadSet(_ReadSet):
+    """No program can replace this set, so any caller's write ends the read of a single reader.
 
-    def add_write(self, file_id: FileId, fingerprint: int) -> None:
-        super().add_write(file_id, fingerprint if fingerprint in (UNREAD, ABSENT) else WRITTEN)
+    A job can therefore load a file in one thread, and then save it repeatedly in others.
+    """
 
-    def require_current(self, file_id: FileId, version: Version) -> None:
-        """A caller that has not read the file may have received the result of any other's read."""
-        if not self.tracks_writes(file_id) and not self._is_in_zarr_store(file_id):
-            self._totals.require_current(file_id, version)
+    def _has_ended_reads(self, total: _Record, caller: Caller) -> bool:
+        is_written = total.reader != _SEVERAL_CALLERS and bool(total.writer)
+        return total.reader == _NO_CALLER or is_written
 
-    def _is_in_zarr_store(self, file_id: FileId) -> bool:
-        """zarr makes each call in a new task, so no caller could ever repeat its read."""
-        return bool(self._zarr_metadata) and any(
-            (*file_id[:2], str(directory / name)) in self._zarr_metadata
+    def _allows_writer(self, total: _Record, caller: Caller) -> bool:
+        return total.reader != _SEVERAL_CALLERS or total.writer in (_NO_CALLER, caller.id)
+
+    def _is_forgotten(self, total: _Record, fingerprint: int) -> bool:
+        is_one_lookup = total.fingerprint == _NOT_FOUND and total.reader != _SEVERAL_CALLERS
+        return fingerprint == ABSENT or is_one_lookup
+
+    def end_all_lookups(self, file_id: FileId) -> None:
+        if self.totals[file_id].fingerprint == _NOT_FOUND:
+            self.totals[file_id] = _Record()
+
+
+_process_reads = _ProcessReadSet()
+
+
+class InstanceReads:
+    """The reads through one file system instance."""
+
+    def __init__(self) -> None:
+        self.read_set = _ReadSet()
+        # An array keeps its metadata after creating it, and in pickled copies.
+        self.zarr_metadata: set[FileId] = set()
+        # Libraries create an instance for a URL in the caller's thread, and use it in their own.
+        self._creator = get_creator()
+
+    def add_zarr_metadata(self, file_ids: list[FileId]) -> None:
+        """Remember those of `file_ids` that are zarr metadata."""
+        for file_id in file_ids:
+            if file_id[2].rpartition("/")[2] in _ZARR_METADATA_NAMES:
+                self.zarr_metadata.add(file_id)
+
+    def get_access(self, file_id: FileId) -> "FileAccess":
+        self.add_zarr_metadata([file_id])
+        # zarr makes each call in a new task, so no such caller could ever repeat its read.
+        if self.is_in_zarr_store(file_id) and is_delegated_by_task():
+            return FileAccess(self, file_id, self._creator, self._creator)
+        caller = get_caller()
+        return FileAccess(self, file_id, caller, self._creator if is_native_thread() else caller)
+
+    def is_in_zarr_store(self, file_id: FileId) -> bool:
+        return bool(self.zarr_metadata) and any(
+            (*file_id[:2], str(directory / name)) in self.zarr_metadata
             for directory in PurePosixPath(file_id[2]).parents
             for name in _ZARR_METADATA_NAMES
         )
 
+    def export_zarr_metadata(self) -> dict[FileId, int]:
+        with _lock:
+            totals = self.read_set.totals
+            return {file_id: totals[file_id].fingerprint for file_id in sorted(self.zarr_metadata)}
 
-_context_read_set: ContextVar[ReadSet] = ContextVar("tidepool_read_set")
-_private_read_set: ContextVar[tuple[object, ReadSet]] = ContextVar("tidepool_private_read_set")
-
-
-def get_context_read_set() -> ReadSet:
-    """Return the read set of the calling thread or task, which spans file system instances.
-
-    It is shared with threads that may work for the caller: those that inherit its context, as
-    zarr's do, and those that use an instance that it created, as pyarrow's do.
-    """
-    if (read_set := _context_read_set.get(None)) is None:
-        _context_read_set.set(read_set := ReadSet())
-    return read_set
+    def import_zarr_metadata(self, fingerprints: dict[FileId, int]) -> None:
+        self.zarr_metadata.update(fingerprints)
+        with _lock:
+            for file_id, fingerprint in fingerprints.items():
+                if fingerprint != UNREAD:
+                    self.read_set.add_read(self._creator, file_id, fingerprint)
 
 
-def get_private_read_set() -> ReadSet:
-    """Return the caller's own reads, which no read or write of another thread or task replaces."""
-    try:
-        caller: object = asyncio.current_task()
-    except RuntimeError:  # This thread has no running event loop.
-        caller = threading.current_thread()
-    entry = _private_read_set.get(None)
-    if entry is None or entry[0] is not caller:
-        _private_read_set.set(entry := (caller, ReadSet()))
-    return entry[1]
+class FileAccess(NamedTuple):
+    """One caller's use of one file through one instance."""
+
+    instance: InstanceReads
+    file_id: FileId
+    caller: Caller
+    process_caller: Caller  # The caller that other instances attribute the access to.
+
+    @property
+    def callers(self) -> set[Caller]:
+        return {self.caller, self.process_caller}
+
+    def add_read(self, fingerprint: int) -> None:
+        with _lock:
+            # The caller's write through another instance also ends its reads through this one.
+            is_first = _process_reads.add_read(self.process_caller, self.file_id, fingerprint)
+            self.instance.read_set.add_read(
+                self.caller, self.file_id, fingerprint, is_first=is_first
+            )
+
+    def add_lookup(self, *, is_found: bool) -> None:
+        """Make the next write of a file that was not found expect its absence."""
+        if not is_found:
+            self.add_read(_NOT_FOUND)
+            return
+        with _lock:
+            _process_reads.end_lookup(self.process_caller, self.file_id)
+            _process_reads.end_all_lookups(self.file_id)
+            self.instance.read_set.end_lookup(self.caller, self.file_id)
+
+    def _list_records(self) -> list[_Record]:
+        with _lock:
+            return [
+                self.instance.read_set.totals[self.file_id],
+                self.instance.read_set.get_records(self.caller)[self.file_id],
+                _process_reads.totals[self.file_id],
+                _process_reads.get_records(self.process_caller)[self.file_id],
+            ]
+
+    def is_tracked(self) -> bool:
+        """Return whether a write of the file has an expectation, or sets that of the next one."""
+        is_read = any(record.fingerprint != UNREAD for record in self._list_records())
+        return is_read or self.file_id in self.instance.zarr_metadata
+
+    def check_change(self, fingerprint: int, mode: ChangeMode) -> bool:
+        """Refuse a stale change of the content `fingerprint`. Return whether it ends the reads."""
+        if mode == "independent":
+            return True
+        if mode == "append":  # The caller still does not know what another writer has changed.
+            return all(record.matches(fingerprint) for record in self._list_records())
+        read_set = self.instance.read_set
+        with _lock:
+            if _process_reads.get_records(self.process_caller)[self.file_id].fingerprint == UNREAD:
+                read_set.end_lookup(self.caller, self.file_id)  # Through another instance.
+            try:
+                read_set.require_current(self.caller, self.file_id, fingerprint, mode)
+                # A read through the same instance is the value's source, unless zarr has made it
+                # to complete a partial chunk.
+                has_read = read_set.totals[self.file_id].reader != _NO_CALLER
+                if not has_read or self._is_zarr_chunk():
+                    _process_reads.require_current(
+                        self.process_caller, self.file_id, fingerprint, mode
+                    )
+            except (ConflictError, InvalidArgumentError):
+                record_conflict(self.file_id[1], self.callers)
+                raise
+        return True
+
+    def _is_zarr_chunk(self) -> bool:
+        is_metadata = self.file_id in self.instance.zarr_metadata
+        return not is_metadata and self.instance.is_in_zarr_store(self.file_id)
+
+    def add_write(self, fingerprint: int) -> None:
+        read_set = self.instance.read_set
+        with _lock:
+            if self.file_id in self.instance.zarr_metadata:
+                read_set.add_read(self.caller, self.file_id, fingerprint)
+            read_set.add_write(self.caller, self.file_id, fingerprint)
+            _process_reads.add_write(self.process_caller, self.file_id, fingerprint)

@@ -7,7 +7,6 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from glob import has_magic
-from pathlib import Path
 from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
@@ -19,21 +18,17 @@ from tidepool.client import ConfigPath, connect
 from tidepool.draft import Draft, find_open_draft
 from tidepool.errors import InvalidArgumentError, NotFoundError, TidepoolError
 from tidepool.files import ObjectReader
-from tidepool.fsspec._commit import get_write_stamp
-from tidepool.fsspec._distributed_checkpoint import find_stored_key
+from tidepool.fsspec._distributed_checkpoint import find_stored_key, is_shard, is_whole_checkpoint
 from tidepool.fsspec._distributed_load import require_consistent_load
-from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
-from tidepool.fsspec._read_set import (
-    ABSENT,
-    NOT_FOUND,
-    UNREAD,
-    FileId,
-    InstanceReadSet,
-    ReadSet,
-    get_context_read_set,
-    get_fingerprint,
-    get_private_read_set,
+from tidepool.fsspec._draft_state import (
+    DirectorySet,
+    Location,
+    created_directories,
+    get_draft_state,
+    get_write_stamp,
 )
+from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
+from tidepool.fsspec._read_set import FileAccess, FileId, InstanceReads, get_fingerprint
 from tidepool.fsspec._unsafe_callers import refuse_distributed_load
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
@@ -41,24 +36,10 @@ from tidepool.version import Version
 type Entry = dict[str, Any]
 
 
-class Location(NamedTuple):
-    dataset: str
-    version: str  # "latest", a number or a draft name.
-    key: str
-
-    @property
-    def root(self) -> str:
-        return f"{self.dataset}@{self.version}"
-
-
 class _View(NamedTuple):
     version: Version
     write_stamp: int  # From before the version was opened.
     open_time: float
-
-
-# The directories that `mkdir` has made in this process, by client configuration. None is stored.
-created_directories: set[tuple[Path, Location]] = set()
 
 
 def _describe_directory(name: str) -> Entry:
@@ -122,9 +103,8 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self.client = connect(config)
         self._pin = pin
         self._views: dict[str, _View] = {}  # By `Location.root`.
-        self._reads = InstanceReadSet()
-        # Libraries create an instance for a URL in the caller's thread, and use it in their own.
-        self._creator_reads = get_context_read_set()
+        self._config_path = self.client.config_path.resolve()  # Identifies the cluster.
+        self._reads = InstanceReads()
         self._is_checked_for_changes = False
 
     def _parse_path(self, path: str) -> Location:
@@ -147,19 +127,26 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         lifetime = self.dircache.listings_expiry_time if self.dircache.use_listings_cache else 0
         age = time.monotonic() - view.open_time
         is_expired = age >= (math.inf if lifetime is None else lifetime)
-        return not is_expired and view.write_stamp == get_write_stamp(location.dataset)
+        return not is_expired and view.write_stamp == get_write_stamp(location.root)
 
     def _get_version(self, location: Location) -> Version:
         if draft := self._find_draft(location):
             return draft.preview()
+        return self._get_published_version(location)
+
+    def _get_published_version(self, location: Location) -> Version:
         view = self._views.get(location.root)
         if view and self._is_current(view, location):
             return view.version
-        write_stamp, open_time = get_write_stamp(location.dataset), time.monotonic()
+        write_stamp, open_time = get_write_stamp(location.root), time.monotonic()
         listed = None if self._pin else find_listed_version(self.client, location.root)
-        opened = _View(
-            listed or self.client.open(location.root, pin=self._pin), write_stamp, open_time
-        )
+        try:
+            version = listed or self.client.open(location.root, pin=self._pin)
+        except NotFoundError:
+            if view is None:
+                raise
+            version = view.version  # It is deleted but pinned. zarr would read absence as zeros.
+        opened = _View(version, write_stamp, open_time)
         # Of several threads that open `latest` at once, the first to finish decides.
         view = self._views.setdefault(location.root, opened)
         if not self._is_current(view, location):
@@ -177,33 +164,27 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         root, _, key = self._strip_protocol(path).partition("/")
         return root, self._get_version(self._parse_path(path)), key
 
-    def _list_caller_read_sets(self) -> list[ReadSet]:
-        private_set = get_private_read_set()
-        return [self._reads.get_caller_read_set(private_set), private_set, get_context_read_set()]
-
-    def _list_read_sets(self) -> list[ReadSet]:
-        return [self._reads, self._creator_reads, *self._list_caller_read_sets()]
-
     def _get_file_id(self, location: Location) -> FileId:
-        return self.client.config_path, location.dataset, location.key
+        return self._config_path, location.dataset, location.key
+
+    def _get_access(self, location: Location) -> FileAccess:
+        return self._reads.get_access(self._get_file_id(location))
 
     def _record_read(self, location: Location, version: Version | None) -> None:
         """Record what a later write expects. Without `version`, the file is absent."""
-        fingerprint = get_fingerprint(version, location.key)
-        for read_set in set(self._list_read_sets()):
-            read_set.set_fingerprint(self._get_file_id(location), fingerprint)
+        self._get_access(location).add_read(get_fingerprint(version, location.key))
 
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
-        """Make the thread's next write of a file that it has not found expect its absence."""
-        file_id = self._get_file_id(location)
-        for read_set in self._list_caller_read_sets():
-            fingerprint = read_set.get_fingerprint(file_id)
-            if is_found and fingerprint == NOT_FOUND:
-                read_set.set_fingerprint(file_id, UNREAD)
-            elif not is_found and fingerprint != ABSENT and not self._find_draft(location):
-                read_set.set_fingerprint(file_id, NOT_FOUND)
+        if is_found or not self._find_draft(location):
+            self._get_access(location).add_lookup(is_found=is_found)
+
+    def _get_new_directories(self, location: Location) -> DirectorySet:
+        """Return the set that a `mkdir` of `location` adds to."""
+        draft = self._find_draft(location)
+        return get_draft_state(draft).directories if draft else created_directories
 
     def _resolve_read(self, path: str) -> tuple[Version, str]:
+        """Record a read of `path`, and return its version and the key of its content."""
         location = self._parse_path(path)
         try:
             version = self._get_version(location)
@@ -213,7 +194,12 @@ class ReadOnlyFileSystem(AbstractFileSystem):
             raise
         if location.version == "latest":
             self._record_read(location, version)
-        return version, location.key
+        elif draft := self._find_draft(location):
+            get_draft_state(draft).add_read(draft, self._get_access(location))
+        # A job that resumes from an earlier checkpoint is meant to replace the later ones.
+        elif not (is_whole_checkpoint(location.key) or is_shard(location.key)):
+            self._record_read(location, version)
+        return version, find_stored_key(version, location.key)
 
     def _resolve_range(
         self, path: str, start: int | None, end: int | None
@@ -246,7 +232,8 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         try:
             return self._describe_stored_path(name)
         except NotFoundError:
-            if (self.client.config_path, self._parse_path(name)) in created_directories:
+            entry = self._config_path, self._parse_path(name)
+            if entry in created_directories or entry in self._get_new_directories(entry[1]):
                 return _describe_directory(name)
             raise
 
@@ -378,13 +365,14 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         ]
 
     def _open(self, path: str, mode: str = "rb", **_: Any) -> ObjectReader:
-        version, key = self._resolve_read(path)
+        version, stored_key = self._resolve_read(path)
+        key = self._parse_path(path).key
         # Each save of a `CheckpointWriter` replaces this file and its shards.
         is_replaceable = key == ".metadata" and version.info.is_checkpoint and not self._pin
         if is_replaceable and self._parse_path(path).version == "latest":
             refuse_distributed_load(version.info.path)
         require_consistent_load(self._parse_path(path).root, version, key)
-        return version.open(find_stored_key(version, key))
+        return version.open(stored_key)
 
     def invalidate_cache(self, path: str | None = None) -> None:
         """Release the pins of the dataset of `path`, or all, and resolve `latest` again."""
@@ -403,12 +391,11 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         return (
             make_instance,
             (type(self), (), options),
-            (versions, self._reads.zarr_metadata.copy()),
+            (versions, self._reads.export_zarr_metadata()),
         )
 
-    def __setstate__(self, state: tuple[dict[str, Version], dict[FileId, int]]) -> None:
+    def __setstate__(self, state: tuple[Any, ...]) -> None:
         versions, zarr_metadata = state
-        for file_id, fingerprint in zarr_metadata.items():
-            self._reads.set_fingerprint(file_id, fingerprint)
+        self._reads.import_zarr_metadata(zarr_metadata)
         for root, version in versions.items():
-            self._views[root] = _View(version, get_write_stamp(version.dataset), time.monotonic())
+            self._views[root] = _View(version, get_write_stamp(root), time.monotonic())

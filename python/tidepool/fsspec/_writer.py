@@ -17,13 +17,8 @@ from tidepool.errors import (
     NotFoundError,
     PermissionDeniedError,
 )
-from tidepool.fsspec._commit import (
-    ChangeMode,
-    PendingCommit,
-    VersionTransaction,
-    advance_write_stamp,
-    context_transaction,
-)
+from tidepool.fsspec._caller import get_caller
+from tidepool.fsspec._commit import PendingCommit, VersionTransaction, context_transaction
 from tidepool.fsspec._distributed_checkpoint import (
     expect_unchanged_shards,
     find_starting_save_id,
@@ -34,14 +29,17 @@ from tidepool.fsspec._distributed_checkpoint import (
     require_intact_save,
     write_save_marker,
 )
-from tidepool.fsspec._read_set import get_fingerprint
-from tidepool.fsspec._reader import (
+from tidepool.fsspec._draft_state import (
+    DirectorySet,
     Location,
-    ReadOnlyFileSystem,
+    advance_write_stamp,
     created_directories,
-    is_normalized_path,
+    get_draft_state,
 )
+from tidepool.fsspec._read_set import ChangeMode, get_fingerprint
+from tidepool.fsspec._reader import ReadOnlyFileSystem, is_normalized_path
 from tidepool.fsspec._unsafe_callers import refuse_cache_upload
+from tidepool.fsspec._worker_processes import TransactionToken, refuse_worker_write
 from tidepool.fsspec._writable_file import WritableFile
 from tidepool.version import Version
 
@@ -53,6 +51,16 @@ type Paths = str | list[str]
 
 def _list_paths(paths: Paths) -> list[str]:
     return [paths] if isinstance(paths, str | os.PathLike) else list(paths)
+
+
+@contextlib.contextmanager
+def _add_file(
+    draft: Draft, pending: PendingCommit, key: str, change_count: int, mode: str
+) -> Iterator[None]:
+    with get_draft_state(draft).add_file(key, change_count, mode):
+        yield
+    if draft is not pending.draft:
+        pending.named_drafts.add(draft)
 
 
 class TidepoolFileSystem(ReadOnlyFileSystem):
@@ -68,19 +76,58 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         super().__init__(*arguments, **options)
         # A transaction that this instance was created in or has started, or its one operation.
         self._pending = context_transaction.get()
+        self._tokens: list[TransactionToken] = []  # Of the transactions that it was pickled in.
 
     def start_transaction(self) -> VersionTransaction:
         transaction: VersionTransaction = self.transaction
         transaction.start()
         return transaction
 
+    def _list_pending_commits(self) -> list[PendingCommit]:
+        candidates = dict.fromkeys((context_transaction.get(), self._pending))
+        return [item for item in candidates if item and item.config_path == self._config_path]
+
     def _get_pending_commit(self) -> PendingCommit | None:
-        candidates = filter(None, (context_transaction.get(), self._pending))
-        return next((item for item in candidates if item.accepts_changes(self.client)), None)
+        candidates = self._list_pending_commits()
+        return next((item for item in candidates if item.accepts_changes(self._config_path)), None)
+
+    def _join_pending_commit(self) -> PendingCommit | None:
+        """Return the commit that a change is part of. Refuse one that would escape a rollback."""
+        candidates = self._list_pending_commits()
+        refuse_worker_write([*self._tokens, *(item.token for item in candidates if item.token)])
+        caller = get_caller()
+        if pending := self._get_pending_commit():
+            pending.callers.add(caller)
+            return pending
+        for item in candidates:
+            is_member = item is context_transaction.get() or caller in item.callers
+            if item.has_failed and is_member and caller not in item.owners:
+                raise InvalidArgumentError(
+                    "cannot write for a transaction that was rolled back: start a new transaction"
+                )
+        return None
+
+    def _get_new_directories(self, location: Location) -> DirectorySet:
+        if location.version == "latest" and (pending := self._get_pending_commit()):
+            return pending.directories
+        return super()._get_new_directories(location)
+
+    def _require_pinned_content(self, location: Location, draft: Draft) -> None:
+        """Refuse to use a file of `draft` in place of the different one that `pin` selects."""
+        if not self._pin or location.version != "latest":
+            return
+        if location.key not in get_draft_state(draft).change_counts:
+            versions = self._get_published_version(location), draft.preview()
+            if len({get_fingerprint(version, location.key) for version in versions}) > 1:
+                raise InvalidArgumentError(
+                    f"{location.key!r} has changed since the version of pin {self._pin!r}, and "
+                    f"changes apply to the latest one: use {versions[0].info.path}/{location.key}"
+                )
 
     def _record_read(self, location: Location, version: Version | None) -> None:
-        if pending := self._get_pending_commit():
+        if location.version == "latest" and (pending := self._get_pending_commit()):
             if draft := self._find_draft(location):
+                self._require_pinned_content(location, draft)
                 draft.expect_unchanged([location.key])
                 version = pending.base or version
             else:
@@ -118,7 +165,8 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     def _get_draft(self, path: str, pending: PendingCommit) -> Draft:
         dataset = self._parse_path(path).dataset
         if draft := self._require_writable(path):
-            advance_write_stamp(dataset)
+            draft._observe_end = get_draft_state(draft).observe_end
+            advance_write_stamp(self._parse_path(path).root)
             return draft
         return pending.get_draft(dataset)
 
@@ -126,19 +174,31 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         self, path: str, keys: Iterable[str], pending: PendingCommit, mode: ChangeMode = "derived"
     ) -> Draft:
         """Return the draft of `path`, in which the caller then writes or removes `keys`."""
+        draft = self._check_changes(path, keys := list(keys), pending, mode)
+        for key in keys:
+            get_draft_state(draft).count_change(key)
+        if keys and draft is not pending.draft:
+            pending.named_drafts.add(draft)
+        return draft
+
+    def _check_changes(
+        self, path: str, keys: list[str], pending: PendingCommit, mode: ChangeMode
+    ) -> Draft:
         draft = self._get_draft(path, pending)
-        if draft is pending.draft:
-            read_sets = self._list_read_sets()
-            for key in keys:
-                require_intact_save(draft, key)
-                file_id = self.client.config_path, draft.dataset, key
-                pending.add_change(file_id, read_sets, mode)
+        file_ids = [(self._config_path, draft.dataset, key) for key in keys]
+        self._reads.add_zarr_metadata(file_ids)
+        for access in map(self._reads.get_access, file_ids):
+            if draft is pending.draft:
+                require_intact_save(draft, access.file_id[2])
+                pending.add_change(access, mode)
+            else:
+                get_draft_state(draft).add_change(draft, access, mode)
         return draft
 
     @contextlib.contextmanager
     def _start_operation(self, name: str) -> Iterator[tuple[Self, PendingCommit]]:
         """Yield an instance whose changes are one commit, or part of the current transaction."""
-        if pending := self._get_pending_commit():
+        if pending := self._join_pending_commit():
             yield self, pending
             return
         # Other threads may use this instance meanwhile. The copy also resolves `latest` again.
@@ -146,8 +206,8 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         scope._views = {
             root: view for root, view in self._views.copy().items() if "@latest" not in root
         }
-        scope._reads, scope._creator_reads = self._reads, self._creator_reads
-        with PendingCommit(self.client, name) as scope._pending:
+        scope._reads, scope._config_path = self._reads, self._config_path
+        with PendingCommit(self.client, self._config_path, name) as scope._pending:
             yield scope, scope._pending
 
     def open(
@@ -172,16 +232,19 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             return super()._open(path)
         if mode not in _CHANGE_MODES:
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
-        shared = self._get_pending_commit()
+        shared = self._join_pending_commit()
         if not (shared or options.get("autocommit", True)):
             raise InvalidArgumentError("autocommit=False requires a transaction")
-        pending = shared or PendingCommit(self.client, "write", overwrite=mode != "xb")
+        pending = shared or PendingCommit(
+            self.client, self._config_path, "write", overwrite=mode != "xb"
+        )
         commit_scope = contextlib.nullcontext() if shared else pending
         with contextlib.ExitStack() as cleanup:
             cleanup.enter_context(commit_scope)
             key = self._parse_target_key(path)
             require_complete_results(key)
-            draft = self._change_keys(path, [key], pending, _CHANGE_MODES[mode])
+            draft = self._check_changes(path, [key], pending, _CHANGE_MODES[mode])
+            change_count = get_draft_state(draft).change_counts.get(key, 0)
             # Each rank has its own transaction. A `put` or a named draft has the whole checkpoint.
             if draft is pending.draft and pending.operation in ("write", "transaction"):
                 require_exclusive_save(draft, key)
@@ -190,10 +253,16 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             exists = mode != "wb" and key in (preview := draft.preview())
             if exists and mode == "xb":
                 raise AlreadyExistsError(f"{path!r} already exists")
+            if exists and options.get("compression") == "zip":
+                raise InvalidArgumentError(
+                    f"cannot append to {path!r} with compression='zip', because a second archive "
+                    "would hide the first: write the whole file, or use gzip"
+                )
             writer = cleanup.enter_context(draft.open(key))
             if exists:
                 shutil.copyfileobj(preview.open(key), writer, _COPY_BUFFER_SIZE)
-            file = WritableFile(path, writer, options.get("compression"), commit_scope)
+            close_scope = _add_file(draft, pending, key, change_count, mode)
+            file = WritableFile(path, writer, options.get("compression"), commit_scope, close_scope)
             if shared:
                 shared.files.append(file)  # An unclosed file makes the commit fail.
             cleanup.pop_all()
@@ -234,7 +303,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                 draft = scope._change_keys(name, keys, pending)
                 if removes_subtrees and not keys:
                     keys = version.list_keys(prefix := f"{key}/" if key else "")
-                    scope._change_keys(name, keys, pending, "independent")
+                    scope._change_keys(name, keys, pending, "indirect")
                     draft.expect_unchanged(prefixes=[prefix])
                 elif not keys and not recursive and name in self._strip_protocol(_list_paths(path)):
                     scope.info(name)
@@ -265,6 +334,10 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                 return
             source = self._parse_path(_list_paths(path1)[0])
             target = self._parse_path(_list_paths(path2)[0])
+            for location in map(self._parse_path, _list_paths(path1)):
+                if location.root != target.root and not self._find_draft(location):
+                    self._get_version(location)
+                    scope._views[location.root] = self._views[location.root]
             is_restore = (
                 scope is not self
                 and (source.dataset, "latest") == (target.dataset, target.version)
@@ -310,9 +383,11 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                     raise AlreadyExistsError(
                         f"cannot move both {first!r} and {key!r} to {target!r}"
                     )
-            scope._change_keys(root, moves, pending).copy(moves)
+            for key in moves.values():
+                scope._require_pinned_content(sources[0]._replace(key=key), draft)
             removed_keys = set(moves.values()) - moves.keys()
-            scope._change_keys(root, removed_keys, pending, "independent")
+            scope._change_keys(root, removed_keys, pending, "indirect")
+            scope._change_keys(root, moves, pending).copy(moves)
             for key in removed_keys:
                 draft.remove(key)
             for key in moves:
@@ -339,13 +414,20 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             if self._parse_path(target).root != self._parse_path(plan[0][1]).root:
                 raise InvalidArgumentError(f"{target!r} and {plan[0][1]!r} differ in their root")
             if self._parse_path(source).root == base_root:
+                self._require_pinned_content(
+                    self._parse_path(source), self._get_draft(target, pending)
+                )
                 references[self._parse_target_key(target)] = self._parse_path(source).key
             else:
                 streamed.append((source, target))
         if references:
             self._change_keys(plan[0][1], references, pending).copy(references)
         for source, target in streamed:
-            with self.open(source) as source_file, self.open(target, "wb") as target_file:
+            # Restoring an earlier version's file is not a modification of what was read.
+            _, version, key = self._resolve_path(source)
+            is_latest = self._parse_path(source).version == "latest"
+            source_file = self.open(source) if is_latest else version.open(key)
+            with source_file, self.open(target, "wb") as target_file:
                 shutil.copyfileobj(source_file, target_file, _COPY_BUFFER_SIZE)
 
     def mkdir(self, path: str, *_arguments: Any, **_options: Any) -> None:
@@ -357,8 +439,8 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                     draft = scope._change_keys(path, [get_marker_key(location.key)], pending)
                     write_save_marker(draft, location.key, save_id)
             components = location.key.split("/")
-            created_directories.update(
-                (self.client.config_path, location._replace(key="/".join(components[:count])))
+            self._get_new_directories(location).update(
+                (self._config_path, location._replace(key="/".join(components[:count])))
                 for count in range(len(components) + 1)
             )
 
@@ -374,11 +456,20 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     def _forget_directories(self, path: str) -> None:
         """Undo the `mkdir` of `path` and of the directories below it."""
         top = self._parse_path(path)
-        if (self.client.config_path, top) not in created_directories:
-            return
         prefix = f"{top.key}/".removeprefix("/")
-        for entry in list(created_directories):
-            config_path, location = entry
-            is_in_root = (config_path, location.root) == (self.client.config_path, top.root)
-            if is_in_root and f"{location.key}/".startswith(prefix):
-                created_directories.discard(entry)
+        for directories in (created_directories, self._get_new_directories(top)):
+            for entry in list(directories) if (self._config_path, top) in directories else ():
+                config_path, location = entry
+                is_in_root = (config_path, location.root) == (self._config_path, top.root)
+                if is_in_root and f"{location.key}/".startswith(prefix):
+                    directories.discard(entry)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        function, arguments, state = super().__reduce__()
+        pending = self._get_pending_commit()
+        tokens = [pending.token] if pending and pending.token else self._tokens
+        return function, arguments, (*state, *tokens)
+
+    def __setstate__(self, state: tuple[Any, ...]) -> None:
+        super().__setstate__(state[:2])
+        self._tokens = list(state[2:])

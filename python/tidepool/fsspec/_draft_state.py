@@ -1,0 +1,134 @@
+"""What the file system remembers about a draft that several calls or threads change."""
+
+import contextlib
+import itertools
+import threading
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+from tidepool.draft import Draft
+from tidepool.errors import AlreadyExistsError, ConflictError, NotFoundError, TidepoolError
+from tidepool.fsspec._caller import get_caller
+from tidepool.fsspec._distributed_checkpoint import is_shard
+from tidepool.fsspec._read_set import (
+    UNREAD,
+    ChangeMode,
+    FileAccess,
+    get_fingerprint,
+    record_conflict,
+)
+from tidepool.version import Version
+
+
+class Location(NamedTuple):
+    dataset: str
+    version: str  # "latest", a number or a draft name.
+    key: str
+
+    @property
+    def root(self) -> str:
+        return f"{self.dataset}@{self.version}"
+
+
+type DirectorySet = set[tuple[Path, Location]]  # With the client's resolved configuration.
+
+# The directories that `mkdir` has made in this process. None is stored.
+created_directories: DirectorySet = set()
+
+_write_counter = itertools.count(1)
+_write_stamps: dict[str, int] = {}
+
+
+def get_write_stamp(root: str) -> int:
+    """Return a number that changes when this process changes `DATASET@VERSION` through fsspec."""
+    return _write_stamps.get(root, 0)
+
+
+def advance_write_stamp(root: str) -> None:
+    _write_stamps[root] = next(_write_counter)
+
+
+@contextlib.contextmanager
+def record_commit(draft: Draft, accesses: Iterable[FileAccess]) -> Iterator[None]:
+    """Update the read sets with the outcome of the block, which commits the changes `accesses`."""
+    tracked = [access for access in list(accesses) if access.is_tracked()]
+    try:
+        preview = draft.preview() if tracked else None
+        written = {access: get_fingerprint(preview, access.file_id[2]) for access in tracked}
+        yield
+    except TidepoolError:
+        callers = {get_caller()}.union(*(access.callers for access in tracked))
+        record_conflict(draft.dataset, callers)
+        raise
+    for access, fingerprint in written.items():
+        # Opening a shard has only counted as a read, to protect it from PyTorch's cleanup.
+        access.add_write(UNREAD if is_shard(access.file_id[2]) else fingerprint)
+
+
+class DraftState:
+    """The service compares a draft with other commits. This orders the changes within one."""
+
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        self.change_counts: dict[str, int] = {}  # By key.
+        # The rest is only for a named draft.
+        self.directories: DirectorySet = set()
+        self._accesses: set[FileAccess] = set()
+        self._latest: Version | None = None
+
+    def count_change(self, key: str) -> None:
+        with self.lock:
+            self.change_counts[key] = self.change_counts.get(key, 0) + 1
+
+    @contextlib.contextmanager
+    def add_file(self, key: str, change_count: int, mode: str) -> Iterator[None]:
+        """Guard the block that closes `key`, which was opened after `change_count` changes."""
+        with self.lock:
+            if self.change_counts.get(key, 0) != change_count:
+                error_type = AlreadyExistsError if mode == "xb" else ConflictError
+                raise error_type(f"{key!r} was written or removed while it was open: open it again")
+            yield
+            self.count_change(key)
+
+    def _get_latest_fingerprint(self, draft: Draft, key: str) -> int:
+        """Any version since the draft began will do, because its commit checks from there."""
+        if self._latest is None:
+            with contextlib.suppress(NotFoundError):
+                self._latest = draft._client.open(draft.dataset)
+        return get_fingerprint(self._latest, key)
+
+    def _requires_check(self, draft: Draft, access: FileAccess) -> bool:
+        is_changed = access.file_id[2] in self.change_counts
+        return not (draft._replaces_latest or is_changed) and access.is_tracked()
+
+    def add_read(self, draft: Draft, access: FileAccess) -> None:
+        """Count a read of the named `draft` as the repetition of one before it."""
+        if self._requires_check(draft, access):
+            access.add_read(self._get_latest_fingerprint(draft, access.file_id[2]))
+
+    def add_change(self, draft: Draft, access: FileAccess, mode: ChangeMode) -> None:
+        """Check a change of the named `draft` against the reads before it."""
+        if not self._requires_check(draft, access) or access.check_change(
+            self._get_latest_fingerprint(draft, access.file_id[2]), mode
+        ):
+            self._accesses.add(access)
+
+    @contextlib.contextmanager
+    def observe_end(self, draft: Draft) -> Iterator[None]:
+        """Guard the block that finishes or commits the named `draft`."""
+        accesses, self._accesses, self._latest = self._accesses, set(), None
+        try:
+            with record_commit(draft, accesses):
+                yield
+        finally:
+            advance_write_stamp(f"{draft.dataset}@{draft.name}")
+            advance_write_stamp(f"{draft.dataset}@latest")
+
+
+_draft_states: WeakKeyDictionary[Draft, DraftState] = WeakKeyDictionary()
+
+
+def get_draft_state(draft: Draft) -> DraftState:
+    return _draft_states.get(draft) or _draft_states.setdefault(draft, DraftState())

@@ -1,0 +1,190 @@
+"""A failed or rolled-back fsspec change stores nothing, and never reports success."""
+
+import contextlib
+import contextvars
+import multiprocessing
+import signal
+import subprocess
+import sys
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import fsspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import tidepool
+
+
+@pytest.fixture
+def path(file_system, dataset):
+    file_system.pipe(f"{dataset}/a", b"old")
+    return f"{dataset}/a"
+
+
+def write_url(path, content):
+    with fsspec.open(f"tidepool://{path}", "wb") as file:
+        file.write(content)
+
+
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"new"), ("wt", "new")])
+def test_repeated_close_raises(file_system, path, publish_objects, mode, data):
+    file = file_system.open(path, mode)
+    file.write(data)
+    publish_objects({"a": b"concurrent"})
+    for _ in range(3):
+        with pytest.raises(tidepool.ConflictError):
+            file.close()
+
+
+def test_repeated_end_of_a_transaction_raises(file_system, path, publish_objects):
+    file_system.start_transaction()
+    file_system.pipe(path, b"new")
+    publish_objects({"a": b"concurrent"})
+    for _ in range(3):
+        with pytest.raises(tidepool.ConflictError):
+            file_system.end_transaction()
+    with file_system.transaction:
+        file_system.pipe(path, b"new")
+    assert file_system.cat(path) == b"new"
+
+
+def test_finalizer_of_a_writer_discards_its_file(file_system, path):
+    table = pa.table({"value": [1]})
+    with pytest.warns(UserWarning, match="never closed"):
+        pq.ParquetWriter(path, table.schema, filesystem=file_system).write_table(table)
+    assert file_system.cat(path) == b"old"
+
+
+def test_crash_discards_a_native_stream(file_system, path):
+    program = (
+        "import sys, pyarrow.fs\n"
+        "file_system, path = pyarrow.fs.FileSystem.from_uri(sys.argv[1])\n"
+        "stream = file_system.open_output_stream(path, compression='gzip')\n"
+        "stream.write(b'truncated')\n"
+        "sys.exit(7)"
+    )
+    command = [sys.executable, "-c", program, f"fsspec+tidepool://{path}"]
+    assert subprocess.run(command).returncode == 7
+    assert file_system.cat(path) == b"old"
+
+
+def test_exception_from_an_exit_stack_discards_the_file(file_system, path):
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.enter_context(fsspec.open(f"tidepool://{path}", "wb")).write(b"truncated")
+        stack.callback({}.pop, "missing")
+    assert file_system.cat(path) == b"old"
+
+
+def test_successful_exit_warns_of_a_discarded_file(path):
+    with (
+        pytest.warns(UserWarning, match="discarded"),
+        pytest.raises(SystemExit),
+        fsspec.open(f"tidepool://{path}", "wb"),
+    ):
+        sys.exit(0)
+
+
+def test_append_to_a_zip_archive_is_refused(file_system, path):
+    with pytest.raises(tidepool.InvalidArgumentError, match="zip"):
+        file_system.open(path, "ab", compression="zip")
+
+
+@pytest.mark.parametrize("mode", ["ab", "xb"])
+def test_overlapping_writers_in_a_transaction(file_system, dataset, mode):
+    with file_system.transaction:
+        first, second = (file_system.open(f"{dataset}/log", mode) for _ in range(2))
+        first.write(b"first")
+        first.close()
+        with pytest.raises(FileExistsError if mode == "xb" else tidepool.ConflictError):
+            second.close()
+    assert file_system.cat(f"{dataset}/log") == b"first"
+
+
+def test_task_cannot_write_after_its_rollback(file_system, path):
+    with contextlib.suppress(KeyError), file_system.transaction:
+        context = contextvars.copy_context()  # As each of zarr's tasks has.
+        raise KeyError
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(tidepool.InvalidArgumentError, match="rolled back"):
+            pool.submit(context.run, write_url, path, b"new").result()
+        assert file_system.cat(path) == b"old"
+        pool.submit(contextvars.copy_context().run, write_url, path, b"later").result()
+    assert file_system.cat(path) == b"later"
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_worker_process_writes_only_after_the_commit(file_system, path, start_method, is_committed):
+    with ProcessPoolExecutor(1, multiprocessing.get_context(start_method)) as pool:
+        transaction = file_system.start_transaction()
+        error = pool.submit(write_url, path, b"early").exception()
+        transaction.complete(commit=is_committed)
+        assert isinstance(error, tidepool.InvalidArgumentError)
+        assert (pool.submit(write_url, path, b"late").exception() is None) == is_committed
+    assert file_system.cat(path) == (b"late" if is_committed else b"old")
+
+
+def test_earlier_worker_is_refused_only_with_the_instance(file_system, path):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        pool.submit(int).result()
+        with file_system.transaction:
+            pool.submit(write_url, path, b"independent").result()
+            with pytest.raises(tidepool.InvalidArgumentError, match="transaction of process"):
+                pool.submit(file_system.pipe, path, b"new").result()
+    assert file_system.cat(path) == b"independent"
+
+
+def test_signal_handler_commits_by_itself(file_system, dataset, path):
+    def save_and_exit(*_):
+        with (other := fsspec.filesystem("tidepool")).transaction:  # As Lightning does.
+            other.pipe(f"{dataset}/preempted.ckpt", b"state")
+        write_url(f"{dataset}/report", b"preempted")
+        sys.exit(0)
+
+    previous_handler = signal.signal(signal.SIGUSR2, save_and_exit)
+    try:
+        with pytest.raises(SystemExit), file_system.transaction:
+            file_system.pipe(path, b"new")
+            signal.raise_signal(signal.SIGUSR2)
+    finally:
+        signal.signal(signal.SIGUSR2, previous_handler)
+    assert list(file_system.cat(f"{dataset}/*").values()) == [b"old", b"state", b"preempted"]
+
+
+def test_rollback_fails_the_named_draft_that_it_changed(file_system, client, dataset, path):
+    with (
+        pytest.raises(tidepool.ConflictError, match="rolled back"),
+        client.publish(dataset, draft="job", base="latest"),
+        contextlib.suppress(KeyError),
+        file_system.transaction,
+    ):
+        file_system.rm(f"{dataset}@job/a")
+        raise KeyError
+    assert file_system.cat(path) == b"old"
+
+
+def test_transaction_covers_another_spelling_of_its_config(cluster, path, tmp_path):
+    (tmp_path / "link").symlink_to(cluster.client_config.parent)
+    config = tmp_path / "link" / cluster.client_config.name
+    file_system = fsspec.filesystem("tidepool", config=config)
+    with contextlib.suppress(KeyError), file_system.transaction:
+        write_url(path, b"new")
+        raise KeyError
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("suffix", ["", "@job"])
+def test_repeated_move_has_the_same_target(file_system, client, dataset, suffix):
+    file_system.pipe(f"{dataset}/temporary/weights", b"1")
+    for attempt in range(2):
+        with (
+            contextlib.suppress(KeyError),
+            client.publish(dataset, draft="job", base="latest")
+            if suffix
+            else file_system.transaction,
+        ):
+            file_system.mv(f"{dataset}{suffix}/temporary", f"{dataset}{suffix}/final")
+            if attempt == 0:
+                raise KeyError
+    assert file_system.find(dataset) == [f"{dataset}/final/weights"]
