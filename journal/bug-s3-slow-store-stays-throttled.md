@@ -13,3 +13,5 @@
 - **Cost:** A shared queue can be about 5% longer after its first minute.
 - **Test:** `S3ConcurrencyTest.RecoversFromAConstantLatencyOfSeconds` and `RecoversFromAVariableLatencyOfSeconds`.
   `CongestionWindowTest.ASharedQueueStaysShortForAnHour` guards against targets that raise each other.
+
+With MinIO behind a proxy that added 2.5 s, 600 reads of 64 KiB took 34 s. With e71df29, 276 of them ended within 45 s (one run each).
