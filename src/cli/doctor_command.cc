@@ -17,6 +17,7 @@
 #include "control/meta_channel.h"
 #include "io/event_loop.h"
 #include "node/node_config.h"
+#include "rpc/server_roles.h"
 
 namespace tidepool {
 namespace {
@@ -50,7 +51,7 @@ class Examination {
         security_(std::move(security)),
         findings_(findings),
         node_name_(config_.node_name.empty() ? GetHostName() : config_.node_name),
-        rpc_(runtime, security_) {}
+        rpc_(runtime, security_, {.check_server = MakeMetadataServerCheck(config_.metadata)}) {}
 
   // Returns whether the metadata service and the source are usable.
   Task<bool> Run() {

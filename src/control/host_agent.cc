@@ -231,6 +231,7 @@ class HostAgentImpl final : public HostAgent {
     std::string key =
         std::format("{:?}{}{:?}{:?}{}{:?}{}", request.dataset, request.version, request.draft,
                     request.name, request.release_count, request.owner, request.is_owner_admin);
+    key += request.content_id;
     return pin_creations_.Submit(std::move(key), std::move(request));
   }
 

@@ -120,6 +120,7 @@ Task<Status> VerifyNodeCluster(MetaChannel& node, MetaChannel& service,
 
 MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions options)
     : runtime_(runtime),
+      rpc_(rpc),
       options_(std::move(options)),
       service_(
           std::make_unique<MetaChannel>(runtime, rpc, options_.metadata, options_.retry_timeout)),
@@ -169,7 +170,8 @@ Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
                                         .name = request.named_pin,
                                         .id = GenerateId(runtime_.random()),
                                         .version = request.version,
-                                        .draft = request.draft};
+                                        .draft = request.draft,
+                                        .content_id = request.content_id};
   // It repeats only if another client's pin was released and its version collected meanwhile.
   while (!plan && plan.error().code == ErrorCode::kNotFound && group.parent_pin != creation.id) {
     const Result<wire::PinT> pin = co_await FindOrCreatePin(creation, use_node);
@@ -527,10 +529,31 @@ Task<Status> MetaClient::ReleaseHost(std::string host) {
   if (status->needs_recovery)
     co_return MakeError(ErrorCode::kUnavailable, "run `tidepool recover` first");
   const bool is_awaited = std::ranges::contains(status->awaited_hosts, host);
-  const Result<wire::HostRequestT> request =
+  Result<wire::HostRequestT> request =
       co_await service_->Call(kPrepareHostRelease, {.host = host, .is_awaited = is_awaited});
   if (!request) co_return std::unexpected(request.error());
+  if (!is_awaited) {
+    if (Status confirmed = co_await ConfirmStaleGroups(*request); !confirmed) co_return confirmed;
+  }
   co_return DiscardValue(co_await service_->Call(kReleaseHost, *request));
+}
+
+Task<Status> MetaClient::ConfirmStaleGroups(wire::HostRequestT& request) {
+  for (const Address& address : options_.metadata) {
+    MetaChannel channel(runtime_, rpc_, {address}, 0s);
+    channel.set_cluster_id(service_->cluster_id());
+    const Result<wire::HostRequestT> reply =
+        co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
+                             channel.Call(kPrepareHostRelease, {.host = request.host}));
+    if (!IsFinal(reply)) continue;
+    if (!reply) co_return std::unexpected(reply.error());
+    std::erase_if(request.groups, [&](const wire::PinGroupT& group) {
+      return !std::ranges::contains(reply->groups, group.id, &wire::PinGroupT::id);
+    });
+  }
+  if (!request.groups.empty()) co_return {};
+  co_return MakeError(ErrorCode::kConflict, "no pin of host {:?} is stale at every metadata node",
+                      request.host);
 }
 
 Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {

@@ -144,8 +144,11 @@ class MetaClient {
   Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
   Task<Status> RefreshMembers(MetaChannel& channel);
   Task<> SynchronizeDirectPins();
+  // Removes the groups from `request` that any metadata node that answers does not find stale.
+  Task<Status> ConfirmStaleGroups(wire::HostRequestT& request);
 
   Runtime& runtime_;
+  RpcClient& rpc_;
   MetaClientOptions options_;
   std::unique_ptr<MetaChannel> service_;
   std::unique_ptr<MetaChannel> node_;

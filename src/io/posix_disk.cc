@@ -122,11 +122,11 @@ Status RenameFile(const std::string& from, const std::string& to, RenameMode mod
   });
 }
 
-// Returns the mode of `path` if it is a directory that a group shares: setgid and group-writable.
+// Returns the mode of `path` if it is a directory that a group shares: see posix_disk.h.
 std::optional<mode_t> FindSharedMode(const std::filesystem::path& path) {
-  constexpr mode_t kSharedBits = S_ISGID | S_IWGRP;
   struct stat status{};
-  if (stat(path.c_str(), &status) != 0 || (status.st_mode & kSharedBits) != kSharedBits)
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_ISGID) == 0 ||
+      (status.st_mode & (S_IWGRP | S_ISVTX)) == 0)
     return std::nullopt;
   return status.st_mode & ALLPERMS;
 }

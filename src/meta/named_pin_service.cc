@@ -5,6 +5,7 @@
 
 #include "control/protocol.h"
 #include "meta/process_pin_service.h"
+#include "meta/version_service.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -46,6 +47,11 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
   }
   const Result<const VersionRecord*> version = state.ResolveVersion(request.version, request.draft);
   if (!version) return std::unexpected(version.error());
+  if (!request.content_id.empty() && request.content_id != GetContentId(**version)) {
+    return MakeError(ErrorCode::kConflict,
+                     "version {} of dataset '{}' has the content id {}, not {:.64}",
+                     (*version)->number, state.name, GetContentId(**version), request.content_id);
+  }
   if (request.release_count != state.head.release_count)
     return wire::PinListT{.release_count = state.head.release_count};
   const auto pin_count =

@@ -203,6 +203,24 @@ TEST_F(PinTest, CloseWhileTheNodeIsDownTakesEffectWithoutTheClient) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(PinTest, HostThatOneMetadataNodeHearsKeepsItsPins) {
+  Require(reader.Open({kDataset}));
+  for (const char* name : {"meta-0", "meta-1"}) {
+    simulator.network().Block("host", name);
+    simulator.RunFor(1min);
+    EXPECT_THAT(Run(client.ReleaseHost("host")), FailsWith(ErrorCode::kConflict));
+    simulator.network().Unblock("host", name);
+    simulator.RunFor(1min);
+  }
+  EXPECT_THAT(ListPins(), SizeIs(1));
+}
+
+TEST_F(PinTest, OpenOfOtherContentCreatesNoNamedPin) {
+  EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .named_pin = "run", .content_id = "other"})),
+              FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
 TEST_F(PinTest, FullSourceRefusesOnlyHostsThatARecoveryWouldNotKnow) {
   source_machine.file_system().conditions().is_full = true;
   EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());

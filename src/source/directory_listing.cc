@@ -12,6 +12,7 @@ namespace {
 
 // Below the kernel's limit of 40 symbolic links in a path, so that a cycle is reported.
 constexpr size_t kMaxDepth = 32;
+constexpr int kBlobDepth = 3;  // DATASET/SHARD/ATTEMPT/
 
 // One page of a depth-first walk. Directory names carry a trailing slash, which makes their order
 // the byte order of keys.
@@ -56,8 +57,10 @@ struct PageWalk {
   }
 
   Task<Status> VisitDirectory(std::string directory, size_t depth) {
+    // A publisher can nest directories without a limit, or make one unreadable.
+    const std::optional<BlobPath> path = FindBlobPath(root, directory);
+    if (path && std::ranges::count(path->relative_path, '/') > kBlobDepth) co_return {};
     if (depth > kMaxDepth) {
-      if (FindBlobPath(root, directory)) co_return {};
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "{:?} is more than {} levels deep or is a cycle of symbolic links",
                           directory, kMaxDepth);

@@ -20,6 +20,9 @@ class ProbingBackend final : public SourceBackend {
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     if (Status status = co_await RunProbes(options); !status) co_return status;
     options.checksum = *checksum_;
+    // A blob never changes, so a policy can require the condition of every publisher.
+    if (key.starts_with(std::format("{}{}", key_prefix_, kDatasetsPrefix)))
+      options.if_absent = true;
     co_return co_await backend_->Put(std::move(key), std::move(parts), options);
   }
 

@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/serialization.h"
 #include "rpc/rpc_client.h"
+#include "rpc/server_roles.h"
 #include "source/source_rpc.h"
 
 namespace tidepool {
@@ -58,7 +59,9 @@ std::vector<uint32_t> GetPartSizes(std::span<const ReadDestination> destinations
 class SourceServerBackend final : public SourceBackend {
  public:
   SourceServerBackend(Runtime& runtime, Address address, Security security)
-      : runtime_(runtime), address_(std::move(address)), rpc_(runtime, std::move(security)) {}
+      : runtime_(runtime),
+        address_(std::move(address)),
+        rpc_(runtime, std::move(security), {.check_server = CheckSourceServer}) {}
 
   Task<Status> Read(BackendRead read) override {
     const auto tracked = TrackCall();
