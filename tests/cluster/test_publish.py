@@ -239,6 +239,11 @@ def test_file_that_moves_into_a_listed_directory_is_not_omitted(start_cluster, t
     cluster.run("ls", "model", exit_code=3)
 
 
+def restore_hangup():
+    """The tests may run under `nohup`."""
+    signal.signal(signal.SIGHUP, signal.SIG_DFL)
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_signal_before_a_short_publish_publishes_nothing(cluster, dataset, tmp_path, signal_number):
     directory = write_tree(tmp_path / "input", {"key": b"content"})
@@ -247,7 +252,9 @@ def test_signal_before_a_short_publish_publishes_nothing(cluster, dataset, tmp_p
     cluster.publish(dataset, {"key": b"first"})
     for _ in range(5):  # A call that happens to be slow also notices the signal.
         with (
-            cluster.spawn("publish", dataset, directory, "--config", config) as publisher,
+            cluster.spawn(
+                "publish", dataset, directory, "--config", config, preexec_fn=restore_hangup
+            ) as publisher,
             config.open("w") as file,
         ):
             publisher.send_signal(signal_number)
