@@ -68,6 +68,7 @@ Task<Status> DraftWriter::RemoveBaseObjects(std::string prefix) {
         "a mirror with the prefix {:?} would remove every key that starts with it: pass {:?}",
         prefix, prefix + '/');
   }
+  summary_.has_mirror = true;
   if (!base_) co_return {};
   AddUnchangedPattern(prefix);
   FragmentWriter removals(uploader_);

@@ -116,7 +116,7 @@ Task<Status> DraftWriter::AddStoredObject(StoredObject object) {
   if (Status status = ValidateKey(object.key); !status) co_return status;
   co_return (co_await WaitUntilWritable()).transform([&] {
     for (const SegmentPtr& segment : object.segments) {
-      if (!segment->blob.store.empty()) in_place_hash_ += segment->GetId().low;
+      if (!segment->blob.store.empty()) summary_.in_place_hash += segment->GetId().low;
     }
     fragment_.AddStoredObject(std::move(object));
   });
@@ -176,7 +176,7 @@ Task<Status> DraftWriter::Finish() {
   }
   Status status = co_await context_.meta.FinishWriter(
       info_.dataset, info_.attempt, writer_, *finished_fragment_,
-      {std::from_range, unchanged_patterns_}, in_place_hash_);
+      {std::from_range, unchanged_patterns_}, summary_);
   is_finish_recorded_ = status.has_value();
   co_return status;
 }

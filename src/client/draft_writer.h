@@ -95,7 +95,7 @@ class DraftWriter {
   std::set<std::string> unchanged_patterns_;
   ManifestPagePtr preview_root_;  // The merge of `previewed_fragment_` over the base.
   ManifestRoot previewed_fragment_;
-  uint64_t in_place_hash_ = 0;  // See WriterRequest in control.fbs.
+  WriterSummary summary_;
   bool is_writable_ = true;
   size_t incomplete_batch_count_ = 0;
   std::optional<ManifestRoot> finished_fragment_;

@@ -423,13 +423,14 @@ Task<Result<DraftInfo>> MetaClient::JoinDraft(std::string dataset, std::string a
 Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, std::string writer,
                                       std::string fragment,
                                       std::vector<std::string> unchanged_patterns,
-                                      uint64_t in_place_hash) {
+                                      WriterSummary summary) {
   wire::WriterRequestT request{.dataset = std::move(dataset),
                                .attempt = std::move(attempt),
                                .writer = std::move(writer),
                                .fragment = std::move(fragment),
                                .unchanged_patterns = std::move(unchanged_patterns),
-                               .in_place_hash = in_place_hash};
+                               .in_place_hash = summary.in_place_hash,
+                               .has_mirror = summary.has_mirror};
   co_return DiscardValue(co_await service_->Call(kFinishWriter, std::move(request)));
 }
 

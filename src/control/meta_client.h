@@ -62,6 +62,12 @@ struct ReadPlan {
 using DraftRequest = wire::DraftRequestT;
 using DraftInfo = wire::DraftT;
 
+// See WriterRequest in control.fbs.
+struct WriterSummary {
+  uint64_t in_place_hash = 0;
+  bool has_mirror = false;
+};
+
 // The client of the metadata service. Calls fail over between metadata nodes and are retried
 // without taking effect twice. After a retryable error or a cancellation, the operation may still
 // take effect. Not thread-safe; `runtime` and `rpc` must outlive it.
@@ -95,7 +101,7 @@ class MetaClient {
   // kConflict if the attempt was fenced or the writer finished with another fragment.
   Task<Status> FinishWriter(std::string dataset, std::string attempt, std::string writer,
                             std::string fragment, std::vector<std::string> unchanged_patterns = {},
-                            uint64_t in_place_hash = 0);
+                            WriterSummary summary = {});
   // See Draft::Commit. Unless `writers` are the finished writers, it fails with kConflict and the
   // draft stays open.
   Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,

@@ -40,15 +40,25 @@ const VersionRecord* FindExpectedVersion(const DatasetState& state, const DraftR
   return version != nullptr && version->state < VersionState::kCollecting ? version : nullptr;
 }
 
-// Returns the fragments and expectations of `names`, which must be the `finished` writers.
+// Returns the fragments and expectations of the request's writers, which must be the `finished`
+// ones.
 Result<CommitInputs> SelectWriters(const std::map<std::string, wire::WriterRequestT>& finished,
-                                   const std::vector<std::string>& names) {
+                                   const DraftRecord& draft, const wire::CommitRequestT& request) {
+  const std::vector<std::string>& names = request.writers;
+  const bool has_latest_base =
+      draft.base_version != 0 && draft.base_version == draft.GetExpectedVersion();
   CommitInputs inputs;
   for (const std::string& name : names) {
     if (!finished.contains(name))
       return MakeError(ErrorCode::kConflict, "cannot commit: writer {:?} has not finished", name);
   }
   for (const auto& [name, writer] : finished) {
+    if (writer.has_mirror && request.should_rebase && !has_latest_base) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "cannot rebase the mirror of writer {:?}: begin the draft with the base \"latest\"",
+          name);
+    }
     inputs.unchanged_patterns.append_range(writer.unchanged_patterns);
     if (std::ranges::binary_search(names, name)) {
       inputs.fragments.emplace_back(name, writer.fragment);
@@ -356,7 +366,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
   if (!draft) co_return std::unexpected(draft.error());
   const auto writers = co_await ReadWriters(request.attempt);
   if (!writers) co_return std::unexpected(writers.error());
-  Result<CommitInputs> inputs = SelectWriters(writers->requests, request.writers);
+  Result<CommitInputs> inputs = SelectWriters(writers->requests, **draft, request);
   const auto refuse_writers = [&](DatasetTransaction& transaction) -> Result<bool> {
     const auto open_draft = FindOpenDraft(transaction.state(), request.attempt);
     if (!open_draft) return std::unexpected(open_draft.error());

@@ -178,3 +178,12 @@ def test_block_repeats_a_failed_commit_with_its_arguments(client, dataset, begin
         client.join_draft(draft.handle, "other").finish()
     assert draft.published.is_partial
     assert read_objects(client, dataset) == OBJECTS | {"new": b""}
+
+
+@pytest.mark.parametrize("base", [None, 1])
+def test_mirror_is_rebased_only_from_latest(begin_draft, tmp_path, base):
+    commit_object(begin_draft(), "logs/added")
+    draft = begin_draft(base)
+    draft.write_directory(write_tree(tmp_path, {"new": b""}), "logs/", mirror=True)
+    with pytest.raises(tidepool.InvalidArgumentError, match='the base "latest"'):
+        draft.commit(rebase=True)
