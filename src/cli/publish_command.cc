@@ -9,6 +9,9 @@
 namespace tidepool {
 namespace {
 
+// The writer name by which a committer declares that its directory is empty on purpose.
+constexpr std::string_view kCommitOnlyWriter = "commit";
+
 struct PublishArguments {
   DraftArguments draft;
   std::string directory;
@@ -39,7 +42,12 @@ Status WriteObjects(Draft& draft, const PublishArguments& arguments) {
   if (has_other_changes && !arguments.is_mirror &&
       std::filesystem::is_directory(arguments.directory) &&
       std::filesystem::is_empty(arguments.directory)) {
-    return {};
+    if (!arguments.removed_keys.empty() || arguments.draft.options.writer == kCommitOnlyWriter)
+      return {};
+    return MakeError(ErrorCode::kNotFound,
+                     "no file exists below the directory {0:?}: to commit without adding objects, "
+                     "pass --writer {1}, and replace {2:?} by {1} in --commit-writers",
+                     arguments.directory, kCommitOnlyWriter, arguments.draft.options.writer);
   }
   ProgressBar bar("Publishing");
   if (arguments.is_mirror)

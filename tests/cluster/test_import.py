@@ -67,6 +67,15 @@ def test_version_survives_overwritten_originals(
     assert s3_cluster.download(dataset, tmp_path, host=1) == OBJECTS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original is the only copy")
+def test_version_survives_an_expired_original(s3_cluster, minio, buckets, dataset):
+    location = upload_objects(minio, buckets["versioned"], dataset, {"key": b"content"})
+    s3_cluster.run("import", dataset, location)
+    s3, original = minio.make_client(), {"Bucket": buckets["versioned"], "Key": f"{dataset}/key"}
+    s3.delete_object(**original, VersionId=s3.head_object(**original)["VersionId"])
+    assert s3_cluster.run("cat", f"{dataset}/key").stdout == b"content"
+
+
 def test_https_bucket_as_source_and_import_root(start_cluster, tmp_path):
     with run_minio(tmp_path / "minio", use_tls=True) as minio:
         bucket = minio.create_bucket(is_versioned=True)
@@ -280,7 +289,7 @@ def test_zero_padded_shard_index_is_decimal(cluster, dataset, tmp_path):
         draft = ["--draft=import", f"--attempt={index}", "--writer=0"]
         shard = [f"--shard-index={index}", "--shard-count=12", "--no-commit"]
         cluster.run("import", dataset, originals, *draft, *shard)
-        cluster.publish(dataset, {}, *draft[:2], "--writer=1", "--commit-writers=0,1")
+        cluster.publish(dataset, {}, *draft[:2], "--writer=commit", "--commit-writers=0,commit")
         return cluster.run_json("ls", dataset)
 
     assert list_shard("010") == list_shard("10")

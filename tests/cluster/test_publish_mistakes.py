@@ -58,6 +58,22 @@ def test_writer_with_an_empty_directory_does_not_finish(cluster, dataset, tmp_pa
     cluster.run("publish", dataset, tmp_path, *shared, *commit, exit_code=5)
 
 
+@pytest.mark.parametrize(("writer", "objects"), [("0", {"rank-0": b"0"}), ("commit", {})])
+def test_only_the_writer_named_commit_may_add_nothing(cluster, dataset, tmp_path, writer, objects):
+    shared = ["--draft=step", "--attempt=first"]
+    directory = write_tree(tmp_path / "input", OBJECTS)
+    cluster.run("publish", dataset, directory, *shared, "--writer=1", "--no-commit")
+    (tmp_path / "empty").mkdir()
+    commit = ["--writer=0", "--commit-writers=0,1"]
+
+    result = cluster.run("publish", dataset, tmp_path / "empty", *shared, *commit, exit_code=3)
+
+    assert "--writer commit" in result.stderr
+    commit = [f"--writer={writer}", f"--commit-writers={writer},1"]
+    assert cluster.publish(dataset, objects, *shared, *commit) == 1
+    assert cluster.download(dataset, tmp_path / "output") == OBJECTS | objects
+
+
 @pytest.mark.parametrize("command", ["publish", "import"])
 @pytest.mark.parametrize(
     ("name", "create_entry"),
