@@ -6,6 +6,8 @@ import itertools
 import json
 import shutil
 
+import pytest
+
 from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, send_http_request, wait_until
 from tests.support.etcd import find_leader, get_member_status, get_revision, run_etcdctl
 
@@ -264,6 +266,18 @@ def test_nospace_alarm_is_reported_until_the_quota_is_raised(start_cluster):
     restart_with_quota(cluster, 64 * 2**20)
     wait_until(lambda: cluster.run("status", exit_code=None).returncode == 0)
     wait_until(lambda: cluster.run("cat", "tokens/key", exit_code=None).stdout == b"value")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion needs a put")
+def test_version_can_be_deleted_from_a_full_catalog(start_cluster):
+    cluster = start_cluster("--set=client.metadata_timeout=5s", host_count=1)
+    meta = cluster.processes["meta-0"]
+    cluster.publish("tokens", {"key": b"value"})
+    write_values(cluster, map(str, range(32)))
+    restart_with_quota(cluster, 4 * 2**20)
+    wait_until(lambda: b"NOSPACE" in send_http_request(meta.metrics_address, "/readyz")[1])
+
+    cluster.run("delete", "tokens@1")
 
 
 def test_history_is_compacted(start_cluster):

@@ -57,3 +57,12 @@ def test_documented_download_replaces_an_earlier_version(gateway, cluster, datas
         command = example.replace("tokens/7", f"{dataset}/{number}").split()
         subprocess.check_call([*command, "--endpoint-url", gateway.endpoint], cwd=tmp_path)
         assert read_tree(tmp_path) == {"tokens/key": content}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sync keeps a file of equal size")
+def test_aws_sync_replaces_an_earlier_version(gateway, cluster, dataset, tmp_path):
+    command = ["aws", "--no-sign-request", "--endpoint-url", gateway.endpoint, "s3", "sync"]
+    for content in (b"1", b"2"):
+        number = cluster.publish(dataset, {"key": content})
+        subprocess.check_call([*command, f"s3://{dataset}/{number}/", tmp_path])
+    assert read_tree(tmp_path) == {"key": b"2"}

@@ -5,6 +5,8 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from tests.support.cluster import wait_until
 from tests.support.servers import run_server
 
@@ -58,6 +60,26 @@ def test_a_reused_number_does_not_serve_the_lost_version(start_cluster, tmp_path
                 assert gateway.send_request("GET", path, rest | condition).status == 412
             condition = {"If-Match": gateway.send_request("HEAD", path).headers["ETag"]}
             assert gateway.send_request("GET", path, rest | condition).body == b"-new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records the lost version")
+def test_a_new_gateway_does_not_continue_the_download_of_a_lost_version(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+
+    def read_through_new_gateway(byte_range):
+        with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+            return gateway.send_request("GET", "/tokens/2/key", {"Range": f"bytes={byte_range}"})
+
+    cluster.publish("tokens", {"key": b"one-one"})
+    cluster.stop()
+    shutil.copytree(cluster.processes["source"].directory / "data", tmp_path / "backup")
+    cluster.start()
+    cluster.publish("tokens", {"key": b"old-old"})
+    first_part = read_through_new_gateway("0-2").body
+    restore_source(cluster, tmp_path / "backup")
+    cluster.publish("tokens", {"key": b"new-new"})
+
+    assert first_part + read_through_new_gateway("3-").body != b"old-new"
 
 
 def test_an_open_version_is_readable_without_the_metadata_service(start_cluster, dataset):

@@ -1,0 +1,7 @@
+# An open fails while its node is down and the source refuses requests (open)
+
+- **Found by:** a model-run reading of [the pin roster](pin-roster.md), which lists it as a cost.
+- **Symptom:** With a killed node and `error_fraction = 1`, an open ends with a retryable error. With the node running, it succeeds.
+- **Cause:** A client without a node must enter the roster, which is a write to the source, before its pin is acknowledged.
+- **Options, none built:** Acknowledging without the write loses the pin if etcd rolls back. Waiting without a limit ignores `metadata_timeout`.
+- **Test:** `test_service_limits.py::test_version_opens_while_the_source_refuses_requests`, expected to fail without the node.

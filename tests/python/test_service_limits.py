@@ -1,0 +1,96 @@
+"""Opens and operator's commands when the source, a certificate or a reply reaches its limit."""
+
+import base64
+import datetime
+import functools
+import itertools
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.cluster import send_http_request, wait_until
+from tests.support.etcd import run_etcdctl
+
+
+@pytest.mark.parametrize(
+    "is_node_running",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a direct pin needs a roster write"
+            ),
+        ),
+    ],
+)
+def test_version_opens_while_the_source_refuses_requests(start_cluster, is_node_running):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"key": b"value"})
+    cluster.run("cat", "tokens/key")
+    if not is_node_running:
+        cluster.processes["host-0"].kill()
+        config = cluster.client_config
+        config.write_text('metadata_timeout = "3s"\n' + config.read_text())
+    cluster.set_source_limits("error_fraction = 1")
+
+    result = cluster.run("ls", "tokens@1", exit_code=None)
+
+    cluster.set_source_limits("")
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="established connections are not verified again")
+def test_status_fails_after_the_source_certificate_expires(start_cluster):
+    cluster = start_cluster("--secure", host_count=1)
+    expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=8)
+    command = "openssl x509 -in source.crt -CA ca.crt -CAkey ca.key -out source.new -not_after"
+    arguments = [*command.split(), f"{expiration:%Y%m%d%H%M%SZ}"]
+    subprocess.run(arguments, cwd=cluster.credentials, check=True)
+    (cluster.credentials / "source.new").replace(cluster.credentials / "source.crt")
+    cluster.processes["source"].restart()
+    cluster.publish("tokens", {"key": b"value"})
+
+    wait_until(lambda: "expired" in cluster.run("verify", "tokens", exit_code=None).stderr)
+
+    assert cluster.run("status", exit_code=None).returncode != 0
+
+
+def copy_named_pin(member, dataset, copy_count):
+    """Writes copies of the dataset's one pin record, with names of the maximum length, to etcd."""
+    prefix = f"tidepool/records/{dataset}/pins/"
+    record = json.loads(run_etcdctl([member], "get", "--prefix", "--print-value-only", prefix))
+
+    def make_put(index):
+        value = json.dumps(
+            record | {"id": f"{index:032}", "name": f"p{index:0254}", "owner": "o" * 64}
+        )
+        fields = {"key": f"{prefix}{index:032}", "value": value}
+        return {name: base64.b64encode(text.encode()).decode() for name, text in fields.items()}
+
+    send_request = functools.partial(send_http_request, member.address, "/v3/kv/txn", method="POST")
+
+    def write_records(indices):
+        body = json.dumps({"success": [{"request_put": make_put(index)} for index in indices]})
+        wait_until(lambda: send_request(body=body)[0] == 200)
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(write_records, itertools.batched(range(copy_count), 128)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list of pins is a single reply")
+def test_pins_that_exceed_one_reply_are_listed(start_cluster):
+    cluster = start_cluster(host_count=1)
+    member = cluster.processes["etcd-0"]
+    datasets = [letter * 63 for letter in "abcde"]
+    for dataset in datasets:
+        cluster.publish(dataset, {"key": b"value"})
+        cluster.run("pin", "create", dataset, "original")
+    cluster.stop("--only", "meta")
+    for dataset in datasets:
+        copy_named_pin(member, dataset, copy_count=9_999)
+    cluster.start("--only", "meta")
+
+    assert len(cluster.run_json("pin", "list")) == 50_000
