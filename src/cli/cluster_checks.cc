@@ -21,6 +21,7 @@ constexpr Duration kMaxS3ClockOffset = 15min;
 struct MetadataReply {
   wire::ClusterDescriptionT cluster;
   Duration clock_offset{};  // The least that the reply proves. Positive if this host is ahead.
+  std::string epoch_id;
 };
 
 Task<Result<MetadataReply>> DescribeCluster(Runtime& runtime, RpcClient& rpc, Address address,
@@ -32,7 +33,8 @@ Task<Result<MetadataReply>> DescribeCluster(Runtime& runtime, RpcClient& rpc, Ad
   const WallTime remote_time(cluster->time_ms * 1ms);
   const WallTime end_time = std::max(start_time, runtime.clock().GetWallTime());
   co_return MetadataReply{*std::move(cluster),
-                          std::clamp(remote_time, start_time, end_time) - remote_time};
+                          std::clamp(remote_time, start_time, end_time) - remote_time,
+                          channel.epoch_id()};
 }
 
 Finding CheckClockOffset(Duration offset, const Address& address) {
@@ -47,11 +49,17 @@ Finding CheckClockOffset(Duration offset, const Address& address) {
                      FormatDuration(magnitude), offset > 0s ? "ahead of" : "behind", address);
 }
 
-Finding CompareClusters(const wire::ClusterDescriptionT& expected,
-                        const wire::ClusterDescriptionT& actual, const Address& address) {
+Finding CompareClusters(const MetadataReply& first_reply, const MetadataReply& reply,
+                        const Address& address) {
+  const wire::ClusterDescriptionT& expected = first_reply.cluster;
+  const wire::ClusterDescriptionT& actual = reply.cluster;
   if (actual.cluster_id != expected.cluster_id) {
     return MakeFinding(Severity::kFailure, "{} serves cluster {}, and another node cluster {}",
                        address, actual.cluster_id, expected.cluster_id);
+  }
+  if (reply.epoch_id != first_reply.epoch_id) {
+    return MakeFinding(Severity::kFailure, "{} and another node serve two copies of cluster {}",
+                       address, actual.cluster_id);
   }
   if (actual.grants_hash != expected.grants_hash)
     return MakeFinding(Severity::kWarning, "{} has other [[grants]] than another node", address);
@@ -80,10 +88,12 @@ Task<MetadataFindings> CheckMetadata(Runtime& runtime, RpcClient& rpc,
   const std::vector<Result<MetadataReply>> replies = co_await WhenAll(std::move(calls));
 
   MetadataFindings findings{.clock = MakeFinding(Severity::kSkipped, "no metadata node answers")};
+  const auto first_reply =
+      std::ranges::find_if(replies, [](const auto& reply) { return reply.has_value(); });
   Duration max_offset = Duration::min();
   for (const auto& [address, reply] : std::views::zip(addresses, replies)) {
     if (reply && !findings.cluster) findings.cluster = reply->cluster;
-    const Finding finding = reply ? CompareClusters(*findings.cluster, reply->cluster, address)
+    const Finding finding = reply ? CompareClusters(**first_reply, *reply, address)
                                   : Finding{Severity::kWarning, reply.error().message};
     if (finding.severity > findings.service.severity) findings.service = finding;
     if (reply && std::chrono::abs(reply->clock_offset) > max_offset) {

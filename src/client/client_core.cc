@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "control/meta_channel.h"
 #include "rpc/server_roles.h"
 
 namespace tidepool {
@@ -11,6 +12,7 @@ namespace {
 
 // The host's node routes most reads, so the client's own member list may lag.
 constexpr Duration kMemberRefreshInterval = 5s;
+constexpr Duration kLocationRefreshInterval = 10s;
 constexpr Duration kConnectRetryInterval = 100ms;
 // Longer than a failover between metadata nodes.
 constexpr Duration kOpenWarningDelay = 5s;
@@ -180,6 +182,8 @@ Result<ClientContext> ClientCore::GetContext(const std::string& source_location)
                                                 : GetHostName(config_, environment_),
                                .activity = &activity_.recorder()});
     host_cache_.SetEngine(*engine_);
+    if (!config_.source.has_location() && !source_config->endpoints.empty())
+      tasks_.Spawn(FollowSourceMoves(source_config->identity.cluster_id));
     tasks_.Spawn([this]() -> Task<> {
       while (true) {
         co_await runtime_.clock().Sleep(kMemberRefreshInterval);
@@ -188,6 +192,7 @@ Result<ClientContext> ClientCore::GetContext(const std::string& source_location)
     });
   }
   source_->SetIdentity(source_config->identity);
+  source_->MoveEndpoints(source_config->endpoints);
   return ClientContext{.runtime = runtime_,
                        .config = config_,
                        .post = environment_.post,
@@ -217,6 +222,22 @@ void ClientCore::SetMembers(MemberListPtr members) {
   if (members == members_ || config_.bypasses_caches) return;
   members_ = std::move(members);
   engine_->SetPlacement(std::make_shared<const Placement>(members_));
+}
+
+Task<> ClientCore::FollowSourceMoves(std::string cluster_id) {
+  MetaChannel service(runtime_, rpc_, config_.metadata, kLocationRefreshInterval);
+  service.set_cluster_id(std::move(cluster_id));
+  const SourceStatistics& statistics = source_->statistics();
+  while (true) {
+    const uint64_t retry_count = statistics.retry_count.value();
+    co_await clock().Sleep(kLocationRefreshInterval);
+    if (statistics.retry_count.value() == retry_count) continue;
+    const Result<SourceConfig> source_config =
+        (co_await service.Call(kDescribeCluster, {})).and_then([&](const auto& cluster) {
+          return ApplySourceLocation(config_.source, cluster.source);
+        });
+    if (source_config) source_->MoveEndpoints(source_config->endpoints);
+  }
 }
 
 Task<> ClientCore::RefreshMembers() {

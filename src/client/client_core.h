@@ -52,6 +52,8 @@ class ClientCore {
                                                          std::string writer);
   void SetMembers(MemberListPtr members);
   Task<> RefreshMembers();
+  // Asks for the source's location while requests to it fail, because an endpoint may have moved.
+  Task<> FollowSourceMoves(std::string cluster_id);
 
   Runtime& runtime_;
   ClientConfig config_;

@@ -22,6 +22,7 @@ constexpr auto kActions = std::to_array<MethodAction>({
     {kJoinDraft.GetId(), "join_draft"},
     {kFinishWriter.GetId(), "finish_writer"},
     {kCommitDraft.GetId(), "commit"},
+    {kCommitDraftWithOptions.GetId(), "commit"},
     {kAbortDraft.GetId(), "abort_draft"},
     {kDeleteVersion.GetId(), "delete"},
     {kSetRetention.GetId(), "set_retention"},

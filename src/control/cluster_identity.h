@@ -11,6 +11,9 @@ namespace tidepool {
 
 // Served by both the metadata service and the host agent.
 inline constexpr ControlMethod<wire::EmptyT, wire::ClusterIdentityT> kIdentifyCluster{42};
+// The same method of the metadata service, with the optional request that only it reads.
+inline constexpr ControlMethod<wire::ClusterIdentityT, wire::ClusterIdentityT> kConfirmCluster{
+    kIdentifyCluster.index};
 
 // The payload of a caller that has found no serving metadata node. It matches no cluster.
 inline constexpr std::string_view kUnknownClusterId = "unknown";

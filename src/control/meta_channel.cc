@@ -5,8 +5,6 @@
 #include <ranges>
 #include <utility>
 
-#include "control/cluster_identity.h"
-
 namespace tidepool {
 namespace {
 
@@ -21,6 +19,27 @@ constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 8s;
 constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
+
+bool IsServing(const Result<wire::ClusterIdentityT>& reply) {
+  return reply && !reply->cluster_id.empty();
+}
+
+Status CompareIdentities(const std::vector<Address>& addresses,
+                         const std::vector<Result<wire::ClusterIdentityT>>& replies) {
+  const size_t first = std::ranges::find_if(replies, IsServing) - replies.begin();
+  for (size_t index = first + 1; index < replies.size(); ++index) {
+    if (!IsServing(replies[index])) continue;
+    const wire::ClusterIdentityT& expected = *replies[first];
+    const wire::ClusterIdentityT& actual = *replies[index];
+    if (actual.cluster_id == expected.cluster_id && actual.epoch_id == expected.epoch_id) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'metadata' names two clusters: {} serves cluster {}, and {} {}cluster {}",
+                     addresses[first], expected.cluster_id, addresses[index],
+                     actual.cluster_id == expected.cluster_id ? "another copy of " : "",
+                     actual.cluster_id);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -58,6 +77,8 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     if (cluster_id_.empty() && resolves_cluster_id_)
       resolved = co_await ResolveClusterId(get_timeout(), ping_timeout);
     const size_t index = server_index_;
+    if (resolved && !cluster_id_.empty() && unverified_indexes_.contains(index))
+      resolved = co_await VerifyServer(index, get_timeout(), ping_timeout);
     const Address& address = addresses_[index];
     Result<Message> reply = resolved.transform([] { return Message{}; });
     if (resolved) {
@@ -93,36 +114,97 @@ Task<Result<Message>> MetaChannel::CallServer(Address address, Method method, Me
                  MonitorServer(address, ping_timeout));
 }
 
-Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeout) {
-  std::vector<Task<Result<Message>>> calls;
-  calls.reserve(addresses_.size());
-  const Message request{.header = Serialize(wire::EmptyT{})};
-  for (const Address& address : addresses_)
-    calls.push_back(CallServer(address, kIdentifyCluster.GetId(), request, timeout, ping_timeout));
-  const std::vector<Result<Message>> messages = co_await WhenAll(std::move(calls));
-  const std::vector replies(std::from_range,
-                            messages | std::views::transform(DecodeReply<wire::ClusterIdentityT>));
-  if (!cluster_id_.empty()) co_return {};  // A concurrent call has resolved it.
+Task<MetaChannel::Identity> MetaChannel::IdentifyServer(size_t index,
+                                                        wire::ClusterIdentityT request,
+                                                        Duration timeout, Duration ping_timeout) {
+  const Message message{.header = Serialize(request)};
+  co_return DecodeReply<wire::ClusterIdentityT>(co_await CallServer(
+      addresses_[index], kConfirmCluster.GetId(), message, timeout, ping_timeout));
+}
 
-  std::optional<size_t> answering_index;
-  std::optional<size_t> serving_index;
-  for (size_t offset = 0; offset < replies.size(); ++offset) {
-    const size_t index = (server_index_ + offset) % replies.size();
-    if (!replies[index]) continue;
-    answering_index = answering_index.value_or(index);
-    if (replies[index]->cluster_id.empty()) continue;
-    const size_t first = serving_index.value_or(index);
-    serving_index = first;
-    if (replies[index]->cluster_id != replies[first]->cluster_id) {
-      co_return MakeError(ErrorCode::kInvalidArgument,
-                          "'metadata' names two clusters: {} serves cluster {}, and {} cluster {}",
-                          addresses_[first], replies[first]->cluster_id, addresses_[index],
-                          replies[index]->cluster_id);
+Task<Result<std::vector<MetaChannel::Identity>>> MetaChannel::IdentifyServers(
+    Duration timeout, Duration ping_timeout) {
+  const size_t count = addresses_.size();
+  std::vector<Identity> replies(count);
+  std::ignore = co_await ForEachConcurrently(count, count, [&](size_t index) -> Task<Status> {
+    replies[index] = co_await IdentifyServer(index, {}, timeout, ping_timeout);
+    co_return {};
+  });
+  if (CompareIdentities(addresses_, replies)) co_return replies;
+  // During a recovery, a server may not have noticed the end of its epoch.
+  std::ignore = co_await ForEachConcurrently(count, count, [&](size_t index) -> Task<Status> {
+    if (!IsServing(replies[index])) co_return {};
+    const wire::ClusterIdentityT request{.epoch_id = replies[index]->epoch_id};
+    replies[index] = co_await IdentifyServer(index, request, timeout, ping_timeout);
+    if (replies[index] && replies[index]->epoch_id != request.epoch_id) replies[index].emplace();
+    co_return {};
+  });
+  co_return CompareIdentities(addresses_, replies).transform([&] { return std::move(replies); });
+}
+
+Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeout) {
+  const Result<std::vector<Identity>> replies = co_await IdentifyServers(timeout, ping_timeout);
+  if (!cluster_id_.empty()) co_return {};  // A concurrent call has resolved it.
+  if (!replies) co_return std::unexpected(replies.error());
+
+  wire::ClusterIdentityT identity;
+  std::set<Address> known_addresses;
+  unverified_indexes_.clear();
+  for (const auto& [index, reply] : std::views::enumerate(*replies)) {
+    if (!IsServing(reply)) {
+      unverified_indexes_.insert(index);
+      continue;
     }
+    identity.cluster_id = reply->cluster_id;
+    identity.epoch_id = reply->epoch_id;
+    identity.metadata.push_back(addresses_[index]);
+    known_addresses.insert(addresses_[index]);
+    known_addresses.insert_range(reply->metadata);
   }
-  if (!answering_index) co_return std::unexpected(replies[server_index_].error());
-  server_index_ = *answering_index;
-  if (serving_index) cluster_id_ = replies[*serving_index]->cluster_id;
+  const size_t known_count = std::ranges::count_if(
+      addresses_, [&](const Address& address) { return known_addresses.contains(address); });
+  const bool is_resolved = 2 * known_count >= addresses_.size();
+  // Only a server without a cluster accepts a call that names none.
+  const auto is_usable = [&](const Identity& reply) {
+    return reply && IsServing(reply) == is_resolved;
+  };
+  if (std::ranges::none_of(*replies, is_usable)) {
+    if (known_count == 0) co_return std::unexpected((*replies)[server_index_].error());
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "of the {} addresses in 'metadata', only {::s} answered, which may be another "
+        "cluster: start the other metadata nodes, or remove their addresses",
+        addresses_.size(), identity.metadata);
+  }
+  while (!is_usable((*replies)[server_index_]))
+    server_index_ = (server_index_ + 1) % addresses_.size();
+  if (!is_resolved) co_return {};
+  cluster_id_ = identity.cluster_id;
+  epoch_id_ = identity.epoch_id;
+  // Each server can then vouch for the others, and so serve new clients alone.
+  co_return co_await ForEachConcurrently(
+      replies->size(), replies->size(), [&](size_t index) -> Task<Status> {
+        const Identity& reply = (*replies)[index];
+        const auto is_listed = [&](const Address& address) {
+          return std::ranges::contains(reply->metadata, address);
+        };
+        if (addresses_.size() > 2 && IsServing(reply) &&
+            !std::ranges::all_of(identity.metadata, is_listed))
+          std::ignore = co_await IdentifyServer(index, identity, kInitialPingTimeout, ping_timeout);
+        co_return {};
+      });
+}
+
+Task<Status> MetaChannel::VerifyServer(size_t index, Duration timeout, Duration ping_timeout) {
+  const Identity reply = co_await IdentifyServer(index, {}, timeout, ping_timeout);
+  // A server of another cluster, or of none, refuses the call itself.
+  if (!reply || reply->cluster_id != cluster_id_) co_return DiscardValue(reply);
+  if (reply->epoch_id != epoch_id_) {
+    const auto replies = co_await IdentifyServers(timeout, ping_timeout);
+    // Retryable, because an earlier attempt of the call may have taken effect.
+    if (!replies) co_return MakeError(ErrorCode::kUnavailable, "{}", replies.error().message);
+  }
+  unverified_indexes_.erase(index);
   co_return {};
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <type_traits>
 #include <utility>
 #include <vector>
 
-#include "control/protocol.h"
+#include "control/cluster_identity.h"
 
 namespace tidepool {
 
@@ -30,15 +31,26 @@ class MetaChannel {
 
   // Empty until a server has named its cluster.
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
+  // The epoch in which the id was resolved.
+  [[nodiscard]] const std::string& epoch_id() const { return epoch_id_; }
   // An empty `cluster_id` makes the next call resolve it again.
   void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
 
  private:
+  using Identity = Result<wire::ClusterIdentityT>;
+
   Task<Result<Message>> CallWithRetries(Method method, Buffer request, CallDuration duration);
   Task<Result<Message>> CallServer(Address address, Method method, Message request,
                                    Duration timeout, Duration ping_timeout);
-  // Asks every server for its cluster id. Fails if two differ, or if no server answers.
+  Task<Identity> IdentifyServer(size_t index, wire::ClusterIdentityT request, Duration timeout,
+                                Duration ping_timeout);
+  // Returns each server's answer. Fails if two of them serve different catalogs.
+  Task<Result<std::vector<Identity>>> IdentifyServers(Duration timeout, Duration ping_timeout);
+  // Sets the cluster id if at least half of the addresses are known to be of one cluster, so that
+  // a single wrong address cannot decide. Fails if no server can take the call.
   Task<Status> ResolveClusterId(Duration timeout, Duration ping_timeout);
+  // Precedes the first call to a server that did not take part in ResolveClusterId().
+  Task<Status> VerifyServer(size_t index, Duration timeout, Duration ping_timeout);
   // Ends, with an error, only if the server sends nothing for `ping_timeout` after a ping.
   Task<Result<Message>> MonitorServer(Address address, Duration ping_timeout);
   // Ends, with an error, only if the source answers another server and not the one at `index`.
@@ -51,6 +63,8 @@ class MetaChannel {
   bool resolves_cluster_id_;
   size_t server_index_ = 0;
   std::string cluster_id_;
+  std::string epoch_id_;
+  std::set<size_t> unverified_indexes_;
 };
 
 }  // namespace tidepool

@@ -81,6 +81,9 @@ inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter
                                                                                  kPublisherRoles};
 inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraft{
     16, kPublisherRoles, CallDuration::kUnbounded};
+// How a client of 3cccc37 commits with options. It omits `is_partial` if that is false.
+inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraftWithOptions{
+    31, kPublisherRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::AttemptRequestT, wire::EmptyT> kAbortDraft{17,
                                                                                 kPublisherRoles};
 inline constexpr ControlMethod<wire::DeleteRequestT, wire::EmptyT> kDeleteVersion{18,

@@ -36,6 +36,15 @@ std::string_view GetBlobAttempt(std::string_view key) {
   return key.substr(0, key.find('/'));
 }
 
+bool IsBlobName(std::string_view key) {
+  constexpr std::string_view kHexDigits = "0123456789abcdef";
+  const std::string_view attempt = GetBlobAttempt(key);
+  const std::string_view name = key.substr(key.rfind('/') + 1);
+  return attempt.size() == 32 && attempt.find_first_not_of(kHexDigits) == std::string_view::npos &&
+         name.find_first_not_of(kHexDigits) == 16 && name[16] == '-' &&
+         name.find_first_of("0123456789", 17) == 17;
+}
+
 std::string FormatBlobName(std::string prefix, uint64_t sequence) {
   std::string name = std::move(prefix) + std::to_string(sequence);
   if (name.starts_with(kDatasetsPrefix)) {

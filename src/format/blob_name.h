@@ -28,6 +28,9 @@ std::vector<std::string> GetAttemptPrefixes(std::string_view dataset, std::strin
 // Returns the segment of a key below kDatasetsPrefix that would be a blob's ATTEMPT.
 std::string_view GetBlobAttempt(std::string_view key);
 
+// Returns whether a key below kDatasetsPrefix has a blob's ATTEMPT and UPLOADER.
+bool IsBlobName(std::string_view key);
+
 // Returns a prefix for one BlobUploader. It is random, so neither a restarted writer nor a
 // concurrent merge of the same attempt reuses a name.
 inline std::string GenerateBlobPrefix(std::string_view dataset, std::string_view attempt,

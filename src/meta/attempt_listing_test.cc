@@ -13,7 +13,8 @@ class BlobLayoutTest : public ClusterTest {
       return MakeBlobSink(*source)(std::move(name), std::move(bytes), kind);
     };
     const Buffer content = Buffer::FromString("content");
-    const std::string name = std::format("datasets/{}/{}/writer-0", kDataset, draft.attempt);
+    const std::string name =
+        std::format("datasets/{}/{}/0123456789abcdef-0", kDataset, draft.attempt);
     Require(store_blob(name, content, ChunkKind::kData));
     BlobUploader uploader(store_blob, "unused/");
     FragmentWriter writer(uploader);

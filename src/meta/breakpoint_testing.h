@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "meta/memory_catalog.h"
-#include "source/source_store.h"
+#include "meta/source_records.h"
 
 namespace tidepool {
 
@@ -42,6 +42,7 @@ class Breakpoint {
   bool is_source_silent = false;
   bool fails_reads = false;   // Of blobs, with kIoError.
   std::string held_key_part;  // If set, the source is silent for the writes of such keys.
+  std::optional<size_t> max_object_count;  // If the source has as many, writes are kStorageFull.
 
  private:
   Task<> TakeStep() {
@@ -94,7 +95,7 @@ class InterceptedSource final : public SourceStore {
   }
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     return breakpoint_.Intercept(
-        breakpoint_.HoldWhileSourceIsSilent(source_.Put(key, parts, options), key));
+        breakpoint_.HoldWhileSourceIsSilent(PutIfBelowLimit(key, parts, options), key));
   }
   Task<Result<Buffer>> Get(std::string key) override { return Intercept(source_.Get(key)); }
   Task<Result<SourceObject>> Stat(BlobLocation blob) override {
@@ -107,12 +108,25 @@ class InterceptedSource final : public SourceStore {
     return Intercept(source_.Delete(key));
   }
   void SetIdentity(SourceIdentity identity) override { source_.SetIdentity(identity); }
+  void MoveEndpoints(const std::vector<Address>& addresses) override {
+    source_.MoveEndpoints(addresses);
+  }
   [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {
     return source_.GetLastResponseTime(blob);
   }
   [[nodiscard]] const SourceStatistics& statistics() const override { return source_.statistics(); }
 
  private:
+  Task<Status> PutIfBelowLimit(std::string key, std::vector<Buffer> parts,
+                               SourcePutOptions options) {
+    if (!breakpoint_.max_object_count) co_return co_await source_.Put(key, parts, options);
+    const size_t max_count = *breakpoint_.max_object_count;
+    const Permit permit = co_await put_lock_.Acquire();
+    const auto keys = co_await ListSourceKeys(source_, "");
+    if (keys.value().size() >= max_count) co_return co_await InjectError(ErrorCode::kStorageFull);
+    co_return co_await source_.Put(key, parts, options);
+  }
+
   static Task<Status> InjectError(ErrorCode code) { co_return MakeError(code, "injected fault"); }
 
   template <typename T>
@@ -120,6 +134,7 @@ class InterceptedSource final : public SourceStore {
     return breakpoint_.Intercept(breakpoint_.HoldWhileSourceIsSilent(std::move(operation)));
   }
 
+  Semaphore put_lock_{1};
   SourceStore& source_;
   Breakpoint& breakpoint_;
 };

@@ -13,6 +13,8 @@ inline constexpr const char* kNodeFenceKey = "tidepool/fences/node";
 inline constexpr const char* kDirectFenceKey = "tidepool/fences/direct";
 inline constexpr const char* kAbsentKey = "tidepool/absent";  // Never written.
 inline constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
+// Rewritten by each metadata node that cannot read the roster. See takeover.h.
+inline constexpr const char* kSourceOutageKey = "tidepool/source-outage";
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
 
 // Each function returns the prefix of its keys if the last argument is omitted.
@@ -22,6 +24,10 @@ inline std::string GetMemberKey(std::string_view name = {}) {
 
 inline std::string GetRefusalKey(std::string_view refusal_id = {}) {
   return std::format("tidepool/refusals/{}", refusal_id);
+}
+
+inline std::string GetUsedNumberKey(std::string_view dataset = {}) {
+  return std::format("tidepool/used-numbers/{}", dataset);
 }
 
 inline std::string GetDatasetHeadKey(std::string_view dataset = {}) {

@@ -137,7 +137,8 @@ Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode,
   report.version_count += plan->versions.size();
   report.draft_count += plan->attempts.size();
   if (mode == CollectionMode::kDryRun) co_return {};
-  co_return co_await FinishPlan(*plan);
+  if (Status status = co_await FinishPlan(*plan); !status) co_return status;
+  co_return plan->postponement;
 }
 
 Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state,
@@ -242,17 +243,53 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   if (!state) co_return std::unexpected(state.error());
   Plan plan(*state);
   // Neither a recovery nor a rollback may bring back a version or a draft whose blobs are gone.
-  std::vector<Task<Status>> writes;
-  for (const uint64_t number : plan.versions)
-    writes.push_back(context_.records.WriteVersion(dataset, *plan.state->FindVersion(number)));
-  for (const std::string& attempt : plan.attempts) {
-    writes.push_back(
-        context_.records.WriteDraft(dataset, *plan.state->FindRecord<DraftRecord>(attempt)));
-  }
-  status = co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
-                                        [&](size_t index) { return std::move(writes[index]); });
-  if (status) status = co_await context_.records.RollForward(dataset);
+  status = co_await WritePlanRecords(plan);
+  if (!status) co_return std::unexpected(status.error());
+  if (plan.postponement) status = co_await context_.records.RollForward(dataset);
+  // The pending changes may need the space that the sweep frees.
+  if (GetErrorCode(status) == ErrorCode::kStorageFull) std::swap(status, plan.postponement);
   co_return status.transform([&] { return std::move(plan); });
+}
+
+Task<Status> Collector::WritePlanRecords(Plan& plan) {
+  const DatasetState& state = *plan.state;
+  const std::vector versions(std::from_range, std::exchange(plan.versions, {}));
+  const std::vector attempts(std::from_range, std::exchange(plan.attempts, {}));
+  bool is_full = false;
+  const auto write_version = [&](const VersionRecord& version) -> Task<Status> {
+    if (plan.versions.contains(version.number)) co_return {};
+    Status status;
+    if (is_full) {
+      // The deletion record supersedes the commit record, whose space the new record takes.
+      RecordPath path = GetRecordPath(state.name, version);
+      path.stage = std::to_underlying(VersionState::kLive);
+      status = co_await context_.stamps.CheckControlEndpoint();
+      if (status)
+        status = DiscardValue(co_await context_.source.Delete(path.Format(context_.epoch())));
+    }
+    if (status) status = co_await context_.records.WriteVersion(state.name, version);
+    if (status) plan.versions.insert(version.number);
+    co_return status;
+  };
+  const auto write_draft = [&](const DraftRecord& draft) -> Task<Status> {
+    if (plan.attempts.contains(draft.attempt)) co_return {};
+    const Status status = co_await context_.records.WriteDraft(state.name, draft);
+    if (status) plan.attempts.insert(draft.attempt);
+    co_return status;
+  };
+  const auto write_record = [&](size_t index) {
+    return index < versions.size()
+               ? write_version(*state.FindVersion(versions[index]))
+               : write_draft(*state.FindRecord<DraftRecord>(attempts[index - versions.size()]));
+  };
+  const size_t record_count = versions.size() + attempts.size();
+  Status status =
+      co_await ForEachConcurrently(record_count, kSourceRecordConcurrency, write_record);
+  is_full = GetErrorCode(status) == ErrorCode::kStorageFull;
+  if (is_full)
+    status = co_await ForEachConcurrently(record_count, kSourceRecordConcurrency, write_record);
+  if (GetErrorCode(status) == ErrorCode::kStorageFull) std::swap(status, plan.postponement);
+  co_return status;
 }
 
 Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
@@ -299,10 +336,11 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
   const auto is_retained = [&](const DatasetState& current, const SourceObject& blob) {
     const std::string attempt(GetBlobAttempt(blob.key));
     const auto* draft = plan.state->FindRecord<DraftRecord>(attempt);
+    // A rollback can reopen an aborted draft until the source has its record.
     const bool is_open =
-        draft != nullptr && draft->state == DraftState::kOpen && !plan.attempts.contains(attempt);
+        draft != nullptr && !draft->IsTombstone() && !plan.attempts.contains(attempt);
     return is_open || HasBegunSince(*plan.state, current, epoch_number, attempt) ||
-           !ValidateId("attempt", attempt) || !marks.IsGarbage(blob.key);
+           !IsBlobName(blob.key) || !marks.IsGarbage(blob.key);
   };
   const auto sweep_page = [&](std::vector<SourceObject> page) -> Task<Status> {
     const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(plan.state->name);

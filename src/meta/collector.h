@@ -46,6 +46,7 @@ class Collector {
     DatasetStatePtr state;
     std::set<uint64_t> versions;
     std::set<std::string> attempts;
+    Status postponement;  // kStorageFull if a full source leaves a part to the next collection.
   };
 
   struct DraftProgress {
@@ -63,6 +64,8 @@ class Collector {
   Task<Result<bool>> IsAbandoned(const std::string& dataset, const DraftRecord& draft);
   // Makes the decisions permanent in the catalog and the source, and returns those that still held.
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
+  // If the source is full, it reduces `plan` to the versions and attempts that got their records.
+  Task<Status> WritePlanRecords(Plan& plan);
   Task<Status> DeleteGarbage(const Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
   Task<Status> SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,

@@ -201,5 +201,20 @@ TEST(CollectorRaceTest, CollectionResumesAfterACrashAtEveryStep) {
   }
 }
 
+TEST_F(CollectorTest, FreesASourceThatHasNoSpaceForAnotherRecord) {
+  for (const char* name : {"a", "b", "c"}) Delete(Publish(name));
+  metas[1].breakpoint.max_object_count = Require(ListSourceKeys(*source, "")).size();
+  EXPECT_EQ(Collect().version_count, 3);
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+  EXPECT_EQ(Require(first.Recover()).version_count, 0);
+}
+
+TEST_F(CollectorTest, KeepsAFileThatHasNoBlobName) {
+  const std::string key = std::format("datasets/runs/{:032}/part-0.bin", 7);
+  Require(source->Put(key, {Buffer::FromString("original")}, {}));
+  Collect();
+  EXPECT_THAT(ListBlobs(), ElementsAre(key));
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -82,5 +82,36 @@ TEST_F(ContentIdTest, SurvivesRecovery) {
   EXPECT_EQ(Require(client.ListVersions(kDataset)).back().content_id, content_id);
 }
 
+TEST_F(ContentIdTest, CommitDuringARecoveryWaitsForThePinsOfRunningNodes) {
+  Host& host = AddHost("host");
+  Publish("first");
+  simulator.RunFor(1s);
+  const SourceBackup backup = BackUpSource();
+  Require(AddReader(host, 100).Open({kDataset, Publish("lost")}));
+  host.process.SetPaused(true);
+  RestoreSource(backup);
+  const auto recovery = Start(first.Recover());
+  while (!Run(second.ListVersions(kDataset))) ASSERT_FALSE(recovery->has_value());
+  const auto version = Start(second.Commit(kDataset, PrepareDraft("new").attempt, {"main"}));
+  simulator.RunFor(500ms);
+  host.process.SetPaused(false);
+  EXPECT_EQ(Await(version).value().number, 3);
+}
+
+TEST_F(ContentIdTest, InterruptedRecoveryKeepsTheNumbersOfTheReplacedCatalog) {
+  Publish("first");
+  const SourceBackup backup = BackUpSource();
+  Publish("lost");
+  const CatalogData catalog = etcd.data;
+  RestoreSource(backup);
+  etcd.Restart(catalog);
+  const auto recovery = Start(client.Recover());
+  while (etcd.data.entries.contains(GetDatasetHeadKey(kDataset))) simulator.RunFor(100us);
+  StartMeta(0);
+  StartMeta(1);
+  ASSERT_THAT(Await(recovery), IsOk());
+  EXPECT_EQ(Publish("new"), 3);
+}
+
 }  // namespace
 }  // namespace tidepool

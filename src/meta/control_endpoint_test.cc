@@ -199,6 +199,24 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAnyEndpointOfARunningCluster) {
   EXPECT_EQ(Publish("e"), 5);
 }
 
+TEST_F(ControlEndpointTest, RecoveryRefusesTheSlowSourceOfARunningCluster) {
+  SourceServerConfig server_config{.listen = config.source.endpoints[0], .directory = "/source"};
+  server_config.limits.latency_median = 700ms;
+  endpoints[0].server.reset();
+  endpoints[0].server = Require(SourceServer::Start(endpoints[0].process, server_config));
+  // Only the slow endpoint carries a refusal.
+  for (MetaNode& node : metas) node.breakpoint.held_key_part = kEndpointsPrefix;
+  const auto report = Run(StartOtherCluster(config.source.endpoints).Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("source endpoint 0"));
+}
+
+TEST_F(ControlEndpointTest, ClusterDefendsItsOtherEndpointsWhileTheFirstIsDown) {
+  MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
+  endpoints[0].process.SetPaused(true);
+  EXPECT_THAT(Run(other.Recover()), FailsWith(ErrorCode::kConflict));
+}
+
 TEST_F(ControlEndpointTest, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver) {
   StopMetas();
   MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
@@ -221,6 +239,22 @@ TEST_F(ControlEndpointTest, MigrationExcludesNodesThatReadOnlyTheFirstClusterFor
   StartMetas();
   ExpectWholeCatalog();
   EXPECT_THAT(etcd.data.entries.at(kClusterKey).value, HasSubstr(R"("format":2)"));
+}
+
+TEST_F(ControlEndpointTest, RetriedUploadWaitsForTheRightDisk) {
+  const std::string key = "datasets/tokens/blob";
+  const size_t index = GetEndpointIndex(key, kEndpointCount);
+  Endpoint& endpoint = endpoints[index];
+  endpoint.server.reset();
+  const auto upload = Start(source->Put(key, {Buffer::FromString("content")}, {}));
+  for (const char* directory : {"/other", "/source"}) {
+    simulator.RunFor(5s);
+    endpoint.server.reset();
+    endpoint.server = Require(SourceServer::Start(
+        endpoint.process, {.listen = config.source.endpoints[index], .directory = directory}));
+  }
+  EXPECT_THAT(Await(upload), IsOk());
+  EXPECT_THAT(Run(source->Stat({.key = key})), IsOk());
 }
 
 }  // namespace

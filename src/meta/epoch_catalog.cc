@@ -19,7 +19,7 @@ Task<Status> CheckSourceIsUnused(SourceStore& source) {
     const Result<std::vector<SourceObject>> page = co_await source.List(listing);
     if (!page) co_return AddContext(page.error(), "cannot read the source");
     for (const SourceObject& object : *page) {
-      if (prefix == kDatasetsPrefix && !ValidateId("attempt", GetBlobAttempt(object.key))) continue;
+      if (prefix == kDatasetsPrefix && !IsBlobName(object.key)) continue;
       co_return MakeError(ErrorCode::kUnavailable,
                           "a new cluster needs an empty source, and {:?} belongs to another "
                           "cluster: correct the [source] table",
@@ -44,6 +44,19 @@ Task<Result<EpochRecord>> ActivateAndReadEpoch(SourceStore& source, const Cluste
     if (!current) co_return AddContext(current.error(), "cannot read the source");
   }
   co_return current->value_or(EpochRecord{});
+}
+
+// Fails if a recovery from `source` would lose a change that `catalog` has acknowledged.
+Task<Status> CheckSourceHasStamp(Catalog& catalog, SourceStore& source) {
+  const Result<CatalogEntry> entry = co_await catalog.ReadEntry(kSourceIdentityKey);
+  if (!entry) co_return DiscardValue(entry);
+  const Result<SourceIdentity> identity = ParseSourceIdentity(entry->value);
+  if (!identity) co_return {};
+  const SourceConfig config{.endpoints = std::vector<Address>(identity->endpoint_count)};
+  const Status status =
+      co_await CheckEndpointIdentity(source, config, *identity, kControlEndpointIndex);
+  if (GetErrorCode(status) != ErrorCode::kConflict) co_return status;
+  co_return MakeError(ErrorCode::kConflict, "{}", kOldSourceMessage);
 }
 
 // Returns the cluster record that follows `stored`, which is `stored` itself once it is ready.
@@ -76,6 +89,8 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
     co_return MakeError(ErrorCode::kConflict, "a recovery of the catalog has not finished");
   }
   if (cluster->state == ClusterState::kOutdated || source_epoch != cluster->epoch) {
+    if (const Status status = co_await CheckSourceHasStamp(catalog, source); !status)
+      co_return std::unexpected(status.error());
     co_return MakeError(ErrorCode::kConflict, "the catalog is older than the source");
   }
   co_return ClusterRecord{ClusterState::kReady, cluster->epoch};

@@ -16,8 +16,8 @@ namespace tidepool {
 
 // The message of the one kConflict of EstablishEpoch for which a recovery would lose versions.
 inline constexpr std::string_view kOldSourceMessage =
-    "the source's first endpoint is an old disk, from before the last recovery: attach the current "
-    "disk. Only if that is lost, `tidepool recover` accepts the loss of all later changes";
+    "the source's first endpoint is an old disk or a copy that lacks acknowledged changes: attach "
+    "the current disk. Only if that is lost, `tidepool recover` accepts the loss of those changes";
 
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random);

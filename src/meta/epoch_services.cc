@@ -16,6 +16,9 @@ constexpr Duration kRoundCheckInterval = 5s;
 constexpr Duration kFreezeInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kSpaceCheckInterval = 1s;
+// The minimum covers the nodes that a restored roster omits.
+constexpr Duration kMinReportWait = 3 * kHeartbeatInterval;
+constexpr Duration kMaxReportWait = 10s;
 
 template <typename Record>
 Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) {
@@ -50,6 +53,7 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   if (status) status = co_await ReserveVersionNumbers(context, std::move(used_numbers));
   if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
+  start_time_ = context.runtime.clock().Now();
   tasks_.Spawn(membership.MaintainList());
   tasks_.Spawn(RunPeriodically("source check", kSourceCheckInterval,
                                [this] { return context.stamps.CheckSource(); }));
@@ -60,8 +64,8 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   tasks_.Spawn(RunPeriodically("etcd process check", kRoundCheckInterval, [this]() -> Task<Status> {
     co_return DiscardValue(co_await rounds.CheckRound());
   }));
-  tasks_.Spawn(RunPeriodically("roster poll", kRosterPollInterval,
-                               [this] { return sessions.PollRoster(); }));
+  tasks_.Spawn(
+      RunPeriodically("roster poll", kRosterPollInterval, [this] { return PollRoster(); }));
   for (size_t index = kControlEndpointIndex + 1; index < context.config.source.CountEndpoints();
        ++index) {
     tasks_.Spawn(RunPeriodically("endpoint poll", kRosterPollInterval, [this, index] {
@@ -141,6 +145,33 @@ Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
       LogWarning("background task failed", {{"task", name}, {"error", status.error().message}});
     was_failing = !status;
   }
+}
+
+Task<Result<wire::VersionT>> EpochServices::CommitDraft(wire::CommitRequestT request,
+                                                        const PeerIdentity& peer) {
+  while (IsAwaitingReports()) co_await context.runtime.clock().Sleep(kGenerationPollInterval);
+  co_return co_await drafts.CommitDraft(std::move(request), peer);
+}
+
+bool EpochServices::IsAwaitingReports() const {
+  const Duration elapsed = context.runtime.clock().Now() - start_time_;
+  if (context.epoch().number == 1 || elapsed >= kMaxReportWait) return false;
+  const Roster& roster = context.roster.current();
+  const auto is_reporting = [&](const wire::SessionT& session) {
+    return roster.IsAwaited(session) && !session.is_direct &&
+           !membership.HasLostSession(session.host, session.id);
+  };
+  return elapsed < kMinReportWait ||
+         std::ranges::any_of(roster.sessions | std::views::values, is_reporting);
+}
+
+Task<Status> EpochServices::PollRoster() {
+  const Status status = co_await sessions.PollRoster();
+  failed_poll_count_ = status ? 0 : failed_poll_count_ + 1;
+  // Only its revision counts: see Takeover::CheckOwnerReachesSource.
+  const CatalogEntry outage{kSourceOutageKey, "1"};
+  if (failed_poll_count_ >= 2) std::ignore = co_await context.catalog.Execute({.puts = {outage}});
+  co_return status;
 }
 
 Task<Status> EpochServices::RollForwardAll() {

@@ -28,6 +28,9 @@ class EpochServices {
   Task<Status> Start(UsedNumbers used_numbers);
 
   Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
+  // After a recovery, it first waits for the running nodes' reports, whose pins name the version
+  // numbers that an older source has lost.
+  Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request, const PeerIdentity& peer);
   Task<Result<wire::ClusterDescriptionT>> DescribeCluster(wire::DescribeRequestT request);
 
   ServiceContext context;
@@ -48,12 +51,16 @@ class EpochServices {
   Task<Status> CheckCatalogIsNotACopy();
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
+  [[nodiscard]] bool IsAwaitingReports() const;
+  Task<Status> PollRoster();
   Task<Status> RollForwardAll();
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
   Task<Status> EraseOldTombstones();
   Task<Status> CollectInBackground();
 
   std::vector<DatasetStatePtr> previous_states_;
+  TimePoint start_time_;
+  size_t failed_poll_count_ = 0;  // Consecutive ones.
   TaskGroup tasks_;
 };
 

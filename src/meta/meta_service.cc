@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kEpochRetryDelay = 200ms;
 constexpr Duration kCatalogSilenceTimeout = 3s;
 constexpr Duration kOptionalStepTimeout = 2s;
+constexpr size_t kMaxPeerAddressCount = 64;
+constexpr size_t kMaxPeerAddressSize = 300;
 
 Result<wire::EmptyT> ToReply(const Status& status) {
   return status.transform([] { return wire::EmptyT{}; });
@@ -117,12 +119,10 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
 void MetaService::RegisterMethods() {
   using Services = EpochServices;
   RegisterControlPing(server_);
-  RegisterControlMethod(
-      server_, kIdentifyCluster,
-      [this](wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::ClusterIdentityT>> {
-        co_return wire::ClusterIdentityT{
-            .cluster_id = services_ ? services_->context.epoch().cluster_id : ""};
-      });
+  RegisterControlMethod(server_, kConfirmCluster,
+                        [this](wire::ClusterIdentityT request, const PeerIdentity&) {
+                          return IdentifyCluster(std::move(request));
+                        });
   client_activity_.RegisterMethods(server_);
   RegisterClusterMethod(
       kGetMembers,
@@ -151,7 +151,13 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kBeginDraft, &Services::drafts, &DraftService::BeginDraft);
   RegisterEpochMethod(kJoinDraft, &Services::drafts, &DraftService::JoinDraft);
   RegisterEpochMethod(kFinishWriter, &Services::drafts, &DraftService::FinishWriter);
-  RegisterEpochMethod(kCommitDraft, &Services::drafts, &DraftService::CommitDraft);
+  RegisterEpochMethod(kCommitDraft, std::identity(), &Services::CommitDraft);
+  RegisterEpochMethod(
+      kCommitDraftWithOptions, std::identity(),
+      [](Services& services, wire::CommitRequestT request, const PeerIdentity& peer) {
+        request.is_partial = request.is_partial.value_or(false);
+        return services.CommitDraft(std::move(request), peer);
+      });
   RegisterEpochMethod(kAbortDraft, &Services::drafts, &DraftService::AbortDraft);
   RegisterEpochMethod(
       kListDatasets, &Services::versions,
@@ -181,6 +187,24 @@ Task<Result<wire::RecoverReplyT>> MetaService::HandleRecover(wire::RecoverReques
     outcome = MakeError(ErrorCode::kConflict, "the epoch has changed");
   LogAuditOutcome(event, outcome);
   co_return report;
+}
+
+Task<Result<wire::ClusterIdentityT>> MetaService::IdentifyCluster(wire::ClusterIdentityT request) {
+  const std::shared_ptr<EpochServices> services = services_;
+  if (!services) co_return wire::ClusterIdentityT{};
+  const EpochRecord& epoch = services->context.epoch();
+  if (request.epoch_id == epoch.id) {
+    for (Address& address : request.metadata) {
+      if (peer_addresses_.size() < kMaxPeerAddressCount && address.size() <= kMaxPeerAddressSize)
+        peer_addresses_.insert(std::move(address));
+    }
+    const Status status = co_await WithTimeout(runtime_.clock(), kCatalogSilenceTimeout,
+                                               services->context.catalog.ExcludeStaleReads());
+    if (!status) co_return std::unexpected(status.error());
+  }
+  co_return wire::ClusterIdentityT{.cluster_id = epoch.cluster_id,
+                                   .metadata = {std::from_range, peer_addresses_},
+                                   .epoch_id = epoch.id};
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {

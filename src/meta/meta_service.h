@@ -2,9 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/metrics.h"
 #include "control/activity_reports.h"
+#include "control/cluster_identity.h"
 #include "control/protocol.h"
 #include "meta/catalog.h"
 #include "meta/meta_config.h"
@@ -50,6 +52,7 @@ class MetaService {
   template <typename Request, typename Reply, typename Component, typename Function>
   void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
                            Function function);
+  Task<Result<wire::ClusterIdentityT>> IdentifyCluster(wire::ClusterIdentityT request);
   Task<Result<wire::ClusterStatusT>> GetClusterStatus();
   // Returns once this node serves the new epoch, and the running hosts have reported.
   Task<Result<wire::RecoverReplyT>> HandleRecover(wire::RecoverRequestT request,
@@ -78,6 +81,7 @@ class MetaService {
   // Of earlier epochs.
   std::map<std::string, UsedNumbers> used_numbers_by_cluster_;
   Address address_;
+  std::set<Address> peer_addresses_;  // At which clients have found this cluster.
   Counter request_count_;
   Counter failure_count_;
   ActivityTable client_activity_{runtime_.clock()};

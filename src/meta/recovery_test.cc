@@ -1,3 +1,4 @@
+#include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
@@ -416,6 +417,48 @@ TEST(RecoveryRaceTest, RecoveryPausedAtEveryStepLosesNothingPublishedAfterAnothe
     EXPECT_THAT(*report, IsOk());
     EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(1, 2));
   }
+}
+
+TEST_F(RecoveryTest, DamagedOrMissingRecordIsRefusedBeforeTheCatalogChanges) {
+  Publish("a");
+  const EpochRecord epoch = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{});
+  const std::string key = Require(ListSourceKeys(*source, GetDatasetRecordsPrefix(epoch))).front();
+  const std::string content(AsString(Require(source->Get(key)).span()));
+  std::string changed = content;
+  changed.replace(changed.find(":200,"), 4, ":300");
+  for (const std::string& damaged : {changed, content.substr(0, 20)}) {
+    Require(source->Put(key, {Buffer::FromString(damaged)}, {}));
+    EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kMalformedData));
+  }
+  Require(source->Delete(key));
+  EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
+  EXPECT_TRUE(IsReadable(1));
+
+  const std::string without_checksum = EncodeRecord(DecodeRecord<VersionRecord>(content).value());
+  Require(source->Put(key, {Buffer::FromString(without_checksum)}, {}));
+  EXPECT_EQ(Require(client.Recover()).version_count, 1);
+}
+
+TEST_F(RecoveryTest, FullSourceLeavesTheCatalogAndTheFreeSpaceUnchanged) {
+  for (const char* name : {"a", "b", "c", "d"}) Publish(name);
+  const std::vector<std::string> keys = Require(ListSourceKeys(*source, ""));
+  metas[1].breakpoint.max_object_count = keys.size() + 2;
+  EXPECT_THAT(Run(second.Recover()), FailsWith(ErrorCode::kStorageFull));
+  EXPECT_EQ(Require(ListSourceKeys(*source, "")), keys);
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(RecoveryTest, ServesTheCommitMethodOfAnEarlierClient) {
+  const DraftInfo draft = PrepareDraft("a");
+  SimProcess& process = client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel channel(process, rpc, addresses, 10s);
+  constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kMethod{31};
+  EXPECT_EQ(
+      Require(channel.Call(kMethod,
+                           {.dataset = kDataset, .attempt = draft.attempt, .writers = {"main"}}))
+          .number,
+      1);
 }
 
 }  // namespace

@@ -321,5 +321,24 @@ TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
 }
 
+TEST_F(SourceIdentityTest, DiskOfAnotherEpochIsNeitherSweptNorServed) {
+  Publish("a");
+  const SimInode::Entries old_disk = CopyEntries(GetDisk());
+  Delete(Publish("b"));
+  const SimInode::Entries disk = GetDisk();
+  const EpochRecord epoch{Require(second.GetClusterStatus()).cluster_id, 2, "copy"};
+  for (const bool has_stamp : {true, false}) {
+    GetDisk() = CopyEntries(has_stamp ? disk : old_disk);
+    Require(WriteSourceRecord(*source, GetEpochPath(2), epoch));
+    const std::vector<std::string> blobs = ListBlobs();
+    EXPECT_THAT(Run(second.CollectGarbage(false)), FailsWith(ErrorCode::kUnavailable));
+    EXPECT_EQ(ListBlobs(), blobs);
+    EXPECT_THAT(Run(second.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+    EXPECT_EQ(Require(second.GetClusterStatus()).needs_recovery, has_stamp);
+    GetDisk() = disk;
+    EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
+  }
+}
+
 }  // namespace
 }  // namespace tidepool

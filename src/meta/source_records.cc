@@ -4,10 +4,18 @@
 #include <ranges>
 #include <tuple>
 
+#include "base/checksum.h"
+
 namespace tidepool {
 namespace {
 
 constexpr const char* kEpochsPrefix = "control/epochs/";
+
+constexpr std::string_view kChecksumField = R"(,"checksum":")";
+
+std::string FormatChecksumField(std::string_view covered_text) {
+  return std::format("{}{:016x}\"}}", kChecksumField, ComputeHash64(AsBytes(covered_text)));
+}
 
 // Parses "DATASET/KIND/ID.STAGE".
 std::optional<RecordPath> ParseRecordPath(std::string_view text) {
@@ -19,6 +27,20 @@ std::optional<RecordPath> ParseRecordPath(std::string_view text) {
 }
 
 }  // namespace
+
+std::string AppendRecordChecksum(std::string json) {
+  json.pop_back();
+  return json + FormatChecksumField(json);
+}
+
+Status VerifyRecordChecksum(std::string_view json) {
+  const size_t offset = json.rfind(kChecksumField);
+  if (offset == std::string_view::npos ||
+      json.substr(offset) == FormatChecksumField(json.substr(0, offset)))
+    return {};
+  return MakeError(ErrorCode::kMalformedData,
+                   "the record does not match its checksum: restore it from a backup");
+}
 
 std::string GetEpochPath(uint64_t number) { return kEpochsPrefix + FormatSequenceNumber(number); }
 

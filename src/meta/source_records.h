@@ -51,10 +51,16 @@ Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::
 // Returns nothing if the source has never belonged to a cluster.
 Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source);
 
+// A record in the source ends with a "checksum" field that covers the text before it.
+std::string AppendRecordChecksum(std::string json);
+// Accepts a record without that field, as earlier releases stored it.
+Status VerifyRecordChecksum(std::string_view json);
+
 template <typename Record>
 Task<Result<Record>> ReadSourceRecord(SourceStore& source, std::string path) {
   const Result<Record> record = (co_await source.Get(path)).and_then([](const Buffer& bytes) {
-    return RecordCodec<Record>::Decode(AsString(bytes.span()));
+    const std::string_view json = AsString(bytes.span());
+    return VerifyRecordChecksum(json).and_then([&] { return RecordCodec<Record>::Decode(json); });
   });
   if (!record) co_return AddContext(record.error(), path);
   co_return record;
@@ -63,7 +69,8 @@ Task<Result<Record>> ReadSourceRecord(SourceStore& source, std::string path) {
 template <typename Record>
 Task<Status> WriteSourceRecord(SourceStore& source, std::string path, const Record& record,
                                bool if_absent = false) {
-  return source.Put(std::move(path), {Buffer::FromString(EncodeRecord(record))},
+  return source.Put(std::move(path),
+                    {Buffer::FromString(AppendRecordChecksum(EncodeRecord(record)))},
                     {.if_absent = if_absent, .urgency = {.priority = Priority::kDemand}});
 }
 

@@ -117,7 +117,21 @@ Task<Result<SourceStamps::State>> SourceStamps::ReadState() {
 
 Task<Status> SourceStamps::CheckState(const State& state) {
   const size_t endpoint_count = config_.CountEndpoints();
-  const auto check_endpoint = [&](size_t index) { return CheckEndpoint(state.identity, index); };
+  const auto check_endpoint = [&](size_t index) -> Task<Status> {
+    const Status status = co_await CheckEndpoint(state.identity, index);
+    if (index != kControlEndpointIndex || (!status && status.error().IsRetryable()))
+      co_return status;
+    // A stamp outlasts a recovery. A disk that is only old or foreign does not stop the opens.
+    const auto current = co_await ReadCurrentEpoch(source_);
+    if (!current) co_return status ? DiscardValue(current) : status;
+    const EpochRecord found = current->value_or(EpochRecord{});
+    const EpochRecord& own = catalog_.epoch();
+    const bool is_successor = found.cluster_id == own.cluster_id && found.number >= own.number;
+    if (found == own || (!status && !is_successor)) co_return status;
+    std::ignore = co_await catalog_.VerifyEpoch();
+    co_return MakeError(ErrorCode::kConflict, "the source has epoch {} of cluster {}", found.id,
+                        found.cluster_id);
+  };
   co_return RecordCheck(
       co_await ForEachConcurrently(endpoint_count, endpoint_count, check_endpoint));
 }

@@ -13,6 +13,9 @@ namespace {
 // A refusal needs up to four times as many source requests as posting the takeover request.
 constexpr int kRefusalLatencyFactor = 6;
 
+// Covers two failed roster polls, after which a metadata node writes kSourceOutageKey.
+constexpr Duration kOutageReportTimeout = 6 * kRosterPollInterval;
+
 Task<Status> RequestEndpoint(const Takeover& takeover, RosterStore& roster, std::string owner_id) {
   Clock& clock = takeover.runtime.clock();
   const TimePoint start = clock.Now();
@@ -71,6 +74,30 @@ Task<Status> Takeover::RequestEndpoints(bool is_serving) const {
   co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, request_endpoint);
 }
 
+Task<Status> Takeover::CheckOwnerReachesSource(wire::RosterT roster) const {
+  const std::vector<Address>& endpoints = roster.round_endpoints;
+  if (endpoints.empty() ||
+      std::ranges::find_first_of(endpoints, config.etcd.endpoints) != endpoints.end())
+    co_return {};
+  const auto owner = OpenEtcdCatalog(runtime, {endpoints, config.etcd.security});
+  if (!owner) co_return {};
+  const CatalogTransaction transaction{
+      .conditions = {{.key = kClusterKey,
+                      .value = EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})}},
+      .reads = {{.begin = kSourceOutageKey}}};
+  Clock& clock = runtime.clock();
+  // The usual reason for a recovery is that this etcd is lost.
+  const auto before = co_await WithTimeout(clock, kTakeoverTimeout, (*owner)->Execute(transaction));
+  if (!before || !before->succeeded) co_return {};
+  co_await clock.Sleep(kOutageReportTimeout);
+  const auto after = co_await (*owner)->Execute(transaction);
+  if (!after || !after->succeeded || after->reads == before->reads) co_return DiscardValue(after);
+  co_return MakeError(ErrorCode::kConflict,
+                      "a running cluster with etcd at {::s} cannot reach its source, which may be "
+                      "this one: stop its metadata nodes first, or restore their access",
+                      endpoints);
+}
+
 Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& roster,
                             const EtcdConfig& etcd) {
   const std::string& epoch_id = catalog.epoch().id;
@@ -80,7 +107,8 @@ Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& 
   Status status = DiscardValue(co_await catalog.Execute({.puts = {refusal}}));
   // With a NOSPACE alarm, a node of this cluster cannot mark the catalog as outdated either.
   if (GetErrorCode(status) == ErrorCode::kStorageFull) status = {};
-  if (status) status = co_await catalog.VerifyEpoch();
+  // Only the control endpoint has pin rounds. The others are defended also while it is down.
+  if (status && roster.current().header.round_id != 0) status = co_await catalog.VerifyEpoch();
   if (!status) co_return status;
   LogWarning("refusing a request to take over this cluster's source");
   co_return co_await roster.Update([&](Roster& next) {

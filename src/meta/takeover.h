@@ -22,6 +22,9 @@ struct Takeover {
   // Fails with kConflict if a metadata node of another catalog uses an endpoint. If `is_serving`,
   // `catalog` is the only catalog of `epoch`, so only the endpoints of other epochs are requested.
   [[nodiscard]] Task<Status> RequestEndpoints(bool is_serving) const;
+  // A cluster that cannot read its source still serves opens, but cannot refuse a request. This
+  // fails with kConflict if the etcd that `roster` names is another one, and shows such a cluster.
+  [[nodiscard]] Task<Status> CheckOwnerReachesSource(wire::RosterT roster) const;
 
   Runtime& runtime;
   const MetaConfig& config;

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "http/syntax.h"
+#include "meta/catalog_keys.h"
 
 namespace tidepool {
 
@@ -15,6 +17,25 @@ void CollectUsedNumbers(const DatasetCache& cache, UsedNumbers& numbers) {
     const uint64_t number = state->head.last_version - pending_count;
     if (number != 0) numbers[dataset] = std::max(numbers[dataset], number);
   }
+}
+
+Task<Status> SaveUsedNumbers(Catalog& catalog, UsedNumbers numbers) {
+  for (const auto chunk : numbers | std::views::chunk(kMaxKeysPerTransaction)) {
+    CatalogTransaction transaction;
+    for (const auto& [dataset, number] : chunk)
+      transaction.puts.push_back({GetUsedNumberKey(dataset), std::to_string(number)});
+    const Result<CatalogReply> reply = co_await catalog.Execute(std::move(transaction));
+    if (!reply) co_return DiscardValue(reply);
+  }
+  co_return {};
+}
+
+Task<Status> LoadUsedNumbers(Catalog& catalog, UsedNumbers& numbers) {
+  return catalog.ScanPrefix(GetUsedNumberKey(), [&numbers](const CatalogEntry& entry) {
+    uint64_t& number = numbers[entry.key.substr(GetUsedNumberKey().size())];
+    number = std::max(number, ParseDecimal(entry.value).value_or(0));
+    return Status();
+  });
 }
 
 Task<Status> ReserveVersionNumber(ServiceContext& context, std::string dataset, uint64_t number) {
@@ -36,6 +57,7 @@ Task<Status> ReserveVersionNumber(ServiceContext& context, std::string dataset, 
 }
 
 Task<Status> ReserveVersionNumbers(ServiceContext& context, UsedNumbers numbers) {
+  if (Status status = co_await LoadUsedNumbers(context.catalog, numbers); !status) co_return status;
   if (numbers.empty()) co_return {};
   if (const auto states = co_await context.cache.ReadAllStates(); !states)
     co_return std::unexpected(states.error());

@@ -165,6 +165,12 @@ class SourceServerBackend final : public SourceBackend {
     return rpc_.GetProgress(address_).last_receive_time;
   }
 
+  void SetAddress(const Address& address) override {
+    if (address == address_) return;
+    rpc_.Disconnect(std::exchange(address_, address),
+                    Error{ErrorCode::kUnavailable, "the source endpoint has moved"});
+  }
+
  private:
   template <typename Reply>
   static Result<Reply> ParseReply(const Message& reply) {

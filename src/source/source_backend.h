@@ -60,6 +60,8 @@ class SourceBackend {
   virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
   virtual Task<Result<DeleteOutcome>> Delete(std::string key) = 0;
   [[nodiscard]] virtual TimePoint GetLastResponseTime() const = 0;
+  // For `tidepool source`. The requests in progress fail with a retryable error.
+  virtual void SetAddress(const Address& /*address*/) {}
   // Returns whether responses arrive slowly once they have started.
   [[nodiscard]] virtual bool IsLinkSlow() const { return false; }
 };

@@ -41,6 +41,12 @@ Result<StoreRoute> SourceRouter::FindRoute(const std::string& store,
   return OpenRoute(std::string(kFileScheme), create_backend, url->substr(kFileScheme.size() + 1));
 }
 
+void SourceRouter::MoveEndpoints(const std::vector<Address>& addresses) {
+  if (addresses.size() != config_.endpoints.size()) return;
+  for (size_t index = 0; index < addresses.size(); ++index)
+    endpoints_.at(config_.endpoints[index]).backend->SetAddress(addresses[index]);
+}
+
 Result<StoreRoute> SourceRouter::FindOwnRoute() {
   if (!config_.url.empty()) return FindBucketRoute(config_.url);
   if (!config_.directory.empty()) {

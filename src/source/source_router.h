@@ -39,6 +39,9 @@ class SourceRouter {
   // cluster's is kPermissionDenied unless `key_or_prefix` lies below an import root.
   Result<StoreRoute> FindRoute(const std::string& store, const std::string& key_or_prefix);
 
+  // See SourceStore::MoveEndpoints.
+  void MoveEndpoints(const std::vector<Address>& addresses);
+
   [[nodiscard]] const SourceConfig& config() const { return config_; }
   SourceStatistics& statistics() { return statistics_; }
 

@@ -76,14 +76,26 @@ class RetryingSourceStore final : public SourceStore {
     if (!IsEarlierStamp(identity.stamp, identity_.stamp)) identity_ = std::move(identity);
   }
 
+  void MoveEndpoints(const std::vector<Address>& addresses) override {
+    router_->MoveEndpoints(addresses);
+  }
+
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     const auto target = FindTarget({.key = key});
     if (!target) co_return std::unexpected(target.error());
     int attempt_count = 0;
-    Status status =
-        co_await target->endpoint->writes.RunWithRetries(MakeBoundedPolicy(options.urgency), [&] {
+    bool may_have_restarted = false;
+    Status status = co_await target->endpoint->writes.RunWithRetries(
+        MakeBoundedPolicy(options.urgency), [&]() -> Task<Status> {
           ++attempt_count;
-          return target->backend().Put(target->key, parts, options);
+          if (may_have_restarted) {
+            const Status checked = MakeMismatchRetryable(co_await CheckDiskOfBlob(key));
+            if (!checked && checked.error().IsRetryable()) co_return checked;
+          }
+          const Status written = co_await target->backend().Put(target->key, parts, options);
+          may_have_restarted =
+              GetErrorCode(written) != ErrorCode::kOverloaded && router_->config().url.empty();
+          co_return written;
         });
     // An attempt whose response was lost may have created the object. `tidepool source` also
     // reports an existing object when the caller's role may not overwrite it.
@@ -141,7 +153,7 @@ class RetryingSourceStore final : public SourceStore {
     DeleteOutcome outcome{};
     const Status status = co_await target->endpoint->writes.RunWithRetries(
         MakeBoundedPolicy({Priority::kPublish}), [&]() -> Task<Status> {
-          if (Status found = co_await CheckStampForDeletion(key); !found) co_return found;
+          if (Status found = co_await CheckDiskOfBlob(key); !found) co_return found;
           co_return (co_await target->backend().Delete(target->key))
               .transform([&](DeleteOutcome result) { outcome = result; });
         });
@@ -173,8 +185,8 @@ class RetryingSourceStore final : public SourceStore {
     return {.urgency = urgency, .retry_timeout = router_->config().retry_timeout};
   }
 
-  // Precedes each attempt, because a retry may reach a server that has restarted on another disk.
-  Task<Status> CheckStampForDeletion(const std::string& key) {
+  // Precedes an attempt, because a retry may reach a server that has restarted on another disk.
+  Task<Status> CheckDiskOfBlob(const std::string& key) {
     if (identity_.stamp.empty() || key.starts_with(kControlPrefix)) co_return {};
     const SourceConfig& config = router_->config();
     co_return co_await CheckEndpointIdentity(*this, config, identity_,

@@ -136,7 +136,12 @@ class SourceStore {
 
   // From now on, a read of a missing blob checks whether the source has `identity`. If not, it is
   // retried for SourceConfig::retry_timeout, and then fails with kUnavailable and the cause.
+  // The deletion of a blob, and the retry of its upload, need `identity` too.
   virtual void SetIdentity(SourceIdentity identity) = 0;
+
+  // Sends all later attempts, also of running operations, to `addresses` in place of
+  // SourceConfig::endpoints. Messages keep the first addresses. Another count changes nothing.
+  virtual void MoveEndpoints(const std::vector<Address>& addresses) = 0;
 
   // Returns when the endpoint that holds `blob` last sent anything, refusals included. While it
   // queues a request, `tidepool source` sends a heartbeat every 100 ms.

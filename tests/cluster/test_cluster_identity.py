@@ -1,10 +1,15 @@
 """A client uses one cluster, whatever its configuration names."""
 
+import shutil
+
 import pytest
 
 import tidepool
+from tests.support.cluster import wait_until
 
 INVALID_ARGUMENT = 2
+CONFLICT = 5
+UNAVAILABLE = 75
 
 
 @pytest.fixture
@@ -82,3 +87,91 @@ def test_node_of_the_same_cluster_may_list_other_metadata_nodes(cluster, dataset
     with tidepool.Client(config).open(f"{dataset}@1") as version:
         assert version.read("shard") == b"content"
         assert "host-0" in cluster.wait_for_pin_count(dataset, 1)[0]["holder"]
+
+
+def test_one_wrong_address_cannot_decide_the_cluster(cluster, other_cluster, dataset, tmp_path):
+    nodes = [*other_cluster.get_processes("meta"), cluster.processes["meta-0"]]
+    config = write_client_config(tmp_path, nodes, 'metadata_timeout = "2s"')
+    other_cluster.stop("--only", "meta")
+
+    result = cluster.run("cat", f"{dataset}/shard", "--config", config, exit_code=UNAVAILABLE)
+
+    assert not result.stdout
+
+
+def test_last_metadata_node_vouches_for_the_other_addresses(other_cluster, dataset, tmp_path):
+    first, second = other_cluster.get_processes("meta")
+    config = tmp_path / "client.toml"
+    alias = second.address.replace(":", ":0")  # The same port.
+    config.write_text(f"metadata = {[first.address, second.address, alias]}")
+    other_cluster.run("ls", "--config", config)
+    second.kill()
+
+    assert other_cluster.run("cat", f"{dataset}/shard", "--config", config).stdout == b"second"
+
+
+def test_metadata_of_a_cluster_and_its_copy_is_refused(start_cluster, tmp_path):
+    original = start_cluster("--source", tmp_path / "source", host_count=0)
+    original.publish("tokens", {"shard": b"content"})
+    shutil.copytree(tmp_path / "source", tmp_path / "copy")
+    copy = start_cluster("--source", tmp_path / "copy", host_count=0)
+    original.stop("--only", "meta")
+    copy.run("recover")
+    original.start("--only", "meta")
+    config = write_client_config(tmp_path, [each.processes["meta-0"] for each in (original, copy)])
+    for each in (original, copy):
+        wait_until_serving(each.processes["meta-0"])
+
+    result = original.run("cat", "tokens/shard", "--config", config, exit_code=INVALID_ARGUMENT)
+
+    assert "another copy of cluster" in result.stderr
+
+
+def wait_until_serving(metadata_process):
+    wait_until(lambda: "tidepool_meta_members" in metadata_process.get_metrics_text())
+
+
+@pytest.fixture
+def clusters_of_one_source(start_cluster):
+    """A cluster whose source server has stopped, and an empty one that serves its directory."""
+    old = start_cluster("--set=client.metadata_timeout=20s", host_count=0)
+    old.publish("tokens", {"shard": b"1"})
+    old.processes["source"].stop()
+    directory = old.processes["source"].directory / "data"
+    return old, start_cluster(f"--set=source.directory={directory}", host_count=0)
+
+
+def test_recover_refuses_a_source_that_its_running_cluster_cannot_reach(clusters_of_one_source):
+    old, new = clusters_of_one_source
+    assert "cannot reach its source" in new.run("recover", exit_code=CONFLICT).stderr
+    old.stop("--only", "meta")
+    new.run("recover")
+    assert new.list_versions("tokens") == [1]
+
+
+@pytest.mark.xfail(
+    strict=False,  # An election in the old etcd makes its metadata nodes wait for the source.
+    raises=AssertionError,
+    reason="a cluster that misses a takeover and cannot reach the source serves old versions",
+)
+def test_isolated_cluster_lists_no_stale_versions_after_a_takeover(clusters_of_one_source):
+    old, new = clusters_of_one_source
+    for node in old.get_processes("meta"):
+        node.pause()
+    new.run("recover")
+    new.publish("tokens", {"shard": b"2"})
+    for node in old.get_processes("meta"):
+        node.resume()
+
+    assert old.run("ls", "tokens", "--versions", exit_code=None).returncode == UNAVAILABLE
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one of two addresses decides the cluster"
+)
+def test_wrong_one_of_two_addresses_is_not_used(cluster, other_cluster, dataset, tmp_path):
+    nodes = [each.processes["meta-0"] for each in (other_cluster, cluster)]
+    config = write_client_config(tmp_path, nodes)
+    other_cluster.stop("--only", "meta")
+
+    assert not cluster.run("cat", f"{dataset}/shard", "--config", config, exit_code=None).stdout

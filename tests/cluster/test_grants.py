@@ -159,7 +159,7 @@ def test_dataset_of_an_earlier_release_needs_an_admin_grant(start_cluster):
     control = teams.cluster.processes["source"].directory / "data/tidepool/control"
     for path in control.glob("*/datasets/model/versions/*"):
         record = json.loads(path.read_text())
-        del record["creator"]
+        del record["creator"], record["checksum"]
         path.write_text(json.dumps(record))
     teams.run("admin", "recover")
 

@@ -143,3 +143,102 @@ def test_status_and_reads_name_an_old_disk_until_the_current_one_returns(start_c
         (tmp_path / "current").rename(source)
         cluster.run("status")
         assert version.read("weights") == CONTENT
+
+
+def restore_without_catalog(cluster, backup, source, **copy_options):
+    cluster.stop()
+    shutil.rmtree(source)
+    shutil.copytree(backup, source, **copy_options)
+    for member in cluster.get_processes("etcd"):
+        shutil.rmtree(member.directory / "data")
+    cluster.start()
+    cluster.run("recover")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no process or disk knows the lost number"
+)
+def test_restore_without_the_catalog_reuses_no_number(start_cluster, tmp_path):
+    source, backup = tmp_path / "source", tmp_path / "backup"
+    cluster = start_cluster("--source", source, host_count=0)
+    cluster.publish("model", {"weights": b"1"})
+    shutil.copytree(source, backup)
+    lost_number = cluster.publish("model", {"weights": b"lost"})
+
+    restore_without_catalog(cluster, backup, source)
+
+    assert cluster.publish("model", {"weights": b"new"}) > lost_number
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="records of an earlier epoch are not read again"
+)
+def test_records_that_a_restore_copies_after_recover_are_found(start_cluster, tmp_path):
+    source, backup = tmp_path / "source", tmp_path / "backup"
+    cluster = start_cluster("--source", source, host_count=0)
+    cluster.publish("model", {"weights": b"1"})
+    shutil.copytree(source, backup)
+
+    restore_without_catalog(cluster, backup, source, ignore=shutil.ignore_patterns("model"))
+    shutil.copytree(backup, source, dirs_exist_ok=True)
+
+    assert cluster.run_json("recover")["version_count"] == 1
+
+
+def replace_in_configs(cluster, old_text, new_text, *roles):
+    for process in cluster.get_processes("meta", "regional", *roles):
+        process.config_file.write_text(process.config_file.read_text().replace(old_text, new_text))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stopped cluster cannot object")
+def test_copy_spares_an_endpoint_of_a_stopped_cluster(start_cluster):
+    original, copy, store = (start_cluster("--only", "source", host_count=0) for _ in range(3))
+    for cluster in (original, copy):
+        first, second = (f"'{each.processes['source'].address}'" for each in (cluster, store))
+        replace_in_configs(cluster, first, f"{first}, {second}")
+    original.start()
+    original.stop()
+    disks = (each.processes["source"].directory / "data" for each in (original, copy))
+    shutil.copytree(*disks, dirs_exist_ok=True)
+    original.start()
+    original.publish("model", {str(index): make_bytes(5 * MIB) for index in range(16)})
+    original.stop()
+    blobs = store.list_blobs("model")
+
+    copy.start()
+    for command in ("recover", "gc"):
+        copy.run(command, exit_code=None)
+
+    assert store.list_blobs("model") == blobs
+
+
+@pytest.mark.xfail(
+    strict=False,  # The session ends if the kill comes 2 s after the open.
+    raises=AssertionError,
+    reason="nothing proves the exit of a client without a node",
+)
+def test_collection_does_not_wait_for_an_exited_client(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.stop("--only", "regional")
+    cluster.publish("model", {"weights": b"1"})
+    cluster.run("cat", "model/weights")
+    for member in cluster.get_processes("etcd"):
+        member.kill()
+    cluster.start("--only", "etcd")
+    cluster.run("delete", "model@1")
+
+    assert cluster.run_json("gc")["held_version_count"] == 0
+
+
+def test_running_client_follows_a_moved_endpoint(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.stop("--only", "regional")
+    cluster.publish("model", {"weights": CONTENT})
+    address = cluster.processes["source"].address
+    host, _, port = address.partition(":")
+    with tidepool.Client(cluster.directory).open("model") as version:
+        cluster.stop("--only", "source,meta")
+        replace_in_configs(cluster, address, f"{host}:{int(port) + 1}", "source")
+        cluster.start("--only", "source,meta")
+
+        assert version.read("weights", timeout=120) == CONTENT
