@@ -21,7 +21,8 @@ The rejected options were not built.
 | Dotted TOML keys | Limit the dots of a file to 4,096 before parsing | Counting the parts of each key needs a second lexer. A limit for each line does not bound inline tables that span lines |
 
 An empty directory stays valid with `--remove` and for the committer of other writers, because both were the
-documented way to add nothing. A committer whose own directory is empty by mistake is therefore not detected.
+documented way to add nothing. A committer whose own directory is empty by mistake was therefore not detected,
+until [the exemption was narrowed](bug-empty-committer-omits-its-files.md).
 
 ## Found on the way
 

@@ -84,13 +84,13 @@ def copy_named_pin(member, dataset, copy_count):
 def test_pins_that_exceed_one_reply_are_listed(start_cluster):
     cluster = start_cluster(host_count=1)
     member = cluster.processes["etcd-0"]
-    datasets = [letter * 63 for letter in "abcde"]
+    datasets = [letter * 128 for letter in "abcd"]
     for dataset in datasets:
         cluster.publish(dataset, {"key": b"value"})
         cluster.run("pin", "create", dataset, "original")
     cluster.stop("--only", "meta")
     for dataset in datasets:
-        copy_named_pin(member, dataset, copy_count=9_999)
+        copy_named_pin(member, dataset, copy_count=7_999)
     cluster.start("--only", "meta")
 
-    assert len(cluster.run_json("pin", "list")) == 50_000
+    assert len(cluster.run_json("pin", "list")) == 32_000
