@@ -1,5 +1,7 @@
 # Copies of a cluster
 
+For etcd, [a later fix](bug-known-c1-copied-etcd-frees-pinned-version.md) reverses this decision.
+
 **Decision: two running copies of one etcd or one state directory are outside the fault model**, as they are for
 etcd itself. Only `up`'s refusal of a copied data directory remains, because it is exact and costs nothing.
 The three other detectors below were built and then removed, in "Remove the detectors for a second running copy
