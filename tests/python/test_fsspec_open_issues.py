@@ -1,0 +1,369 @@
+"""Known issues of the fsspec adapter. Each test requires the correct behavior."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import pickle
+import signal
+import subprocess
+import sys
+import textwrap
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import fsspec
+import pandas as pd
+import pyarrow.fs
+import pytest
+import zarr
+from fsspec.generic import rsync
+
+from tidepool import ConflictError, InvalidArgumentError
+from tidepool.fsspec import TidepoolFileSystem
+
+TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture
+def url(dataset, publish_objects):
+    """The URL of a dataset whose version 1 has the files `a` and `b`, with the content `old`."""
+    publish_objects({"a": b"old", "b": b"old"}).close()
+    return f"tidepool://{dataset}"
+
+
+@pytest.fixture
+def thread_pool():
+    with ThreadPoolExecutor(1) as pool:
+        yield pool
+
+
+@pytest.fixture
+def process_pool():
+    """A pool whose only worker starts at the first `submit`."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        yield pool
+
+
+def read_url(url):
+    with fsspec.open(url, "rb") as file:
+        return file.read()
+
+
+def write_url(url, content, mode="wb"):
+    with fsspec.open(url, mode) as file:
+        file.write(content)
+
+
+def run_in_new_thread(function, *arguments):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function, *arguments).result()
+
+
+def run_program(source, *arguments):
+    command = [sys.executable, "-c", textwrap.dedent(source), *arguments]
+    return subprocess.run(command, capture_output=True, check=True).stdout
+
+
+def suppress_refusal():
+    return contextlib.suppress(ConflictError, InvalidArgumentError)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a C++ destructor calls close")
+@pytest.mark.parametrize("options", [{"compression": "gzip"}, {"buffer_size": 4096}])
+def test_unclosed_arrow_stream_is_discarded(file_system, url, options):
+    arrow_file_system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(file_system))
+
+    def write_prefix():
+        stream = arrow_file_system.open_output_stream(f"{url}/a", **options)
+        stream.write(b"prefix")
+        raise KeyError
+
+    with contextlib.suppress(KeyError):
+        write_prefix()
+    assert read_url(f"{url}/a") == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each work item is a new caller")
+def test_queued_work_item_cannot_write_after_rollback(file_system, url, thread_pool):
+    rollback_event = threading.Event()
+    with contextlib.suppress(KeyError), file_system.transaction:
+        thread_pool.submit(file_system.pipe, f"{url}/a", b"new").result()
+        thread_pool.submit(rollback_event.wait, TIMEOUT_SECONDS)
+        queued_write = thread_pool.submit(file_system.pipe, f"{url}/b", b"new")
+        raise KeyError
+    rollback_event.set()
+    with suppress_refusal():
+        queued_write.result()
+    assert [read_url(f"{url}/{key}") for key in "ab"] == [b"old", b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last transaction is kept")
+def test_rolled_back_thread_cannot_overwrite_the_retry(file_system, url, thread_pool):
+    barrier = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
+
+    def write_files():
+        file_system.pipe(f"{url}/a", b"rolled back")
+        barrier.wait()
+        barrier.wait()
+        with suppress_refusal():
+            file_system.pipe(f"{url}/b", b"rolled back")
+
+    with contextlib.suppress(KeyError), file_system.transaction:
+        first_attempt = thread_pool.submit(write_files)
+        barrier.wait()
+        raise KeyError
+    with file_system.transaction:
+        write_url(f"{url}/b", b"retry")
+    barrier.wait()
+    first_attempt.result()
+    assert read_url(f"{url}/b") == b"retry"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a URL carries no transaction token")
+def test_running_worker_process_cannot_write_past_rollback(file_system, url, process_pool):
+    process_pool.submit(int).result()
+    with contextlib.suppress(KeyError), suppress_refusal(), file_system.transaction:
+        file_system.pipe(f"{url}/a", b"new")
+        process_pool.submit(write_url, f"{url}/b", b"new").result()
+        raise KeyError
+    assert [read_url(f"{url}/{key}") for key in "ab"] == [b"old", b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handler is not detected")
+@pytest.mark.parametrize("handler_name", ["array", "partitions", "rebound_frame"])
+def test_save_in_signal_handler_survives_rollback(file_system, url, request, handler_name):
+    def save_array(_number, _frame):
+        zarr.create_array(f"{url}/saved", shape=(2,), dtype="uint8")[:] = 2
+
+    def save_partitions(_number, _frame):
+        pd.DataFrame({"a": [1], "b": [2]}).to_parquet(f"{url}/saved", partition_cols=["a"])
+
+    def save_file(_number, _frame):
+        _frame = 0
+        write_url(f"{url}/saved", b"state")
+
+    handlers = {"array": save_array, "partitions": save_partitions, "rebound_frame": save_file}
+    previous_handler = signal.signal(signal.SIGUSR1, handlers[handler_name])
+    request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, previous_handler))
+    with contextlib.suppress(SystemExit), file_system.transaction:
+        file_system.pipe(f"{url}/a", b"new")
+        signal.raise_signal(signal.SIGUSR1)
+        sys.exit()
+    assert fsspec.filesystem("tidepool").find(f"{url}/saved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are compared with the base")
+@pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
+def test_threads_in_one_draft_lose_no_update(file_system, client, dataset, url, suffix):
+    path = f"{url}{suffix}/a"
+    with (
+        client.publish(dataset, draft="next", base="latest") if suffix else file_system.transaction
+    ):
+        content = file_system.cat(path)
+        run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" concurrent"))
+        with suppress_refusal():
+            file_system.pipe(path, content + b" derived")
+    assert b"concurrent" in read_url(f"{url}/a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any thread's write ends the read")
+def test_write_in_later_work_item_loses_no_update(url, thread_pool):
+    content = thread_pool.submit(read_url, f"{url}/a").result()
+    run_in_new_thread(write_url, f"{url}/a", b" concurrent", "ab")
+    with suppress_refusal():
+        thread_pool.submit(write_url, f"{url}/a", content + b" derived").result()
+    assert read_url(f"{url}/a") == b"old concurrent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any thread's write ends the read")
+def test_write_delegated_by_task_loses_no_update(url):
+    async def update_file():
+        content = read_url(f"{url}/a")
+        run_in_new_thread(write_url, f"{url}/a", b" concurrent", "ab")
+        with suppress_refusal():
+            await asyncio.to_thread(write_url, f"{url}/a", content + b" derived")
+
+    run_in_new_thread(asyncio.run, update_file())
+    assert read_url(f"{url}/a") == b"old concurrent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each open reads zarr.json again")
+def test_reopened_zarr_group_loses_no_attribute_update(url):
+    zarr.create_group(url := f"{url}/group", attributes={"count": 1})
+    count = zarr.open_group(url).attrs["count"]
+    run_program("import sys, zarr; zarr.open_group(sys.argv[1]).attrs['count'] = 100", url)
+    with suppress_refusal():
+        zarr.open_group(url).attrs["count"] = count + 1
+    assert zarr.open_group(url).attrs["count"] == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr's tasks identify no thread")
+@pytest.mark.parametrize("is_shared", [False, True], ids=["separate_arrays", "shared_array"])
+def test_zarr_threads_lose_no_update(url, is_shared):
+    shared_array = zarr.create_array(url := f"{url}/array", shape=(4,), dtype="uint8")
+    shared_array[:] = 1
+
+    def increment_element(increment, concurrent_increment=None):
+        array = shared_array if is_shared else zarr.open_array(url)
+        value = array[0]
+        if concurrent_increment:
+            run_in_new_thread(increment_element, concurrent_increment)
+        array[0] = value + increment
+
+    with suppress_refusal():
+        run_in_new_thread(increment_element, 1, 100)
+    assert zarr.open_array(url)[0] == 101
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a local write follows the commit")
+def test_transaction_without_local_disk_space_reports_its_outcome(url):
+    program = """
+        import resource, sys, fsspec
+        file_system = fsspec.filesystem("tidepool")
+        with file_system.transaction:
+            file_system.pipe(sys.argv[1], b"old")
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+        try:
+            with file_system.transaction:
+                file_system.pipe(sys.argv[1], b"new")
+        except OSError as error:
+            print(error)
+    """
+    error_message = run_program(program, f"{url}/a")
+    assert read_url(f"{url}/a") == (b"old" if error_message else b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the read expects the draft's base")
+def test_write_after_validation_in_transaction(file_system, url):
+    with file_system.transaction:
+        write_url(f"{url}/table", b"first")
+        assert file_system.cat(f"{url}/table") == b"first"
+    file_system.pipe(f"{url}/table", b"second")
+    assert read_url(f"{url}/table") == b"second"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rank expects its loaded shard")
+def test_resumed_ranks_reuse_removed_checkpoint_directory(url, start_ranks):
+    program = """
+        import sys, fsspec, torch
+        import torch.distributed as dist
+        import torch.distributed.checkpoint as dcp
+        dist.init_process_group("gloo")
+        url, state = sys.argv[1], {f"weight-{dist.get_rank()}": torch.ones(3)}
+        dcp.save(state, checkpoint_id=url)
+        dcp.load(state, checkpoint_id=url)
+        dist.barrier()
+        if dist.get_rank() == 0:
+            fsspec.filesystem("tidepool").rm(url, recursive=True)
+        dist.barrier()
+        try:
+            dcp.save(state, checkpoint_id=url)
+        except dcp.CheckpointException as error:
+            print("save failed:", *(repr(cause) for cause, _ in error.failures.values()))
+        dist.barrier()
+        dist.destroy_process_group()
+        print("finished", flush=True)
+    """
+    ranks = start_ranks(2, "-c", textwrap.dedent(program), f"{url}/checkpoint")
+    output = "".join(rank.communicate(timeout=TIMEOUT_SECONDS)[0] for rank in ranks)
+    if output.count("finished") != len(ranks):
+        pytest.fail(f"a rank exited early, with the output {output!r}")
+    assert "save failed" not in output
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a listing does not end a lookup")
+@pytest.mark.parametrize("operation", ["mv", "rm"])
+def test_directory_change_after_failed_lookup(file_system, url, publish_objects, operation):
+    assert not file_system.exists(f"{url}/staging/part")
+    publish_objects({"staging/part": b"rows", "a": b"old"}).close()
+    assert len(file_system.ls(f"{url}/staging", refresh=True)) == 1
+    targets = [f"{url}/final"] if operation == "mv" else []
+    getattr(file_system, operation)(f"{url}/staging", *targets, recursive=True)
+    assert not file_system.exists(f"{url}/staging/part")
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a change expects the first read")
+@pytest.mark.parametrize("operation", ["write", "mv"])
+def test_change_of_polled_file(file_system, url, publish_objects, operation):
+    for status in (b"running", b"done"):
+        publish_objects({"job/status": status}).close()
+        assert read_url(f"{url}/job/status") == status
+    if operation == "write":
+        write_url(f"{url}/job/status", b"accepted")
+        assert read_url(f"{url}/job/status") == b"accepted"
+    else:
+        file_system.mv(f"{url}/job", f"{url}/final", recursive=True)
+        assert read_url(f"{url}/final/status") == b"done"
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="an overlapping read is never ended")
+def test_reader_thread_does_not_block_the_only_writer(url, thread_pool, monkeypatch):
+    barrier = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
+    record_read, pauses = TidepoolFileSystem._record_read, [barrier.wait] * 2
+
+    def record_read_after_write(*arguments):
+        while pauses and threading.current_thread() is not threading.main_thread():
+            pauses.pop()()
+        record_read(*arguments)
+
+    monkeypatch.setattr(TidepoolFileSystem, "_record_read", record_read_after_write)
+    polling = thread_pool.submit(lambda: [read_url(f"{url}/a") for _ in range(2)])
+    barrier.wait()
+    write_url(f"{url}/a", b"step 1")
+    barrier.wait()
+    assert polling.result() == [b"old", b"step 1"]
+    write_url(f"{url}/a", b"step 2")
+    assert read_url(f"{url}/a") == b"step 2"
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="each work item is a new caller")
+def test_single_io_thread_saves_repeatedly(file_system, url, thread_pool):
+    thread_pool.submit(file_system.cat, f"{url}/a").result()
+    for content in (b"step 1", b"step 2"):
+        thread_pool.submit(file_system.pipe, f"{url}/a", content).result()
+    assert read_url(f"{url}/a") == b"step 2"
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a write expects a numbered read")
+@pytest.mark.parametrize("versions", [["1"], ["1", "latest"]], ids=["resume", "merge"])
+def test_write_after_reading_earlier_version(url, versions):
+    write_url(f"{url}/a", b"new")
+    content = b"".join(read_url(f"{url}@{version}/a") for version in versions)
+    write_url(f"{url}/a", content + b" derived")
+    assert read_url(f"{url}/a") == content + b" derived"
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a write expects a numbered read")
+@pytest.mark.parametrize("operation", ["rsync", "cp"])
+def test_restore_from_earlier_version(file_system, dataset, operation):
+    source, target = f"tidepool://{dataset}@1/model", f"tidepool://{dataset}/model"
+    for content in (b"intact", b"corrupted"):
+        write_url(f"{target}/a", content)
+    if operation == "rsync":
+        rsync(source, target, update_cond="always", on_error="raise")
+    else:
+        assert file_system.cat(f"{source}/a") == b"intact"
+        file_system.cp(f"{source}/a", f"{target}/a")
+    assert read_url(f"{target}/a") == b"intact"
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidArgumentError, reason="a worker keeps its token")
+def test_worker_process_writes_after_rollback(file_system, url, process_pool):
+    with contextlib.suppress(KeyError), file_system.transaction:
+        file_system.pipe(f"{url}/a", process_pool.submit(bytes, 4).result())
+        raise KeyError
+    process_pool.submit(write_url, f"{url}/b", b"new").result()
+    assert read_url(f"{url}/b") == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidArgumentError, reason="a token needs its process")
+def test_instance_pickled_in_committed_transaction_writes(url):
+    program = """
+        import pickle, sys, fsspec
+        file_system = fsspec.filesystem("tidepool")
+        with file_system.transaction:
+            file_system.pipe(sys.argv[1], pickle.dumps(file_system))
+    """
+    run_program(program, f"{url}/a")
+    pickle.loads(read_url(f"{url}/a")).pipe(f"{url}/b", b"new")
+    assert read_url(f"{url}/b") == b"new"
