@@ -153,7 +153,25 @@ An independent check then lost updates in 3 of 11 patterns: 1 of 104, 3 of 124 a
 second, the reader reads again before another thread writes its earlier value. In the third, two threads read and write by URL, and so
 share no instance. Keeping a repeated read in the totals refuses the second, but also the three tested retries in which a reader reads
 again and hands over the new value. The calls are the same, so it was not kept. An exact rule must tie a write to one read: an instance would expect
-its first read of a file, and every retry would need a new instance. That was not built.
+its first read of a file, and every retry would need a new instance. The next section builds on that.
+
+## The first read
+
+A write expects the first unended read of its file. The scope is the instance if it has read the file, and otherwise the process. Each scope
+has one record for each file in total and one for each caller, in place of the counts and sums above. A caller is a thread, a task or an
+executor's work item, so two jobs on one pool thread conflict. zarr's and pyarrow's threads act for the instance's creator.
+
+The pure rule, in which nothing ends a read, would refuse every retry loop, and a process that writes by URL could never recover. These events end a read:
+
+| Event | The program that needs it | The loss with the same calls |
+|---|---|---|
+| The reader writes the file | Read once, save repeatedly | It writes a second value derived from the first read |
+| The caller reads again after a conflict | A retry loop | It writes a value from before the conflict |
+| By URL: any caller writes after the only read | Resume in the main thread, save in a new thread each time | A blind write between a hand-off's read and its write |
+| The writer has read the current content, which this process wrote | Threads that modify a file under a lock, beside an idle reader | It writes another thread's older value |
+
+One new instance for a read and its write is exact in all four. Threads that share a zarr array, or that open it without having used fsspec,
+are one caller: zarr's tasks carry a copy of a context in which no code of ours has run.
 
 ## The call stack
 

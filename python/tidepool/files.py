@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import io
+import sys
 from collections.abc import Buffer, Callable
 from typing import TYPE_CHECKING, Any
 
@@ -146,6 +147,8 @@ class ObjectWriter(DiscardableFile):
     ) -> None:
         self._native = native
         self._on_close = on_close
+        self._exception_at_open = sys.exception()
+        self._is_complete = False  # `close` was called, and may be repeated after an error.
         self._position = 0
 
     def tell(self) -> int:
@@ -160,6 +163,13 @@ class ObjectWriter(DiscardableFile):
 
     def close(self) -> None:
         if not self.closed:
+            # A wrapper, such as `io.TextIOWrapper`, calls `close` after an exception in its block.
+            error = sys.exception()
+            if error is not None and error is not self._exception_at_open and not self._is_complete:
+                self.discard()
+                error.add_note("an object was closed during this exception, and is discarded")
+                raise error
+            self._is_complete = True
             self._native.close()
             self.discard()
 

@@ -58,7 +58,9 @@ void ApplyRetention(DatasetTransaction& transaction) {
   RetentionCounter counter(retention.retain_count);
   for (const auto& version :
        transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
-    if (version.state != VersionState::kLive || counter.AddVersion(version.is_partial)) continue;
+    if (version.state != VersionState::kLive ||
+        counter.AddVersion(version.is_partial, version.draft))
+      continue;
     expired.push_back(version);
     if (expired.size() == kMaxChangeCount) break;
   }

@@ -136,14 +136,29 @@ class RetentionCounter {
  public:
   explicit RetentionCounter(uint64_t retain_count) : retain_count_(retain_count) {}
 
-  // Returns whether the next version is retained.
-  bool AddVersion(bool is_partial) {
+  // Returns whether the next version is retained. `draft` is the name of its draft.
+  bool AddVersion(bool is_partial, std::string_view draft = {}) {
     const bool is_recent = ++version_count_ <= retain_count_;
     const bool is_recent_and_complete = !is_partial && ++complete_count_ <= retain_count_;
-    return retain_count_ == 0 || is_recent || is_recent_and_complete;
+    const bool is_series_end = is_partial && complete_count_ < retain_count_ && AddSeries(draft);
+    return retain_count_ == 0 || is_recent || is_recent_and_complete || is_series_end;
   }
 
  private:
+  // The file-by-file commits of one process are a series, whose draft names end in ".series-ID".
+  // The newest series may be an unfinished overwrite. Returns whether `draft` is the last of that
+  // series or of one of the `retain_count_` before it, among which other drafts count as one.
+  bool AddSeries(std::string_view draft) {
+    const std::string_view series = draft.substr(std::min(draft.rfind(".series-"), draft.size()));
+    if (series_.size() > retain_count_ || (series.empty() && series_.empty()) ||
+        std::ranges::contains(series_, series)) {
+      return false;
+    }
+    series_.emplace_back(series);
+    return true;
+  }
+
+  std::vector<std::string> series_;
   uint64_t retain_count_;
   uint64_t version_count_ = 0;
   uint64_t complete_count_ = 0;

@@ -16,7 +16,8 @@ namespace {
 bool HasUnstartedDeletions(const DatasetState& state) {
   RetentionCounter counter(state.head.retention.retain_count);
   const auto is_expired = [&](const VersionRecord& version) {
-    return version.state == VersionState::kLive && !counter.AddVersion(version.is_partial);
+    return version.state == VersionState::kLive &&
+           !counter.AddVersion(version.is_partial, version.draft);
   };
   return state.IsApplyingRetention() && state.FindLastRecord<VersionRecord>(is_expired) != nullptr;
 }

@@ -597,3 +597,39 @@ def test_zarr_read_and_write_by_url(dataset, write_elsewhere, stop):
         return zarr.open_array(url)[:2].tolist()
 
     assert run_in_new_thread(increment_twice) == [102, 3]
+
+
+def test_transaction_expects_its_lookups(file_system, dataset, write_elsewhere):
+    file_system.pipe(f"{dataset}/other", b"")
+    with pytest.raises(tidepool.ConflictError, match="lock"), file_system.transaction:
+        assert not file_system.exists(f"{dataset}/lock")
+        write_elsewhere("lock", b"")
+        file_system.pipe(f"{dataset}/output", b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal those of a retry")
+def test_value_from_before_a_retry_conflicts(dataset, write_elsewhere):
+    write_url(path := f"{dataset}/a", b"old")
+    content = read_url(path)
+    write_elsewhere("a", b"concurrent")
+    for _ in range(2):
+        with contextlib.suppress(tidepool.ConflictError):
+            write_url(path, content)
+        assert read_url(path) == b"concurrent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr's tasks name no thread")
+def test_threads_share_a_zarr_chunk(dataset, monkeypatch):
+    array = zarr.create_array(f"tidepool://{dataset}/array", shape=(2,), dtype="uint8")
+    file_system_type = fsspec.get_filesystem_class("tidepool")
+    open_file, indices = file_system_type.open, [1]
+
+    def open_after_assignment(*arguments, **options):
+        if indices:
+            run_in_new_thread(lambda: array.__setitem__(indices.pop(), 2))
+        return open_file(*arguments, **options)
+
+    monkeypatch.setattr(file_system_type, "open", open_after_assignment)
+    with contextlib.suppress(tidepool.ConflictError):
+        array[0] = 1
+    assert array[1] == 2

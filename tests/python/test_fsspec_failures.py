@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import io
 import multiprocessing
 import signal
 import subprocess
@@ -10,6 +11,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
 import pyarrow as pa
+import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 
@@ -188,3 +190,79 @@ def test_repeated_move_has_the_same_target(file_system, client, dataset, suffix)
             if attempt == 0:
                 raise KeyError
     assert file_system.find(dataset) == [f"{dataset}/final/weights"]
+
+
+def test_text_wrapper_discards_the_object_of_a_draft(client, dataset, path):
+    with client.publish(dataset, base="latest") as draft:
+        draft.write("b", b"")
+        with contextlib.suppress(KeyError), io.TextIOWrapper(draft.open("a")) as file:
+            file.write("truncated")
+            raise KeyError
+    assert fsspec.filesystem("tidepool").cat(path) == b"old"
+
+
+def test_download_appears_only_when_complete(file_system, path, tmp_path):
+    def interrupt_download(*_):
+        assert not (tmp_path / "copy").exists()
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        callback = fsspec.Callback(hooks={"interrupt": interrupt_download})
+        file_system.get_file(path, tmp_path / "copy", callback=callback)
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("pattern", ["*", "**"])
+def test_refused_listing_raises(file_system, dataset, monkeypatch, pattern):
+    def refuse_listing(*_, **__):
+        raise tidepool.PermissionDeniedError("the source refused a manifest page")
+
+    file_system.pipe(f"{dataset}/directory/a", b"")
+    monkeypatch.setattr(tidepool.Version, "list_pages", refuse_listing)
+    with pytest.raises(tidepool.PermissionDeniedError):
+        file_system.glob(f"{dataset}/directory/{pattern}")
+
+
+@pytest.mark.parametrize(
+    "overwrite_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nothing marks an overwrite's end"
+            ),
+        ),
+    ],
+)
+def test_retention_keeps_the_version_before_an_overwrite(
+    file_system, client, dataset, overwrite_count
+):
+    for key in "abc":
+        file_system.pipe(f"{dataset}/{key}", b"old")
+    client.set_retention(dataset, 1)
+    for _ in range(overwrite_count):
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            list(pool.map(write_url, [f"{dataset}/a", f"{dataset}/b"], [b"new"] * 2))
+    oldest, _ = client.list_versions(dataset)
+    assert set(file_system.cat(f"{oldest.path}/*").values()) == {b"old"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exception is another thread's")
+def test_close_in_another_thread_during_an_exception(file_system, path):
+    file = file_system.open(path, "wb")
+    with ThreadPoolExecutor(1) as pool, contextlib.suppress(KeyError):
+        try:
+            raise KeyError
+        finally:
+            pool.submit(file.close).result()
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow drops the error")
+def test_pyarrow_copy_reports_a_failed_close(file_system, path, tmp_path):
+    (tmp_path / "input").write_bytes(b"new")
+    target = f"{path}/below-a-file"
+    with contextlib.suppress(tidepool.ConflictError):
+        pyarrow.fs.copy_files(str(tmp_path / "input"), target, destination_filesystem=file_system)
+        assert file_system.exists(target)

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import torch
+from fsspec.generic import rsync
 
 from tests.support.cluster import wait_until
 
@@ -180,3 +181,29 @@ def test_checkpoint_with_a_listed_path_loads(file_system, dataset, publish_objec
     torch.save(file_system.find(dataset), tmp_path / "state")
     (path,) = torch.load(tmp_path / "state", weights_only=True)
     assert (type(path), path) == (str, f"{dataset}/größe")
+
+
+def test_second_load_from_disk_returns_no_stale_rows(dataset, huggingface):
+    url = f"tidepool://{dataset}/train"
+    huggingface.Dataset.from_dict({"step": [1]}).save_to_disk(url)
+    for _ in range(2):
+        assert huggingface.load_from_disk(url).to_dict() == {"step": [1]}
+    huggingface.Dataset.from_dict({"step": [2]}).save_to_disk(url)
+    with pytest.raises(ValueError, match="new local directory"):
+        huggingface.load_from_disk(url)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec compares only sizes")
+def test_default_rsync_copies_a_change_of_equal_size(dataset, publish_objects, tmp_path):
+    for content in (b"old", b"new"):
+        publish_objects({"model/a": content})
+        rsync(f"tidepool://{dataset}/model", f"file://{tmp_path}", on_error="raise")
+    assert (tmp_path / "a").read_bytes() == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache hit calls no file system")
+def test_simple_cache_detects_changes(dataset, publish_objects, tmp_path):
+    options = {"simplecache": {"cache_storage": str(tmp_path)}}
+    for content in (b"old", b"new"):
+        publish_objects({"a": content})
+        assert read_url(f"simplecache::tidepool://{dataset}/a", **options) == content

@@ -1,6 +1,7 @@
 """The drafts behind fsspec writes, and the transactions that share one."""
 
 import contextlib
+import functools
 import os
 import secrets
 import sys
@@ -51,6 +52,12 @@ from tidepool.version import Version
 _last_checkpoints: dict[str, set[int]] = {}
 
 
+@functools.cache
+def _get_series_suffix(_process_id: int) -> str:
+    """Return the end of the draft names by which retention groups a process's partial versions."""
+    return f".series-{secrets.token_hex(4)}"
+
+
 class PendingCommit:
     """Changes that become one version on top of the latest. The first change begins the draft.
 
@@ -70,6 +77,7 @@ class PendingCommit:
         self.named_drafts: set[Draft] = set()  # Those that it has changed, which it cannot undo.
         self.is_rolled_back = False  # Set by a nested transaction.
         self.is_committed = False
+        self.is_in_series = operation not in ("transaction", "mv", "save")
         self.config_path = config_path
         self.callers: WeakSet[Caller] = WeakSet()  # Those that have made a change.
         self.owners = {get_caller()}  # Those that have started or ended it.
@@ -124,6 +132,8 @@ class PendingCommit:
 
     def _begin_draft(self, dataset: str, base: int | None) -> Draft:
         name = f"{self.operation}-{secrets.token_hex(8)}"
+        if self.is_in_series:
+            name += _get_series_suffix(os.getpid())
         if base:
             return self._client.publish(dataset, draft=name, base=base)
         with contextlib.suppress(NotFoundError):

@@ -2,17 +2,21 @@
 
 import contextlib
 import math
+import os
+import secrets
 import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from glob import has_magic
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.spec import make_instance
 
 from tidepool import _native
+from tidepool._call_stack import find_caller_variables
 from tidepool._native import PendingRead
 from tidepool.client import ConfigPath, connect
 from tidepool.draft import Draft, find_open_draft
@@ -29,7 +33,11 @@ from tidepool.fsspec._draft_state import (
 )
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
 from tidepool.fsspec._read_set import FileAccess, FileId, InstanceReads, get_fingerprint
-from tidepool.fsspec._unsafe_callers import refuse_distributed_load
+from tidepool.fsspec._unsafe_callers import (
+    is_called_by_cache,
+    refuse_distributed_load,
+    refuse_stale_download,
+)
 from tidepool.records import ObjectInfo, Range
 from tidepool.version import Version
 
@@ -319,6 +327,50 @@ class ReadOnlyFileSystem(AbstractFileSystem):
 
     def isfile(self, path: str) -> bool:
         return self.exists(path) and self.info(path)["type"] == "file"
+
+    # The inherited `isdir` and `walk` take any OSError, such as a refused credential, for absence.
+    def isdir(self, path: str) -> bool:
+        try:
+            return bool(self.info(path)["type"] == "directory")
+        except NotFoundError:
+            return False
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: Any = "omit",
+        **options: Any,
+    ) -> Any:
+        def omit_missing_path(error: OSError) -> None:
+            if not isinstance(error, FileNotFoundError):
+                raise error
+
+        handler = omit_missing_path if on_error == "omit" else on_error
+        return super().walk(path, maxdepth, topdown, handler, **options)
+
+    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
+        if find_caller_variables("Dataset.load_from_disk"):
+            entries = self.find(rpath, detail=True).values()
+            digest = hash(tuple((entry["name"], entry["ETag"]) for entry in entries))
+            refuse_stale_download(rpath, lpath, digest)
+        super().get(rpath, lpath, *arguments, **options)
+
+    def get_file(self, rpath: str, lpath: Any = None, *arguments: Any, **options: Any) -> None:
+        """Create a local file only when it is complete, since caches serve any that exists."""
+        is_path = isinstance(lpath, str | os.PathLike) and not options.get("outfile")
+        if is_path and is_called_by_cache():
+            Path(lpath).unlink(missing_ok=True)
+        if not is_path or os.path.lexists(lpath) or self.isdir(rpath):
+            super().get_file(rpath, lpath, *arguments, **options)
+            return
+        temporary_path = Path(lpath).with_name(f".tidepool-{secrets.token_hex(8)}")
+        try:
+            super().get_file(rpath, str(temporary_path), *arguments, **options)
+            temporary_path.replace(lpath)
+        finally:
+            temporary_path.unlink(missing_ok=True)
 
     def modified(self, path: str) -> datetime:
         self.info(path)

@@ -7,18 +7,35 @@ from pathlib import Path
 
 from tidepool.errors import InvalidArgumentError
 
+_download_digests: dict[str, int] = {}  # By the local directory of a `load_from_disk`.
+
+
+def is_called_by_cache() -> bool:
+    modules = (
+        frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe())
+    )
+    return "fsspec.implementations.cached" in modules
+
+
+def refuse_stale_download(path: str, local_directory: str, digest: int) -> None:
+    """Refuse a `load_from_disk` of other content than that of this process's first one."""
+    if _download_digests.setdefault(local_directory, digest) != digest:
+        raise InvalidArgumentError(
+            f"{path!r} has changed, and load_from_disk would return this process's first download "
+            "of it: copy it to a new local directory with get(..., recursive=True), and load that"
+        )
+
 
 def refuse_cache_upload(local_paths: Iterable[str]) -> None:
     """Refuse the `put` of a caching layer, and evict `local_paths`, which it would serve next."""
     # With `same_names=True`, its arguments equal those of an ordinary `put`.
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_globals.get("__name__") == "fsspec.implementations.cached":
-            for path in local_paths:
-                Path(path).unlink(missing_ok=True)
-            raise InvalidArgumentError(
-                "cannot write through simplecache:: or filecache::, which also upload the file of "
-                "a failed writer: write to the tidepool:// URL without that prefix"
-            )
+    if is_called_by_cache():
+        for path in local_paths:
+            Path(path).unlink(missing_ok=True)
+        raise InvalidArgumentError(
+            "cannot write through simplecache:: or filecache::, which also upload the file of "
+            "a failed writer: write to the tidepool:// URL without that prefix"
+        )
 
 
 def refuse_distributed_load(path: str) -> None:

@@ -24,6 +24,7 @@ from tidepool.fsspec._distributed_checkpoint import (
     find_starting_save_id,
     get_marker_key,
     is_shard,
+    is_whole_checkpoint,
     require_complete_results,
     require_exclusive_save,
     require_intact_save,
@@ -124,16 +125,27 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
                     f"changes apply to the latest one: use {versions[0].info.path}/{location.key}"
                 )
 
-    def _record_read(self, location: Location, version: Version | None) -> None:
+    def _expect_at_commit(self, location: Location, version: Version | None) -> None:
+        """Make the current transaction conflict with a change of what it found at `location`."""
         if location.version == "latest" and (pending := self._get_pending_commit()):
             if draft := self._find_draft(location):
-                self._require_pinned_content(location, draft)
                 draft.expect_unchanged([location.key])
-                version = pending.base or version
             else:
                 fingerprint = get_fingerprint(version, location.key)
                 pending.reads.setdefault(self._get_file_id(location), fingerprint)
+
+    def _record_read(self, location: Location, version: Version | None) -> None:
+        self._expect_at_commit(location, version)
+        if (draft := self._find_draft(location)) and (pending := self._get_pending_commit()):
+            self._require_pinned_content(location, draft)
+            version = pending.base or version
         super()._record_read(location, version)
+
+    def _record_lookup(self, location: Location, *, is_found: bool) -> None:
+        if location.key and (pending := self._get_pending_commit()) and pending.token:
+            view = self._views.get(location.root)
+            self._expect_at_commit(location, view.version if view else None)
+        super()._record_lookup(location, is_found=is_found)
 
     def _find_draft(self, location: Location) -> Draft | None:
         pending = self._get_pending_commit()
@@ -168,6 +180,9 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             draft._observe_end = get_draft_state(draft).observe_end
             advance_write_stamp(self._parse_path(path).root)
             return draft
+        key = self._parse_path(path).key
+        if is_shard(key) or is_whole_checkpoint(key.removesuffix(".tmp")):
+            pending.is_in_series = False  # A complete version marks the end of its save.
         return pending.get_draft(dataset)
 
     def _change_keys(
