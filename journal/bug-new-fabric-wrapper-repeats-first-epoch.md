@@ -8,6 +8,6 @@
 
 **Fix:** Without the callback, a counter at 0 that follows a counted pass continues the earlier counter.
 
-**Cost:** `loader.sampler.set_epoch(0)` does not repeat a pass. `loader.set_epoch` selects an epoch.
+**Cost:** This rule was too broad: see bug-repeated-epoch-zero-splits-ranks.md.
 
 **Test:** `test_each_fabric_wrapper_starts_a_new_epoch` in tests/python/test_framework_epochs.py.

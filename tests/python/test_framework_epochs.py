@@ -1,5 +1,6 @@
 """The epoch counters of Accelerate, Fabric and a second Trainer, which restart at 0."""
 
+import copy
 import itertools
 
 import numpy as np
@@ -256,3 +257,60 @@ def test_tuner_within_a_fit_consumes_no_samples(version, epochs, tmp_path, reuse
     trainer.save_checkpoint(path := tmp_path / "last.ckpt")
     create_trainer(tmp_path, max_epochs=4).fit(model, ckpt_path=path)
     assert model.batches == list(itertools.chain(*epochs[:4]))
+
+
+def test_repeated_sampler_epoch_repeats_an_unfinished_pass(version, epochs):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    for limit in (2, 1, None):
+        loader.sampler.set_epoch(0)
+        assert take_batches(loader, limit) == epochs[0][:limit]
+
+
+@pytest.mark.parametrize("reused_object", ["loader", "dataset"])
+def test_preview_through_a_fabric_wrapper_consumes_no_epoch(version, epochs, reused_object):
+    fabric, model = Fabric(accelerator="cpu"), create_model(version, reused_object)
+    for expected, limit in itertools.product(epochs[:2], (1, None)):
+        wrapper = fabric.setup_dataloaders(model.train_dataloader())
+        assert take_batches(wrapper, limit) == expected[:limit]
+
+
+def test_preview_between_passes_of_another_fabric_wrapper_consumes_no_epoch(version, epochs):
+    loader, wrapper = create_fabric_loaders(version)
+    take_batches(wrapper)
+    take_batches(Fabric(accelerator="cpu").setup_dataloaders(loader), 1)
+    assert take_batches(wrapper) == epochs[1]
+
+
+@pytest.mark.parametrize("reused_object", ["wrapped_loader", "loader", "dataset", "version"])
+@pytest.mark.parametrize("method", ["lr_find", "validate", "predict"])
+def test_later_fit_continues_the_epoch_after_other_passes(
+    version, epochs, tmp_path, method, reused_object
+):
+    model = create_model(version, reused_object)
+    trainer = create_trainer(tmp_path, max_epochs=-1, max_steps=11)
+    trainer.fit(model)
+    if method == "lr_find":
+        Tuner(trainer).lr_find(model, num_training=3, early_stop_threshold=None, update_attr=False)
+        del model.batches[11:]
+    else:
+        getattr(trainer, method)(model, model.train_dataloader())
+    trainer.fit_loop.epoch_loop.max_steps = 26
+    trainer.fit(model)
+    assert model.batches == list(itertools.chain(*epochs))[:26]
+
+
+@pytest.mark.parametrize("method", ["fabric", "validate", "fit"])
+def test_copy_of_a_restored_dataset_evaluates_all_samples(version, epochs, tmp_path, method):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    loader.load_state_dict(loader.state_dict() | {"epoch": 1, "position": 12})
+    training, evaluation = (DataLoader(copy.copy(loader.dataset), 4) for _ in range(2))
+    trainer = create_trainer(tmp_path, max_epochs=1, num_sanity_val_steps=0, val_check_interval=4)
+    if method == "fabric":
+        for batch in Fabric(accelerator="cpu").setup_dataloaders(evaluation):
+            model.validation_tokens.setdefault(0, []).extend(batch.flatten().tolist())
+    elif method == "validate":
+        trainer.validate(model, evaluation)
+    else:
+        trainer.fit(model, training, evaluation)
+        assert model.batches == epochs[1][3:]
+    assert next(map(sorted, model.validation_tokens.values())) == list(range(SAMPLE_COUNT))

@@ -57,6 +57,10 @@ class BatchReader(Dataset[Any]):
             raise AttributeError(name)
         return getattr(self.loader_sampler.dataset, name)
 
+    def __copy__(self) -> Dataset[Any]:
+        """Give `copy.copy(loader.dataset)` a position of its own."""
+        return self.loader_sampler.dataset.__copy__()
+
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | ({} if get_spawning_popen() else {"_state_pipe": None})
 

@@ -1,5 +1,6 @@
 """What Lightning, and the callback in `tidepool._lightning_callback`, see of a loader."""
 
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -24,7 +25,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def __init__(self, sampler: Sampler) -> None:
         self.has_callback = self.is_exhausted = False
         self._sampler = sampler
-        self._is_resuming_epoch = False
+        self._is_resuming_epoch = self._is_evaluating = False
         self._requires_callback = False
 
     def __len__(self) -> int:
@@ -38,16 +39,27 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
 
         A loaded state or `DataLoader.set_epoch` defines the next pass, and the counter advances
         from there. The same value again repeats a pass, as a validation needs. Fabric counts the
-        passes of each wrapper from 0, so its new counter continues the previous one.
+        passes of each wrapper from 0, so its new counter continues the previous one, unless that
+        one only inspected a batch, which one rank alone may do.
         """
         is_new = not self._sampler.has_progress()
         progress = self._sampler.acquire_progress(is_replaced=True)
         progress.has_trainer, progress.successor = True, None
-        self._requires_callback = epoch > 0 or progress.is_restored
+        self._requires_callback = (epoch > 0 and not is_tuning()) or progress.is_restored
         previous = progress.counter
-        is_restarted = not (epoch or self.has_callback or progress.is_explicit)
-        if previous and previous.is_pass_counter and is_restarted:
-            previous = previous._replace(value=-1, offset=previous.offset + previous.value + 1)
+        wrapper_id = _find_fabric_wrapper_id()
+        # A new wrapper, whose `epoch` is 0, may have the id of a deleted one.
+        is_other_wrapper = wrapper_id and (not epoch or wrapper_id != progress.wrapper_id)
+        progress.wrapper_id = wrapper_id
+        if is_other_wrapper and progress.is_copied and progress.cursor.position:
+            progress.move_cursor(Cursor(progress.epoch))
+            previous = None
+        is_restarted = is_other_wrapper and not (self.has_callback or progress.is_explicit)
+        replaced = previous if previous and previous.is_pass_counter and is_restarted else None
+        if replaced and self._is_preview(replaced):
+            previous = replaced._replace(value=epoch, offset=replaced.offset - epoch)
+        elif replaced and not epoch:
+            previous = replaced._replace(value=-1, offset=replaced.offset + replaced.value + 1)
         elif previous and epoch < previous.value + is_new:  # It was another counter.
             previous = None
         if not self._is_resuming_epoch and (start := _choose_start(progress, previous, epoch)):
@@ -55,6 +67,14 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         pass_start = progress.cursor if self._is_resuming_epoch else None
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
+
+    def _is_preview(self, counter: EpochCounter) -> bool:
+        """Return whether the passes of `counter` left their epoch after at most one batch."""
+        if counter.value or not (start := counter.pass_start):
+            return False
+        world_size, batch_size = self.get_layout()
+        batch_end = Cursor(start.epoch, start.position + world_size * batch_size)
+        return self._sampler.get_progress().get_next_cursor() <= batch_end
 
     def prepare_pass(self) -> None:
         self._requires_callback = False
@@ -67,6 +87,9 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             return None
         progress, start = self._sampler.get_progress(), current.cursor
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
+        if not (self._is_evaluating or progress.tuning_start):
+            progress.training_epoch = start.epoch
+        self._is_evaluating = False
         if (counter := progress.counter) and not counter.pass_start:
             offset = start.epoch - counter.value
             is_ambiguous = bool(is_restored and offset and start.position and not self.has_callback)
@@ -102,10 +125,10 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         self._sampler.acquire_progress().counter = EpochCounter(value, offset)
 
     def restart_epoch(self) -> None:
-        """Make the next pass a whole epoch, unless it continues a loaded state."""
+        """Make the next pass a whole epoch, unless it continues a state loaded into it."""
         progress = self._sampler.acquire_progress(is_replaced=True)
-        progress.has_trainer = self.has_callback = True
-        if not progress.is_restored:
+        progress.has_trainer = self.has_callback = self._is_evaluating = True
+        if progress.is_copied or not progress.is_restored:
             progress.move_cursor(Cursor(progress.epoch))
 
     def rewind_tuning(self) -> None:
@@ -116,11 +139,12 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             progress.counter = progress.tuning_start = None
 
     def can_continue(self, state: Mapping[str, Any]) -> bool:
-        """Return whether the loader has the order of `state`, and is unread or in its epoch."""
+        """Return whether the loader has the order of `state`, and is unread or trains its epoch."""
         progress = self._sampler.get_progress()
         if progress.is_explicit or not self.has_order_of(state):
             return False
-        return progress.cursor == Cursor(0) or progress.cursor.epoch == state["epoch"]
+        epochs = (progress.cursor.epoch, progress.training_epoch)
+        return progress.cursor == Cursor(0) or state["epoch"] in epochs
 
     def continue_loader(self, state: Mapping[str, Any], epoch: int) -> None:
         """Start `epoch` after the loader that this one replaces, which stopped at `state`."""
@@ -179,6 +203,14 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if position >= schedule.sample_count:
             return (schedule.count_batches() - 1) * stride
         return max(0, position - stride)
+
+
+def _find_fabric_wrapper_id() -> int | None:
+    """Identify the Fabric wrapper that has called `set_epoch`, which no argument or hook shows."""
+    frame = sys._getframe(2).f_back  # The wrapper calls it through one utility function.
+    if frame and frame.f_code.co_qualname == "_FabricDataLoader.__iter__":
+        return id(frame.f_locals["self"])
+    return None
 
 
 def _choose_start(progress: Progress, previous: EpochCounter | None, value: int) -> Cursor | None:

@@ -1,6 +1,5 @@
 """The point at which the next pass of a loader starts."""
 
-import copy
 import dataclasses
 import weakref
 from collections.abc import Mapping
@@ -37,6 +36,9 @@ class Progress:
     counter: EpochCounter | None = None
     successor: "Progress | None" = None  # Another loader that has delivered the next samples.
     tuning_start: Cursor | None = None  # Where a `Trainer` began to read without the callback.
+    training_epoch: int | None = None  # Of the latest pass that was no evaluation and no tuning.
+    wrapper_id: int | None = None  # Of the Fabric wrapper that set `counter`.
+    is_copied: bool = False  # `cursor` is that of the dataset that `copy.copy` duplicated.
 
     @property
     def epoch(self) -> int:
@@ -49,7 +51,7 @@ class Progress:
 
     def move_cursor(self, cursor: Cursor, *, is_exact: bool = True) -> None:
         self.cursor, self.is_exact = cursor, is_exact
-        self.is_restored = self.is_epoch_selected = self.is_pass_skipped = False
+        self.is_restored = self.is_epoch_selected = self.is_pass_skipped = self.is_copied = False
         self.successor = None
 
     def get_next_cursor(self) -> Cursor:
@@ -117,7 +119,7 @@ class ProgressGroup:
         return ProgressGroup, (self.latest,)
 
     def __copy__(self) -> "ProgressGroup":
-        return ProgressGroup(copy.copy(self.latest))
+        return ProgressGroup(dataclasses.replace(self.latest, is_copied=True))
 
     def set_latest(self, progress: Progress) -> None:
         self._members.add(progress)
