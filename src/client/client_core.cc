@@ -64,6 +64,7 @@ ClientCore::ClientCore(Runtime& runtime, ClientConfig config, ClientEnvironment 
 
 Task<Status> ClientCore::WaitUntilReachable(Duration timeout) {
   Result<PeerIdentity> server = MakeError(ErrorCode::kUnavailable, "no reply");
+  std::vector<Error> refusals;
   Event answered;
   TaskGroup attempts;
   for (const Address& address : config_.metadata) {
@@ -71,13 +72,15 @@ Task<Status> ClientCore::WaitUntilReachable(Duration timeout) {
       while (!(server = co_await rpc_.Connect(address)) && server.error().IsRetryable()) {
         co_await runtime_.clock().Sleep(kConnectRetryInterval);
       }
+      if (!server) refusals.push_back(server.error());
+      if (!server && refusals.size() < config_.metadata.size()) co_return;
       answered.Set();
       attempts.CancelAll();
     });
   }
   co_await WaitUntil(runtime_.clock(), runtime_.clock().Now() + timeout, answered);
   if (server) co_return {};
-  co_return AddContext(server.error(),
+  co_return AddContext(refusals.empty() ? server.error() : refusals.front(),
                        std::format("cannot reach the metadata service at {:n:}", config_.metadata));
 }
 

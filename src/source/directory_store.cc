@@ -264,7 +264,8 @@ Task<Status> DirectoryStore::PrepareForWrites() {
   if (!entries) co_return std::unexpected(entries.error());
   for (const DirectoryEntry& entry : *entries) {
     if (entry.info.modification_time + kAbandonedUploadAge < runtime_.clock().GetWallTime()) {
-      std::ignore = co_await disk.Remove(upload_directory + "/" + entry.name);
+      std::ignore =
+          co_await disk.RemoveBelow(root_, std::format("{}/{}", kUploadDirectoryName, entry.name));
     }
   }
   is_prepared_ = true;

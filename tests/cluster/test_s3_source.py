@@ -74,6 +74,20 @@ def test_credentials_are_rotated_and_their_endpoint_is_throttled(start_cluster, 
         assert cluster.run_json("verify", "model")["damaged_count"] == 0
 
 
+def test_publish_succeeds_where_blobs_need_a_conditional_write(start_cluster, minio):
+    """MinIO lacks the condition key of the documented policy, so the proxy applies it."""
+
+    def deny_overwrite(request):
+        is_blob = request.command == "PUT" and "/datasets/model/" in request.path
+        return (403, "AccessDenied") if is_blob and not request.headers["if-none-match"] else None
+
+    with run_s3_proxy(minio, deny_overwrite) as environment:
+        source = f"s3://{create_public_bucket(minio)}/pool"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": CONTENT})
+        assert cluster.run("cat", "model/weights").stdout == CONTENT
+
+
 def test_commit_succeeds_where_a_missing_key_is_denied(start_cluster, minio):
     """AWS answers so if s3:ListBucket is limited to a prefix."""
     denial_counter = itertools.count()
@@ -127,6 +141,8 @@ def test_collection_reports_what_a_versioned_bucket_frees(start_cluster, minio, 
 def assume_documented_roles(minio, bucket):
     """Returns the environments of a reader, a publisher and a metadata node."""
     document = (Path(__file__).parents[2] / "docs/source.md").read_text()
+    # The page says to omit this condition with MinIO, which rejects its key.
+    document = re.sub(r',\s+"Condition": \{"Null": \{"s3:if-none-match": "false"}}', "", document)
     service = boto3.Session(ACCESS_KEY, SECRET_KEY, region_name=REGION).client(
         "sts", endpoint_url=minio.endpoint
     )

@@ -43,3 +43,13 @@ def test_gateway_metrics_need_a_certificate_of_the_cluster(secure_cluster, tmp_p
         assert float(value) > time.time()
         with pytest.raises(OSError, match=r"certificate required|reset|EOF|Broken pipe"):
             fetch_metrics(None)
+
+
+def test_one_address_of_a_cache_node_does_not_fail_commands(secure_cluster, tmp_path):
+    address = secure_cluster.processes["host-1"].address
+    text = secure_cluster.client_config.read_text()
+    assert "metadata = [" in text
+    config = tmp_path / "client.toml"
+    config.write_text(text.replace("metadata = [", f"metadata = ['{address}', "))
+    for _ in range(10):
+        secure_cluster.run("ls", "--config", config)
