@@ -6,3 +6,5 @@
   still serves. Open: one wrong address of two, where a majority would end all failover.
 - **Cost:** A lone metadata node of three that has restarted serves no new client with the full list.
 - **Tests:** test_one_wrong_address_cannot_decide_the_cluster, test_last_metadata_node_vouches_for_the_other_addresses.
+- **Open:** The model-run tester `restores` reproduced that cost. test_last_metadata_node_vouches_after_its_restart is expected to fail.
+  Storing the addresses in the catalog is untried.

@@ -175,3 +175,15 @@ def test_wrong_one_of_two_addresses_is_not_used(cluster, other_cluster, dataset,
     other_cluster.stop("--only", "meta")
 
     assert not cluster.run("cat", f"{dataset}/shard", "--config", config, exit_code=None).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the addresses are only in memory")
+def test_last_metadata_node_vouches_after_its_restart(other_cluster, tmp_path):
+    first, second = other_cluster.get_processes("meta")
+    config = tmp_path / "client.toml"
+    addresses = [first.address, second.address, second.address.replace(":", ":0")]
+    config.write_text(f"metadata = {addresses}\nmetadata_timeout = '5s'")
+    other_cluster.run("ls", "--config", config)
+    second.kill()
+    first.restart()
+    other_cluster.run("ls", "--config", config)

@@ -314,3 +314,11 @@ def test_copy_of_a_restored_dataset_evaluates_all_samples(version, epochs, tmp_p
         trainer.fit(model, training, evaluation)
         assert model.batches == epochs[1][3:]
     assert next(map(sorted, model.validation_tokens.values())) == list(range(SAMPLE_COUNT))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Fabric pass may be an evaluation")
+def test_fabric_resumes_training_on_a_copy(version, epochs):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    loader.load_state_dict(loader.state_dict() | {"epoch": 1, "position": 12})
+    training = Fabric(accelerator="cpu").setup_dataloaders(DataLoader(copy.copy(loader.dataset), 4))
+    assert [batch.flatten().tolist() for batch in training] == epochs[1][3:]
