@@ -16,7 +16,9 @@ _caller_ids = itertools.count(1)
 class Caller:
     """A thread, an asyncio task, or one work item of a `ThreadPoolExecutor`."""
 
-    def __init__(self) -> None:
+    def __init__(self, predecessor: "Caller | None" = None) -> None:
+        # For a work item, the task that has submitted it, or the first item of its thread.
+        self.origin: Caller | None = predecessor and (predecessor.origin or predecessor)
         self.id = next(_caller_ids)
         # By dataset, the process's count of conflicts after this caller's last one.
         self.conflict_counts: dict[str, int] = {}
@@ -44,7 +46,8 @@ def get_caller() -> Caller:
         return _main_caller
     entry = _context_caller.get(None)
     if entry is None or entry[0]() is not executor:
-        _context_caller.set(entry := (weakref.ref(executor), Caller()))
+        predecessor = entry[1] if entry and _find_task() is None else None
+        _context_caller.set(entry := (weakref.ref(executor), Caller(predecessor)))
     return entry[1]
 
 

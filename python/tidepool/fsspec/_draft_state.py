@@ -53,7 +53,7 @@ def advance_write_stamp(root: str) -> None:
 @contextlib.contextmanager
 def record_commit(draft: Draft, accesses: Iterable[FileAccess]) -> Iterator[None]:
     """Update the read sets with the outcome of the block, which commits the changes `accesses`."""
-    tracked = [access for access in list(accesses) if access.is_tracked()]
+    tracked = list(accesses)
     try:
         preview = draft.preview() if tracked else None
         written = {access: get_fingerprint(preview, access.file_id[2]) for access in tracked}

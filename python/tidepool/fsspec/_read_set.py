@@ -129,6 +129,10 @@ class _ReadSet:
         """Return whether writing `fingerprint` leaves no expectation from other callers' reads."""
         return False
 
+    def _is_own_content(self, caller: Caller, file_id: FileId, fingerprint: int) -> bool:
+        """Return whether `caller` may replace `fingerprint` despite the reads of other callers."""
+        return False
+
     def add_read(
         self, caller: Caller, file_id: FileId, fingerprint: int, *, is_first: bool = False
     ) -> bool:
@@ -166,6 +170,12 @@ class _ReadSet:
         """Refuse a change that may derive from other content than that of `fingerprint`."""
         _, dataset, key = file_id
         own, total = self.get_records(caller)[file_id], self.totals[file_id]
+        if mode == "indirect":  # It derives from a listing, and not from an earlier `exists`.
+            own, total = (
+                _Record() if item.fingerprint == _NOT_FOUND else item for item in (own, total)
+            )
+        if self._is_own_content(caller, file_id, fingerprint):
+            total = _Record()
         if own.fingerprint != UNREAD:
             # Idle readers never read again, so they fail only the first attempt.
             is_retry = total.conflict_count < _conflict_counts[dataset]
@@ -216,6 +226,11 @@ class _ProcessReadSet(_ReadSet):
     A job can therefore load a file in one thread, and then save it repeatedly in others.
     """
 
+    def __init__(self) -> None:
+        super().__init__()
+        self.last_writes = _RecordTable()
+        self._origins: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
+
     def _has_ended_reads(self, total: _Record, caller: Caller) -> bool:
         is_written = total.reader != _SEVERAL_CALLERS and bool(total.writer)
         return total.reader == _NO_CALLER or is_written
@@ -226,6 +241,13 @@ class _ProcessReadSet(_ReadSet):
     def _is_forgotten(self, total: _Record, fingerprint: int) -> bool:
         is_one_lookup = total.fingerprint == _NOT_FOUND and total.reader != _SEVERAL_CALLERS
         return fingerprint == ABSENT or is_one_lookup
+
+    def _is_own_content(self, caller: Caller, file_id: FileId, fingerprint: int) -> bool:
+        return self.last_writes[file_id] == _Record(fingerprint, writer=caller.id)
+
+    def get_origin_records(self, caller: Caller) -> _RecordTable:
+        """Return the last reads of the task or pool thread that `caller` belongs to."""
+        return self._origins.setdefault(caller.origin or caller, _RecordTable())
 
     def end_all_lookups(self, file_id: FileId) -> None:
         if self.totals[file_id].fingerprint == _NOT_FOUND:
@@ -293,8 +315,13 @@ class FileAccess(NamedTuple):
 
     def add_read(self, fingerprint: int) -> None:
         with _lock:
+            origin_records = _process_reads.get_origin_records(self.process_caller)
+            origin_records[self.file_id] = _Record(
+                UNREAD if fingerprint == _NOT_FOUND else fingerprint
+            )
             # The caller's write through another instance also ends its reads through this one.
             is_first = _process_reads.add_read(self.process_caller, self.file_id, fingerprint)
+            is_first &= not self._is_zarr_chunk()  # Several threads' arrays can have one creator.
             self.instance.read_set.add_read(
                 self.caller, self.file_id, fingerprint, is_first=is_first
             )
@@ -336,9 +363,12 @@ class FileAccess(NamedTuple):
             try:
                 read_set.require_current(self.caller, self.file_id, fingerprint, mode)
                 # A read through the same instance is the value's source, unless zarr has made it
-                # to complete a partial chunk.
+                # to complete a partial chunk or its metadata.
                 has_read = read_set.totals[self.file_id].reader != _NO_CALLER
-                if not has_read or self._is_zarr_chunk():
+                if not has_read or self.instance.is_in_zarr_store(self.file_id):
+                    origin_records = _process_reads.get_origin_records(self.process_caller)
+                    if not origin_records[self.file_id].matches(fingerprint):
+                        raise create_conflict_error(self.file_id)
                     _process_reads.require_current(
                         self.process_caller, self.file_id, fingerprint, mode
                     )
@@ -358,3 +388,11 @@ class FileAccess(NamedTuple):
                 read_set.add_read(self.caller, self.file_id, fingerprint)
             read_set.add_write(self.caller, self.file_id, fingerprint)
             _process_reads.add_write(self.process_caller, self.file_id, fingerprint)
+            _process_reads.last_writes[self.file_id] = _Record(
+                fingerprint, writer=self.process_caller.id
+            )
+            origin_records = _process_reads.get_origin_records(self.process_caller)
+            if origin_records[self.file_id].fingerprint != UNREAD:
+                origin_records[self.file_id] = _Record(
+                    UNREAD if fingerprint == ABSENT else fingerprint
+                )

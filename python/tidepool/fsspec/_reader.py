@@ -205,7 +205,11 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         elif draft := self._find_draft(location):
             get_draft_state(draft).add_read(draft, self._get_access(location))
         # A job that resumes from an earlier checkpoint is meant to replace the later ones.
-        elif not (is_whole_checkpoint(location.key) or is_shard(location.key)):
+        elif not (
+            is_whole_checkpoint(location.key)
+            or is_shard(location.key)
+            or location.key.endswith((".pt", ".pth", ".safetensors"))
+        ):
             self._record_read(location, version)
         return version, find_stored_key(version, location.key)
 

@@ -19,8 +19,10 @@ _token_indices = itertools.count()
 
 @functools.cache
 def _open_commit_log(_process_id: int) -> int:
-    with tempfile.TemporaryFile() as file:
+    """Return a descriptor, or -1. Without the file, workers are refused after a commit too."""
+    with contextlib.suppress(OSError), tempfile.TemporaryFile() as file:
         return os.dup(file.fileno())
+    return -1
 
 
 class TransactionToken(NamedTuple):
@@ -39,7 +41,8 @@ class TransactionToken(NamedTuple):
         )
 
     def mark_committed(self) -> None:
-        os.pwrite(self.descriptor, self.nonce, self.offset)
+        with contextlib.suppress(OSError):  # A full disk must not fail a published transaction.
+            os.pwrite(self.descriptor, self.nonce, self.offset)
 
     def is_committed(self) -> bool:
         path = Path(f"/proc/{self.process_id}/fd/{self.descriptor}")
@@ -87,5 +90,6 @@ def refuse_worker_write(tokens: Iterable[TransactionToken]) -> None:
             raise InvalidArgumentError(
                 f"cannot write for a transaction of process {token.process_id}, which covers only "
                 "that process: write there, as by omitting num_proc, or let workers write to a "
-                "new directory before the transaction, and rename it in the transaction"
+                "new directory before the transaction, and rename it in the transaction; after a "
+                "rollback, start new workers"
             )
