@@ -73,12 +73,9 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
       return is_bounded ? std::max(deadline - clock.Now(), kInitialPingTimeout)
                         : kUnboundedCallTimeout;
     };
-    Status resolved;
-    if (cluster_id_.empty() && resolves_cluster_id_)
-      resolved = co_await ResolveClusterId(get_timeout(), ping_timeout);
+    Status resolved = co_await ResolveClusterId(get_timeout(), ping_timeout);
     const size_t index = server_index_;
-    if (resolved && !cluster_id_.empty() && unverified_indexes_.contains(index))
-      resolved = co_await VerifyServer(index, get_timeout(), ping_timeout);
+    if (resolved) resolved = co_await VerifyServer(index, get_timeout(), ping_timeout);
     const Address& address = addresses_[index];
     Result<Message> reply = resolved.transform([] { return Message{}; });
     if (resolved) {
@@ -143,6 +140,7 @@ Task<Result<std::vector<MetaChannel::Identity>>> MetaChannel::IdentifyServers(
 }
 
 Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeout) {
+  if (!cluster_id_.empty() || !resolves_cluster_id_) co_return {};
   const Result<std::vector<Identity>> replies = co_await IdentifyServers(timeout, ping_timeout);
   if (!cluster_id_.empty()) co_return {};  // A concurrent call has resolved it.
   if (!replies) co_return std::unexpected(replies.error());
@@ -196,6 +194,7 @@ Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeo
 }
 
 Task<Status> MetaChannel::VerifyServer(size_t index, Duration timeout, Duration ping_timeout) {
+  if (cluster_id_.empty() || !unverified_indexes_.contains(index)) co_return {};
   const Identity reply = co_await IdentifyServer(index, {}, timeout, ping_timeout);
   // A server of another cluster, or of none, refuses the call itself.
   if (!reply || reply->cluster_id != cluster_id_) co_return DiscardValue(reply);
