@@ -1,4 +1,4 @@
-"""Known issues of the fsspec adapter. Each test requires the correct behavior."""
+"""fsspec with threads, workers and earlier versions. Known issues are expected to fail."""
 
 import asyncio
 import contextlib
@@ -166,7 +166,6 @@ def test_threads_in_one_draft_lose_no_update(file_system, client, dataset, url, 
     assert b"concurrent" in read_url(f"{url}/a")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any thread's write ends the read")
 def test_write_in_later_work_item_loses_no_update(url, thread_pool):
     content = thread_pool.submit(read_url, f"{url}/a").result()
     run_in_new_thread(write_url, f"{url}/a", b" concurrent", "ab")
@@ -175,7 +174,6 @@ def test_write_in_later_work_item_loses_no_update(url, thread_pool):
     assert read_url(f"{url}/a") == b"old concurrent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any thread's write ends the read")
 def test_write_delegated_by_task_loses_no_update(url):
     async def update_file():
         content = read_url(f"{url}/a")
@@ -187,7 +185,6 @@ def test_write_delegated_by_task_loses_no_update(url):
     assert read_url(f"{url}/a") == b"old concurrent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each open reads zarr.json again")
 def test_reopened_zarr_group_loses_no_attribute_update(url):
     zarr.create_group(url := f"{url}/group", attributes={"count": 1})
     count = zarr.open_group(url).attrs["count"]
@@ -197,8 +194,19 @@ def test_reopened_zarr_group_loses_no_attribute_update(url):
     assert zarr.open_group(url).attrs["count"] == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr's tasks identify no thread")
-@pytest.mark.parametrize("is_shared", [False, True], ids=["separate_arrays", "shared_array"])
+@pytest.mark.parametrize(
+    "is_shared",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="zarr's tasks identify no thread"
+            ),
+        ),
+    ],
+    ids=["separate_arrays", "shared_array"],
+)
 def test_zarr_threads_lose_no_update(url, is_shared):
     shared_array = zarr.create_array(url := f"{url}/array", shape=(4,), dtype="uint8")
     shared_array[:] = 1
@@ -215,7 +223,6 @@ def test_zarr_threads_lose_no_update(url, is_shared):
     assert zarr.open_array(url)[0] == 101
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a local write follows the commit")
 def test_transaction_without_local_disk_space_reports_its_outcome(url):
     program = """
         import resource, sys, fsspec
@@ -271,7 +278,6 @@ def test_resumed_ranks_reuse_removed_checkpoint_directory(url, start_ranks):
     assert "save failed" not in output
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a listing does not end a lookup")
 @pytest.mark.parametrize("operation", ["mv", "rm"])
 def test_directory_change_after_failed_lookup(file_system, url, publish_objects, operation):
     assert not file_system.exists(f"{url}/staging/part")
@@ -296,7 +302,6 @@ def test_change_of_polled_file(file_system, url, publish_objects, operation):
         assert read_url(f"{url}/final/status") == b"done"
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="an overlapping read is never ended")
 def test_reader_thread_does_not_block_the_only_writer(url, thread_pool, monkeypatch):
     barrier = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
     record_read, pauses = TidepoolFileSystem._record_read, [barrier.wait] * 2
