@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
@@ -114,6 +116,24 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   StartNode(host);
   simulator.RunFor(1min);
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::is_stale, true)));
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(PinTest, CopyOfTheStateDirectoryOnAnotherMachineReleasesNoPin) {
+  Require(reader.Open({kDataset}));
+  Delete(1);
+  // The second agent loads the same files under another boot id.
+  FakeProcessTable processes;
+  processes.boot_id = "clone";
+  const std::unique_ptr<HostAgent> clone =
+      Require(HostAgent::Start(host.process, host.rpc,
+                               {.metadata = addresses,
+                                .member = {.name = "host", .addresses = {"clone:7000"}},
+                                .state_directory = "/state",
+                                .processes = &processes}));
+  simulator.RunFor(5s);
+  const uint64_t collected_count = Collect().version_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(collected_count, 0), "collected_count");
 }
 
 TEST_F(PinTest, ReleaseOfALostHostKeepsThePinsOfItsReplacement) {

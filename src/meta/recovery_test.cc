@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
@@ -233,6 +235,17 @@ TEST_F(TwoClusterTest, CopyOfARunningCatalogAtOtherEndpointsNeverServes) {
   StartMeta(1);
   EXPECT_TRUE(IsReadable(1));
   EXPECT_EQ(Publish("b"), 2);
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(TwoClusterTest, CopyOfAStoppedCatalogDeletesNoVersion) {
+  for (MetaNode& node : metas) node.service.reset();
+  config.etcd.endpoints = {"other:2379"};
+  other_etcd.Restart(etcd.data);
+  StartOtherMeta();
+  simulator.RunFor(10s);
+  const bool is_deleted = Run(other_client.DeleteVersion(kDataset, 1)).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 TEST_F(RecoveryTest, NodesOfAMovedCatalogDoNotRefuseEachOther) {

@@ -2,6 +2,8 @@
 
 #include "source/source_identity.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
@@ -319,6 +321,14 @@ TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {
 
   std::swap(GetDisk(), disk);
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(SourceIdentityTest, CommitDirectlyAfterASwapDoesNotReachTheDiskOfAnotherEpoch) {
+  Publish("a");
+  const EpochRecord epoch{Require(second.GetClusterStatus()).cluster_id, 2, "copy"};
+  Require(WriteSourceRecord(*source, GetEpochPath(2), epoch));
+  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(Publish("b")), "Publish");
 }
 
 TEST_F(SourceIdentityTest, DiskOfAnotherEpochIsNeitherSweptNorServed) {
