@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "control/cluster_identity.h"
@@ -82,6 +83,17 @@ ReadPlan MakePlan(const wire::VersionT& version, std::string pin, MemberListPtr 
 template <typename T>
 bool IsFinal(const Result<T>& result) {
   return result || !result.error().IsRetryable();
+}
+
+// Clears `is_stale` of each pin in `list` that is live in `other_list`.
+void MarkLivePins(const wire::PinListT& other_list, wire::PinListT& list) {
+  std::set<std::pair<std::string_view, std::string_view>> live_pins;
+  for (const wire::PinT& pin : other_list.pins) {
+    if (!pin.is_stale) live_pins.emplace(pin.dataset, pin.name);
+  }
+  for (wire::PinT& pin : list.pins) {
+    if (live_pins.contains({pin.dataset, pin.name})) pin.is_stale = false;
+  }
 }
 
 // Returns the state that a change of `dataset` names. After a refusal, that is the state of an
@@ -399,8 +411,16 @@ Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
 }
 
 Task<Result<std::vector<PinInfo>>> MetaClient::ListPins(std::string dataset) {
-  const auto list = co_await service_->Call(kListPins, {.dataset = std::move(dataset)});
+  Result<wire::PinListT> list = co_await service_->Call(kListPins, {.dataset = dataset});
   if (!list) co_return std::unexpected(list.error());
+  // Each metadata node times heartbeats by itself, and ReleaseHost() requires that all agree.
+  for (const Address& address : options_.metadata) {
+    if (std::ranges::none_of(list->pins, &wire::PinT::is_stale)) break;
+    MetaChannel channel = MakeServerChannel(address);
+    const Result<wire::PinListT> reply = co_await WithTimeout(
+        runtime_.clock(), options_.retry_timeout, channel.Call(kListPins, {.dataset = dataset}));
+    if (reply) MarkLivePins(*reply, *list);
+  }
   co_return DecodeAll(list->pins, DecodePin);
 }
 
@@ -533,20 +553,32 @@ Task<Status> MetaClient::ReleaseHost(std::string host) {
   Result<wire::HostRequestT> request =
       co_await service_->Call(kPrepareHostRelease, {.host = host, .is_awaited = is_awaited});
   if (!request) co_return std::unexpected(request.error());
-  if (!is_awaited) {
+  if (!std::ranges::all_of(request->groups, &wire::PinGroupT::is_direct)) {
     if (Status confirmed = co_await ConfirmStaleGroups(*request); !confirmed) co_return confirmed;
   }
   co_return DiscardValue(co_await service_->Call(kReleaseHost, *request));
 }
 
+MetaChannel MetaClient::MakeServerChannel(const Address& address) {
+  MetaChannel channel(runtime_, rpc_, {address}, 0s);
+  channel.set_cluster_id(service_->cluster_id());
+  return channel;
+}
+
 Task<Status> MetaClient::ConfirmStaleGroups(wire::HostRequestT& request) {
   for (const Address& address : options_.metadata) {
-    MetaChannel channel(runtime_, rpc_, {address}, 0s);
-    channel.set_cluster_id(service_->cluster_id());
+    MetaChannel channel = MakeServerChannel(address);
     const Result<wire::HostRequestT> reply =
         co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
                              channel.Call(kPrepareHostRelease, {.host = request.host}));
-    if (!IsFinal(reply)) continue;
+    if (!IsFinal(reply)) {
+      co_return MakeError(
+          ErrorCode::kUnavailable,
+          "metadata node {} may still receive heartbeats of host {:?}, and does not "
+          "answer: {}; retry when it does, or, if it is certainly stopped, pass a "
+          "configuration without its address in `metadata`",
+          address, request.host, reply.error().message);
+    }
     if (!reply) co_return std::unexpected(reply.error());
     std::erase_if(request.groups, [&](const wire::PinGroupT& group) {
       return !std::ranges::contains(reply->groups, group.id, &wire::PinGroupT::id);

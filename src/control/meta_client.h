@@ -150,7 +150,9 @@ class MetaClient {
   Task<Result<ReadPlan>> OpenDirectly(const wire::PinGroupT& request);
   Task<Status> RefreshMembers(MetaChannel& channel);
   Task<> SynchronizeDirectPins();
-  // Removes the groups from `request` that any metadata node that answers does not find stale.
+  // Returns a channel that makes one attempt of each call, at the metadata node `address`.
+  MetaChannel MakeServerChannel(const Address& address);
+  // Removes the groups from `request` that any metadata node does not find stale. All must answer.
   Task<Status> ConfirmStaleGroups(wire::HostRequestT& request);
 
   Runtime& runtime_;

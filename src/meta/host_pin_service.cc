@@ -149,7 +149,8 @@ Task<Result<wire::HostRequestT>> HostPinService::PrepareHostRelease(wire::HostRe
         if (GetHolderName(group) != request.host) return;
         // A replacement of the lost machine may run under the same name.
         if (group.is_direct || membership_.IsStale(group)) {
-          request.groups.push_back({.dataset = group.dataset, .id = group.id});
+          request.groups.push_back(
+              {.dataset = group.dataset, .id = group.id, .is_direct = group.is_direct});
         } else {
           has_live_pins = true;
         }

@@ -235,6 +235,32 @@ TEST_F(PinTest, HostThatOneMetadataNodeHearsKeepsItsPins) {
   EXPECT_THAT(ListPins(), SizeIs(1));
 }
 
+TEST_F(PinTest, PinIsListedAsStaleOnlyOnceItCanBeReleased) {
+  Require(reader.Open({kDataset}));
+  for (const char* name : {"meta-0", "meta-1"}) {
+    simulator.network().Block("host", name);
+    simulator.RunFor(1min);
+    EXPECT_FALSE(Require(client.ListPins({})).at(0).is_stale) << name;
+    simulator.network().Unblock("host", name);
+    simulator.RunFor(1min);
+  }
+  simulator.network().Block("host", "*");
+  while (!Require(client.ListPins({})).at(0).is_stale) simulator.RunFor(10ms);
+  EXPECT_THAT(Run(client.ReleaseHost("host")), IsOk());
+}
+
+TEST_F(PinTest, HostReleaseRequiresAnAnswerOfEveryMetadataNode) {
+  Require(reader.Open({kDataset}));
+  simulator.network().Block("host", "meta-0");
+  simulator.network().Block("client", "meta-1");
+  simulator.RunFor(1min);
+  EXPECT_THAT(Run(client.ReleaseHost("host")), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Require(first.ListPins({})), SizeIs(1));
+
+  Require(client.Open({kDataset}));  // Heartbeats say nothing about direct pins.
+  EXPECT_THAT(Run(client.ReleaseHost("direct:client")), IsOk());
+}
+
 TEST_F(PinTest, OpenOfOtherContentCreatesNoNamedPin) {
   EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .named_pin = "run", .content_id = "other"})),
               FailsWith(ErrorCode::kConflict));

@@ -1,5 +1,6 @@
 """`tidepool pin`, `delete`, `retention`, `gc` and `recover`."""
 
+import re
 import shutil
 
 import pytest
@@ -63,8 +64,8 @@ def test_process_pin_ends_when_its_reader_is_killed(cluster, dataset):
     wait_until(lambda: cluster.run_json("pin", "list", dataset) == [])
 
 
-def test_pin_of_a_lost_host_is_stale_until_an_operator_releases_it(start_cluster):
-    cluster = start_cluster(host_count=2)
+def create_stale_pin(cluster):
+    """Kills host-1 while a reader has a pin through it, and returns that pin once it is stale."""
     cluster.publish("model", {"weights": CONTENT})
     config = cluster.get_client_config(1)
 
@@ -80,8 +81,31 @@ def test_pin_of_a_lost_host_is_stale_until_an_operator_releases_it(start_cluster
 
     wait_until(kill_host_with_pin)
     (pin,) = wait_until(lambda: cluster.run_json("pin", "list", "--stale"))
-    assert pin["held_bytes"] == len(CONTENT)
+    return pin
+
+
+def test_pin_of_a_lost_host_is_stale_until_an_operator_releases_it(start_cluster):
+    cluster = start_cluster(host_count=2)
+    assert create_stale_pin(cluster)["held_bytes"] == len(CONTENT)
     cluster.run("pin", "release", "--host", "host-1")
+    assert cluster.run_json("pin", "list") == []
+
+
+def test_host_release_requires_every_configured_metadata_node(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=2)
+    pin = create_stale_pin(cluster)
+    running, stopped = cluster.get_processes("meta")
+    stopped.kill()
+
+    result = cluster.run("pin", "release", "--host", "host-1", exit_code=None)
+    assert result.returncode != 0
+    assert stopped.address in result.stderr
+    assert cluster.run_json("pin", "list", "--stale") == [pin]
+
+    config = tmp_path / "client.toml"
+    line = f'metadata = ["{running.address}"]'
+    config.write_text(re.sub(r"metadata = \[[^]]*\]", line, cluster.client_config.read_text()))
+    cluster.run("pin", "release", "--host", "host-1", "--config", config)
     assert cluster.run_json("pin", "list") == []
 
 

@@ -1,12 +1,8 @@
-"""Open bugs in `tidepool recover` and `tidepool pin release --host` that lose data."""
+"""Open bugs in `tidepool recover` that lose data."""
 
 import re
-import socket
 
 import pytest
-
-import tidepool
-from tests.support.cluster import wait_until
 
 
 def list_record_paths(cluster, pattern):
@@ -86,41 +82,3 @@ def test_recover_does_not_apply_damaged_record_without_checksum(start_cluster):
     cluster.run("gc")
 
     assert cluster.list_versions("model") == [1, 2]
-
-
-@pytest.mark.xfail(
-    strict=False,  # On a loaded machine, a timeout can make the release fail.
-    raises=AssertionError,
-    reason="an unreachable metadata node is skipped",
-)
-def test_host_release_keeps_pin_that_is_live_at_unreachable_metadata_node(start_cluster, tmp_path):
-    cluster = start_cluster(host_count=1)
-    cluster.publish("model", {"weights": b"1"})
-    host = cluster.processes["host-0"]
-    operator_config = tmp_path / "operator.toml"
-    operator_config.write_text(cluster.client_config.read_text())
-
-    with socket.socket() as refusing_socket:  # It does not listen, so connections are refused.
-        refusing_socket.bind((cluster.get_loopback_address(), 0))
-        unreachable_address = "{}:{}".format(*refusing_socket.getsockname())
-        # host-0 reaches only meta-1, and the operator reaches only meta-0.
-        for config, name in ((host.config_file, "meta-0"), (operator_config, "meta-1")):
-            replace_once(config, re.escape(cluster.processes[name].address), unreachable_address)
-        host.restart()
-        client = tidepool.Client(cluster.client_config)
-
-        def open_through_host():
-            version = client.open("model")
-            if version.get_node_name() == host.name:
-                return [version]
-            version.close()  # The node was slow, so the client opened the version directly.
-            return []
-
-        (version,) = wait_until(open_through_host)
-        with version:
-            options = ("--config", operator_config)
-            wait_until(lambda: cluster.run_json("pin", "list", "--stale", *options))
-
-            cluster.run("pin", "release", "--host", host.name, *options, exit_code=None)
-
-            assert cluster.run_json("pin", "list", "model"), "the open version has no pin"
