@@ -9,6 +9,6 @@
 **Fix:** A copied position is marked until it moves. An evaluation or a Fabric pass starts at the beginning of its epoch. The proxy copies its dataset.
 Resetting every copy was rejected, because a `fit` or a plain loop on a copy would then repeat samples.
 
-**Cost:** Fabric does not show whether a pass trains. To resume on a copy there, load the state after copying.
+**Cost:** Fabric does not show whether a pass trains. [A later fix](bug-fabric-training-on-copy-restarts-epoch.md) refuses a pass that may.
 
 **Test:** `test_copy_of_a_restored_dataset_evaluates_all_samples` in tests/python/test_framework_epochs.py.

@@ -5,6 +5,7 @@ import itertools
 
 import numpy as np
 import pytest
+import torch
 from accelerate.data_loader import prepare_data_loader, skip_first_batches
 from lightning.fabric import Fabric
 from lightning.pytorch.callbacks import LearningRateFinder
@@ -306,8 +307,9 @@ def test_copy_of_a_restored_dataset_evaluates_all_samples(version, epochs, tmp_p
     training, evaluation = (DataLoader(copy.copy(loader.dataset), 4) for _ in range(2))
     trainer = create_trainer(tmp_path, max_epochs=1, num_sanity_val_steps=0, val_check_interval=4)
     if method == "fabric":
-        for batch in Fabric(accelerator="cpu").setup_dataloaders(evaluation):
-            model.validation_tokens.setdefault(0, []).extend(batch.flatten().tolist())
+        with torch.no_grad():
+            for batch in Fabric(accelerator="cpu").setup_dataloaders(evaluation):
+                model.validation_tokens.setdefault(0, []).extend(batch.flatten().tolist())
     elif method == "validate":
         trainer.validate(model, evaluation)
     else:
@@ -316,9 +318,14 @@ def test_copy_of_a_restored_dataset_evaluates_all_samples(version, epochs, tmp_p
     assert next(map(sorted, model.validation_tokens.values())) == list(range(SAMPLE_COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Fabric pass may be an evaluation")
-def test_fabric_resumes_training_on_a_copy(version, epochs):
+def test_fabric_resumes_training_on_a_copy_only_from_its_own_state(version, epochs):
     loader = DataLoader(TokenWindowDataset(version, 1), 4)
     loader.load_state_dict(loader.state_dict() | {"epoch": 1, "position": 12})
-    training = Fabric(accelerator="cpu").setup_dataloaders(DataLoader(copy.copy(loader.dataset), 4))
-    assert [batch.flatten().tolist() for batch in training] == epochs[1][3:]
+    copied = DataLoader(copy.copy(loader.dataset), 4)
+    training = Fabric(accelerator="cpu").setup_dataloaders(copied)
+    for _ in range(2):
+        with pytest.raises(tidepool.ConflictError, match="load the state after copying"):
+            take_batches(training)
+    copied.load_state_dict(loader.state_dict())
+    assert take_batches(training) == epochs[1][3:]
+    assert take_batches(training) == epochs[2]

@@ -50,10 +50,10 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         wrapper_id = _find_fabric_wrapper_id()
         # A new wrapper, whose `epoch` is 0, may have the id of a deleted one.
         is_other_wrapper = wrapper_id and (not epoch or wrapper_id != progress.wrapper_id)
-        progress.wrapper_id = wrapper_id
         if is_other_wrapper and progress.is_copied and progress.cursor.position:
-            progress.move_cursor(Cursor(progress.epoch))
+            _restart_copied_epoch(progress)
             previous = None
+        progress.wrapper_id = wrapper_id
         is_restarted = is_other_wrapper and not (self.has_callback or progress.is_explicit)
         replaced = previous if previous and previous.is_pass_counter and is_restarted else None
         if replaced and self._is_preview(replaced):
@@ -211,6 +211,17 @@ def _find_fabric_wrapper_id() -> int | None:
     if frame and frame.f_code.co_qualname == "_FabricDataLoader.__iter__":
         return id(frame.f_locals["self"])
     return None
+
+
+def _restart_copied_epoch(progress: Progress) -> None:
+    """Move a copy to the start of its epoch for a Fabric pass, unless that pass may train."""
+    if progress.get_next_cursor().position and torch.is_grad_enabled():
+        raise ConflictError(
+            f"this dataset is a copy of one at {progress.cursor}, and Fabric does not show whether "
+            "the pass trains: to continue that epoch, load the state after copying. To evaluate "
+            "all samples, iterate under torch.no_grad()"
+        )
+    progress.move_cursor(Cursor(progress.epoch))
 
 
 def _choose_start(progress: Progress, previous: EpochCounter | None, value: int) -> Cursor | None:
