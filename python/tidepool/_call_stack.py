@@ -1,9 +1,11 @@
 """Access to library code that passes its callee nothing that identifies it."""
 
+import dis
+import functools
 import inspect
 import signal
 import traceback
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 
@@ -25,11 +27,36 @@ def list_arguments(frame: FrameType) -> list[object]:
     return arguments
 
 
-def is_signal_handler(frame: FrameType) -> bool:
-    """Return whether `frame` is a signal handler's, which receives the frame that it interrupts."""
-    arguments = list_arguments(frame)
-    if any(argument is ... for argument in arguments):
-        handlers = map(signal.getsignal, signal.valid_signals())
-        if any(getattr(handler, "__code__", None) is frame.f_code for handler in handlers):
+def _find_code(function: object) -> CodeType | None:
+    """Return the code that a call of a function, method, partial or callable object runs."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    if callable(function) and not inspect.isroutine(function):
+        function = type(function).__call__
+    return getattr(function, "__code__", None)
+
+
+@functools.lru_cache(maxsize=1024)
+def _rebinds_parameter(code: CodeType) -> bool:
+    parameters = inspect.getargs(code)
+    names = {*parameters.args, parameters.varargs}
+    return any(
+        names.intersection(item.argval if isinstance(item.argval, tuple) else [item.argval])
+        for item in dis.get_instructions(code)
+        if item.opname.startswith(("STORE_FAST", "STORE_DEREF", "DELETE_FAST", "DELETE_DEREF"))
+    )
+
+
+def has_signal_handler(frames: list[FrameType]) -> bool:
+    """Return whether one of `frames` runs for a signal, and not for a direct call of its handler.
+
+    A handler receives the frame that it interrupts. If it may have dropped that argument, its
+    registration counts instead.
+    """
+    for frame in frames:
+        if frame.f_back and any(argument is frame.f_back for argument in list_arguments(frame)):
             return True
-    return frame.f_back is not None and any(argument is frame.f_back for argument in arguments)
+    codes = [frame.f_code for frame in frames if _rebinds_parameter(frame.f_code)]
+    return bool(codes) and any(
+        _find_code(signal.getsignal(number)) in codes for number in range(1, signal.NSIG)
+    )

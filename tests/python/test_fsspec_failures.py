@@ -1,12 +1,15 @@
 """A failed or rolled-back fsspec change stores nothing, and never reports success."""
 
+import asyncio
 import contextlib
 import contextvars
+import gc
 import io
 import multiprocessing
 import signal
 import subprocess
 import sys
+import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
@@ -27,6 +30,11 @@ def path(file_system, dataset):
 def write_url(path, content):
     with fsspec.open(f"tidepool://{path}", "wb") as file:
         file.write(content)
+
+
+def write_after_event(event, path):
+    event.wait()
+    write_url(path, b"late")
 
 
 @pytest.mark.parametrize(("mode", "data"), [("wb", b"new"), ("wt", "new")])
@@ -118,23 +126,17 @@ def test_task_cannot_write_after_its_rollback(file_system, path):
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 @pytest.mark.parametrize("is_committed", [False, True])
 def test_worker_process_writes_only_after_the_commit(file_system, path, start_method, is_committed):
-    with ProcessPoolExecutor(1, multiprocessing.get_context(start_method)) as pool:
-        transaction = file_system.start_transaction()
-        error = pool.submit(write_url, path, b"early").exception()
-        transaction.complete(commit=is_committed)
-        assert isinstance(error, tidepool.InvalidArgumentError)
-        assert (pool.submit(write_url, path, b"late").exception() is None) == is_committed
-    assert file_system.cat(path) == (b"late" if is_committed else b"old")
-
-
-def test_earlier_worker_is_refused_only_with_the_instance(file_system, path):
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-        pool.submit(int).result()
-        with file_system.transaction:
-            pool.submit(write_url, path, b"independent").result()
-            with pytest.raises(tidepool.InvalidArgumentError, match="transaction of process"):
-                pool.submit(file_system.pipe, path, b"new").result()
-    assert file_system.cat(path) == b"independent"
+    context = multiprocessing.get_context(start_method)
+    end_event = context.Event()
+    transaction = file_system.start_transaction()
+    worker = context.Process(target=write_after_event, args=(end_event, path))
+    worker.start()
+    transaction.complete(commit=is_committed)
+    end_event.set()
+    worker.join()
+    assert (worker.exitcode, file_system.cat(path)) == (
+        (0, b"late") if is_committed else (1, b"old")
+    )
 
 
 def test_signal_handler_commits_by_itself(file_system, dataset, path):
@@ -248,21 +250,68 @@ def test_retention_keeps_the_version_before_an_overwrite(
     assert set(file_system.cat(f"{oldest.path}/*").values()) == {b"old"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exception is another thread's")
-def test_close_in_another_thread_during_an_exception(file_system, path):
+@pytest.mark.parametrize("kind", ["executor", "task", "thread"])
+def test_close_in_another_thread_during_an_exception(file_system, path, kind):
+    def run_in_thread(function):
+        if kind == "executor":
+            pool.submit(function).result()
+        elif kind == "task":
+            asyncio.run(asyncio.to_thread(function))
+        else:
+            (thread := threading.Thread(target=function)).start()
+            thread.join()
+
+    def close_failed_file():
+        with pytest.raises(tidepool.ConflictError, match="discarded"):
+            file.close()
+
     file = file_system.open(path, "wb")
-    with ThreadPoolExecutor(1) as pool, contextlib.suppress(KeyError):
+    with ThreadPoolExecutor(1) as pool, file_system.open(f"{path}.log", "wb") as log:
         try:
             raise KeyError
-        finally:
-            pool.submit(file.close).result()
+        except KeyError:
+            run_in_thread(close_failed_file)
+            run_in_thread(file_system.open(f"{path}.report", "wb").close)
+        run_in_thread(log.close)
+    assert list(file_system.cat(f"{path}*").values()) == [b"old", b"", b""]
+
+
+@pytest.mark.parametrize("options", [{"compression": "gzip"}, {"buffer_size": 4096}])
+@pytest.mark.parametrize("owner", ["traceback", "function", "cycle"])
+def test_unclosed_arrow_stream_is_discarded(file_system, path, options, owner):
+    arrow_file_system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(file_system))
+
+    def write_prefix():
+        references = [arrow_file_system.open_output_stream(path, **options)]
+        references[0].write(b"prefix")
+        if owner == "cycle":
+            references.append(references)
+        if owner != "function":
+            raise KeyError
+
+    with pytest.warns(UserWarning, match="never closed"):
+        with contextlib.suppress(KeyError):
+            write_prefix()
+        gc.collect()
     assert file_system.cat(path) == b"old"
+    with arrow_file_system.open_output_stream(path, **options) as stream:
+        stream.write(b"new")
+    with arrow_file_system.open_input_stream(path, **options) as stream:
+        assert stream.read() == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow drops the error")
-def test_pyarrow_copy_reports_a_failed_close(file_system, path, tmp_path):
+def test_close_commits_after_the_finalizer_of_a_wrapper(file_system, path):
+    with file_system.open(path, "wb") as file:
+        io.TextIOWrapper(file).write("new")
+    assert file_system.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("use_threads", [False, True])
+@pytest.mark.parametrize("source", ["input", "."])
+def test_pyarrow_copy_reports_a_failed_close(file_system, path, tmp_path, source, use_threads):
     (tmp_path / "input").write_bytes(b"new")
-    target = f"{path}/below-a-file"
-    with contextlib.suppress(tidepool.ConflictError):
-        pyarrow.fs.copy_files(str(tmp_path / "input"), target, destination_filesystem=file_system)
-        assert file_system.exists(target)
+    options = {"destination_filesystem": file_system, "use_threads": use_threads}
+    with pytest.raises(tidepool.ConflictError):
+        pyarrow.fs.copy_files(str(tmp_path / source), f"{path}/below-a-file", **options)
+    pyarrow.fs.copy_files(str(tmp_path / source), f"{path}-copy", **options)
+    assert list(file_system.cat(file_system.find(f"{path}-copy")).values()) == [b"new"]

@@ -15,7 +15,7 @@ from weakref import WeakSet
 
 from fsspec.transaction import Transaction
 
-from tidepool._call_stack import is_signal_handler
+from tidepool._call_stack import has_signal_handler
 from tidepool.client import Client
 from tidepool.draft import Draft
 from tidepool.errors import (
@@ -25,7 +25,8 @@ from tidepool.errors import (
     PermissionDeniedError,
     TidepoolError,
 )
-from tidepool.fsspec._caller import Caller, get_caller
+from tidepool.fsspec._caller import Caller, get_caller, is_native_thread
+from tidepool.fsspec._delegation import DelegatedSet
 from tidepool.fsspec._distributed_checkpoint import (
     is_whole_checkpoint,
     record_shard_checksum,
@@ -44,7 +45,13 @@ from tidepool.fsspec._read_set import (
     create_conflict_error,
     get_fingerprint,
 )
-from tidepool.fsspec._worker_processes import TransactionToken, end_inheritance, start_inheritance
+from tidepool.fsspec._worker_processes import (
+    TransactionState,
+    TransactionToken,
+    end_inheritance,
+    install_process_hooks,
+    start_inheritance,
+)
 from tidepool.fsspec._writable_file import WritableFile
 from tidepool.version import Version
 
@@ -56,6 +63,10 @@ _last_checkpoints: dict[str, set[int]] = {}
 def _get_series_suffix(_process_id: int) -> str:
     """Return the end of the draft names by which retention groups a process's partial versions."""
     return f".series-{secrets.token_hex(4)}"
+
+
+def _get_module_name(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__"))
 
 
 class PendingCommit:
@@ -79,7 +90,7 @@ class PendingCommit:
         self.is_committed = False
         self.is_in_series = operation not in ("transaction", "mv", "save")
         self.config_path = config_path
-        self.callers: WeakSet[Caller] = WeakSet()  # Those that have made a change.
+        self.callers: WeakSet[Caller] = WeakSet()  # Those that it did not start, but has covered.
         self.owners = {get_caller()}  # Those that have started or ended it.
         self.token: TransactionToken | None = None
         self._client = client
@@ -92,6 +103,7 @@ class PendingCommit:
             self._start_frames = {frame for frame, _ in traceback.walk_stack(sys._getframe(1))}
             self.token = TransactionToken.create_token()
             start_inheritance(self.token)
+            install_process_hooks(_list_caller_tokens)
 
     @property
     def has_failed(self) -> bool:
@@ -99,19 +111,28 @@ class PendingCommit:
 
     def accepts_changes(self, config_path: Path) -> bool:
         is_open = self._process_id == os.getpid() and config_path == self.config_path
-        return is_open and not self._is_interrupted()
+        return is_open and not self.is_interrupted()
 
-    def _is_interrupted(self) -> bool:
-        """Return whether the caller is a signal handler that has interrupted the transaction."""
-        if not self.token or threading.current_thread() is not threading.main_thread():
+    def is_interrupted(self) -> bool:
+        """Return whether the caller works for a signal handler that interrupted the transaction."""
+        if not self.token:
             return False
-        frame: FrameType | None = sys._getframe(1)
+        main_thread = threading.main_thread()
+        if threading.current_thread() is main_thread:
+            return self._has_signal_handler(sys._getframe(1))
+        if is_native_thread():  # It works for the main thread if that is blocked in pyarrow.
+            frame = sys._current_frames().get(main_thread.ident or 0)
+            if frame and _get_module_name(frame).startswith("pyarrow."):
+                return self._has_signal_handler(frame)
+        return self in _interrupted_transactions.get_items()
+
+    def _has_signal_handler(self, frame: FrameType | None) -> bool:
+        frames = []
         while frame and frame not in self._start_frames:
-            module = frame.f_globals.get("__name__", "")
-            if not module.startswith(("tidepool.", "fsspec.")) and is_signal_handler(frame):
-                return True
+            if not _get_module_name(frame).startswith(("tidepool.", "fsspec.")):
+                frames.append(frame)
             frame = frame.f_back
-        return False
+        return has_signal_handler(frames)
 
     def get_draft(self, dataset: str, copy_source: int | None = None) -> Draft:
         """Return the draft. If this call begins it, it can copy from the version `copy_source`."""
@@ -121,6 +142,9 @@ class PendingCommit:
                 # The service checks from the draft's beginning, so a later version will also do.
                 self.base = self._client.open(dataset) if copy_source else draft.preview()
                 self.draft = draft
+                if self.token:
+                    self.token = self.token._replace(dataset=dataset)
+                    self.token.store_state(TransactionState.OPEN)
             if self.draft is None or self._process_id is None:
                 raise ConflictError(f"the {self.operation} has already ended")
             draft = self.draft
@@ -131,7 +155,7 @@ class PendingCommit:
         return draft
 
     def _begin_draft(self, dataset: str, base: int | None) -> Draft:
-        name = f"{self.operation}-{secrets.token_hex(8)}"
+        name = self.token.draft_name if self.token else f"{self.operation}-{secrets.token_hex(8)}"
         if self.is_in_series:
             name += _get_series_suffix(os.getpid())
         if base:
@@ -188,8 +212,6 @@ class PendingCommit:
                     self._commit_draft(draft)
             self.is_committed = True
             created_directories.update(self.directories)
-            if self.token:
-                self.token.mark_committed()
         finally:
             self.end()
 
@@ -200,6 +222,10 @@ class PendingCommit:
         while self.files:
             self.files.pop().abort_write()
         if self.token:
+            if self.token.process_id == os.getpid():  # A forked child shares the file.
+                self.token.store_state(
+                    TransactionState.COMMITTED if self.is_committed else TransactionState.FAILED
+                )
             end_inheritance(self.token)
             self.owners.add(get_caller())
             for named_draft in () if self.is_committed else self.named_drafts:
@@ -226,6 +252,27 @@ class PendingCommit:
 context_transaction: ContextVar[PendingCommit | None] = ContextVar("transaction", default=None)
 
 
+def _list_caller_transactions() -> list[PendingCommit]:
+    """Return the uncommitted transactions that the caller works for."""
+    own = context_transaction.get()
+    if own and not (own.is_committed or own.has_failed):
+        return [] if own.is_interrupted() else [own]
+    return [item for item in delegating_transactions.get_items() if not item.is_committed]
+
+
+def _list_caller_tokens() -> list[TransactionToken]:
+    return [item.token for item in _list_caller_transactions() if item.token]
+
+
+def _list_interrupted_transactions() -> list[PendingCommit]:
+    candidates = {context_transaction.get(), *_interrupted_transactions.get_items()}
+    return [item for item in candidates if item and item.is_interrupted()]
+
+
+delegating_transactions = DelegatedSet(_list_caller_transactions)
+_interrupted_transactions = DelegatedSet(_list_interrupted_transactions)
+
+
 class VersionTransaction(Transaction):
     """Commits the changes of an instance and of the calling thread or task as one version.
 
@@ -250,6 +297,7 @@ class VersionTransaction(Transaction):
             else PendingCommit(self.fs.client, self.fs._config_path, "transaction")
         )
         self.fs._pending = self._pending
+        self.fs._transactions.add(self._pending)
         context_transaction.set(self._pending)
 
     def complete(self, commit: bool = True) -> None:

@@ -1,56 +1,127 @@
 """Refuses the writes of a transaction's worker processes, which its rollback could not undo."""
 
 import contextlib
+import enum
 import functools
+import hashlib
 import importlib.util
 import itertools
 import os
 import secrets
+import socket
+import struct
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
-from tidepool.errors import InvalidArgumentError
+from tidepool.client import Client
+from tidepool.errors import InvalidArgumentError, NotFoundError
+from tidepool.fsspec._delegation import (
+    Function,
+    install_thread_hooks,
+    is_pool_worker,
+    wrap_executor_tasks,
+    wrap_pool_tasks,
+)
 
 _NONCE_SIZE = 8
+_NO_DATASET = bytes(8)
+_RECORD_FORMAT = struct.Struct("8s8sB")  # A nonce, the hash of the dataset's name, and a state.
 _token_indices = itertools.count()
 
 
+class TransactionState(enum.IntEnum):
+    OPEN = enum.auto()
+    COMMITTED = enum.auto()
+    FAILED = enum.auto()
+    # The remaining states are not stored.
+    UNRELATED = enum.auto()  # It changes another dataset.
+    EXITED = enum.auto()  # Its process has exited, with any outcome.
+    UNKNOWN = enum.auto()
+
+
 @functools.cache
-def _open_commit_log(_process_id: int) -> int:
-    """Return a descriptor, or -1. Without the file, workers are refused after a commit too."""
+def _open_state_file(_process_id: int) -> int:
+    """Return a descriptor, or -1."""
     with contextlib.suppress(OSError), tempfile.TemporaryFile() as file:
         return os.dup(file.fileno())
     return -1
 
 
-class TransactionToken(NamedTuple):
-    """Lets other processes of the host determine whether a transaction has committed."""
+def _get_process_namespace() -> tuple[str, int]:
+    return socket.gethostname(), Path("/proc/self/ns/pid").stat().st_ino
 
-    process_id: int
-    descriptor: int  # Of a file in that process, which has `nonce` at `offset` after the commit.
-    offset: int
+
+def _hash_dataset(dataset: str | None) -> bytes:
+    return hashlib.sha256(dataset.encode()).digest()[: len(_NO_DATASET)] if dataset else _NO_DATASET
+
+
+class TransactionToken(NamedTuple):
+    """Lets other processes determine the state of a transaction."""
+
     nonce: bytes
+    namespace: tuple[str, int]
+    process_id: int
+    descriptor: int  # Of a file in that process, which has the record at `offset`, or -1.
+    offset: int
+    dataset: str | None = None  # Unknown before the first change.
 
     @classmethod
     def create_token(cls) -> Self:
-        process_id, offset = os.getpid(), next(_token_indices) * _NONCE_SIZE
-        return cls(
-            process_id, _open_commit_log(process_id), offset, secrets.token_bytes(_NONCE_SIZE)
+        token = cls(
+            secrets.token_bytes(_NONCE_SIZE),
+            _get_process_namespace(),
+            os.getpid(),
+            _open_state_file(os.getpid()),
+            next(_token_indices) * _RECORD_FORMAT.size,
         )
+        return token if token.store_state(TransactionState.OPEN) else token._replace(descriptor=-1)
 
-    def mark_committed(self) -> None:
-        with contextlib.suppress(OSError):  # A full disk must not fail a published transaction.
-            os.pwrite(self.descriptor, self.nonce, self.offset)
+    @property
+    def draft_name(self) -> str:
+        return f"transaction-{self.nonce.hex()}"
 
-    def is_committed(self) -> bool:
-        path = Path(f"/proc/{self.process_id}/fd/{self.descriptor}")
-        with contextlib.suppress(OSError):
-            if path.is_file():
-                with path.open("rb") as file:
-                    return os.pread(file.fileno(), _NONCE_SIZE, self.offset) == self.nonce
+    def store_state(self, state: TransactionState) -> bool:
+        record = _RECORD_FORMAT.pack(self.nonce, _hash_dataset(self.dataset), state)
+        with contextlib.suppress(OSError):  # A full disk must not fail a transaction.
+            return os.pwrite(self.descriptor, record, self.offset) == len(record)
         return False
+
+    def _read_state(self, dataset: str) -> TransactionState:
+        if self.descriptor < 0 or self.namespace != _get_process_namespace():
+            return TransactionState.UNKNOWN
+        path = Path(f"/proc/{self.process_id}/fd/{self.descriptor}")
+        try:
+            if not path.is_file():
+                return TransactionState.EXITED
+            with path.open("rb") as file:
+                record = os.pread(file.fileno(), _RECORD_FORMAT.size, self.offset)
+        except OSError:
+            return TransactionState.UNKNOWN
+        if not record.startswith(self.nonce):  # Another process has reused the id.
+            return TransactionState.EXITED
+        _, dataset_hash, state = _RECORD_FORMAT.unpack(record)
+        if dataset_hash not in (_NO_DATASET, _hash_dataset(dataset)):
+            return TransactionState.UNRELATED
+        return TransactionState(state)
+
+    def find_state(self, client: Client, dataset: str) -> TransactionState:
+        """Return the state of another process's transaction, for a writer of `dataset`."""
+        is_own = self.process_id == os.getpid() and self.namespace == _get_process_namespace()
+        if is_own or self.dataset not in (None, dataset):
+            return TransactionState.UNRELATED
+        state = self._read_state(dataset)
+        if state in (TransactionState.EXITED, TransactionState.UNKNOWN):
+            with contextlib.suppress(NotFoundError):
+                if any(item.draft == self.draft_name for item in client.list_versions(dataset)):
+                    return TransactionState.COMMITTED
+        return state
+
+
+_open_tokens: dict[object, object] = {}  # By nonce. A forked child has a copy.
+_task_tokens: list[TransactionToken] = []  # Those that this worker's task was submitted with.
 
 
 @functools.cache
@@ -59,37 +130,75 @@ def _list_process_packages() -> list[str]:
     return list(filter(importlib.util.find_spec, ("multiprocessing", "multiprocess")))
 
 
+def _list_process_objects() -> list[Any]:
+    return [importlib.import_module(name).current_process() for name in _list_process_packages()]
+
+
 def _list_inherited_settings() -> list[dict[object, object]]:
     """Return the dictionaries that a new worker receives a copy of, with every start method.
 
     The environment would also reach unrelated subprocesses, and miss a fork server's workers.
     """
-    packages = map(importlib.import_module, _list_process_packages())
-    return [package.current_process()._config for package in packages]
+    return [_open_tokens, *(process._config for process in _list_process_objects())]
 
 
 def start_inheritance(token: TransactionToken) -> None:
     for settings in _list_inherited_settings():
-        settings[token] = None
+        settings[token.nonce] = token
 
 
 def end_inheritance(token: TransactionToken) -> None:
     for settings in _list_inherited_settings():
-        settings.pop(token, None)
+        settings.pop(token.nonce, None)
 
 
-def refuse_worker_write(tokens: Iterable[TransactionToken]) -> None:
-    """Raise if one of `tokens`, or an inherited one, is uncommitted in another process."""
-    inherited = [key for settings in _list_inherited_settings() for key in list(settings)]
-    for token in (*tokens, *inherited):
-        if (
-            isinstance(token, TransactionToken)
-            and token.process_id != os.getpid()
-            and not token.is_committed()
-        ):
-            raise InvalidArgumentError(
-                f"cannot write for a transaction of process {token.process_id}, which covers only "
-                "that process: write there, as by omitting num_proc, or let workers write to a "
-                "new directory before the transaction, and rename it in the transaction; after a "
-                "rollback, start new workers"
-            )
+def _run_task(
+    tokens: list[TransactionToken], function: Function, /, *arguments: Any, **options: Any
+) -> Any:
+    _task_tokens[:] = tokens
+    try:
+        return function(*arguments, **options)
+    finally:
+        _task_tokens.clear()
+
+
+@functools.cache
+def install_process_hooks(list_tokens: Callable[[], list[TransactionToken]]) -> None:
+    """Send each task of a process pool with the result of `list_tokens` in its submitter."""
+
+    def bind_tokens(function: Function) -> Function:
+        tokens = [*list_tokens(), *_task_tokens]
+        return functools.partial(_run_task, tokens, function) if tokens else function
+
+    install_thread_hooks()  # First, so that `ThreadPool` does not inherit the wrappers of `Pool`.
+    wrap_executor_tasks(ProcessPoolExecutor, bind_tokens)
+    for name in _list_process_packages():
+        wrap_pool_tasks(importlib.import_module(f"{name}.pool").Pool, bind_tokens)
+
+
+def refuse_worker_write(
+    client: Client, dataset: str, pickled_tokens: Iterable[TransactionToken]
+) -> None:
+    """Raise if a change of `dataset` is work for an uncommitted transaction of another process."""
+    inherited_tokens = {
+        value
+        for settings in _list_inherited_settings()
+        for value in list(settings.values())
+        if isinstance(value, TransactionToken)
+    }
+    # A pool's worker serves later callers after a rollback, and a pickle can outlive its process.
+    is_reused = any(map(is_pool_worker, _list_process_objects()))
+    for tokens, allowed_state in (
+        (_task_tokens, None),
+        (inherited_tokens, TransactionState.FAILED if is_reused else None),
+        (pickled_tokens, TransactionState.EXITED),
+    ):
+        for token in tokens:
+            state = token.find_state(client, dataset)
+            if state not in (allowed_state, TransactionState.COMMITTED, TransactionState.UNRELATED):
+                raise InvalidArgumentError(
+                    f"cannot write to {dataset!r} for a transaction of process {token.process_id}, "
+                    "which covers only that process: write there, as by omitting num_proc, or let "
+                    "workers write to a new directory before the transaction, and rename it in the "
+                    "transaction; if it has ended, use a new task, process or file system instance"
+                )

@@ -1,34 +1,64 @@
 """The file that fsspec's `open` returns for writing."""
 
 import contextlib
+import itertools
 import os
 import sys
 import traceback
 import warnings
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 from fsspec.compression import compr
 
 from tidepool._buffers import BufferLike, get_buffer
 from tidepool._call_stack import list_arguments
+from tidepool._finalizers import (
+    is_collecting_garbage,
+    is_releasing_reference,
+    monitor_garbage_collection,
+)
 from tidepool.errors import ConflictError
 from tidepool.files import DiscardableFile, ObjectWriter
+from tidepool.fsspec._arrow_copy import report_close_error
+from tidepool.fsspec._delegation import DelegatedSet, install_thread_hooks
+
+_file_ids = itertools.count()
+_files: WeakValueDictionary[int, "WritableFile"] = WeakValueDictionary()
 
 
 class _CallContext(NamedTuple):
     exceptions: list[BaseException]  # Those that are being handled, or passed to an `__exit__`.
     is_in_finalizer: bool
+    is_in_arrow_open: bool
 
 
 def _inspect_callers() -> _CallContext:
     candidates: list[object] = [sys.exception()]
-    is_in_finalizer = False
-    for frame, _ in traceback.walk_stack(sys._getframe()):
+    is_in_finalizer, is_in_arrow_open = is_collecting_garbage(), False
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
         is_in_finalizer |= frame.f_code.co_name == "__del__"
+        is_in_arrow_open |= frame.f_code.co_qualname.startswith("FSSpecHandler.open_")
         if frame.f_code.co_name in ("__exit__", "__aexit__"):
             candidates += list_arguments(frame)
     exceptions = [item for item in candidates if isinstance(item, BaseException)]
-    return _CallContext(exceptions, is_in_finalizer)
+    return _CallContext(exceptions, is_in_finalizer, is_in_arrow_open)
+
+
+def _list_failed_file_ids() -> list[int]:
+    """Return the ids of the open files that a `close` by the caller would discard."""
+    files = [file for item in _files.valuerefs() if (file := item()) and not file.closed]
+    if not files:
+        return []
+    context, inherited_ids = _inspect_callers(), _failed_file_ids.get_items()
+    return [
+        file._id
+        for file in files
+        if file._id in inherited_ids or file._find_exception(context) is not None
+    ]
+
+
+_failed_file_ids = DelegatedSet(_list_failed_file_ids)
 
 
 class WritableFile(DiscardableFile):
@@ -58,6 +88,11 @@ class WritableFile(DiscardableFile):
         self._process_id = os.getpid()
         self._stream = compr[compression](writer, mode="w")
         self._position = writer.tell() if compression is None else 0
+        self._is_wrapper_finalized = False
+        self._id = next(_file_ids)
+        _files[self._id] = self
+        install_thread_hooks()
+        monitor_garbage_collection()
 
     def tell(self) -> int:
         return self._position
@@ -79,26 +114,47 @@ class WritableFile(DiscardableFile):
                 f"{self.path!r} was discarded after an error or a rollback: open and write it again"
             )
 
+    def _find_exception(self, context: _CallContext) -> BaseException | None:
+        """Return an exception of `context` that came after the `open`."""
+        earlier_ids = set(map(id, self._context_at_open.exceptions))
+        return next((error for error in context.exceptions if id(error) not in earlier_ids), None)
+
     def close(self) -> None:
         if self.closed:
             return
         if sys.is_finalizing():
-            self._dealloc_warn(self)
+            self.__del__()
             return
-        context = _inspect_callers()
-        if context.is_in_finalizer and not self._context_at_open.is_in_finalizer:
-            self._dealloc_warn(self)
+        # A finalizer cannot tell a failed writer from a finished one, nor report a failed commit.
+        # The file stays open for an explicit `close`, or until its own finalizer discards it.
+        context, caller = _inspect_callers(), sys._getframe().f_back
+        is_native = self._context_at_open.is_in_arrow_open  # No Python code has the file.
+        if (
+            self._is_wrapper_finalized
+            or (context.is_in_finalizer and not self._context_at_open.is_in_finalizer)
+            or (caller and is_releasing_reference(caller, is_callee_native=is_native))
+        ):
+            self._is_wrapper_finalized = False
             return
         # `fsspec.open`, text wrappers and pandas call `close` after an exception in their block.
-        for error in context.exceptions:
-            if all(error is not other for other in self._context_at_open.exceptions):
-                message = f"{self.path!r} was closed during this exception, and is discarded"
-                is_reported = self._has_ended or not isinstance(error, SystemExit | GeneratorExit)
-                self.abort_write()
-                if not is_reported:  # No traceback will show the note.
-                    warnings.warn(f"{error!r}: {message}", stacklevel=2)
-                error.add_note(message)
-                raise error
+        if (error := self._find_exception(context)) is not None:
+            message = f"{self.path!r} was closed during this exception, and is discarded"
+            is_reported = self._has_ended or not isinstance(error, SystemExit | GeneratorExit)
+            self.abort_write()
+            if not is_reported:  # No traceback will show the note.
+                warnings.warn(f"{error!r}: {message}", stacklevel=2)
+            error.add_note(message)
+            raise error
+        if self._id in _failed_file_ids.get_items():
+            self.abort_write()
+        try:
+            self._commit_content()
+        except Exception as commit_error:
+            report_close_error(self.path, commit_error)
+            raise
+        super().close()
+
+    def _commit_content(self) -> None:
         self._require_not_discarded()
         self._has_ended = True
         with self._commit_scope, self._writer:
@@ -106,7 +162,6 @@ class WritableFile(DiscardableFile):
                 self._stream.close()
             with self._close_scope:
                 self._writer.close()
-        super().close()
 
     def abort_write(self) -> None:
         """Discard the content, and make each later `write` and `close` raise."""
@@ -122,15 +177,12 @@ class WritableFile(DiscardableFile):
         self.abort_write()
 
     def _dealloc_warn(self, _source: object) -> None:
-        """Discard an unclosed file. `io.TextIOWrapper` calls this from its own finalizer.
+        """The finalizer of an `io` wrapper calls this method, and then `close`."""
+        self._is_wrapper_finalized = True
 
-        A finalizer cannot tell a failed writer from a finished one, nor report a failed commit.
-        """
+    def __del__(self) -> None:
         is_unclosed = not self._has_ended and os.getpid() == self._process_id
         super().close()
         if is_unclosed:
             self.abort_write()
             warnings.warn(f"{self.path!r} was never closed, and is discarded", stacklevel=2)
-
-    def __del__(self) -> None:
-        self._dealloc_warn(self)

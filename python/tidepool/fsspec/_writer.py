@@ -6,6 +6,7 @@ import os
 import shutil
 from collections.abc import Iterable, Iterator
 from typing import Any, Self
+from weakref import WeakSet
 
 from fsspec import AbstractFileSystem
 from fsspec.core import get_compression
@@ -18,7 +19,12 @@ from tidepool.errors import (
     PermissionDeniedError,
 )
 from tidepool.fsspec._caller import get_caller
-from tidepool.fsspec._commit import PendingCommit, VersionTransaction, context_transaction
+from tidepool.fsspec._commit import (
+    PendingCommit,
+    VersionTransaction,
+    context_transaction,
+    delegating_transactions,
+)
 from tidepool.fsspec._distributed_checkpoint import (
     expect_unchanged_shards,
     find_starting_save_id,
@@ -77,6 +83,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         super().__init__(*arguments, **options)
         # A transaction that this instance was created in or has started, or its one operation.
         self._pending = context_transaction.get()
+        self._transactions = WeakSet(filter(None, [self._pending]))  # Also the earlier ones.
         self._tokens: list[TransactionToken] = []  # Of the transactions that it was pickled in.
 
     def start_transaction(self) -> VersionTransaction:
@@ -94,19 +101,26 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
 
     def _join_pending_commit(self) -> PendingCommit | None:
         """Return the commit that a change is part of. Refuse one that would escape a rollback."""
-        candidates = self._list_pending_commits()
-        refuse_worker_write([*self._tokens, *(item.token for item in candidates if item.token)])
-        caller = get_caller()
-        if pending := self._get_pending_commit():
-            pending.callers.add(caller)
-            return pending
-        for item in candidates:
-            is_member = item is context_transaction.get() or caller in item.callers
-            if item.has_failed and is_member and caller not in item.owners:
+        caller, pending = get_caller(), self._get_pending_commit()
+        delegators = delegating_transactions.get_items()
+        # A task of a failed transaction must not join its retry either, but may start its own.
+        is_explicit = pending is not None and pending is context_transaction.get()
+        joined = [] if is_explicit else [item for item in delegators if item in self._transactions]
+        if not pending:
+            joined += [
+                item
+                for item in self._list_pending_commits()
+                if item is context_transaction.get() or caller in item.callers
+            ]
+        for item in joined:
+            if item.has_failed and caller not in item.owners and not item.is_interrupted():
                 raise InvalidArgumentError(
-                    "cannot write for a transaction that was rolled back: start a new transaction"
+                    "cannot write for a transaction that was rolled back: write in a thread or "
+                    "task that starts after the rollback, or start a new transaction in this one"
                 )
-        return None
+        if pending and pending not in delegators:
+            pending.callers.add(caller)
+        return pending
 
     def _get_new_directories(self, location: Location) -> DirectorySet:
         if location.version == "latest" and (pending := self._get_pending_commit()):
@@ -180,6 +194,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             draft._observe_end = get_draft_state(draft).observe_end
             advance_write_stamp(self._parse_path(path).root)
             return draft
+        refuse_worker_write(self.client, dataset, self._tokens)
         key = self._parse_path(path).key
         if is_shard(key) or is_whole_checkpoint(key.removesuffix(".tmp")):
             pending.is_in_series = False  # A complete version marks the end of its save.
@@ -222,6 +237,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             root: view for root, view in self._views.copy().items() if "@latest" not in root
         }
         scope._reads, scope._config_path = self._reads, self._config_path
+        scope._tokens = self._tokens
         with PendingCommit(self.client, self._config_path, name) as scope._pending:
             yield scope, scope._pending
 

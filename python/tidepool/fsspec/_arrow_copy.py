@@ -1,0 +1,43 @@
+"""Makes `pyarrow.fs.copy_files` raise the error of a `close`, which it awaits and then drops."""
+
+import functools
+import sys
+import traceback
+from types import CodeType, FrameType
+
+from fsspec.core import split_protocol
+
+_UNRESERVED_TOOL_IDS = (4, 3)
+
+_errors: dict[FrameType, Exception] = {}  # By the running call that has to raise it.
+
+
+def _raise_dropped_error(*_: object) -> None:
+    if error := _errors.pop(sys._getframe(1), None):
+        raise error
+
+
+@functools.cache
+def _monitor_returns(code: CodeType) -> None:
+    """Unlike a wrapper of the function, this also affects the calls that are already running."""
+    for tool_id in _UNRESERVED_TOOL_IDS:
+        if sys.monitoring.get_tool(tool_id) in (None, __name__):
+            if sys.monitoring.get_tool(tool_id) is None:
+                sys.monitoring.use_tool_id(tool_id, __name__)
+            event = sys.monitoring.events.PY_RETURN
+            sys.monitoring.register_callback(tool_id, event, _raise_dropped_error)
+            sys.monitoring.set_local_events(tool_id, code, event)
+            return
+
+
+def report_close_error(path: str, error: Exception) -> None:
+    """Fail each running `copy_files` whose destination contains `path`."""
+    if not (module := sys.modules.get("pyarrow.fs")):
+        return
+    for top_frame in sys._current_frames().values():
+        for frame, _ in traceback.walk_stack(top_frame):
+            if frame.f_globals is vars(module) and frame.f_code.co_name == "copy_files":
+                destination = split_protocol(frame.f_locals.get("destination_path", ""))[1]
+                if f"{path}/".startswith(f"{destination.strip('/')}/"):
+                    _errors.setdefault(frame, error)
+                    _monitor_returns(frame.f_code)

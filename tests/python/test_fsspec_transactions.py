@@ -1,0 +1,235 @@
+"""Transactions with threads, worker processes and signal handlers."""
+
+import contextlib
+import functools
+import multiprocessing
+import pickle
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
+
+import fsspec
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset
+import pytest
+import zarr
+
+from tidepool import InvalidArgumentError
+
+TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture
+def url(dataset, publish_objects):
+    """The URL of a dataset that has the files `a` and `b`, with the content `old`."""
+    publish_objects({"a": b"old", "b": b"old"}).close()
+    return f"tidepool://{dataset}"
+
+
+@pytest.fixture
+def set_handler():
+    previous_handler = signal.getsignal(signal.SIGUSR1)
+    yield functools.partial(signal.signal, signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, previous_handler)
+
+
+@contextlib.contextmanager
+def open_pool(kind, start_method=None):
+    """Yield a function that submits a task to one worker, and returns the result's getter."""
+    context = multiprocessing.get_context(start_method)
+    if kind == "executor":
+        with ProcessPoolExecutor(1, context) if start_method else ThreadPoolExecutor(1) as pool:
+            yield lambda function, *arguments: pool.submit(function, *arguments).result
+    else:
+        with context.Pool(1) if start_method else ThreadPool(1) as pool:
+            yield lambda function, *arguments: pool.apply_async(function, arguments).get
+
+
+@contextlib.contextmanager
+def roll_back(file_system):
+    with pytest.raises(ZeroDivisionError), file_system.transaction:
+        yield
+        raise ZeroDivisionError
+
+
+def read_files(url):
+    return [fsspec.filesystem("tidepool").cat(f"{url}/{key}") for key in "ab"]
+
+
+def create_write_task(url, content):
+    """Return a write by URL that a spawned worker can run without importing this module."""
+    source = f"import fsspec; fsspec.filesystem('tidepool').pipe({url!r}, {content!r})"
+    return functools.partial(exec, source, {})
+
+
+@pytest.mark.parametrize("kind", ["executor", "pool"])
+def test_queued_task_cannot_write_after_rollback(file_system, url, kind):
+    rollback_event = threading.Event()
+    with open_pool(kind) as submit_task:
+        with roll_back(file_system):
+            submit_task(file_system.pipe, f"{url}/a", b"new")()
+            submit_task(rollback_event.wait, TIMEOUT_SECONDS)
+            get_result = submit_task(file_system.pipe, f"{url}/b", b"new")
+        rollback_event.set()
+        with pytest.raises(InvalidArgumentError, match="rolled back"):
+            get_result()
+        submit_task(file_system.pipe, f"{url}/a", b"later")()
+    assert read_files(url) == [b"later", b"old"]
+
+
+@pytest.mark.parametrize("is_retry_open", [False, True])
+def test_rolled_back_thread_cannot_overwrite_the_retry(file_system, url, is_retry_open):
+    retry_event, errors = threading.Event(), []
+
+    def write_file():
+        retry_event.wait(TIMEOUT_SECONDS)
+        try:
+            file_system.pipe(f"{url}/b", b"rolled back")
+        except InvalidArgumentError as error:
+            errors.append(error)
+
+    def finish_thread():
+        retry_event.set()
+        thread.join()
+
+    with roll_back(file_system):
+        (thread := threading.Thread(target=write_file)).start()
+    with file_system.transaction:
+        file_system.pipe(f"{url}/b", b"retry")
+        if is_retry_open:
+            finish_thread()
+    finish_thread()
+    assert read_files(url) == [b"old", b"retry"]
+    assert errors
+
+
+@pytest.mark.parametrize("kind", ["executor", "pool"])
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("is_started_earlier", [False, True])
+def test_process_pool_refuses_only_the_tasks_of_a_transaction(
+    file_system, url, kind, start_method, is_started_earlier
+):
+    with contextlib.ExitStack() as stack:
+        start_pool = functools.cache(lambda: stack.enter_context(open_pool(kind, start_method)))
+        if is_started_earlier:
+            start_pool()(int)()
+        with roll_back(file_system):
+            submit_task = start_pool()
+            with pytest.raises(InvalidArgumentError, match="transaction of process"):
+                submit_task(create_write_task(f"{url}/a", b"new"))()
+            file_system.pipe(f"{url}/a", b"new")
+            submit_task(create_write_task(f"{url}-other/a", b"unrelated"))()
+        submit_task(create_write_task(f"{url}/b", b"later"))()
+    assert read_files(url) == [b"old", b"later"]
+
+
+def test_process_pool_serves_another_thread_during_a_transaction(file_system, url):
+    submission = Future()
+    with ThreadPoolExecutor(1) as threads, open_pool("executor", "spawn") as submit_task:
+        submit_task(int)()
+        write = threads.submit(lambda: submit_task(submission.result(TIMEOUT_SECONDS))())
+        with roll_back(file_system):
+            file_system.pipe(f"{url}/a", b"new")
+            submission.set_result(create_write_task(f"{url}/b", b"independent"))
+            write.result()
+    assert read_files(url) == [b"old", b"independent"]
+
+
+def test_pickled_instance_is_refused_during_its_transaction(file_system, url):
+    program = "import pickle, sys; pickle.load(sys.stdin.buffer).rm(sys.argv[1])"
+    with roll_back(file_system):
+        command = [sys.executable, "-c", program, f"{url}/a"]
+        result = subprocess.run(command, input=pickle.dumps(file_system), capture_output=True)
+    assert b"transaction of process" in result.stderr
+    assert read_files(url) == [b"old", b"old"]
+
+
+@pytest.mark.parametrize("is_other_host", [False, True])
+def test_instance_pickled_in_committed_transaction_writes(url, monkeypatch, is_other_host):
+    program = (
+        "import pickle, sys, fsspec\n"
+        "with (file_system := fsspec.filesystem('tidepool')).transaction:\n"
+        "    file_system.pipe(sys.argv[1], pickle.dumps(file_system))"
+    )
+    subprocess.run([sys.executable, "-c", program, f"{url}/a"], check=True)
+    if is_other_host:
+        monkeypatch.setattr("socket.gethostname", lambda: "other-host")
+    pickle.loads(read_files(url)[0]).pipe(f"{url}/b", b"new")
+    assert read_files(url)[1] == b"new"
+
+
+@pytest.mark.parametrize("kind", ["array", "partitions", "instance", "rebound_frame", "partial"])
+def test_save_in_signal_handler_survives_rollback(file_system, dataset, url, set_handler, kind):
+    def save_array(_number, _frame):
+        zarr.create_array(f"{url}/saved", shape=(2,), dtype="uint8")[:] = 2
+
+    def save_partitions(_number, _frame):
+        pd.DataFrame({"a": [1], "b": [2]}).to_parquet(f"{url}/saved", partition_cols=["a"])
+
+    def save_through_instance(_number, _frame):
+        pyarrow.dataset.write_dataset(
+            pa.table({"a": [1]}), f"{dataset}/saved", format="parquet", filesystem=file_system
+        )
+
+    def save_file(*_):
+        for _ in range(1):
+            create_write_task(f"{url}/saved", b"state")()
+
+    handlers = {
+        "array": save_array,
+        "partitions": save_partitions,
+        "instance": save_through_instance,
+        "rebound_frame": save_file,
+        "partial": functools.partial(save_file, "reason"),
+    }
+    set_handler(handlers[kind])
+    with roll_back(file_system):
+        file_system.pipe(f"{url}/a", b"new")
+        signal.raise_signal(signal.SIGUSR1)
+        file_system.pipe(f"{url}/b", b"new")
+    assert file_system.find(f"{url}/saved")
+    assert read_files(url) == [b"old", b"old"]
+
+
+def test_signal_handler_interrupts_a_zarr_assignment(file_system, url, set_handler, monkeypatch):
+    periodic, preempted = (
+        zarr.create_array(f"{url}/{name}", shape=(1,), dtype="uint8")
+        for name in ("periodic", "preempted")
+    )
+    barrier = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
+    handler_event = threading.Event()
+    pipe_file = type(file_system).pipe_file
+
+    def write_during_handler(self, path, *arguments, **options):
+        if is_interrupted := "periodic" in path:
+            while not handler_event.wait(0.05):  # A lock misses a signal just before its wait.
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        pipe_file(self, path, *arguments, **options)
+        if is_interrupted:
+            barrier.wait()
+
+    def save_array(_number, _frame):
+        if set_handler(lambda *_: None) is save_array:
+            handler_event.set()
+            barrier.wait()
+            preempted[:] = 2
+
+    monkeypatch.setattr(type(file_system), "pipe_file", write_during_handler)
+    set_handler(save_array)
+    with roll_back(file_system):
+        zarr.open_array(f"{url}/periodic")[:] = 1
+    assert (periodic[0], preempted[0]) == (0, 2)
+
+
+def test_direct_call_of_a_signal_handler_joins_the_transaction(file_system, url, set_handler):
+    def save_file(_number=None, _frame=None):
+        file_system.pipe(f"{url}/a", b"new")
+
+    set_handler(save_file)
+    with roll_back(file_system):
+        save_file()
+    assert read_files(url) == [b"old", b"old"]
