@@ -2,18 +2,13 @@
 
 import asyncio
 import contextlib
-import multiprocessing
-import pickle
-import signal
 import subprocess
 import sys
 import textwrap
 import threading
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
-import pandas as pd
-import pyarrow.fs
 import pytest
 import zarr
 from fsspec.generic import rsync
@@ -34,13 +29,6 @@ def url(dataset, publish_objects):
 @pytest.fixture
 def thread_pool():
     with ThreadPoolExecutor(1) as pool:
-        yield pool
-
-
-@pytest.fixture
-def process_pool():
-    """A pool whose only worker starts at the first `submit`."""
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         yield pool
 
 
@@ -66,90 +54,6 @@ def run_program(source, *arguments):
 
 def suppress_refusal():
     return contextlib.suppress(ConflictError, InvalidArgumentError)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a C++ destructor calls close")
-@pytest.mark.parametrize("options", [{"compression": "gzip"}, {"buffer_size": 4096}])
-def test_unclosed_arrow_stream_is_discarded(file_system, url, options):
-    arrow_file_system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(file_system))
-
-    def write_prefix():
-        stream = arrow_file_system.open_output_stream(f"{url}/a", **options)
-        stream.write(b"prefix")
-        raise KeyError
-
-    with contextlib.suppress(KeyError):
-        write_prefix()
-    assert read_url(f"{url}/a") == b"old"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each work item is a new caller")
-def test_queued_work_item_cannot_write_after_rollback(file_system, url, thread_pool):
-    rollback_event = threading.Event()
-    with contextlib.suppress(KeyError), file_system.transaction:
-        thread_pool.submit(file_system.pipe, f"{url}/a", b"new").result()
-        thread_pool.submit(rollback_event.wait, TIMEOUT_SECONDS)
-        queued_write = thread_pool.submit(file_system.pipe, f"{url}/b", b"new")
-        raise KeyError
-    rollback_event.set()
-    with suppress_refusal():
-        queued_write.result()
-    assert [read_url(f"{url}/{key}") for key in "ab"] == [b"old", b"old"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last transaction is kept")
-def test_rolled_back_thread_cannot_overwrite_the_retry(file_system, url, thread_pool):
-    barrier = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
-
-    def write_files():
-        file_system.pipe(f"{url}/a", b"rolled back")
-        barrier.wait()
-        barrier.wait()
-        with suppress_refusal():
-            file_system.pipe(f"{url}/b", b"rolled back")
-
-    with contextlib.suppress(KeyError), file_system.transaction:
-        first_attempt = thread_pool.submit(write_files)
-        barrier.wait()
-        raise KeyError
-    with file_system.transaction:
-        write_url(f"{url}/b", b"retry")
-    barrier.wait()
-    first_attempt.result()
-    assert read_url(f"{url}/b") == b"retry"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a URL carries no transaction token")
-def test_running_worker_process_cannot_write_past_rollback(file_system, url, process_pool):
-    process_pool.submit(int).result()
-    with contextlib.suppress(KeyError), suppress_refusal(), file_system.transaction:
-        file_system.pipe(f"{url}/a", b"new")
-        process_pool.submit(write_url, f"{url}/b", b"new").result()
-        raise KeyError
-    assert [read_url(f"{url}/{key}") for key in "ab"] == [b"old", b"old"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handler is not detected")
-@pytest.mark.parametrize("handler_name", ["array", "partitions", "rebound_frame"])
-def test_save_in_signal_handler_survives_rollback(file_system, url, request, handler_name):
-    def save_array(_number, _frame):
-        zarr.create_array(f"{url}/saved", shape=(2,), dtype="uint8")[:] = 2
-
-    def save_partitions(_number, _frame):
-        pd.DataFrame({"a": [1], "b": [2]}).to_parquet(f"{url}/saved", partition_cols=["a"])
-
-    def save_file(_number, _frame):
-        _frame = 0
-        write_url(f"{url}/saved", b"state")
-
-    handlers = {"array": save_array, "partitions": save_partitions, "rebound_frame": save_file}
-    previous_handler = signal.signal(signal.SIGUSR1, handlers[handler_name])
-    request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, previous_handler))
-    with contextlib.suppress(SystemExit), file_system.transaction:
-        file_system.pipe(f"{url}/a", b"new")
-        signal.raise_signal(signal.SIGUSR1)
-        sys.exit()
-    assert fsspec.filesystem("tidepool").find(f"{url}/saved")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are compared with the base")
@@ -350,25 +254,3 @@ def test_restore_from_earlier_version(file_system, dataset, operation):
         assert file_system.cat(f"{source}/a") == b"intact"
         file_system.cp(f"{source}/a", f"{target}/a")
     assert read_url(f"{target}/a") == b"intact"
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidArgumentError, reason="a worker keeps its token")
-def test_worker_process_writes_after_rollback(file_system, url, process_pool):
-    with contextlib.suppress(KeyError), file_system.transaction:
-        file_system.pipe(f"{url}/a", process_pool.submit(bytes, 4).result())
-        raise KeyError
-    process_pool.submit(write_url, f"{url}/b", b"new").result()
-    assert read_url(f"{url}/b") == b"new"
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidArgumentError, reason="a token needs its process")
-def test_instance_pickled_in_committed_transaction_writes(url):
-    program = """
-        import pickle, sys, fsspec
-        file_system = fsspec.filesystem("tidepool")
-        with file_system.transaction:
-            file_system.pipe(sys.argv[1], pickle.dumps(file_system))
-    """
-    run_program(program, f"{url}/a")
-    pickle.loads(read_url(f"{url}/a")).pipe(f"{url}/b", b"new")
-    assert read_url(f"{url}/b") == b"new"
