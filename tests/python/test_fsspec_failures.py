@@ -262,7 +262,7 @@ def test_close_in_another_thread_during_an_exception(file_system, path, kind):
             thread.join()
 
     def close_failed_file():
-        with pytest.raises(tidepool.ConflictError, match="discarded"):
+        with pytest.raises(KeyError, match="discarded"):
             file.close()
 
     file = file_system.open(path, "wb")

@@ -6,6 +6,7 @@ import os
 import sys
 import traceback
 import warnings
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -45,20 +46,23 @@ def _inspect_callers() -> _CallContext:
     return _CallContext(exceptions, is_in_finalizer, is_in_arrow_open)
 
 
-def _list_failed_file_ids() -> list[int]:
-    """Return the ids of the open files that a `close` by the caller would discard."""
+@dataclass(eq=False)
+class _WriteFailure:
+    file_id: int
+    error: BaseException
+
+
+def _list_write_failures() -> list[_WriteFailure]:
+    """Return the open files that a `close` by the caller would discard, with the reasons."""
     files = [file for item in _files.valuerefs() if (file := item()) and not file.closed]
     if not files:
         return []
-    context, inherited_ids = _inspect_callers(), _failed_file_ids.get_items()
-    return [
-        file._id
-        for file in files
-        if file._id in inherited_ids or file._find_exception(context) is not None
-    ]
+    context = _inspect_callers()
+    errors = {file._id: file._find_exception(context) for file in files}
+    return [_WriteFailure(file_id, error) for file_id, error in errors.items() if error is not None]
 
 
-_failed_file_ids = DelegatedSet(_list_failed_file_ids)
+_write_failures = DelegatedSet(_list_write_failures)
 
 
 class WritableFile(DiscardableFile):
@@ -115,9 +119,11 @@ class WritableFile(DiscardableFile):
             )
 
     def _find_exception(self, context: _CallContext) -> BaseException | None:
-        """Return an exception of `context` that came after the `open`."""
+        """Return an exception since the `open`, of `context` or of the caller's submitter."""
         earlier_ids = set(map(id, self._context_at_open.exceptions))
-        return next((error for error in context.exceptions if id(error) not in earlier_ids), None)
+        errors = [error for error in context.exceptions if id(error) not in earlier_ids]
+        errors += [item.error for item in _write_failures.get_items() if item.file_id == self._id]
+        return errors[0] if errors else None
 
     def close(self) -> None:
         if self.closed:
@@ -145,8 +151,6 @@ class WritableFile(DiscardableFile):
                 warnings.warn(f"{error!r}: {message}", stacklevel=2)
             error.add_note(message)
             raise error
-        if self._id in _failed_file_ids.get_items():
-            self.abort_write()
         try:
             self._commit_content()
         except Exception as commit_error:
