@@ -1,10 +1,12 @@
-# One wrong address of three decided the cluster while the others were paused
+# One wrong address decided the cluster while the others were silent
 
 - **Found by:** the model-run tester `operator`.
 - **Cause:** Silent addresses were skipped.
-- **Fix:** Half of the addresses must agree. Servers remember the addresses that clients have compared, so a last survivor
-  still serves. Open: one wrong address of two, where a majority would end all failover.
-- **Cost:** A lone metadata node of three that has restarted serves no new client with the full list.
-- **Tests:** test_one_wrong_address_cannot_decide_the_cluster, test_last_metadata_node_vouches_for_the_other_addresses.
-- **Open:** The model-run tester `restores` reproduced that cost. test_last_metadata_node_vouches_after_its_restart is expected to fail.
-  Storing the addresses in the catalog is untried.
+- **Fix:** A majority of the addresses must be known to be of one cluster. The catalog
+  [keeps the addresses](bug-last-metadata-node-refuses-new-clients.md) that clients have compared, so a last survivor still serves.
+  A first fix required only half, which let one wrong address of two decide.
+- **Open:** Half suffice for a catalog that knows no address. Its answers equal those of a right cluster whose second node has
+  been down since the upgrade or since the loss of etcd, and refusing that cluster would end its failover. A cache node reports even
+  a list of one address, so the gap needs a cluster with one metadata node and no cache node that has started in its epoch.
+- **Cost:** A list of two addresses, one of which has never answered, is refused until that one is removed.
+- **Tests:** test_one_wrong_address_cannot_decide_the_cluster, test_wrong_one_of_two_addresses_is_not_used, MetadataAddressesTest.

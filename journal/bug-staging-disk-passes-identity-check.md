@@ -2,7 +2,7 @@
 
 - **Found by:** the model-run tester `collection`.
 - **Cause:** Stamps outlast a recovery.
-- **Fix:** The periodic check and each collection compare the source's epoch.
-- **Cost:** Three requests for each check. A commit does not compare, so one within the check's interval can still reach that
-  disk.
-- **Tests:** DiskOfAnotherEpochIsNeitherSweptNorServed.
+- **Fix:** The periodic check and each collection compare the source's epoch. Each stamp also requires that the next epoch's
+  record is absent; without that, commits reached the disk for the 5 s until the next check.
+- **Cost:** Three requests for each check, and one HEAD request for each stamp.
+- **Tests:** DiskOfAnotherEpochIsNeitherSweptNorServed, CommitDirectlyAfterASwapDoesNotReachTheDiskOfAnotherEpoch.

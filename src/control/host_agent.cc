@@ -46,6 +46,7 @@ class HostAgentImpl final : public HostAgent {
         }) {}
 
   Task<> LoadAndStart() {
+    service_.set_is_cache_node(true);
     const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
     std::ignore = co_await markers_.Refresh();
     pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history, markers_);

@@ -24,6 +24,10 @@ bool IsServing(const Result<wire::ClusterIdentityT>& reply) {
   return reply && !reply->cluster_id.empty();
 }
 
+bool HasAddresses(const Result<wire::ClusterIdentityT>& reply) {
+  return reply && !reply->metadata.empty();
+}
+
 Status CompareIdentities(const std::vector<Address>& addresses,
                          const std::vector<Result<wire::ClusterIdentityT>>& replies) {
   const size_t first = std::ranges::find_if(replies, IsServing) - replies.begin();
@@ -161,7 +165,9 @@ Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeo
   }
   const size_t known_count = std::ranges::count_if(
       addresses_, [&](const Address& address) { return known_addresses.contains(address); });
-  const bool is_resolved = 2 * known_count >= addresses_.size();
+  const bool has_majority = 2 * known_count > addresses_.size();
+  const bool is_resolved = has_majority || (2 * known_count == addresses_.size() &&
+                                            std::ranges::none_of(*replies, HasAddresses));
   // Only a server without a cluster accepts a call that names none.
   const auto is_usable = [&](const Identity& reply) {
     return reply && IsServing(reply) == is_resolved;
@@ -179,6 +185,7 @@ Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeo
   if (!is_resolved) co_return {};
   cluster_id_ = identity.cluster_id;
   epoch_id_ = identity.epoch_id;
+  if (!has_majority || (addresses_.size() == 1 && !is_cache_node_)) co_return {};
   // Each server can then vouch for the others, and so serve new clients alone.
   co_return co_await ForEachConcurrently(
       replies->size(), replies->size(), [&](size_t index) -> Task<Status> {
@@ -186,8 +193,7 @@ Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeo
         const auto is_listed = [&](const Address& address) {
           return std::ranges::contains(reply->metadata, address);
         };
-        if (addresses_.size() > 2 && IsServing(reply) &&
-            !std::ranges::all_of(identity.metadata, is_listed))
+        if (IsServing(reply) && !std::ranges::all_of(identity.metadata, is_listed))
           std::ignore = co_await IdentifyServer(index, identity, kInitialPingTimeout, ping_timeout);
         co_return {};
       });

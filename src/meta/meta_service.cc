@@ -18,8 +18,6 @@ namespace {
 constexpr Duration kEpochRetryDelay = 200ms;
 constexpr Duration kCatalogSilenceTimeout = 3s;
 constexpr Duration kOptionalStepTimeout = 2s;
-constexpr size_t kMaxPeerAddressCount = 64;
-constexpr size_t kMaxPeerAddressSize = 300;
 
 Result<wire::EmptyT> ToReply(const Status& status) {
   return status.transform([] { return wire::EmptyT{}; });
@@ -194,17 +192,16 @@ Task<Result<wire::ClusterIdentityT>> MetaService::IdentifyCluster(wire::ClusterI
   if (!services) co_return wire::ClusterIdentityT{};
   const EpochRecord& epoch = services->context.epoch();
   if (request.epoch_id == epoch.id) {
-    for (Address& address : request.metadata) {
-      if (peer_addresses_.size() < kMaxPeerAddressCount && address.size() <= kMaxPeerAddressSize)
-        peer_addresses_.insert(std::move(address));
-    }
-    const Status status = co_await WithTimeout(runtime_.clock(), kCatalogSilenceTimeout,
-                                               services->context.catalog.ExcludeStaleReads());
+    EpochCatalog& catalog = services->context.catalog;
+    Task<Status> step = request.metadata.empty()
+                            ? catalog.ExcludeStaleReads()
+                            : known_addresses_.AddAddresses(catalog, std::move(request.metadata));
+    const Status status =
+        co_await WithTimeout(runtime_.clock(), kCatalogSilenceTimeout, std::move(step));
     if (!status) co_return std::unexpected(status.error());
   }
-  co_return wire::ClusterIdentityT{.cluster_id = epoch.cluster_id,
-                                   .metadata = {std::from_range, peer_addresses_},
-                                   .epoch_id = epoch.id};
+  co_return wire::ClusterIdentityT{
+      .cluster_id = epoch.cluster_id, .metadata = known_addresses_.list(), .epoch_id = epoch.id};
 }
 
 Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
@@ -324,6 +321,9 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   const auto services =
       std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch);
   UsedNumbers& used_numbers = used_numbers_by_cluster_[epoch->cluster_id];
+  if (const Status status = co_await known_addresses_.LoadAddresses(services->context.catalog);
+      !status)
+    co_return std::unexpected(status.error());
   if (const Status status = co_await services->Start(used_numbers); !status)
     co_return std::unexpected(status.error());
   // The catalog has a stamp now, so this completes the migration. The next start repeats a failure.
@@ -331,6 +331,8 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   LogInfo("serving",
           {{"address", address_}, {"cluster", epoch->cluster_id}, {"epoch", epoch->number}});
   services_ = services;
+  TaskGroup address_task;
+  address_task.Spawn(known_addresses_.RetrySaves(runtime_.clock(), services->context.catalog));
   co_await services->context.catalog.ended().Wait();
   services_.reset();
   CollectUsedNumbers(services->context.cache, used_numbers);

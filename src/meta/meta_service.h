@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "base/metrics.h"
 #include "control/activity_reports.h"
@@ -10,6 +9,7 @@
 #include "control/protocol.h"
 #include "meta/catalog.h"
 #include "meta/meta_config.h"
+#include "meta/metadata_addresses.h"
 #include "meta/record_migration.h"
 #include "meta/used_numbers.h"
 #include "rpc/rpc_server.h"
@@ -81,7 +81,7 @@ class MetaService {
   // Of earlier epochs.
   std::map<std::string, UsedNumbers> used_numbers_by_cluster_;
   Address address_;
-  std::set<Address> peer_addresses_;  // At which clients have found this cluster.
+  MetadataAddresses known_addresses_;
   Counter request_count_;
   Counter failure_count_;
   ActivityTable client_activity_{runtime_.clock()};

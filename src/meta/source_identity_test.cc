@@ -2,8 +2,6 @@
 
 #include "source/source_identity.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
@@ -323,12 +321,15 @@ TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
 }
 
-// Expected to fail: see "Known issues" in README.md.
 TEST_F(SourceIdentityTest, CommitDirectlyAfterASwapDoesNotReachTheDiskOfAnotherEpoch) {
   Publish("a");
+  const SimInode::Entries disk = CopyEntries(GetDisk());
   const EpochRecord epoch{Require(second.GetClusterStatus()).cluster_id, 2, "copy"};
   Require(WriteSourceRecord(*source, GetEpochPath(2), epoch));
-  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(Publish("b")), "Publish");
+  EXPECT_THAT(Commit(PrepareDraft("b")), FailsWith(ErrorCode::kUnavailable));
+  GetDisk() = disk;
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
+  EXPECT_TRUE(IsReadable(Publish("c")));
 }
 
 TEST_F(SourceIdentityTest, DiskOfAnotherEpochIsNeitherSweptNorServed) {

@@ -182,6 +182,10 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state) {
   Status status = co_await ForEachConcurrently(endpoint_count, endpoint_count, stamp_endpoint);
   if (!has_failed_write) status = RecordCheck(status);
   if (!status) co_return status;
+  // The disk of a recovered copy has the stamp too.
+  const auto successor = co_await source_.Stat({.key = GetEpochPath(catalog_.epoch().number + 1)});
+  if (GetErrorCode(successor) != ErrorCode::kNotFound) status = co_await CheckState(state);
+  if (!status) co_return status;
   const Result<CatalogReply> reply =
       co_await catalog_.Execute({.conditions = {{kSourceIdentityKey, state.revision}},
                                  .puts = {{kSourceIdentityKey, SerializeSourceIdentity(next)}}});

@@ -42,13 +42,14 @@ def test_client_never_fails_over_to_another_cluster(start_cluster, dataset, tmp_
     clusters = [start_cluster(host_count=0) for _ in range(2)]
     for cluster in clusters:
         cluster.publish(dataset, {"shard": b"content"})
-    own_node, foreign_node = (each.processes["meta-0"] for each in clusters)
-    config = write_client_config(tmp_path, [own_node, foreign_node], 'metadata_timeout = "3s"')
+    own_nodes, foreign_node = clusters[0].get_processes("meta"), clusters[1].processes["meta-0"]
+    config = write_client_config(tmp_path, [*own_nodes, foreign_node], 'metadata_timeout = "3s"')
     foreign_node.stop()
     client = tidepool.Client(config)
     assert len(client.list_versions(dataset)) == 1
     foreign_node.start()
-    own_node.kill()
+    for node in own_nodes:
+        node.kill()
 
     with pytest.raises(tidepool.UnavailableError):
         client.delete_version(f"{dataset}@1")
@@ -166,23 +167,21 @@ def test_isolated_cluster_lists_no_stale_versions_after_a_takeover(clusters_of_o
     assert old.run("ls", "tokens", "--versions", exit_code=None).returncode == UNAVAILABLE
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one of two addresses decides the cluster"
-)
 def test_wrong_one_of_two_addresses_is_not_used(cluster, other_cluster, dataset, tmp_path):
     nodes = [each.processes["meta-0"] for each in (other_cluster, cluster)]
-    config = write_client_config(tmp_path, nodes)
+    config = write_client_config(tmp_path, nodes, 'metadata_timeout = "2s"')
     other_cluster.stop("--only", "meta")
 
-    assert not cluster.run("cat", f"{dataset}/shard", "--config", config, exit_code=None).stdout
+    result = cluster.run("cat", f"{dataset}/shard", "--config", config, exit_code=UNAVAILABLE)
+
+    assert not result.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the addresses are only in memory")
 def test_last_metadata_node_vouches_after_its_restart(other_cluster, tmp_path):
     first, second = other_cluster.get_processes("meta")
     config = tmp_path / "client.toml"
     addresses = [first.address, second.address, second.address.replace(":", ":0")]
-    config.write_text(f"metadata = {addresses}\nmetadata_timeout = '5s'")
+    config.write_text(f"metadata = {addresses}")
     other_cluster.run("ls", "--config", config)
     second.kill()
     first.restart()

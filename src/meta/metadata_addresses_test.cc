@@ -1,0 +1,41 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+class MetadataAddressesTest : public ClusterTest {
+ protected:
+  Status ConnectClient(std::vector<Address> metadata) {
+    return DiscardValue(
+        Run(AddClient(client_machine, {.metadata = std::move(metadata)}).ListDatasets()));
+  }
+};
+
+TEST_F(MetadataAddressesTest, LastNodeVouchesAfterARecoveryAndARestart) {
+  ASSERT_THAT(ConnectClient(addresses), IsOk());
+  metas[0].service.reset();
+  etcd.Restart({});
+  Require(second.Recover());
+  simulator.RunFor(2s);
+  StartMeta(1);
+  EXPECT_THAT(ConnectClient({addresses[0], addresses[1], "source:7600"}), IsOk());
+  EXPECT_THAT(ConnectClient({addresses[1], "source:7600"}), FailsWith(ErrorCode::kUnavailable));
+}
+
+TEST_F(MetadataAddressesTest, OneOfTwoNodesServesIfTheOtherHasNeverAnswered) {
+  metas[0].service.reset();
+  AddHost("host");
+  simulator.RunFor(5s);
+  Publish("a");
+  EXPECT_THAT(ConnectClient(addresses), IsOk());
+}
+
+TEST_F(MetadataAddressesTest, ClusterOfOneNodeDoesNotDecideForTwoAddresses) {
+  addresses.pop_back();
+  AddHost("host");
+  simulator.RunFor(2s);
+  EXPECT_THAT(ConnectClient({addresses[0], "source:7600"}), FailsWith(ErrorCode::kUnavailable));
+}
+
+}  // namespace
+}  // namespace tidepool
