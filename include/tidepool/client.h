@@ -130,8 +130,9 @@ class Client {
   // Keeps only the newest `retain_count` versions from now on, or all if it is 0.
   [[nodiscard]] Status SetRetention(std::string_view dataset, uint64_t retain_count) const;
   [[nodiscard]] Result<CollectionReport> CollectGarbage(bool is_dry_run = false) const;
-  // Rebuilds the catalog from the records in the source tier.
-  [[nodiscard]] Result<RecoveryReport> Recover() const;
+  // Rebuilds the catalog from the records in the source tier. It refuses a source that is known to
+  // lack records, unless `accepts_loss`.
+  [[nodiscard]] Result<RecoveryReport> Recover(bool accepts_loss = false) const;
   [[nodiscard]] Result<ClusterStatus> GetClusterStatus() const;
 
   [[nodiscard]] ReadCounters GetReadCounters() const;

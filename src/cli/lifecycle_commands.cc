@@ -81,8 +81,8 @@ Status RunCollection(const CommandContext& context, bool is_dry_run) {
   });
 }
 
-Status RunRecover(const CommandContext& context) {
-  return context.client.Recover().transform([&](const RecoveryReport& report) {
+Status RunRecover(const CommandContext& context, bool accepts_loss) {
+  return context.client.Recover(accepts_loss).transform([&](const RecoveryReport& report) {
     PrintResult(context.is_json,
                 {{"dataset_count", report.dataset_count},
                  {"version_count", report.version_count},
@@ -132,15 +132,23 @@ void AddCollectionCommand(CLI::App& app) {
   command.group(kVersionGroup)->footer("The metadata service also collects in the background.");
 }
 
+void AddRecoverCommand(CLI::App& app) {
+  auto accepts_loss = std::make_shared<bool>();
+  CLI::App& command = AddClientCommand(
+      app, "recover", "Rebuild the catalog from the source tier",
+      [accepts_loss](const CommandContext& context) { return RunRecover(context, *accepts_loss); });
+  command.add_flag("--accept-loss", *accepts_loss, "Continue although the source lacks records");
+  command.group(kVersionGroup)
+      ->footer("Run it after etcd lost its data or was restored from a snapshot.");
+}
+
 }  // namespace
 
 void AddLifecycleCommands(CLI::App& app) {
   AddDeleteCommand(app);
   AddRetentionCommand(app);
   AddCollectionCommand(app);
-  AddClientCommand(app, "recover", "Rebuild the catalog from the source tier", RunRecover)
-      .group(kVersionGroup)
-      ->footer("Run it after etcd lost its data or was restored from a snapshot.");
+  AddRecoverCommand(app);
 }
 
 }  // namespace tidepool

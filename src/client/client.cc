@@ -118,7 +118,9 @@ Result<CollectionReport> Client::CollectGarbage(bool is_dry_run) const {
   return CallMeta(*impl_, &MetaClient::CollectGarbage, is_dry_run);
 }
 
-Result<RecoveryReport> Client::Recover() const { return CallMeta(*impl_, &MetaClient::Recover); }
+Result<RecoveryReport> Client::Recover(bool accepts_loss) const {
+  return CallMeta(*impl_, &MetaClient::Recover, accepts_loss);
+}
 
 Result<ClusterStatus> Client::GetClusterStatus() const {
   return CallMeta(*impl_, &MetaClient::GetClusterStatus);

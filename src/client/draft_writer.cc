@@ -227,6 +227,7 @@ Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind ki
   if (Status status = co_await CheckEndpointOnce(name); !status) co_return status;
   const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_}};
   Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
+  if (status) ++summary_.blob_count;
   if (!status || !info_.is_checkpoint || kind != ChunkKind::kData) co_return status;
   co_return co_await ForEachConcurrently(
       (bytes.size() + kChunkSize - 1) / kChunkSize, kFillConcurrency,

@@ -450,7 +450,8 @@ Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, 
                                .fragment = std::move(fragment),
                                .unchanged_patterns = std::move(unchanged_patterns),
                                .in_place_hash = summary.in_place_hash,
-                               .has_mirror = summary.has_mirror};
+                               .has_mirror = summary.has_mirror,
+                               .blob_count = summary.blob_count};
   co_return DiscardValue(co_await service_->Call(kFinishWriter, std::move(request)));
 }
 
@@ -534,11 +535,12 @@ Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {
                              reply->freed_bytes,   reply->held_version_count, reply->awaited_hosts};
 }
 
-Task<Result<RecoveryReport>> MetaClient::Recover() {
+Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
   // Only this loop renews the epoch, so a delayed duplicate does not recover a second time.
   Result<wire::RecoverReplyT> reply = wire::RecoverReplyT{.epoch_number = 0};
   while (reply && reply->epoch_number)
-    reply = co_await service_->Call(kRecoverCatalog, {.epoch_number = reply->epoch_number});
+    reply = co_await service_->Call(
+        kRecoverCatalog, {.epoch_number = reply->epoch_number, .accepts_loss = accepts_loss});
   if (!reply) co_return std::unexpected(reply.error());
   co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
 }

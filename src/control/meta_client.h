@@ -66,6 +66,7 @@ using DraftInfo = wire::DraftT;
 struct WriterSummary {
   uint64_t in_place_hash = 0;
   bool has_mirror = false;
+  uint64_t blob_count = 0;
 };
 
 // The client of the metadata service. Calls fail over between metadata nodes and are retried
@@ -118,7 +119,7 @@ class MetaClient {
   Task<Status> SetRetention(std::string dataset, uint64_t retain_count);
 
   Task<Result<CollectionReport>> CollectGarbage(bool is_dry_run);
-  Task<Result<RecoveryReport>> Recover();
+  Task<Result<RecoveryReport>> Recover(bool accepts_loss = false);
   // If `host` is in ClusterStatus::awaited_hosts, removes it from there and keeps the pins that
   // its live processes have registered again. Otherwise releases the process pins of `host`,
   // except those that its running node observes.

@@ -29,6 +29,14 @@ Task<Status> BlobAudit::AddManifest(PageLoader loader, ManifestRoot root) {
                            std::bind_front(&BlobAudit::AddBlob, this));
 }
 
+uint64_t BlobAudit::CountBlobs(std::string_view attempt) const {
+  uint64_t blob_count = 0;
+  for (const auto& [prefix, directory] : directories_) {
+    if (prefix.contains(attempt)) blob_count += directory.name_hashes.size();
+  }
+  return blob_count;
+}
+
 Task<Status> BlobAudit::CheckBlobsExist(SourceStore& source) {
   std::vector<Task<Status>> checks;
   checks.reserve(directories_.size());

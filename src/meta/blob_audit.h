@@ -19,6 +19,8 @@ class BlobAudit {
   // Adds every blob that the manifest at `root` references.
   Task<Status> AddManifest(PageLoader loader, ManifestRoot root);
 
+  // Counts the added blobs of `attempt`. Call it before CheckBlobsExist.
+  [[nodiscard]] uint64_t CountBlobs(std::string_view attempt) const;
   // Fails with kNotFound if a blob is missing. Call it once.
   Task<Status> CheckBlobsExist(SourceStore& source);
 

@@ -21,7 +21,8 @@ bool MayHaveGarbage(const DatasetState& state) {
   const auto is_deleted = [](const VersionRecord& version) {
     return version.state == VersionState::kDeleted || version.state == VersionState::kCollecting;
   };
-  return std::ranges::any_of(state.GetRecords<VersionRecord>(), is_deleted) ||
+  return state.head.unswept_version != 0 ||
+         std::ranges::any_of(state.GetRecords<VersionRecord>(), is_deleted) ||
          !std::ranges::all_of(state.GetRecords<DraftRecord>(), &DraftRecord::IsTombstone);
 }
 
@@ -125,6 +126,7 @@ Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode,
   const DatasetStatePtr& state = *current;
   Result<Plan> plan = co_await ProposePlan(state, report);
   if (!plan) co_return std::unexpected(plan.error());
+  needs_sweep |= state->head.unswept_version != 0;
   if (!needs_sweep && plan->versions.empty() && plan->attempts.empty()) co_return {};
   if (Status status = co_await context_.verifier.CompareDataset(state->name); !status)
     co_return status;
@@ -296,7 +298,8 @@ Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
                                       wire::CollectReplyT& report) {
   MarkSet marks(context_.config.gc_memory / sizeof(uint64_t));
   Status status;
-  if (mode == CollectionMode::kBackground && plan.versions.empty()) {
+  if (mode == CollectionMode::kBackground && plan.versions.empty() &&
+      plan.state->head.unswept_version == 0) {
     // No version references an aborted attempt, so no manifest needs to be read.
     for (const std::string& attempt : plan.attempts) {
       if (status) status = co_await SweepBlobs(plan, attempt, marks, mode, report);
@@ -340,7 +343,8 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
     const bool is_open =
         draft != nullptr && !draft->IsTombstone() && !plan.attempts.contains(attempt);
     return is_open || HasBegunSince(*plan.state, current, epoch_number, attempt) ||
-           !IsBlobName(blob.key) || !marks.IsGarbage(blob.key);
+           !IsBlobName(blob.key) || !attempt.ends_with(context_.epoch().attempt_suffix) ||
+           !marks.IsGarbage(blob.key);
   };
   const auto sweep_page = [&](std::vector<SourceObject> page) -> Task<Status> {
     const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(plan.state->name);
@@ -392,8 +396,15 @@ Task<Status> Collector::FinishPlan(const Plan& plan) {
       transaction.SetRecordState(draft, DraftState::kCollected);
   };
   const std::string& dataset = plan.state->name;
-  const Status status = co_await context_.datasets.UpdateEachRecord<VersionRecord>(
+  const auto finish_sweep = [&](DatasetTransaction& transaction) -> Status {
+    if (transaction.state().head.unswept_version == plan.state->head.unswept_version)
+      transaction.MutateHead().unswept_version = 0;
+    return {};
+  };
+  Status status = co_await context_.datasets.UpdateEachRecord<VersionRecord>(
       dataset, GetIds(plan.versions), finish_version);
+  if (status && plan.state->head.unswept_version != 0)
+    status = co_await context_.datasets.UpdateRecords(dataset, 1, finish_sweep);
   if (!status) co_return status;
   co_return co_await context_.datasets.UpdateEachRecord<DraftRecord>(dataset, GetIds(plan.attempts),
                                                                      finish_draft);

@@ -15,7 +15,7 @@ namespace tidepool {
 
 enum class CollectionMode : uint8_t {
   kDryRun,
-  // Sweeps only datasets with a version or draft to collect.
+  // Sweeps only datasets with a version or draft to collect, or with discarded blobs.
   kBackground,
   // Also lists every blob, which finds those that fenced writers uploaded late.
   kFull,
@@ -54,7 +54,7 @@ class Collector {
     TimePoint observed_at;  // When this node first saw `last_upload`.
   };
 
-  // Without `needs_sweep`, it sweeps only if the dataset has a version or a draft to collect.
+  // Without `needs_sweep`, it sweeps only if a background collection would.
   Task<Status> CollectDataset(std::string dataset, CollectionMode mode, bool needs_sweep,
                               wire::CollectReplyT& report);
   Task<Result<Plan>> ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report);

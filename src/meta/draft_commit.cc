@@ -1,6 +1,7 @@
 // The methods of DraftService that turn a draft into a version.
 #include <algorithm>
 #include <array>
+#include <set>
 #include <utility>
 
 #include "base/base64.h"
@@ -204,6 +205,14 @@ void AppendVersion(DatasetTransaction& transaction, const std::string& owner,
   transaction.PutRecord(version);
 }
 
+// Makes the next background collection sweep the dataset if `writers` have discarded blobs.
+void ScheduleSweep(DatasetHead& head, const std::map<std::string, wire::WriterRequestT>& writers,
+                   uint64_t used_blob_count) {
+  uint64_t blob_count = 0;
+  for (const auto& writer : writers | std::views::values) blob_count += writer.blob_count;
+  if (blob_count > used_blob_count) head.unswept_version = head.last_version;
+}
+
 // A writer's content cannot change, so the sorted names identify the content of a commit.
 std::string ComputeWritersDigest(const std::vector<std::string>& writers) {
   std::string names;
@@ -276,13 +285,16 @@ Task<Result<DraftService::FinishedWriters>> DraftService::ReadWriters(const std:
 
 Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& dataset,
                                                          const DraftRecord& draft,
-                                                         const CommitInputs& inputs) {
+                                                         const CommitInputs& inputs,
+                                                         uint64_t& used_blob_count) {
   const std::vector<WriterFragment>& fragments = inputs.fragments;
   const std::optional<ManifestRoot> base_root = inputs.parent == "" ? std::nullopt : inputs.parent;
   BlobAudit audit;
+  std::set<std::string> merge_blobs;
   const auto store_blob = [&, sink = MakeBlobSink(context_.source)](std::string name, Buffer bytes,
                                                                     ChunkKind kind) {
     audit.AddBlob(name);
+    merge_blobs.insert(name);
     return sink(std::move(name), std::move(bytes), kind);
   };
   BlobUploader uploader(store_blob,
@@ -311,6 +323,7 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& data
     const Status stamped = co_await context_.stamps.AdvanceStamp();
     if (!stamped) co_return std::unexpected(stamped.error());
   }
+  used_blob_count = audit.CountBlobs(draft.attempt) - merge_blobs.size();
   if (status) status = co_await audit.CheckBlobsExist(context_.source);
   if (status) co_return manifest;
   if (status.error().code != ErrorCode::kNotFound) co_return std::unexpected(status.error());
@@ -377,7 +390,9 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
 
   const CommitVersions versions = SelectVersions(state, **draft, request, *inputs);
 
-  const Result<MergedManifest> manifest = co_await BuildManifest(request.dataset, **draft, *inputs);
+  uint64_t used_blob_count = 0;
+  const Result<MergedManifest> manifest =
+      co_await BuildManifest(request.dataset, **draft, *inputs, used_blob_count);
   Status valid = DiscardValue(manifest);
   if (valid)
     valid = co_await ValidateManifest(context_.MakeBoundedPageLoader(), **draft, versions, *inputs,
@@ -429,6 +444,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
                    .round_id = context_.round_id(),
                    .is_partial = request.is_partial.value_or(versions.is_parent_partial),
                    .token = (*draft)->has_random_token ? "" : (*draft)->token});
+    ScheduleSweep(transaction.MutateHead(), writers->requests, used_blob_count);
     return true;
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number,

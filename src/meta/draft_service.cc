@@ -261,7 +261,9 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
       return std::unexpected(space.error());
     std::string attempt =
         FormatAttemptPrefix(context_.epoch().number, transaction.state().head.attempt_count + 1);
-    attempt += GenerateId(context_.runtime.random()).substr(attempt.size());
+    const std::string& suffix = context_.epoch().attempt_suffix;
+    attempt +=
+        GenerateId(context_.runtime.random()).substr(attempt.size() + suffix.size()) + suffix;
     return StartAttempt(transaction, request, std::move(attempt), permissions).transform(encode);
   };
   const Result<wire::DraftT> draft =

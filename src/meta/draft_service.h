@@ -11,8 +11,9 @@
 
 namespace tidepool {
 
-// An attempt id is this prefix followed by 80 random bits. Ids therefore sort in the order in which
-// a dataset's attempts began, and a collector can tell which ones are newer than its snapshot.
+// An attempt id is this prefix, random digits and EpochRecord::attempt_suffix. Ids therefore sort
+// in the order in which a dataset's attempts began, and a collector can tell which ones are newer
+// than its snapshot.
 std::string FormatAttemptPrefix(uint64_t epoch_number, uint64_t attempt_number);
 
 Result<const DraftRecord*> FindOpenDraft(const DatasetState& state, const std::string& attempt);
@@ -57,8 +58,9 @@ class DraftService {
   // Runs CreateVersion after this node's earlier commits of the dataset.
   Task<Status> QueueCommit(const wire::CommitRequestT& request, const Permissions& permissions);
   // Merges the fragments, and checks that the source which readers use holds all their blobs.
+  // It sets `used_blob_count` to the number of the writers' uploads that they reference.
   Task<Result<MergedManifest>> BuildManifest(const std::string& dataset, const DraftRecord& draft,
-                                             const CommitInputs& inputs);
+                                             const CommitInputs& inputs, uint64_t& used_blob_count);
   // Repeats TryCreateVersion, and waits while another commit has a reservation.
   Task<Status> CreateVersion(const wire::CommitRequestT& request, const Permissions& permissions);
   // Makes the manifest durable, and then assigns the version number if the draft is still open, or

@@ -12,6 +12,8 @@
 namespace tidepool {
 namespace {
 
+constexpr size_t kAttemptSuffixLength = 6;
+
 // Only a cluster's first endpoint has epochs, so the others are recognized by their content.
 Task<Status> CheckSourceIsUnused(SourceStore& source) {
   for (const std::string_view prefix : {kEndpointsPrefix, kDatasetsPrefix}) {
@@ -73,7 +75,9 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
       co_return MakeError(ErrorCode::kConflict, "the catalog is empty and the source is not");
     if (const Status status = co_await CheckSourceIsUnused(source); !status)
       co_return std::unexpected(status.error());
-    const Result<EpochRecord> epoch = co_await MakeNextEpoch(catalog, {GenerateId(random)}, random);
+    EpochRecord initial{.cluster_id = GenerateId(random)};
+    initial.attempt_suffix = initial.cluster_id.substr(0, kAttemptSuffixLength);
+    const Result<EpochRecord> epoch = co_await MakeNextEpoch(catalog, initial, random);
     if (!epoch) co_return std::unexpected(epoch.error());
     co_return ClusterRecord{ClusterState::kActivating, *epoch};
   }
@@ -105,7 +109,8 @@ Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord prev
   // Writes in progress lower the count, which must not make an earlier restore look like a new one.
   const Revision baseline =
       *unlogged_count == 0 ? 0 : std::max(*unlogged_count, previous.unlogged_revision_count);
-  co_return EpochRecord{previous.cluster_id, previous.number + 1, GenerateId(random), baseline};
+  co_return EpochRecord{previous.cluster_id, previous.number + 1, GenerateId(random), baseline,
+                        previous.attempt_suffix};
 }
 
 Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& source,

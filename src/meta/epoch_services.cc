@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "control/protocol.h"
+#include "meta/record_index.h"
 #include "meta/takeover.h"
 
 namespace tidepool {
@@ -16,6 +17,9 @@ constexpr Duration kRoundCheckInterval = 5s;
 constexpr Duration kFreezeInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
 constexpr Duration kSpaceCheckInterval = 1s;
+// A longer backfill continues in the background.
+constexpr Duration kStartupBackfillTimeout = 2s;
+constexpr Duration kBackfillRetryInterval = 5s;
 // The minimum covers the nodes that a restored roster omits.
 constexpr Duration kMinReportWait = 3 * kHeartbeatInterval;
 constexpr Duration kMaxReportWait = 10s;
@@ -51,10 +55,17 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   if (status && context.roster.current().header.round_epoch_id != context.epoch().id)
     status = DiscardValue(co_await rounds.CheckRound());
   if (status) status = co_await ReserveVersionNumbers(context, std::move(used_numbers));
-  if (status) status = co_await membership.Refresh();
+  if (!status) co_return status;
+  std::ignore =
+      co_await WithTimeout(context.runtime.clock(), kStartupBackfillTimeout, BackfillSource());
+  status = co_await membership.Refresh();
   if (!status) co_return status;
   start_time_ = context.runtime.clock().Now();
   tasks_.Spawn(membership.MaintainList());
+  if (!is_backfilled_) {
+    tasks_.Spawn(
+        RunPeriodically("backfill", kBackfillRetryInterval, [this] { return BackfillSource(); }));
+  }
   tasks_.Spawn(RunPeriodically("source check", kSourceCheckInterval,
                                [this] { return context.stamps.CheckSource(); }));
   tasks_.Spawn(RunPeriodically("verification", kGenerationPollInterval,
@@ -97,6 +108,22 @@ Task<Status> EpochServices::CheckCatalogIsNotACopy() {
   // Only a refusal prevents the start: a node must also start while the source is full.
   if (GetErrorCode(status) != ErrorCode::kConflict) co_return {};
   co_return co_await context.catalog.MarkOutdated("it is a copy: " + status.error().message);
+}
+
+Task<Status> EpochServices::BackfillSource() {
+  if (is_backfilled_) co_return {};
+  const Result<bool> is_indexed = co_await IsEpochIndexed(context.source, context.epoch());
+  is_backfilled_ = is_indexed.value_or(false);
+  if (!is_indexed || is_backfilled_) co_return DiscardValue(is_indexed);
+  const auto states = co_await context.cache.ReadAllStates();
+  if (!states) co_return std::unexpected(states.error());
+  Status status = co_await context.stamps.CheckControlEndpoint();
+  for (const DatasetStatePtr& state : *states) {
+    if (status) status = co_await SaveUsedTokens(context.source, *state);
+  }
+  if (status) status = co_await IndexEpoch(context.source, context.epoch(), context.cache);
+  is_backfilled_ = status.has_value();
+  co_return status;
 }
 
 Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat) {

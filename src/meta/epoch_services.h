@@ -49,6 +49,9 @@ class EpochServices {
  private:
   // Marks the catalog as outdated if it is a copy of one that serves the source.
   Task<Status> CheckCatalogIsNotACopy();
+  // Once in each epoch, stores what a recovery or an earlier release has not: the record index, the
+  // checksums of records and the tokens of committed attempts.
+  Task<Status> BackfillSource();
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
   [[nodiscard]] bool IsAwaitingReports() const;
@@ -61,6 +64,7 @@ class EpochServices {
   std::vector<DatasetStatePtr> previous_states_;
   TimePoint start_time_;
   size_t failed_poll_count_ = 0;  // Consecutive ones.
+  bool is_backfilled_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "meta/record_writer.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -8,6 +9,7 @@
 
 #include "base/audit_log.h"
 #include "control/protocol.h"
+#include "meta/record_index.h"
 #include "meta/source_records.h"
 
 namespace tidepool {
@@ -73,6 +75,13 @@ Task<Status> CreateDatasetRecord(SourceStore& source, const EpochRecord& epoch, 
                                  Record record) {
   co_return DiscardValue(
       co_await CreateSourceRecord(source, GetRecordPath(dataset, record).Format(epoch), record));
+}
+
+// The index must not prevent the deletions that empty a full source.
+Task<Status> IndexUnlessFull(SourceStore& source, const EpochRecord& epoch,
+                             std::span<const RecordPath> paths) {
+  const Status status = co_await AddIndexEntries(source, epoch, paths);
+  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? Status() : status;
 }
 
 }  // namespace
@@ -194,7 +203,10 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
       co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                    [&](size_t index) { return std::move(writes[index]); });
   if (!status) co_return status;
-  if (Status stamped = co_await stamps_.AdvanceStamp(); !stamped) co_return stamped;
+  std::array steps = {stamps_.AdvanceStamp(), IndexUnlessFull(source_, catalog_.epoch(), paths)};
+  const Status stamped = co_await ForEachConcurrently(
+      steps.size(), steps.size(), [&](size_t index) { return std::move(steps[index]); });
+  if (!stamped) co_return stamped;
   // The records may have been written to another disk than the stamp.
   const Status found = co_await ForEachConcurrently(
       paths.size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {

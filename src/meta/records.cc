@@ -43,8 +43,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitReservation, attempt, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
                                                 release_count, erase_count, history_hash, retention,
                                                 creator, reservation, last_published_at_ms,
-                                                has_only_reserved_numbers, unstamped_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochRecord, cluster_id, number, id, unlogged_revision_count)
+                                                has_only_reserved_numbers, unstamped_count,
+                                                unswept_version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochRecord, cluster_id, number, id,
+                                                unlogged_revision_count, attempt_suffix)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)

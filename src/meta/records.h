@@ -190,6 +190,8 @@ struct DatasetHead {
   // Counts the times that changes became final before a stamp followed their records. It is reset
   // with the next stamp, which precedes their acknowledgement.
   uint64_t unstamped_count = 0;
+  // The last version whose writers have discarded blobs, until a sweep follows it. Otherwise 0.
+  uint64_t unswept_version = 0;
 };
 
 // An epoch is the lifetime of one catalog, from initialization or a recovery to the next recovery.
@@ -200,6 +202,9 @@ struct EpochRecord {
   std::string id;
   // CatalogClient::CountUnloggedRevisions() at the start of the epoch.
   int64_t unlogged_revision_count = 0;
+  // Ends every attempt id of the cluster, in all epochs, so that a collector recognizes the blobs
+  // of another cluster. It is empty if an earlier release has created the cluster.
+  std::string attempt_suffix;
 
   bool operator==(const EpochRecord&) const = default;
 };

@@ -9,8 +9,10 @@
 #include <variant>
 
 #include "control/protocol.h"
+#include "meta/draft_service.h"
 #include "meta/membership.h"
-#include "meta/source_records.h"
+#include "meta/record_index.h"
+#include "meta/record_verification.h"
 #include "meta/takeover.h"
 
 namespace tidepool {
@@ -22,20 +24,14 @@ class CatalogBuilder {
   CatalogBuilder(SourceStore& source, EpochRecord old_epoch, EpochRecord new_epoch)
       : source_(source), old_epoch_(std::move(old_epoch)), new_epoch_(std::move(new_epoch)) {}
 
-  // Copies the records that no earlier call has copied.
-  Task<Status> CopyRecords() {
-    auto paths = co_await ListRecordPaths(source_, old_epoch_, {});
+  // Copies the records that no earlier call has copied. `old_datasets` has the catalog of the old
+  // epoch, or is null.
+  Task<Status> CopyRecords(const DatasetCache* old_datasets = nullptr) {
+    const auto paths = co_await ListRecoveredPaths(source_, old_epoch_);
     if (!paths) co_return std::unexpected(paths.error());
-    std::erase_if(*paths, [](const RecordPath& path) { return path.kind == DraftRecord::kKind; });
-    co_return co_await ForEachConcurrently(paths->size(), kSourceRecordConcurrency,
-                                           [&](size_t index) {
-                                             const RecordPath& path = (*paths)[index];
-                                             if (path.kind == VersionRecord::kKind)
-                                               return CopyRecord<VersionRecord>(path);
-                                             if (path.kind == NamedPinRecord::kKind)
-                                               return CopyRecord<NamedPinRecord>(path);
-                                             return CopyRecord<RetentionRecord>(path);
-                                           });
+    co_return co_await ForEachConcurrently(
+        paths->size(), kSourceRecordConcurrency,
+        [&](size_t index) { return CopyRecord((*paths)[index], old_datasets); });
   }
 
   Task<Status> DeleteCopies() {
@@ -47,8 +43,10 @@ class CatalogBuilder {
         });
   }
 
+  // A later stage counts too.
   [[nodiscard]] bool HasCopied(const RecordPath& path) const {
-    return records_.contains({path.dataset, path.kind, path.id});
+    const auto entry = records_.find({path.dataset, path.kind, path.id});
+    return entry != records_.end() && entry->second.stage >= path.stage;
   }
 
   void BuildEntries() {
@@ -70,18 +68,18 @@ class CatalogBuilder {
  private:
   struct CopiedRecord {
     int stage = 0;
-    std::variant<VersionRecord, NamedPinRecord, RetentionRecord> record;
+    DatasetRecord record;
   };
 
-  template <typename Record>
-  Task<Status> CopyRecord(const RecordPath& path) {
-    const std::array key = {path.dataset, path.kind, path.id};
-    if (HasCopied(path) && records_.at(key).stage >= path.stage) co_return {};
-    const Result<Record> record =
-        co_await ReadSourceRecord<Record>(source_, path.Format(old_epoch_));
-    if (!record) co_return std::unexpected(record.error());
-    records_[key] = {path.stage, *record};
-    co_return co_await WriteSourceRecord(source_, path.Format(new_epoch_), *record);
+  Task<Status> CopyRecord(const RecordPath& path, const DatasetCache* old_datasets) {
+    if (HasCopied(path)) co_return {};
+    const DatasetStatePtr state =
+        old_datasets == nullptr ? nullptr : old_datasets->GetState(path.dataset);
+    const Result<VerifiedRecord> verified =
+        co_await ReadVerifiedRecord(source_, old_epoch_, path, state);
+    if (!verified) co_return std::unexpected(verified.error());
+    records_[{path.dataset, path.kind, path.id}] = {path.stage, verified->record};
+    co_return co_await WriteDatasetRecord(source_, path.Format(new_epoch_), verified->record);
   }
 
   void AddRecord(const std::string& dataset, VersionRecord version) {
@@ -163,40 +161,70 @@ Task<Result<bool>> IsServingCatalog(const Takeover& takeover, const CatalogEntry
           [&](Revision unlogged_count) { return unlogged_count <= epoch.unlogged_revision_count; });
 }
 
-// A version's stamp follows its record, so a complete backup that has the stamp has the record.
-Task<Status> CheckNoRecordIsMissing(SourceStore& source, const CatalogBuilder& builder,
-                                    const DatasetState& state) {
+// Returns `error`, or a retryable one if a concurrent recovery may have caused it.
+Task<std::unexpected<Error>> ExplainRefusal(Catalog& catalog, const CatalogEntry& stored,
+                                            Error error) {
+  const Result<CatalogEntry> current = co_await catalog.ReadEntry(kClusterKey);
+  if (current && current->value == stored.value) co_return std::unexpected(error);
+  co_return MakeError(ErrorCode::kUnavailable, "the catalog changed during the recovery");
+}
+
+Task<Status> CheckNoRecordIsMissing(const CatalogComparison& comparison,
+                                    const std::vector<RecordPath>& indexed_paths) {
+  const auto indexed = std::ranges::find_if_not(indexed_paths, comparison.has_record);
+  if (indexed != indexed_paths.end())
+    co_return MakeIncompleteSourceError(indexed->Format(comparison.epoch));
+  const Result<std::optional<RecordPath>> missing = co_await comparison.FindMissingRecord();
+  co_return missing.and_then([&](const std::optional<RecordPath>& path) -> Status {
+    if (path) return MakeIncompleteSourceError(path->Format(comparison.epoch));
+    return {};
+  });
+}
+
+// The recovery erases the drafts. A version that the source has lost may be published again.
+Task<Status> SaveTokensOfCopiedVersions(SourceStore& source, const CatalogBuilder& builder,
+                                        const DatasetState& state) {
+  DatasetState copied = state;
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
-    if (!version.IsVisible() || ParseStamp(version.stamp).epoch_id != builder.old_epoch().id ||
-        builder.HasCopied(GetRecordPath(state.name, version))) {
-      continue;
-    }
-    const auto stamp =
-        co_await source.Stat({.key = GetEndpointKey(kControlEndpointIndex, version.stamp)});
-    if (GetErrorCode(stamp) == ErrorCode::kNotFound) continue;
-    if (!stamp) co_return DiscardValue(stamp);
-    co_return MakeError(ErrorCode::kConflict,
-                        "the source lacks the commit record of {}@{} but has later objects: finish "
-                        "the restore first, or recover into an empty etcd to accept the loss",
-                        state.name, version.number);
+    if (!builder.HasCopied(GetRecordPath(state.name, VersionRecord{.number = version.number})))
+      copied.SetRecord<VersionRecord>(version.GetId(), nullptr);
   }
-  co_return {};
+  co_return co_await SaveUsedTokens(source, copied);
 }
 
 // Runs the steps that a damaged, incomplete or full source fails, while the catalog is still
 // usable.
 Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, CatalogBuilder& builder,
-                             UsedNumbers& used_numbers) {
-  // A catalog that cannot be read must not prevent its own replacement.
+                             UsedNumbers& used_numbers, const CatalogEntry& stored,
+                             bool accepts_loss) {
+  // It is read before the records, because the old epoch may still add to both.
+  Result<std::vector<RecordPath>> indexed_paths;
+  if (!accepts_loss) indexed_paths = co_await ReadRecordIndex(source, builder.old_epoch());
+  if (!indexed_paths) co_return std::unexpected(indexed_paths.error());
   DatasetCache old_datasets(catalog);
-  const auto states =
-      (co_await old_datasets.ReadAllStates()).value_or(std::vector<DatasetStatePtr>());
-  Status status = co_await builder.CopyRecords();
+  const Result<std::vector<DatasetStatePtr>> old_states = co_await old_datasets.ReadAllStates();
+  // A damaged catalog must not prevent its own replacement.
+  if (!old_states && old_states.error().IsRetryable() && !accepts_loss)
+    co_return std::unexpected(old_states.error());
+  const auto states = old_states.value_or(std::vector<DatasetStatePtr>());
+  const bool is_same_epoch =
+      DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord()).epoch ==
+      builder.old_epoch();
+  Status status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
   if (GetErrorCode(status) == ErrorCode::kStorageFull)
     co_return AddContext(status.error(),
                          "a recovery needs space for a copy of the source's records");
+  const CatalogComparison comparison{
+      .catalog = catalog,
+      .states = states,
+      .source = source,
+      .epoch = builder.old_epoch(),
+      .is_same_epoch = is_same_epoch,
+      .has_record = std::bind_front(&CatalogBuilder::HasCopied, &builder)};
+  if (status && !accepts_loss) status = co_await CheckNoRecordIsMissing(comparison, *indexed_paths);
   for (const DatasetStatePtr& state : states) {
-    if (status) status = co_await CheckNoRecordIsMissing(source, builder, *state);
+    if (status && is_same_epoch)
+      status = co_await SaveTokensOfCopiedVersions(source, builder, *state);
   }
   if (status) status = co_await LoadUsedNumbers(catalog, used_numbers);
   if (!status) co_return status;
@@ -230,18 +258,15 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   Status status = co_await takeover.RequestEndpoints(*is_serving);
   if (status && !*is_serving)
     status = co_await takeover.CheckOwnerReachesSource(roster.current().header);
-  if (!status) {
-    const Result<CatalogEntry> current = co_await catalog.ReadEntry(kClusterKey);
-    if (current && current->value == stored->value) co_return std::unexpected(status.error());
-    co_return MakeError(ErrorCode::kUnavailable, "the catalog changed during the recovery");
-  }
+  if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
   const Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
   if (!new_epoch) co_return std::unexpected(new_epoch.error());
   CatalogBuilder builder(source, *old_epoch, *new_epoch);
-  status = co_await PrepareRecovery(catalog, source, builder, used_numbers);
+  status = co_await PrepareRecovery(catalog, source, builder, used_numbers, *stored,
+                                    request.accepts_loss);
   if (!status) {
     std::ignore = co_await builder.DeleteCopies();
-    co_return std::unexpected(status.error());
+    co_return co_await ExplainRefusal(catalog, *stored, status.error());
   }
 
   // Old data may hold process pins that were released since, so the hosts register theirs again.

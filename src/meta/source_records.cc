@@ -10,6 +10,8 @@ namespace tidepool {
 namespace {
 
 constexpr const char* kEpochsPrefix = "control/epochs/";
+// It sorts before every epoch record.
+constexpr std::string_view kIndexMarkerPrefix = "control/epochs/0-indexed-";
 
 constexpr std::string_view kChecksumField = R"(,"checksum":")";
 
@@ -17,7 +19,8 @@ std::string FormatChecksumField(std::string_view covered_text) {
   return std::format("{}{:016x}\"}}", kChecksumField, ComputeHash64(AsBytes(covered_text)));
 }
 
-// Parses "DATASET/KIND/ID.STAGE".
+}  // namespace
+
 std::optional<RecordPath> ParseRecordPath(std::string_view text) {
   const auto parts = text | std::views::split('/') | std::ranges::to<std::vector<std::string>>();
   if (parts.size() != 3) return std::nullopt;
@@ -26,12 +29,12 @@ std::optional<RecordPath> ParseRecordPath(std::string_view text) {
   return RecordPath{parts[0], parts[1], parts[2].substr(0, separator), parts[2].back() - '0'};
 }
 
-}  // namespace
-
 std::string AppendRecordChecksum(std::string json) {
   json.pop_back();
   return json + FormatChecksumField(json);
 }
+
+bool HasRecordChecksum(std::string_view json) { return json.contains(kChecksumField); }
 
 Status VerifyRecordChecksum(std::string_view json) {
   const size_t offset = json.rfind(kChecksumField);
@@ -43,6 +46,10 @@ Status VerifyRecordChecksum(std::string_view json) {
 }
 
 std::string GetEpochPath(uint64_t number) { return kEpochsPrefix + FormatSequenceNumber(number); }
+
+std::string GetIndexMarkerPath(const EpochRecord& epoch) {
+  return std::format("{}{}-{}", kIndexMarkerPrefix, epoch.cluster_id, epoch.number);
+}
 
 std::string GetDatasetRecordsPrefix(const EpochRecord& epoch, std::string_view dataset) {
   return std::format("control/{}/datasets/{}{}", epoch.id, dataset, dataset.empty() ? "" : "/");
@@ -104,8 +111,14 @@ Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::
 Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source) {
   const Result<std::vector<std::string>> keys = co_await ListSourceKeys(source, kEpochsPrefix);
   if (!keys) co_return std::unexpected(keys.error());
-  if (keys->empty()) co_return std::nullopt;
-  co_return co_await ReadSourceRecord<EpochRecord>(source, keys->back());
+  if (keys->empty() || keys->back().starts_with(kIndexMarkerPrefix)) co_return std::nullopt;
+  const Result<EpochRecord> epoch = co_await ReadSourceRecord<EpochRecord>(source, keys->back());
+  if (epoch && (epoch->cluster_id.empty() || epoch->id.empty() ||
+                GetEpochPath(epoch->number) != keys->back())) {
+    co_return MakeError(ErrorCode::kMalformedData, "{} is damaged: restore it from a backup",
+                        keys->back());
+  }
+  co_return epoch;
 }
 
 }  // namespace tidepool

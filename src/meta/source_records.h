@@ -22,6 +22,8 @@ namespace tidepool {
 inline constexpr size_t kSourceRecordConcurrency = 32;
 
 std::string GetEpochPath(uint64_t number);
+// See record_index.h.
+std::string GetIndexMarkerPath(const EpochRecord& epoch);
 // Returns the prefix of one dataset's records, or of all if `dataset` is empty.
 std::string GetDatasetRecordsPrefix(const EpochRecord& epoch, std::string_view dataset = {});
 
@@ -33,7 +35,11 @@ struct RecordPath {
   int stage = 0;  // The record's state as a number.
 
   [[nodiscard]] std::string Format(const EpochRecord& epoch) const;
+  bool operator==(const RecordPath&) const = default;
 };
+
+// Parses "DATASET/KIND/ID.STAGE".
+std::optional<RecordPath> ParseRecordPath(std::string_view text);
 
 // Receives the last path of a page, and returns the next id of interest among the records of that
 // dataset and kind. An id that is not higher than the path's skips nothing.
@@ -53,14 +59,19 @@ Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source);
 
 // A record in the source ends with a "checksum" field that covers the text before it.
 std::string AppendRecordChecksum(std::string json);
+bool HasRecordChecksum(std::string_view json);
 // Accepts a record without that field, as earlier releases stored it.
 Status VerifyRecordChecksum(std::string_view json);
 
 template <typename Record>
+Result<Record> DecodeSourceRecord(std::string_view json) {
+  return VerifyRecordChecksum(json).and_then([&] { return RecordCodec<Record>::Decode(json); });
+}
+
+template <typename Record>
 Task<Result<Record>> ReadSourceRecord(SourceStore& source, std::string path) {
   const Result<Record> record = (co_await source.Get(path)).and_then([](const Buffer& bytes) {
-    const std::string_view json = AsString(bytes.span());
-    return VerifyRecordChecksum(json).and_then([&] { return RecordCodec<Record>::Decode(json); });
+    return DecodeSourceRecord<Record>(AsString(bytes.span()));
   });
   if (!record) co_return AddContext(record.error(), path);
   co_return record;

@@ -23,8 +23,8 @@ std::unexpected<Error> MakeCountError(const SourceConfig& config, size_t expecte
                    config.CountEndpoints(), expected_count);
 }
 
-// An error that is not retryable means that the stamp is absent: a reader that may not list the
-// bucket gets kPermissionDenied for a missing key.
+}  // namespace
+
 Task<Status> FindStampOrSuccessor(SourceStore& source, size_t endpoint_index,
                                   const std::string& stamp) {
   const auto found = co_await source.Stat({.key = GetEndpointKey(endpoint_index, stamp)});
@@ -35,8 +35,6 @@ Task<Status> FindStampOrSuccessor(SourceStore& source, size_t endpoint_index,
   co_return DiscardValue(
       co_await source.Stat({.key = GetEndpointKey(endpoint_index, AsString(successor->span()))}));
 }
-
-}  // namespace
 
 StampPosition ParseStamp(std::string_view stamp) {
   const size_t separator = stamp.find('/');

@@ -24,6 +24,7 @@ namespace tidepool {
 inline constexpr std::string_view kControlPrefix = "control/";
 inline constexpr size_t kControlEndpointIndex = 0;
 inline constexpr std::string_view kEndpointsPrefix = "control/endpoints/";
+inline constexpr std::string_view kRecordIndexPrefix = "control/index/";
 inline constexpr uint64_t kStampsPerInterval = 256;
 
 // The parts of SourceIdentity::stamp that order it. The sequence of an empty stamp is 0.
@@ -52,6 +53,10 @@ Task<Result<std::optional<SourceIdentity>>> ReadEndpointIdentity(SourceStore& so
 Task<Status> CreateEndpointIdentity(SourceStore& source, size_t endpoint_index,
                                     SourceIdentity identity);
 
+// An error that is not retryable means that the stamp is absent: a reader that may not list the
+// bucket gets kPermissionDenied for a missing key.
+Task<Status> FindStampOrSuccessor(SourceStore& source, size_t endpoint_index,
+                                  const std::string& stamp);
 // Fails with kConflict, naming the endpoint and the cause, unless the endpoint has `expected.stamp`
 // or its successor, or the identity record if that is empty. `config` is the one that opened
 // `source`. A successful check with a recent stamp costs one HEAD request.

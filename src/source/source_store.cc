@@ -187,7 +187,9 @@ class RetryingSourceStore final : public SourceStore {
 
   // Precedes an attempt, because a retry may reach a server that has restarted on another disk.
   Task<Status> CheckDiskOfBlob(const std::string& key) {
-    if (identity_.stamp.empty() || key.starts_with(kControlPrefix)) co_return {};
+    // An index entry must reach only the disk that has its record.
+    const bool is_exempt = key.starts_with(kControlPrefix) && !key.starts_with(kRecordIndexPrefix);
+    if (identity_.stamp.empty() || is_exempt) co_return {};
     const SourceConfig& config = router_->config();
     co_return co_await CheckEndpointIdentity(*this, config, identity_,
                                              GetEndpointIndex(key, config.CountEndpoints()));

@@ -9,6 +9,7 @@ import pytest
 
 import tidepool
 from tests.support.cluster import make_tls_context, run_tidepool, send_http_request, wait_until
+from tests.support.etcd import run_etcdctl
 from tests.support.trees import MIB, make_bytes, write_tree
 
 PERMISSION_DENIED = 4
@@ -161,6 +162,8 @@ def test_dataset_of_an_earlier_release_needs_an_admin_grant(start_cluster):
         record = json.loads(path.read_text())
         del record["creator"], record["checksum"]
         path.write_text(json.dumps(record))
+        key = f"tidepool/records/model/versions/{path.stem}"
+        run_etcdctl(teams.cluster.get_processes("etcd"), "put", key, json.dumps(record))
     teams.run("admin", "recover")
 
     teams.publish("alice", "model")

@@ -170,21 +170,6 @@ def test_restore_without_the_catalog_reuses_no_number(start_cluster, tmp_path):
     assert cluster.publish("model", {"weights": b"new"}) > lost_number
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="records of an earlier epoch are not read again"
-)
-def test_records_that_a_restore_copies_after_recover_are_found(start_cluster, tmp_path):
-    source, backup = tmp_path / "source", tmp_path / "backup"
-    cluster = start_cluster("--source", source, host_count=0)
-    cluster.publish("model", {"weights": b"1"})
-    shutil.copytree(source, backup)
-
-    restore_without_catalog(cluster, backup, source, ignore=shutil.ignore_patterns("model"))
-    shutil.copytree(backup, source, dirs_exist_ok=True)
-
-    assert cluster.run_json("recover")["version_count"] == 1
-
-
 def replace_in_configs(cluster, old_text, new_text, *roles):
     for process in cluster.get_processes("meta", "regional", *roles):
         process.config_file.write_text(process.config_file.read_text().replace(old_text, new_text))

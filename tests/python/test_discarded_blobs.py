@@ -1,15 +1,10 @@
 """Background collection of what a committed draft uploaded and then replaced."""
 
-import pytest
-
 import tidepool
 from tests.support.cluster import wait_until
 from tests.support.trees import MIB, make_bytes
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no background sweep follows a commit"
-)
 def test_replaced_object_is_collected_without_a_deletion(start_cluster, dataset):
     cluster = start_cluster("--set=meta.gc_interval=1s", host_count=1)
     with tidepool.Client(cluster.client_config).publish(dataset) as draft:
@@ -17,4 +12,5 @@ def test_replaced_object_is_collected_without_a_deletion(start_cluster, dataset)
         draft.preview()  # Uploads the object.
         replaced_blob = cluster.list_blobs(dataset)[-1]
         draft.write("shard", b"replacement")
-    wait_until(lambda: not replaced_blob.exists(), timeout_s=5)
+    wait_until(lambda: not replaced_blob.exists())
+    assert cluster.run("cat", f"{dataset}/shard").stdout == b"replacement"

@@ -1,0 +1,114 @@
+#include "meta/record_index.h"
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+#include "base/log.h"
+#include "meta/record_verification.h"
+#include "source/source_identity.h"
+
+namespace tidepool {
+namespace {
+
+constexpr const char* kCompletionName = "complete";
+
+std::string GetIndexPrefix(uint64_t epoch_number) {
+  return std::format("{}{}-", kRecordIndexPrefix, epoch_number);
+}
+
+std::string GetIndexKey(const EpochRecord& epoch, std::string_view name) {
+  return std::format("{}{}/{}", GetIndexPrefix(epoch.number), epoch.id, name);
+}
+
+std::string GetEntryKey(const EpochRecord& epoch, const RecordPath& path) {
+  return GetIndexKey(epoch,
+                     std::format("{}+{}+{}.{}", path.dataset, path.kind, path.id, path.stage));
+}
+
+Task<Status> PutEmptyObject(SourceStore& source, std::string key) {
+  return source.Put(std::move(key), {}, {.urgency = {.priority = Priority::kDemand}});
+}
+
+Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
+                                const RecordPath& path, const DatasetCache& cache) {
+  const Result<VerifiedRecord> verified =
+      co_await ReadVerifiedRecord(source, epoch, path, cache.GetState(path.dataset));
+  if (GetErrorCode(verified) == ErrorCode::kMalformedData) {
+    LogError("a record in the source is damaged", {{"error", verified.error().message}});
+    co_return {};
+  }
+  if (!verified || verified->has_checksum) co_return DiscardValue(verified);
+  co_return co_await WriteDatasetRecord(source, path.Format(epoch), verified->record);
+}
+
+Task<Status> CheckEpochIsLatest(SourceStore& source, const EpochRecord& epoch) {
+  const auto keys = co_await ListSourceKeys(source, GetIndexPrefix(epoch.number + 1));
+  const auto is_completion = [](const std::string& key) { return key.ends_with(kCompletionName); };
+  if (!keys || std::ranges::none_of(*keys, is_completion)) co_return DiscardValue(keys);
+  co_return MakeIncompleteSourceError(GetEpochPath(epoch.number + 1));
+}
+
+}  // namespace
+
+Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
+                             std::span<const RecordPath> paths) {
+  co_return co_await ForEachConcurrently(paths.size(), kSourceRecordConcurrency, [&](size_t index) {
+    return PutEmptyObject(source, GetEntryKey(epoch, paths[index]));
+  });
+}
+
+Task<Result<bool>> IsEpochIndexed(SourceStore& source, const EpochRecord& epoch) {
+  const Result<SourceObject> marker = co_await source.Stat({.key = GetIndexMarkerPath(epoch)});
+  if (GetErrorCode(marker) == ErrorCode::kNotFound) co_return false;
+  co_return marker.transform([](const SourceObject&) { return true; });
+}
+
+Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const DatasetCache& cache) {
+  auto paths = co_await ListRecoveredPaths(source, epoch);
+  if (!paths) co_return DiscardValue(paths);
+  const auto keys = co_await ListSourceKeys(source, GetIndexKey(epoch, ""));
+  if (!keys) co_return DiscardValue(keys);
+  std::erase_if(*paths, [&](const RecordPath& path) {
+    return std::ranges::binary_search(*keys, GetEntryKey(epoch, path));
+  });
+  Status status = co_await ForEachConcurrently(
+      paths->size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {
+        const RecordPath& path = (*paths)[index];
+        const Status added = co_await AddMissingChecksum(source, epoch, path, cache);
+        if (!added) co_return added;
+        co_return co_await PutEmptyObject(source, GetEntryKey(epoch, path));
+      });
+  if (status) status = co_await PutEmptyObject(source, GetIndexKey(epoch, kCompletionName));
+  if (status) status = co_await PutEmptyObject(source, GetIndexMarkerPath(epoch));
+  co_return status;
+}
+
+Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
+                                                      const EpochRecord& epoch) {
+  if (const Status status = co_await CheckEpochIsLatest(source, epoch); !status)
+    co_return std::unexpected(status.error());
+  const Result<bool> is_indexed = co_await IsEpochIndexed(source, epoch);
+  if (!is_indexed) co_return std::unexpected(is_indexed.error());
+  const std::string prefix = GetIndexKey(epoch, "");
+  const auto keys = co_await ListSourceKeys(source, prefix);
+  if (!keys) co_return std::unexpected(keys.error());
+  if (*is_indexed && !std::ranges::contains(*keys, prefix + kCompletionName))
+    co_return MakeIncompleteSourceError(prefix + kCompletionName);
+  std::vector<RecordPath> paths;
+  for (const std::string& key : *keys) {
+    std::string name = key.substr(prefix.size());
+    std::ranges::replace(name, '+', '/');
+    if (std::optional<RecordPath> path = ParseRecordPath(name)) paths.push_back(*std::move(path));
+  }
+  co_return paths;
+}
+
+std::unexpected<Error> MakeIncompleteSourceError(const std::string& key) {
+  return MakeError(ErrorCode::kConflict,
+                   "the source lacks {:?} but has later objects: finish the restore first, or run "
+                   "`tidepool recover --accept-loss` to continue without every missing record",
+                   key);
+}
+
+}  // namespace tidepool

@@ -1,0 +1,37 @@
+// The record index names each acknowledged record a second time, in another directory, so that a
+// recovery without a catalog can distinguish a partial copy of the source from an earlier state.
+// Its objects are empty, and each is written after the objects that it implies:
+//
+//   control/index/NUMBER-EPOCH_ID/DATASET+KIND+ID.STAGE  implies that record, or a later stage
+//   control/index/NUMBER-EPOCH_ID/complete               implies the epoch record
+//   control/epochs/0-indexed-CLUSTER_ID-NUMBER           implies "complete"
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "meta/dataset_cache.h"
+#include "meta/source_records.h"
+
+namespace tidepool {
+
+// The records at `paths` must be durable.
+Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
+                             std::span<const RecordPath> paths);
+
+Task<Result<bool>> IsEpochIndexed(SourceStore& source, const EpochRecord& epoch);
+
+// Indexes the records that a recovery or an earlier release has written, and rewrites those without
+// a checksum. `cache` must have read all datasets of `epoch`. An interrupted call can be repeated.
+Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const DatasetCache& cache);
+
+// Returns the indexed records. It fails with kConflict if the source lacks the index of `epoch`, or
+// the record of the next epoch.
+Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
+                                                      const EpochRecord& epoch);
+
+// Returns the kConflict with which a recovery refuses a source that lacks `key`.
+std::unexpected<Error> MakeIncompleteSourceError(const std::string& key);
+
+}  // namespace tidepool

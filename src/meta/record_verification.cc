@@ -1,0 +1,147 @@
+#include "meta/record_verification.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "meta/draft_service.h"
+#include "source/source_identity.h"
+
+namespace tidepool {
+namespace {
+
+// Returns the catalog's record as it was at the stage of `path`, if it has reached that stage.
+template <typename Record>
+std::optional<Record> FindCatalogCopy(const DatasetState& state, const RecordPath& path) {
+  const auto* current = state.FindRecord<Record>(path.id);
+  if (current == nullptr || std::to_underlying(current->state) < path.stage) return std::nullopt;
+  Record record = *current;
+  record.state = static_cast<decltype(record.state)>(path.stage);
+  if constexpr (std::is_same_v<Record, VersionRecord>) {
+    if (record.IsVisible()) record.delete_request_id.clear();
+  } else if (!record.IsTombstone()) {
+    record.release_request_id.clear();
+  }
+  return record;
+}
+
+template <>
+std::optional<RetentionRecord> FindCatalogCopy(const DatasetState& state, const RecordPath& path) {
+  const RetentionRecord& retention = state.head.retention;
+  if (retention.is_pending || retention.GetId() != path.id) return std::nullopt;
+  return retention;
+}
+
+template <typename Record>
+Result<VerifiedRecord> VerifyRecord(std::string_view json, const RecordPath& path,
+                                    const DatasetState* state) {
+  Result<Record> record = DecodeSourceRecord<Record>(json);
+  if (!record) return std::unexpected(record.error());
+  const bool has_checksum = HasRecordChecksum(json);
+  if (!has_checksum && state != nullptr)
+    record = FindCatalogCopy<Record>(*state, path).value_or(*record);
+  if (GetRecordPath(path.dataset, *record) == path) return VerifiedRecord{*record, has_checksum};
+  return MakeError(ErrorCode::kMalformedData,
+                   "the record does not match its path: restore it from a backup");
+}
+
+// Returns the path of the commit or of the deletion, whichever became final last.
+RecordPath GetFinalPath(const DatasetState& state, const VersionRecord& version) {
+  const VersionState stage = version.IsVisible() ? VersionState::kLive : VersionState::kDeleted;
+  return GetRecordPath(state.name, VersionRecord{.number = version.number, .state = stage});
+}
+
+// A reserved number has no attempt, and may have no record yet.
+bool HasFinalRecord(const VersionRecord& version) {
+  return version.state != VersionState::kCommitting && !version.attempt.empty();
+}
+
+void AppendFinalPaths(const DatasetState& state, std::vector<RecordPath>& paths) {
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
+    if (HasFinalRecord(version)) paths.push_back(GetFinalPath(state, version));
+  }
+  for (NamedPinRecord pin : state.GetRecords<NamedPinRecord>()) {
+    if (pin.state == NamedPinState::kReleasing) pin.state = NamedPinState::kActive;
+    if (!pin.IsPending()) paths.push_back(GetRecordPath(state.name, pin));
+  }
+  const RetentionRecord& retention = state.head.retention;
+  if (retention.sequence != 0 && !retention.is_pending)
+    paths.push_back(GetRecordPath(state.name, retention));
+}
+
+Task<Result<bool>> HasStamp(SourceStore& source, const std::string& stamp) {
+  if (stamp.empty()) co_return false;
+  const Status found = co_await FindStampOrSuccessor(source, kControlEndpointIndex, stamp);
+  if (GetErrorCode(found) == ErrorCode::kNotFound) co_return false;
+  co_return found.transform([] { return true; });
+}
+
+}  // namespace
+
+Task<Result<std::vector<RecordPath>>> ListRecoveredPaths(SourceStore& source,
+                                                         const EpochRecord& epoch) {
+  auto paths = co_await ListRecordPaths(source, epoch, {});
+  if (paths)
+    std::erase_if(*paths, [](const RecordPath& path) { return path.kind == DraftRecord::kKind; });
+  co_return paths;
+}
+
+Task<Result<VerifiedRecord>> ReadVerifiedRecord(SourceStore& source, const EpochRecord& epoch,
+                                                const RecordPath& path, DatasetStatePtr state) {
+  const auto verify_record = [&](const Buffer& bytes) {
+    const std::string_view json = AsString(bytes.span());
+    if (path.kind == VersionRecord::kKind)
+      return VerifyRecord<VersionRecord>(json, path, state.get());
+    if (path.kind == NamedPinRecord::kKind)
+      return VerifyRecord<NamedPinRecord>(json, path, state.get());
+    return VerifyRecord<RetentionRecord>(json, path, state.get());
+  };
+  const std::string key = path.Format(epoch);
+  const Result<VerifiedRecord> record = (co_await source.Get(key)).and_then(verify_record);
+  if (!record) co_return AddContext(record.error(), key);
+  co_return record;
+}
+
+Task<Status> WriteDatasetRecord(SourceStore& source, std::string path,
+                                const DatasetRecord& record) {
+  return std::visit(
+      [&](const auto& value) { return WriteSourceRecord(source, std::move(path), value); }, record);
+}
+
+Task<Result<std::optional<RecordPath>>> CatalogComparison::FindMissingRecord() const {
+  // The stamp is read after `states`, so it follows all of their final records.
+  const SourceIdentity identity =
+      (co_await catalog.ReadEntry(kSourceIdentityKey))
+          .and_then([](const CatalogEntry& entry) { return ParseSourceIdentity(entry.value); })
+          .value_or(SourceIdentity());
+  const Result<bool> is_source_current = co_await HasStamp(source, identity.stamp);
+  if (!is_source_current) co_return std::unexpected(is_source_current.error());
+  for (const DatasetStatePtr& state : states) {
+    std::vector<RecordPath> paths;
+    if (*is_source_current && state->head.unstamped_count == 0) AppendFinalPaths(*state, paths);
+    if (const auto path = std::ranges::find_if_not(paths, has_record); path != paths.end())
+      co_return *path;
+    const auto version_path = co_await FindMissingVersion(*state);
+    if (!version_path || *version_path) co_return version_path;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<std::optional<RecordPath>>> CatalogComparison::FindMissingVersion(
+    const DatasetState& state) const {
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
+    const RecordPath path = GetFinalPath(state, version);
+    if (!HasFinalRecord(version) || has_record(path)) continue;
+    // The recovery that began the epoch has copied it before it wrote the epoch record.
+    if (is_same_epoch && version.IsVisible() &&
+        version.attempt < FormatAttemptPrefix(epoch.number, 0))
+      co_return path;
+    if (ParseStamp(version.stamp).epoch_id != epoch.id) continue;
+    const Result<bool> has_stamp = co_await HasStamp(source, version.stamp);
+    if (!has_stamp) co_return std::unexpected(has_stamp.error());
+    if (*has_stamp) co_return path;
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace tidepool

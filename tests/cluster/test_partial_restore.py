@@ -1,0 +1,177 @@
+"""`tidepool recover` and `tidepool gc` on a source whose records are incomplete or damaged."""
+
+import re
+import shutil
+
+import pytest
+
+from tests.support.cluster import wait_until
+
+
+@pytest.fixture
+def source(tmp_path):
+    return tmp_path / "source"
+
+
+@pytest.fixture
+def cluster(start_cluster, source):
+    """Has model@1, which is deleted and pinned, and model@2 and model@3, which it retains."""
+    cluster = start_cluster("--source", source, host_count=0)
+    for content in (b"1", b"2", b"3"):
+        cluster.publish("model", {"weights": content})
+    cluster.run("pin", "create", "model@1", "run")
+    cluster.run("delete", "model@1")
+    cluster.run("retention", "model", "--keep", "5")
+    return cluster
+
+
+def assert_model_is_intact(cluster):
+    cluster.run("gc")
+    assert cluster.list_versions("model") == [2, 3]
+    assert cluster.run("cat", "model@2/weights").stdout == b"2"
+    assert cluster.run("cat", "model/weights", "--pin", "run").stdout == b"1"
+
+
+def erase_catalog(cluster):
+    cluster.stop()
+    for member in cluster.get_processes("etcd"):
+        shutil.rmtree(member.directory / "data")
+
+
+def wait_for_index(source, epoch_number=1):
+    wait_until(lambda: list(source.glob(f"control/epochs/0-indexed-*-{epoch_number}")))
+
+
+def remove_index(source):
+    shutil.rmtree(source / "control/index", ignore_errors=True)
+    for marker in source.glob("control/epochs/0-indexed-*"):
+        marker.unlink()
+
+
+def remove_checksums(source):
+    """Leaves the records as release e71df29 stored them."""
+    for path in source.glob("control/*/datasets/*/*/*"):
+        path.write_text(re.sub(r',"checksum":"\w+"', "", path.read_text()))
+
+
+def damage_record(source, pattern, old_text, new_text):
+    (path,) = source.glob(f"control/*/datasets/model/{pattern}")
+    assert old_text in path.read_text()
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+
+def assert_recover_is_refused_without(cluster, source, *patterns):
+    late_paths = [path for pattern in patterns for path in source.glob(f"control/{pattern}")]
+    assert late_paths
+    for index, path in enumerate(late_paths):
+        path.rename(source.parent / f"late-{index}")
+    assert "finish the restore" in cluster.run("recover", exit_code=5).stderr
+    for index, path in enumerate(late_paths):
+        (source.parent / f"late-{index}").rename(path)
+
+
+RECORD_PATTERNS = ["versions/*3.1", "versions/*2.1", "versions/*1.3", "pins", "retention"]
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_catalog_reveals_missing_records(cluster, source, is_recovered):
+    if is_recovered:
+        cluster.run("recover")
+    remove_index(source)
+
+    for pattern in RECORD_PATTERNS:
+        assert_recover_is_refused_without(cluster, source, f"*/datasets/model/{pattern}")
+
+    cluster.run("recover")
+    assert_model_is_intact(cluster)
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    [["*/datasets/model/versions/*3.1"], ["*/datasets/model/pins"], ["*/datasets", "index"]],
+    ids=["last commit", "pin", "records and index"],
+)
+def test_index_reveals_missing_records_without_a_catalog(cluster, source, patterns):
+    wait_for_index(source)
+    erase_catalog(cluster)
+    cluster.start()
+
+    assert_recover_is_refused_without(cluster, source, *patterns)
+
+    cluster.run("recover")
+    assert_model_is_intact(cluster)
+
+
+@pytest.mark.parametrize("pattern", ["epochs/000000000002", "*/datasets/model"])
+def test_index_covers_a_recovered_epoch(cluster, source, pattern):
+    cluster.run("recover")
+    wait_for_index(source, epoch_number=2)
+    erase_catalog(cluster)
+    cluster.start()
+
+    assert_recover_is_refused_without(cluster, source, pattern)
+
+
+def test_accept_loss_omits_only_the_missing_record(cluster, source):
+    (path,) = source.glob("control/*/datasets/model/versions/*3.1")
+    path.unlink()
+    assert "--accept-loss" in cluster.run("recover", exit_code=5).stderr
+
+    cluster.run("recover", "--accept-loss")
+
+    assert cluster.publish("model", {"weights": b"4"}) == 4
+    cluster.run("recover")
+    assert cluster.list_versions("model") == [2, 4]
+
+
+def test_catalog_replaces_damaged_records_without_a_checksum(cluster, source):
+    remove_checksums(source)
+    damage_record(source, "retention/*", 'count":5', 'count":1')
+    damage_record(source, "pins/*", '"version":1', '"version":3')
+    damage_record(source, "versions/*2.1", "manifest_root", "manifest_soot")
+
+    cluster.run("recover")
+
+    assert_model_is_intact(cluster)
+
+
+def test_upgrade_repairs_records_and_adds_checksums(cluster, source):
+    cluster.stop()
+    remove_index(source)
+    remove_checksums(source)
+    damage_record(source, "retention/*", 'count":5', 'count":1')
+    cluster.start()
+    wait_for_index(source)
+    erase_catalog(cluster)
+    cluster.start()
+
+    damage_record(source, "pins/*", '"version":1', '"version":3')
+    assert "checksum" in cluster.run("recover", exit_code=6).stderr
+    damage_record(source, "pins/*", '"version":3', '"version":1')
+    cluster.run("recover")
+    assert_model_is_intact(cluster)
+
+
+def test_new_cluster_keeps_the_blobs_of_an_arriving_backup(
+    cluster, source, start_cluster, tmp_path
+):
+    cluster.stop()
+    new_source = tmp_path / "new-source"
+    new_cluster = start_cluster("--source", new_source, host_count=0)
+    shutil.copytree(source / "datasets", new_source / "datasets", dirs_exist_ok=True)
+    paths = sorted((new_source / "datasets").rglob("*"))
+
+    new_cluster.run("gc")
+
+    assert sorted((new_source / "datasets").rglob("*")) == paths
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals an earlier state")
+def test_partial_backup_without_an_index_is_refused(cluster, source):
+    erase_catalog(cluster)
+    remove_index(source)
+    (path,) = source.glob("control/*/datasets/model/versions/*3.1")
+    path.unlink()
+    cluster.start()
+
+    cluster.run("recover", exit_code=5)
