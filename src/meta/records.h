@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -145,20 +146,28 @@ class RetentionCounter {
   }
 
  private:
-  // The file-by-file commits of one process are a series, whose draft names end in ".series-ID".
-  // The newest series may be an unfinished overwrite. Returns whether `draft` is the last of that
-  // series or of one of the `retain_count_` before it, among which other drafts count as one.
+  // The file-by-file commits of one process are a series, which starts a new pass when it
+  // overwrites its own files. Their draft names end in ".series-ID.pass-INDEX". The last pass of a
+  // series may be unfinished. Returns whether `draft` ends one of the last two passes of one of the
+  // newest `retain_count_` + 1 series, among which other drafts count as one.
   bool AddSeries(std::string_view draft) {
-    const std::string_view series = draft.substr(std::min(draft.rfind(".series-"), draft.size()));
-    if (series_.size() > retain_count_ || (series.empty() && series_.empty()) ||
-        std::ranges::contains(series_, series)) {
-      return false;
-    }
-    series_.emplace_back(series);
+    const std::string_view pass = draft.substr(std::min(draft.rfind(".series-"), draft.size()));
+    const std::string_view id = pass.substr(0, pass.rfind(".pass-"));
+    const auto series = std::ranges::find(series_, id, &Series::id);
+    if (series != series_.end())
+      return pass != series->last_pass && !std::exchange(series->has_previous_pass, true);
+    if (series_.size() > retain_count_ || (id.empty() && series_.empty())) return false;
+    series_.push_back({.id = std::string(id), .last_pass = std::string(pass)});
     return true;
   }
 
-  std::vector<std::string> series_;
+  struct Series {
+    std::string id;
+    std::string last_pass;
+    bool has_previous_pass = false;
+  };
+
+  std::vector<Series> series_;
   uint64_t retain_count_;
   uint64_t version_count_ = 0;
   uint64_t complete_count_ = 0;

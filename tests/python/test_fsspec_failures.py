@@ -17,6 +17,7 @@ import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
+import zarr
 
 import tidepool
 
@@ -248,6 +249,19 @@ def test_retention_keeps_the_version_before_an_overwrite(
             list(pool.map(write_url, [f"{dataset}/a", f"{dataset}/b"], [b"new"] * 2))
     oldest, _ = client.list_versions(dataset)
     assert set(file_system.cat(f"{oldest.path}/*").values()) == {b"old"}
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_retention_keeps_the_previous_save_of_a_process(client, dataset, path, is_recreated):
+    client.set_retention(dataset, 1)
+    options = {"mode": "w" if is_recreated else "a", "shape": 4, "chunks": 1, "dtype": "uint8"}
+    for step, chunk_count in enumerate([4, 4, 4, 2], start=1):  # The last save is unfinished.
+        zarr.open_array(f"tidepool://{dataset}/array", **options)[:chunk_count] = step
+    arrays = [
+        zarr.open_array(f"tidepool://{info.path}/array", mode="r")[:].tolist()
+        for info in client.list_versions(dataset)
+    ]
+    assert arrays[:-1] == [[3] * 4]
 
 
 @pytest.mark.parametrize("kind", ["executor", "task", "thread"])

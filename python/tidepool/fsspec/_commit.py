@@ -1,7 +1,6 @@
 """The drafts behind fsspec writes, and the transactions that share one."""
 
 import contextlib
-import functools
 import os
 import secrets
 import sys
@@ -45,6 +44,7 @@ from tidepool.fsspec._read_set import (
     create_conflict_error,
     get_fingerprint,
 )
+from tidepool.fsspec._series import get_series
 from tidepool.fsspec._worker_processes import (
     TransactionState,
     TransactionToken,
@@ -57,12 +57,6 @@ from tidepool.version import Version
 
 # By dataset, the checkpoints that this process has stored last.
 _last_checkpoints: dict[str, set[int]] = {}
-
-
-@functools.cache
-def _get_series_suffix(_process_id: int) -> str:
-    """Return the end of the draft names by which retention groups a process's partial versions."""
-    return f".series-{secrets.token_hex(4)}"
 
 
 def _get_module_name(frame: FrameType) -> str:
@@ -134,11 +128,11 @@ class PendingCommit:
             frame = frame.f_back
         return has_signal_handler(frames)
 
-    def get_draft(self, dataset: str, copy_source: int | None = None) -> Draft:
-        """Return the draft. If this call begins it, it can copy from the version `copy_source`."""
+    def get_draft(self, dataset: str, copy_source: int | None = None, key: str = "") -> Draft:
+        """Return the draft for a change of `key`. A new one can copy from version `copy_source`."""
         with self._lock:
             if self.draft is None and self._process_id is not None:
-                draft = self._begin_draft(dataset, copy_source)
+                draft = self._begin_draft(dataset, copy_source, key)
                 # The service checks from the draft's beginning, so a later version will also do.
                 self.base = self._client.open(dataset) if copy_source else draft.preview()
                 self.draft = draft
@@ -154,10 +148,11 @@ class PendingCommit:
             )
         return draft
 
-    def _begin_draft(self, dataset: str, base: int | None) -> Draft:
+    def _begin_draft(self, dataset: str, base: int | None, key: str) -> Draft:
         name = self.token.draft_name if self.token else f"{self.operation}-{secrets.token_hex(8)}"
         if self.is_in_series:
-            name += _get_series_suffix(os.getpid())
+            series = get_series(self.config_path, dataset)
+            name += series.start_change(key, is_removal=self.operation == "rm")
         if base:
             return self._client.publish(dataset, draft=name, base=base)
         with contextlib.suppress(NotFoundError):
@@ -197,6 +192,9 @@ class PendingCommit:
         for *_, key in self._changes:
             record_shard_checksum(draft, key)
         draft.commit((), rebase=True, overwrite=self._overwrite, is_partial=is_partial)
+        if self.is_in_series and self.operation != "rm":
+            series = get_series(self.config_path, draft.dataset)
+            series.add_committed_keys(key for *_, key in self._changes)
         if checkpoints:
             _last_checkpoints[draft.dataset] = checkpoints
 

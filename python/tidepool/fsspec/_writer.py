@@ -198,7 +198,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         key = self._parse_path(path).key
         if is_shard(key) or is_whole_checkpoint(key.removesuffix(".tmp")):
             pending.is_in_series = False  # A complete version marks the end of its save.
-        return pending.get_draft(dataset)
+        return pending.get_draft(dataset, key=key)
 
     def _change_keys(
         self, path: str, keys: Iterable[str], pending: PendingCommit, mode: ChangeMode = "derived"
