@@ -217,7 +217,11 @@ def test_download_appears_only_when_complete(file_system, path, tmp_path):
 
 @pytest.mark.parametrize("pattern", ["*", "**"])
 def test_refused_listing_raises(file_system, dataset, monkeypatch, pattern):
-    def refuse_listing(*_, **__):
+    list_pages = tidepool.Version.list_pages
+
+    def refuse_listing(*arguments, **options):
+        if options.get("page_size") == 1:  # The directory's first key is on a cached page.
+            return list_pages(*arguments, **options)
         raise tidepool.PermissionDeniedError("the source refused a manifest page")
 
     file_system.pipe(f"{dataset}/directory/a", b"")
