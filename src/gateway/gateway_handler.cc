@@ -1,5 +1,6 @@
 #include "gateway/gateway_handler.h"
 
+#include <algorithm>
 #include <chrono>
 #include <format>
 #include <utility>
@@ -8,6 +9,7 @@
 #include "base/units.h"
 #include "gateway/bucket_listing.h"
 #include "gateway/object_sender.h"
+#include "gateway/sync_listing.h"
 #include "s3/list_buckets.h"
 #include "s3/s3_server.h"
 #include "s3/xml.h"
@@ -20,6 +22,8 @@ constexpr size_t kReadAheadBytesPerThread = 128 * kMiB;
 // The other workers of a thread stay free for open versions during a metadata outage.
 constexpr size_t kMaxMetadataWorkerCount = 20;
 constexpr Duration kMetadataWorkerTimeout = 30s;
+// For one page of a listing. Its objects then count as ambiguous.
+constexpr Duration kComparisonTimeout = 10s;
 
 S3Result<HttpResponse> ListBuckets(const Client& client, const HttpTarget& target) {
   const auto datasets = client.ListDatasets();
@@ -132,6 +136,9 @@ class GatewayHandler {
                            const S3Request& request) {
     const auto object = co_await ResolveObject(bucket, request.key, exchange.request());
     if (!object) co_return std::unexpected(object.error());
+    const S3Status admitted =
+        state_.downloads.AdmitRequest(exchange.request(), request, object->info, loop_.clock());
+    if (!admitted) co_return admitted;
     const VersionInfo& version = object->version.GetInfo();
     const auto range =
         StartObjectResponse(exchange, request.target, object->info,
@@ -147,15 +154,32 @@ class GatewayHandler {
   Task<S3Status> ListObjects(HttpExchange& exchange, const BucketView& bucket,
                              const S3Request& request) {
     const auto query = ParseListQuery(request.target);
-    const auto make_response = [bucket, request, query]() -> S3Result<HttpResponse> {
-      if (!query) return std::unexpected(query.error());
-      return ListBucket(bucket, *query)
-          .and_then([&](const S3ListPage& page) -> S3Result<HttpResponse> {
-            return MakeListResponse(request.bucket, request.target, *query, page);
-          });
+    if (!query) co_return std::unexpected(query.error());
+    S3Result<S3ListPage> page = co_await CallOnWorker(!bucket.IsInOpenVersion(query->prefix),
+                                                      std::bind_front(ListBucket, bucket, *query));
+    if (!page) co_return std::unexpected(page.error());
+    if (IsFromAwsSync(exchange.request().headers) && !page->objects.empty())
+      co_await BackdateAmbiguousObjects(bucket, page->objects);
+    auto response = co_await loop_.RunBlocking(std::bind_front(
+        MakeListResponse, request.bucket, request.target, *query, *std::move(page)));
+    if (!response) co_return std::unexpected(response.error());
+    co_return co_await exchange.Respond(*std::move(response));
+  }
+
+  Task<> BackdateAmbiguousObjects(const BucketView& bucket, std::vector<S3ObjectInfo>& objects) {
+    std::vector<bool> is_ambiguous(objects.size(), true);
+    const auto compare_versions = [&]() -> Task<Status> {
+      auto result = co_await CallOnWorker(/*needs_metadata=*/true,
+                                          std::bind_front(FindAmbiguousObjects, bucket, objects));
+      if (result) is_ambiguous = *std::move(result);
+      co_return {};
     };
-    return RespondFromWorker(exchange, make_response,
-                             query && !bucket.IsInOpenVersion(query->prefix));
+    std::ignore = co_await WithTimeout(loop_.clock(), kComparisonTimeout, compare_versions());
+    if (!std::ranges::contains(is_ambiguous, true)) co_return;
+    const WallTime time = co_await GenerateDecreasingTime(loop_.clock());
+    for (size_t index = 0; index < objects.size(); ++index) {
+      if (is_ambiguous[index]) objects[index].modification_time = time;
+    }
   }
 
   Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,
@@ -166,9 +190,8 @@ class GatewayHandler {
   }
 
   Task<S3Status> RespondFromWorker(HttpExchange& exchange,
-                                   std::function<S3Result<HttpResponse>()> make_response,
-                                   bool needs_metadata = true) {
-    auto response = co_await CallOnWorker(needs_metadata, std::move(make_response));
+                                   std::function<S3Result<HttpResponse>()> make_response) {
+    auto response = co_await CallOnWorker(/*needs_metadata=*/true, std::move(make_response));
     if (!response) co_return std::unexpected(response.error());
     co_return co_await exchange.Respond(std::move(*response));
   }

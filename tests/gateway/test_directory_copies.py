@@ -2,6 +2,8 @@
 
 import re
 import subprocess
+import time
+import os
 
 import pytest
 from botocore.exceptions import ClientError
@@ -59,10 +61,25 @@ def test_documented_download_replaces_an_earlier_version(gateway, cluster, datas
         assert read_tree(tmp_path) == {"tokens/key": content}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sync keeps a file of equal size")
-def test_aws_sync_replaces_an_earlier_version(gateway, cluster, dataset, tmp_path):
+def run_aws_sync(gateway, dataset, number, output_directory):
     command = ["aws", "--no-sign-request", "--endpoint-url", gateway.endpoint, "s3", "sync"]
-    for content in (b"1", b"2"):
-        number = cluster.publish(dataset, {"key": content})
-        subprocess.check_call([*command, f"s3://{dataset}/{number}/", tmp_path])
+    return subprocess.check_output([*command, f"s3://{dataset}/{number}/", output_directory])
+
+
+def test_aws_sync_replaces_only_the_files_of_another_version(gateway, cluster, dataset, tmp_path):
+    versions = [{"key": content, "constant": b"0"} for content in (b"1", b"2")]
+    for objects in versions:
+        run_aws_sync(gateway, dataset, cluster.publish(dataset, objects), tmp_path)
+        assert read_tree(tmp_path) == objects
+    assert b"constant" not in run_aws_sync(gateway, dataset, 1, tmp_path)
+    assert read_tree(tmp_path) == versions[0]
+
+
+def test_aws_sync_replaces_a_deleted_version(gateway, cluster, dataset, tmp_path):
+    cluster.publish(dataset, {"key": b"1"})
+    cluster.download(dataset, tmp_path)
+    os.utime(tmp_path / "key", (time.time() - 60,) * 2)
+    cluster.publish(dataset, {"key": b"2"})
+    cluster.run("delete", f"{dataset}@1")
+    run_aws_sync(gateway, dataset, 2, tmp_path)
     assert read_tree(tmp_path) == {"key": b"2"}

@@ -1,0 +1,64 @@
+#include "gateway/download_tracker.h"
+
+#include <format>
+#include <string_view>
+
+#include "base/checksum.h"
+#include "tidepool/dataset_path.h"
+
+namespace tidepool {
+namespace {
+
+// Exceeds the time between a GET of less than 8 MiB and its retry, whose read timeout is 60 s.
+constexpr Duration kRetryWindow = 10min;
+
+// The AWS SDKs list the features of a request as "m/ID,ID", where "G" is the transfer manager.
+bool IsFromTransferManager(const HttpHeaders& headers) {
+  std::string_view features = headers.Get("user-agent");
+  const size_t offset = features.find(" m/");
+  if (offset == std::string_view::npos || !features.contains(" lang/python")) return false;
+  features.remove_prefix(offset + 3);
+  return std::format(",{},", features.substr(0, features.find(' '))).contains(",G,");
+}
+
+}  // namespace
+
+S3Status DownloadTracker::AdmitRequest(const HttpRequest& http_request, const S3Request& request,
+                                       const S3ObjectInfo& object, const Clock& clock) {
+  if (!IsFromTransferManager(http_request.headers) ||
+      ParseVersionNumber(request.key.substr(0, request.key.find('/'))) != kLatestVersion)
+    return {};
+  const TimePoint now = clock.Now();
+  const std::scoped_lock lock(mutex_);
+  if (now >= next_cleanup_time_) {
+    std::erase_if(entries_,
+                  [&](const auto& element) { return element.second.expiration_time < now; });
+    next_cleanup_time_ = now + 1min;
+  }
+  Entry& entry = entries_[ComputeHash64(AsBytes(request.target.path))];
+  entry.expiration_time = now + kRetryWindow;
+  if (http_request.method == "HEAD") {
+    ++entry.head_count;
+    return {};
+  }
+  const auto range = http_request.headers.Find("range");
+  const bool is_first_get = entry.head_count > 0 && (!range || range->starts_with("bytes=0-"));
+  if (is_first_get) --entry.head_count;
+  if (range || http_request.headers.Find("if-match")) return {};
+
+  const bool has_same_content =
+      entry.etag == object.etag && entry.last_other_get_time < now - kRetryWindow;
+  const bool is_long_unmodified = object.unmodified_since < clock.GetWallTime() - kRetryWindow;
+  if (!is_first_get && !has_same_content && !is_long_unmodified) {
+    return MakeS3Error(409, "OperationAborted",
+                       "this GET of {:?} may retry a download of another version: start the "
+                       "download again, or use a version number",
+                       request.key);
+  }
+  if (entry.etag != object.etag) entry.last_other_get_time = entry.last_get_time;
+  entry.etag = object.etag;
+  entry.last_get_time = now;
+  return {};
+}
+
+}  // namespace tidepool
