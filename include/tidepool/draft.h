@@ -36,15 +36,17 @@ struct PublishOptions {
 };
 
 struct ImportOptions {
-  // Originals in a versioned bucket are referenced in place and others are copied. This references
-  // those too: overwriting or deleting an original then makes its object unreadable.
+  // Originals are copied by default. This references all of them in place: overwriting or deleting
+  // one without a version id then makes its object unreadable.
   bool allow_unversioned = false;
-  bool force_copy = false;
+  bool force_copy = false;  // Overrides `allow_unversioned` and `in_place`.
   // This writer imports the keys that hash to `shard_index` of `shard_count`.
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
   // If set, finished objects are logged in this file and a later import does not read them again.
   std::filesystem::path resume_file;
+  // References the originals that have a version id. Deleting such a version loses its object.
+  bool in_place = false;
 };
 
 struct ObjectCopy {

@@ -31,7 +31,12 @@ Status ImportLocation(Draft& draft, const ImportArguments& arguments) {
 
 void AddImportOptions(CLI::App& command, ImportOptions& options) {
   CLI::Option* copy = command.add_flag("--copy", options.force_copy,
-                                       "Copy the objects even if their bucket is versioned");
+                                       "Copy the objects into the source tier (the default)");
+  command
+      .add_flag(
+          "--in-place", options.in_place,
+          "Refer to objects that have a version id; deleting that version then loses its object")
+      ->excludes(copy);
   command
       .add_flag("--allow-unversioned", options.allow_unversioned,
                 "Never copy; overwriting or deleting an unversioned original then loses its object")
@@ -70,10 +75,10 @@ void AddImportCommand(CLI::App& app) {
   AddImportOptions(command, arguments->options);
   command.group(kDataGroup)
       ->footer(
-          "Each object is read once, for its checksums. Objects of a versioned bucket stay in\n"
-          "place; others are copied into the source tier.\n\n"
+          "Objects are copied into the source tier. One that stays in place is read once, for\n"
+          "its checksums, and its original is then the only copy.\n\n"
           "Examples:\n"
-          "  tidepool import tokens s3://corpus/tokens --resume-file tokens.import\n"
+          "  tidepool import tokens s3://corpus/tokens --in-place --resume-file tokens.import\n"
           "  tidepool import tokens /mnt/shared/tokens --allow-unversioned");
 }
 

@@ -174,8 +174,8 @@ class Importer {
     if (!object) co_return AddContext(object.error(), context);
     original.blob.version = object->version;
     original.size = object->size;
-    const bool is_in_place =
-        !options_.force_copy && (object->is_versioned || options_.allow_unversioned);
+    const bool is_in_place = !options_.force_copy && ((options_.in_place && object->is_versioned) ||
+                                                      options_.allow_unversioned);
     Task<Status> add_object = is_in_place ? ReferenceObject(original) : CopyObject(original);
     if (const Status status = co_await add_object; !status) {
       co_return AddContext(status.error(), context);

@@ -52,7 +52,12 @@ def assert_read_fails(cluster, path):
 
 @pytest.mark.parametrize(
     ("bucket", "flags", "expected_in_place"),
-    [("versioned", [], True), ("versioned", ["--copy"], False), ("unversioned", [], False)],
+    [
+        ("versioned", ["--in-place"], True),
+        ("versioned", ["--copy"], False),
+        ("unversioned", ["--in-place"], False),
+        ("unversioned", [], False),
+    ],
 )
 def test_version_survives_overwritten_originals(
     s3_cluster, minio, buckets, dataset, tmp_path, bucket, flags, expected_in_place
@@ -67,7 +72,6 @@ def test_version_survives_overwritten_originals(
     assert s3_cluster.download(dataset, tmp_path, host=1) == OBJECTS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original is the only copy")
 def test_version_survives_an_expired_original(s3_cluster, minio, buckets, dataset):
     location = upload_objects(minio, buckets["versioned"], dataset, {"key": b"content"})
     s3_cluster.run("import", dataset, location)
@@ -86,7 +90,7 @@ def test_https_bucket_as_source_and_import_root(start_cluster, tmp_path):
             host_count=2,
             environment=minio.environment | {"AWS_CA_BUNDLE": minio.ca_file},
         )
-        cluster.run("import", "imported", location)
+        cluster.run("import", "imported", location, "--in-place")
         cluster.publish("published", OBJECTS)
         for dataset in ("imported", "published"):
             assert cluster.download(dataset, tmp_path / dataset, host=1) == OBJECTS
