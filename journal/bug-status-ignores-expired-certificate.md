@@ -1,9 +1,9 @@
-# `status` stays healthy after a source server's certificate expires (open)
+# `status` stayed healthy after a source server's certificate expired
 
 - **Found by:** a model-run reading of [diagnosis](diagnosis.md), which admitted it.
-- **Symptom:** After the expiry, `verify` fails in its handshake, and `status` exits with 0.
-- **Cause:** The metadata nodes check the source over established connections, whose certificates are not verified again.
-- **Not fixed:** `status` would need each server's expiration time, which takes new fields in three protocols. `doctor` and the
-  alert rules warn beforehand. Nothing checks etcd's certificates.
-- **Test:** `test_service_limits.py::test_status_fails_after_the_source_certificate_expires`, expected to fail. It is not strict,
-  because a metadata node may reconnect.
+- **Symptom:** After the expiry, `verify` failed in its handshake, and `status` exited with 0.
+- **Cause:** The metadata nodes checked the source over established connections, whose certificates are not verified again.
+- **Fix:** For each status, the metadata node makes a new handshake with every source server, and reports a refusal.
+- **Rejected:** Closing connections at the expiry would also stop the jobs that still run.
+- **Cost:** One handshake for each endpoint and status. etcd's certificates are still not checked.
+- **Test:** `test_service_limits.py::test_status_fails_after_the_source_certificate_expires`.

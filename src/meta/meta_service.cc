@@ -230,6 +230,10 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   steps.push_back(services->context.roster.Refresh());
   steps.push_back(services->context.space.MeasureUsage());
   steps.push_back(services->context.stamps.CheckSource());
+  std::vector<std::string> handshake_problems;
+  if (security_.tls)
+    steps.push_back(
+        FindHandshakeProblems(runtime_.network(), config_.source, security_, handshake_problems));
   for (Task<Status>& step : steps)
     step = WithTimeout(runtime_.clock(), kOptionalStepTimeout, std::move(step));
   std::ignore = co_await WhenAll(std::move(steps));
@@ -246,6 +250,8 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   }
   if (const Status& source = services->context.stamps.availability(); !source)
     status.problems.push_back("the source is unavailable: " + source.error().message);
+  status.problems.insert(status.problems.end(), handshake_problems.begin(),
+                         handshake_problems.end());
   status.nodes = services->membership.GetNodeStatuses();
   status.unsupported_etcd_version = services->context.space.usage().unsupported_version;
   status.clients = client_activity_.GetReports();

@@ -7,6 +7,18 @@
 
 namespace tidepool {
 
+Task<Status> FindHandshakeProblems(Network& network, const SourceConfig& config, Security security,
+                                   std::vector<std::string>& problems) {
+  const auto connect_endpoint = [&](size_t index) -> Task<Status> {
+    const auto stream = co_await network.Connect(config.endpoints[index], security);
+    if (GetErrorCode(stream) == ErrorCode::kPermissionDenied)
+      problems.push_back("new connections to the source fail: " + stream.error().message);
+    co_return {};
+  };
+  co_return co_await ForEachConcurrently(config.endpoints.size(), config.CountEndpoints(),
+                                         connect_endpoint);
+}
+
 SourceProbe::SourceProbe(Clock& clock, const SourceConfig& config, SourceStore& source)
     : clock_(clock),
       config_(config),

@@ -1,11 +1,18 @@
 #pragma once
 
+#include <string>
 #include <variant>
+#include <vector>
 
 #include "control/batcher.h"
 #include "source/source_store.h"
 
 namespace tidepool {
+
+// Connects anew to each source server, because an established connection outlives its certificates.
+// Appends each refused handshake to `problems` at once, so a cancellation keeps those found so far.
+Task<Status> FindHandshakeProblems(Network& network, const SourceConfig& config, Security security,
+                                   std::vector<std::string>& problems);
 
 // Tests whether the source answers this metadata node. Concurrent callers share their requests.
 // Not thread-safe.

@@ -5,6 +5,7 @@ import datetime
 import functools
 import itertools
 import json
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -42,20 +43,30 @@ def test_version_opens_while_the_source_refuses_requests(start_cluster, is_node_
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="established connections are not verified again")
 def test_status_fails_after_the_source_certificate_expires(start_cluster):
     cluster = start_cluster("--secure", host_count=1)
-    expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=8)
-    command = "openssl x509 -in source.crt -CA ca.crt -CAkey ca.key -out source.new -not_after"
-    arguments = [*command.split(), f"{expiration:%Y%m%d%H%M%SZ}"]
-    subprocess.run(arguments, cwd=cluster.credentials, check=True)
-    (cluster.credentials / "source.new").replace(cluster.credentials / "source.crt")
-    cluster.processes["source"].restart()
     cluster.publish("tokens", {"key": b"value"})
 
+    def restart_source(lifetime_s):
+        """Returns whether the metadata service has reconnected before the certificate's expiry."""
+        cluster.processes["source"].stop()
+        expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=lifetime_s)
+        command = "openssl x509 -in source.crt -CA ca.crt -CAkey ca.key -out source.new -not_after"
+        arguments = [*command.split(), f"{expiration:%Y%m%d%H%M%SZ}"]
+        subprocess.run(arguments, cwd=cluster.credentials, check=True)
+        (cluster.credentials / "source.new").replace(cluster.credentials / "source.crt")
+        commands = (["up", "--data-dir", cluster.directory, "--only", "source"], ["gc"])
+        return all(cluster.run(*command, exit_code=None).returncode == 0 for command in commands)
+
+    assert any(restart_source(lifetime_s) for lifetime_s in (6, 20, 45))
     wait_until(lambda: "expired" in cluster.run("verify", "tokens", exit_code=None).stderr)
 
-    assert cluster.run("status", exit_code=None).returncode != 0
+    def has_handshake_problem():
+        result = cluster.run("status", exit_code=None)
+        return result.returncode != 0 and re.search(b"new connections .* expired", result.stdout)
+
+    # A status omits a handshake that takes too long.
+    wait_until(has_handshake_problem)
 
 
 def copy_named_pin(member, dataset, copy_count):
