@@ -1,9 +1,13 @@
-# A publisher can fail another team's open draft
+# A publisher could fail another team's open draft
 
 - **Found by:** the model-run tester `guards`.
 - **Symptom:** It listed the draft's blobs and created the next names. The publish raised `AlreadyExistsError`, and committed
   nothing.
-- **Cause:** The source server accepts any well-formed name, and a writer numbers its blobs sequentially.
-- **Fix:** Open, with no attempt.
-- **Cost:** None.
-- **Test:** `test_shared_source.py::test_other_publisher_cannot_occupy_the_blob_names_of_a_draft`, which is expected to fail.
+- **Cause:** The source server accepted any well-formed name, and a writer numbers its blobs sequentially.
+- **Fix:** A writer's names carry a hash of its certificate's name, and the source server refuses them to other publishers. In S3,
+  the policy's dataset prefix does that. A shared directory remains open: the metadata service knows no writer's Unix user, so the
+  whole group can create files in an attempt's directory.
+- **Rejected:** Random sequence numbers. The parts of a segment differ only in their suffix, so they would stay predictable.
+- **Cost:** Up to 11 bytes in each name. Publishers of earlier releases are not protected.
+- **Test:** `test_shared_source.py::test_other_publisher_cannot_occupy_the_blob_names_of_a_draft`, and
+  `test_shared_directory.py::test_other_user_cannot_occupy_the_blob_names_of_a_draft`, which is expected to fail.

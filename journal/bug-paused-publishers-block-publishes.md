@@ -1,8 +1,12 @@
-# Paused publishers block other publishes
+# Paused publishers blocked other publishes
 
 - **Found by:** the model-run tester `guards`.
 - **Symptom:** With `max_pending_requests = 64` and 12 paused publishers, a publish exited with 75.
-- **Cause:** An upload that waits for its client still counts against the limit for writes.
-- **Fix:** Open, with no attempt.
-- **Cost:** None.
-- **Test:** `test_shared_source.py::test_stalled_uploads_do_not_block_a_publish`, which is expected to fail.
+- **Cause:** An upload that waited for its client kept its slot for any time.
+- **Fix:** Once a write has been refused, a waiting upload ends with `overloaded`: after 0.5 s if no upload progresses, otherwise
+  after 10 s without a part.
+- **Rejected:** Not counting the uploads that wait. Healthy uploads mostly wait for the network, so their number would have no
+  bound, and they would take the slots of reads.
+- **Cost:** A resumed publisher sends the interrupted blobs again.
+- **Test:** `test_shared_source.py::test_stalled_uploads_do_not_block_a_publish` and
+  `test_paused_publisher_yields_its_slot_and_resumes`.

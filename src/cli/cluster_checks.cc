@@ -1,5 +1,7 @@
 #include "cli/cluster_checks.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -133,6 +135,15 @@ Task<Finding> CheckSource(Runtime& runtime, SourceConfig source, Security securi
   if (!status)
     co_return MakeFinding(Severity::kFailure, "{}: {}", DescribeSource(source),
                           status.error().message);
+  constexpr mode_t kGroupWritable = S_ISGID | S_IWGRP;
+  if (struct stat info{};
+      stat(source.directory.c_str(), &info) == 0 &&
+      ((info.st_mode & kGroupWritable) == kGroupWritable || (info.st_mode & S_IWOTH) != 0)) {
+    co_return MakeFinding(Severity::kWarning,
+                          "{} has mode {:o}, so one user can replace another's blobs: give it the "
+                          "metadata nodes' user and mode 3750",
+                          DescribeSource(source), info.st_mode & ALLPERMS);
+  }
   co_return MakeFinding(Severity::kOk, "{} is readable, and is the cluster's current source",
                         DescribeSource(source));
 }

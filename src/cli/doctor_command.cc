@@ -87,7 +87,7 @@ class Examination {
       finding = co_await CheckSource(runtime_, *source, security_);
     }
     findings_.emplace_back("source", finding);
-    co_return finding.severity == Severity::kOk;
+    co_return finding.severity != Severity::kFailure;
   }
 
   // Fails if the node is in another cluster. Without `node_name` in the configuration, `cluster`

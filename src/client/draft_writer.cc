@@ -24,8 +24,9 @@ DraftWriter::DraftWriter(const ClientContext& context, DraftInfo info, std::stri
       writer_(std::move(writer)),
       job_id_(ComputeHash64(AsBytes(info_.attempt))),
       uploader_(std::bind_front(&DraftWriter::StoreBlob, this),
-                GenerateBlobPrefix(info_.dataset, info_.attempt, context.runtime.random()),
-                context.config.upload_buffer),
+                GenerateBlobPrefix(info_.dataset, info_.attempt, context.runtime.random(),
+                                   info_.blob_owner_id),
+                context.config.upload_buffer, /*is_sharded=*/!info_.has_attempt_directory),
       fragment_(uploader_) {
   if (base_root) {
     base_.emplace(context.MakeManifestReader(
@@ -149,7 +150,11 @@ Task<Status> DraftWriter::RunAtomically(Task<Status> writes) {
 }
 
 Task<Error> DraftWriter::ExplainError(Error error) {
-  if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kMalformedData)
+  // A publisher cannot create the directory that the end of its attempt has removed.
+  const bool may_lack_directory =
+      info_.has_attempt_directory && error.code == ErrorCode::kPermissionDenied;
+  if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kMalformedData &&
+      !may_lack_directory)
     co_return error;
   const Result<DraftInfo> draft =
       co_await WithTimeout(context_.runtime.clock(), kAttemptCheckTimeout,
@@ -227,6 +232,7 @@ Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind ki
   if (Status status = co_await CheckEndpointOnce(name); !status) co_return status;
   const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_}};
   Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
+  if (!status) status.error() = co_await ExplainError(status.error());
   if (status) ++summary_.blob_count;
   if (!status || !info_.is_checkpoint || kind != ChunkKind::kData) co_return status;
   co_return co_await ForEachConcurrently(

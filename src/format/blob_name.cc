@@ -45,6 +45,25 @@ bool IsBlobName(std::string_view key) {
          name.find_first_of("0123456789", 17) == 17;
 }
 
+uint32_t ComputeBlobOwnerId(std::string_view certificate_name) {
+  if (certificate_name.empty()) return 0;
+  return std::max(1U, static_cast<uint32_t>(ComputeHash64(AsBytes(certificate_name))));
+}
+
+bool HasOtherBlobOwner(std::string_view key, std::string_view certificate_name) {
+  const std::string_view name = key.substr(key.rfind('/') + 1);
+  const std::string_view suffix = name.substr(name.find('-') + 1);
+  return suffix.contains('-') &&
+         !suffix.starts_with(std::format("{}-", ComputeBlobOwnerId(certificate_name)));
+}
+
+std::string GenerateBlobPrefix(std::string_view dataset, std::string_view attempt, Random& random,
+                               uint32_t owner_id) {
+  std::string prefix = std::format("{}{}/{:016x}-", GetDatasetPrefix(dataset), attempt, random());
+  if (owner_id != 0) prefix += std::format("{}-", owner_id);
+  return prefix;
+}
+
 std::string FormatBlobName(std::string prefix, uint64_t sequence) {
   std::string name = std::move(prefix) + std::to_string(sequence);
   if (name.starts_with(kDatasetsPrefix)) {

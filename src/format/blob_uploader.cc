@@ -11,10 +11,16 @@ constexpr size_t kTargetPageBlobSize = size_t{4} << 20;
 
 }  // namespace
 
-BlobUploader::BlobUploader(BlobSink sink, std::string prefix, size_t capacity)
-    : sink_(std::move(sink)), prefix_(std::move(prefix)), capacity_(capacity) {}
+BlobUploader::BlobUploader(BlobSink sink, std::string prefix, size_t capacity, bool is_sharded)
+    : sink_(std::move(sink)),
+      prefix_(std::move(prefix)),
+      capacity_(capacity),
+      is_sharded_(is_sharded) {}
 
-std::string BlobUploader::GenerateName() { return FormatBlobName(prefix_, next_sequence_++); }
+std::string BlobUploader::GenerateName() {
+  const uint64_t sequence = next_sequence_++;
+  return is_sharded_ ? FormatBlobName(prefix_, sequence) : prefix_ + std::to_string(sequence);
+}
 
 void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {
   pending_bytes_ += bytes.size();

@@ -27,7 +27,8 @@ struct BlobPosition {
 class BlobUploader {
  public:
   // `prefix` comes from GenerateBlobPrefix. `capacity` is the bytes being uploaded at a time.
-  BlobUploader(BlobSink sink, std::string prefix, size_t capacity = size_t{32} << 20);
+  BlobUploader(BlobSink sink, std::string prefix, size_t capacity = size_t{32} << 20,
+               bool is_sharded = true);
 
   std::string GenerateName();
   void StartUpload(std::string name, Buffer bytes, ChunkKind kind);
@@ -55,6 +56,7 @@ class BlobUploader {
   BlobSink sink_;
   std::string prefix_;
   size_t capacity_;
+  bool is_sharded_;
   uint64_t next_sequence_ = 0;
   std::string page_blob_name_;
   std::string page_blob_;

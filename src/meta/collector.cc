@@ -6,6 +6,7 @@
 #include "base/base64.h"
 #include "format/blob_name.h"
 #include "format/manifest_walk.h"
+#include "meta/attempt_directory.h"
 #include "meta/attempt_listing.h"
 #include "meta/collection_precondition.h"
 #include "meta/draft_service.h"
@@ -396,6 +397,8 @@ Task<Status> Collector::FinishPlan(const Plan& plan) {
       transaction.SetRecordState(draft, DraftState::kCollected);
   };
   const std::string& dataset = plan.state->name;
+  for (const std::string& attempt : plan.attempts)
+    co_await RemoveAttemptDirectoryIfEmpty(context_, dataset, attempt);
   const auto finish_sweep = [&](DatasetTransaction& transaction) -> Status {
     if (transaction.state().head.unswept_version == plan.state->head.unswept_version)
       transaction.MutateHead().unswept_version = 0;

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/serialization.h"
 #include "format/blob_name.h"
+#include "meta/attempt_directory.h"
 #include "meta/blob_audit.h"
 #include "meta/draft_service.h"
 #include "meta/version_service.h"
@@ -259,8 +260,10 @@ Task<Result<wire::VersionT>> DraftService::CompleteCommit(const wire::CommitRequ
     }
     if (version->state != VersionState::kCommitting &&
         (is_rolled_forward ||
-         (!(*state)->IsApplyingRetention() && (*state)->head.unstamped_count == 0)))
+         (!(*state)->IsApplyingRetention() && (*state)->head.unstamped_count == 0))) {
+      co_await RemoveAttemptDirectoryIfEmpty(context_, request.dataset, request.attempt);
       co_return EncodeVersion(request.dataset, *version);
+    }
     const Status status = co_await context_.records.RollForward(request.dataset);
     if (!status) co_return std::unexpected(status.error());
     is_rolled_forward = true;

@@ -7,7 +7,9 @@
 #include "base/base64.h"
 #include "base/checksum.h"
 #include "base/serialization.h"
+#include "format/blob_name.h"
 #include "format/manifest_walk.h"
+#include "meta/attempt_directory.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 #include "tidepool/dataset_path.h"
@@ -270,23 +272,39 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
       co_await context_.datasets.UpdateRecords(request.dataset, 2, begin_draft);
   const DatasetStatePtr state = context_.cache.GetState(request.dataset);
   const auto* fenced = state->FindRecord<DraftRecord>(request.fenced_attempt);
-  if (!draft || fenced == nullptr || fenced->state != DraftState::kAborted) co_return draft;
-  // Without its record, a rollback of the catalog would reopen the fenced attempt.
-  co_return (co_await context_.records.WriteDraft(request.dataset, *fenced)).transform([&] {
-    return *draft;
-  });
+  if (!draft) co_return draft;
+  if (fenced != nullptr && fenced->state == DraftState::kAborted) {
+    // Without its record, a rollback of the catalog would reopen the fenced attempt.
+    const Status status = co_await context_.records.WriteDraft(request.dataset, *fenced);
+    if (!status) co_return std::unexpected(status.error());
+  }
+  if (draft->attempt.empty()) co_return draft;
+  co_return co_await PrepareUploads(*draft, peer);
 }
 
-Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request) {
+Task<Result<wire::DraftT>> DraftService::PrepareUploads(wire::DraftT draft,
+                                                        const PeerIdentity& peer) {
+  const Result<bool> has_directory =
+      co_await CreateAttemptDirectory(context_, draft.dataset, draft.attempt);
+  if (!has_directory) co_return std::unexpected(has_directory.error());
+  draft.has_attempt_directory = *has_directory;
+  if (!context_.config.source.endpoints.empty())
+    draft.blob_owner_id = ComputeBlobOwnerId(peer.name);
+  co_return draft;
+}
+
+Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request,
+                                                   const PeerIdentity& peer) {
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
   if (!state) co_return std::unexpected(state.error());
   const auto* record = (*state)->FindRecord<DraftRecord>(request.attempt);
-  if (record != nullptr && record->state == DraftState::kCommitted &&
-      CanRepeatCommit(**state, *record))
-    co_return EncodeDraft(**state, *record, context_.SerializeLocation());
-  co_return FindOpenDraft(**state, request.attempt).transform([&](const DraftRecord* draft) {
-    return EncodeDraft(**state, *draft, context_.SerializeLocation());
-  });
+  const bool is_repeated = record != nullptr && record->state == DraftState::kCommitted &&
+                           CanRepeatCommit(**state, *record);
+  const Result<const DraftRecord*> draft =
+      is_repeated ? record : FindOpenDraft(**state, request.attempt);
+  if (!draft) co_return std::unexpected(draft.error());
+  co_return co_await PrepareUploads(EncodeDraft(**state, **draft, context_.SerializeLocation()),
+                                    peer);
 }
 
 Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {

@@ -34,12 +34,15 @@ class DraftService {
   explicit DraftService(ServiceContext& context) : context_(context) {}
 
   Task<Result<wire::DraftT>> BeginDraft(wire::DraftRequestT request, const PeerIdentity& peer);
-  Task<Result<wire::DraftT>> JoinDraft(wire::AttemptRequestT request);
+  Task<Result<wire::DraftT>> JoinDraft(wire::AttemptRequestT request, const PeerIdentity& peer);
   Task<Status> FinishWriter(wire::WriterRequestT request);
   Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request, const PeerIdentity& peer);
   Task<Status> AbortDraft(wire::AttemptRequestT request);
 
  private:
+  // Makes the source accept the blobs of `peer` for `draft`, and adds the rules for their names.
+  Task<Result<wire::DraftT>> PrepareUploads(wire::DraftT draft, const PeerIdentity& peer);
+
   struct FinishedWriters {
     std::map<std::string, wire::WriterRequestT> requests;  // By writer name.
     std::string last_writer;  // When the read began. `requests` are complete until it changes.

@@ -12,7 +12,13 @@ namespace {
 
 // Below the kernel's limit of 40 symbolic links in a path, so that a cycle is reported.
 constexpr size_t kMaxDepth = 32;
-constexpr int kBlobDepth = 3;  // DATASET/SHARD/ATTEMPT/
+
+// Returns whether `directory` is deeper than "DATASET/[SHARD/]ATTEMPT/".
+bool IsBelowAttemptDirectory(std::string_view directory) {
+  constexpr size_t kAttemptLength = 32;
+  directory.remove_prefix(directory.find('/') + 1);
+  return std::ranges::count(directory, '/') > (directory.find('/') == kAttemptLength ? 1 : 2);
+}
 
 // One page of a depth-first walk. Directory names carry a trailing slash, which makes their order
 // the byte order of keys.
@@ -59,7 +65,7 @@ struct PageWalk {
   Task<Status> VisitDirectory(std::string directory, size_t depth) {
     // A publisher can nest directories without a limit, or make one unreadable.
     const std::optional<BlobPath> path = FindBlobPath(root, directory);
-    if (path && std::ranges::count(path->relative_path, '/') > kBlobDepth) co_return {};
+    if (path && IsBelowAttemptDirectory(path->relative_path)) co_return {};
     if (depth > kMaxDepth) {
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "{:?} is more than {} levels deep or is a cycle of symbolic links",

@@ -105,7 +105,8 @@ Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool i
 Task<Status> DirectoryStore::Upload::CreateFileOnce() {
   if (file_) co_return {};
   if (Status status = co_await store_.PrepareForWrites(); !status) co_return status;
-  auto file = co_await store_.runtime_.disk().Open(path_, {.create = true, .exclusive = true});
+  auto file = co_await store_.runtime_.disk().Open(
+      path_, {.create = true, .exclusive = true, .mode = 0640});
   if (!file) co_return std::unexpected(file.error());
   file_ = std::move(*file);
   co_return {};
@@ -260,9 +261,9 @@ Task<Status> DirectoryStore::PrepareForWrites() {
     // An ancestor that is unreadable or on a read-only mount was not changed by creating the root.
     if (!status && path == root_) co_return status;
   }
-  const auto entries = co_await disk.ListDirectory(upload_directory);
-  if (!entries) co_return std::unexpected(entries.error());
-  for (const DirectoryEntry& entry : *entries) {
+  // No entry that another user has left there may prevent a write.
+  const auto entries = co_await disk.ListDirectoryBelow(root_, std::string(kUploadDirectoryName));
+  for (const DirectoryEntry& entry : entries.value_or(std::vector<DirectoryEntry>())) {
     if (entry.info.modification_time + kAbandonedUploadAge < runtime_.clock().GetWallTime()) {
       std::ignore =
           co_await disk.RemoveBelow(root_, std::format("{}/{}", kUploadDirectoryName, entry.name));

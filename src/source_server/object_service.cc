@@ -22,6 +22,10 @@ namespace {
 // Twice the thread's disk workers. When the disk or the CPU is the limit, further reads wait in
 // order of job and deadline, and a cancelled one has cost nothing.
 constexpr size_t kMaxDiskReadCount = 64;
+// An upload is stalled after one interval in which no upload has progressed. While others progress,
+// a saturated link may be delaying it, so the timeout applies.
+constexpr Duration kStallCheckInterval = 500ms;
+constexpr Duration kStallTimeout = 10s;
 
 bool IsHexadecimal(std::string_view text, size_t length) {
   return text.size() == length &&
@@ -66,7 +70,8 @@ Task<Result<std::string>> CommitUpload(DirectoryStore::Upload& upload, const Pee
 
 Status CheckObjectAccess(const PeerIdentity& peer, ObjectAccess access, std::string_view key) {
   RoleSet allowed = access == ObjectAccess::kRead ? kAllRoles : RoleSet{Role::kAdmin};
-  if (access == ObjectAccess::kWrite && IsBlobKey(key)) allowed.Add(Role::kPublisher);
+  if (access == ObjectAccess::kWrite && IsBlobKey(key) && !HasOtherBlobOwner(key, peer.name))
+    allowed.Add(Role::kPublisher);
   if (peer.roles.Intersects(allowed)) return {};
   const Status refusal =
       MakeError(ErrorCode::kPermissionDenied, "{} {:?} needs one of the roles [{}], not [{}]",
@@ -144,6 +149,26 @@ Task<Result<Buffer>> ObjectService::ReadPart(ThrottledRequest& request, ObjectRe
   co_return (co_await read.file->ReadAt(read.offset, buffer)).transform([&](size_t count) {
     return buffer.Slice(0, count);
   });
+}
+
+Task<Status> ObjectService::WaitForUploadEviction(std::function<bool()> has_credit) {
+  const SourceServerCounters& counters = limiter_.counters();
+  const uint64_t blocked_write_count = counters.blocked_write_count.value();
+  for (Duration wait_time = 0s;;) {
+    const bool had_credit = has_credit();
+    const uint64_t written_bytes = counters.written_bytes.value();
+    co_await runtime_.clock().Sleep(kStallCheckInterval);
+    if (!had_credit) continue;
+    wait_time += kStallCheckInterval;
+    const bool is_stalled =
+        wait_time >= kStallTimeout || counters.written_bytes.value() == written_bytes;
+    if (is_stalled && counters.blocked_write_count.value() != blocked_write_count) {
+      co_return MakeError(ErrorCode::kOverloaded,
+                          "the upload sent nothing for {} s while limits.max_pending_requests "
+                          "refused other writes",
+                          ToSeconds(wait_time));
+    }
+  }
 }
 
 Task<Status> ObjectService::AppendBytes(DirectoryStore::Upload& upload, Buffer bytes,

@@ -15,8 +15,8 @@ inline constexpr uint64_t kGrantSize = kChunkSize;
 
 enum class ObjectAccess : uint8_t { kRead, kWrite, kDelete };
 
-// A publisher may only create blobs. Commit and delete records need the metadata service's role.
-// A refusal is written to the audit log.
+// A publisher may only create blobs, and none with another OWNER. Commit and delete records need
+// the metadata service's role. A refusal is written to the audit log.
 Status CheckObjectAccess(const PeerIdentity& peer, ObjectAccess access, std::string_view key);
 
 // Commits `upload`. Only an administrator replaces an object. Anyone else gets kAlreadyExists,
@@ -50,6 +50,9 @@ class ObjectService {
   Task<Status> SendObject(ThrottledRequest& request, ObjectRead read);
   // Also adds `bytes` to `checksum`.
   Task<Status> AppendBytes(DirectoryStore::Upload& upload, Buffer bytes, uint64_t& checksum);
+  // Runs while an upload waits for its next part. Ends with kOverloaded once that upload is stalled
+  // and another write needs its slot. `has_credit` returns whether the client may send.
+  Task<Status> WaitForUploadEviction(std::function<bool()> has_credit);
 
   Runtime& runtime() { return runtime_; }
   SharedLimiter& limiter() { return limiter_; }

@@ -152,8 +152,16 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
       call.NotifyStatus(Serialize(wire::SourcePutCreditT{.end_offset = granted_size}));
     }
   });
+  const auto has_credit = [&] { return granted_size > written_size; };
   while (written_size < size) {
-    const Buffer part = co_await call.ReceivePayload();
+    Buffer part;
+    const auto receive_part = [&]() -> Task<Status> {
+      part = co_await call.ReceivePayload();
+      co_return {};
+    };
+    const Status received =
+        co_await WhenAny(receive_part(), service_.WaitForUploadEviction(has_credit));
+    if (!received) co_return received;
     if (part.size() > granted_size - written_size) {
       co_return MakeError(ErrorCode::kInvalidArgument, "the upload exceeds its credit of {} bytes",
                           granted_size);

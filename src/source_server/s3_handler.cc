@@ -88,6 +88,10 @@ class S3Call {
     co_return stream_.MakeClosedError();
   }
 
+  Task<Status> ReceivePart(Buffer part) {
+    co_return DiscardValue(co_await exchange_.ReadBody(part.span()));
+  }
+
   Task<S3Status> PutObject() {
     const HttpHeaders& headers = exchange_.request().headers;
     const auto size = GetUploadSize(headers);
@@ -100,7 +104,8 @@ class S3Call {
         co_await throttled_.WaitForBytes(RateKind::kWrite, std::min(kGrantSize, *size - offset));
       }
       const Buffer part = Buffer::Allocate(std::min(kMaxSourcePayloadSize, *size - offset));
-      Status status = DiscardValue(co_await exchange_.ReadBody(part.span()));
+      Status status =
+          co_await WhenAny(ReceivePart(part), service_.WaitForUploadEviction([] { return true; }));
       if (status) status = co_await service_.AppendBytes(upload, part, checksum);
       if (!status) co_return status;
     }

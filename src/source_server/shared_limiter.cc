@@ -26,6 +26,8 @@ Status SharedLimiter::AdmitRequest(const Urgency& urgency, TimePoint now, Random
   const bool has_capacity = HasCapacityFor(urgency, now, limits_.max_pending_requests);
   if (!has_capacity || std::bernoulli_distribution(limits_.error_fraction)(random)) {
     counters_.refused_count.Add();
+    if (!has_capacity && urgency.priority == Priority::kPublish)
+      counters_.blocked_write_count.Add();
     return MakeError(ErrorCode::kOverloaded, "refused by limits.{} with {} requests pending",
                      has_capacity ? "error_fraction" : "max_pending_requests",
                      counters_.pending_count.value());

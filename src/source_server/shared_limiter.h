@@ -25,6 +25,7 @@ struct SourceServerCounters {
   Counter request_count;       // Includes refused requests, but not those below /_admin.
   Counter read_request_count;  // Admitted reads of objects.
   Counter refused_count;
+  Counter blocked_write_count;  // Writes that `max_pending_requests` has refused.
   Gauge pending_count;
   Gauge sending_count;  // Pending reads that wait for their client to receive.
 };

@@ -54,7 +54,7 @@ def test_umask_of_a_publisher_does_not_apply_in_a_shared_directory(start_cluster
 
     assert list(source.glob("datasets/model/*"))
     modes = {(path.is_dir(), stat.S_IMODE(path.stat().st_mode)) for path in source.rglob("*")}
-    assert modes == {(True, 0o2770), (False, 0o660)}
+    assert modes == {(True, 0o2770), (False, 0o640)}
 
 
 def start_behind_proxy(start_cluster, minio, environment, *arguments):
