@@ -59,13 +59,16 @@ inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLoca
 inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kSharePin{50};
 // Follows the removal of a marker, so that the close of a pin's last user ends the pin at once.
 inline constexpr ControlMethod<wire::PinQueryT, wire::EmptyT> kUnsharePin{51};
-// Releases the pins of those opens, also if they are created or loaded later.
+// Releases the pins of those opens, also if they are created or loaded later. After a success,
+// the release of the existing ones outlasts a restart of the node.
 inline constexpr ControlMethod<wire::AbandonRequestT, wire::EmptyT> kAbandonOpens{23};
 
 // Served by the metadata service.
 inline constexpr ControlMethod<wire::HeartbeatT, wire::HeartbeatReplyT> kHeartbeat{4, kNodeRoles};
 inline constexpr ControlMethod<wire::PinGroupT, wire::VersionT> kOpenVersion{5};
 inline constexpr ControlMethod<wire::HostPinsT, wire::HostPinsT> kSynchronizePins{6};
+// The last request of a client that has opened without a node. It has only `session_id`.
+inline constexpr ControlMethod<wire::HostPinsT, wire::EmptyT> kEndSession{53};
 inline constexpr ControlMethod<wire::NamedReleaseRequestT, wire::EmptyT> kReleaseNamedPin{8};
 inline constexpr ControlMethod<wire::PinQueryT, wire::PinListT> kListPins{9};
 inline constexpr ControlMethod<wire::EmptyT, wire::DatasetListT> kListDatasets{10};
