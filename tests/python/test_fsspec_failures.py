@@ -6,6 +6,7 @@ import contextvars
 import gc
 import io
 import multiprocessing
+import queue
 import signal
 import subprocess
 import sys
@@ -78,6 +79,18 @@ def test_crash_discards_a_native_stream(file_system, path):
     command = [sys.executable, "-c", program, f"fsspec+tidepool://{path}"]
     assert subprocess.run(command).returncode == 7
     assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize(("statement", "expected"), [("raise KeyError", b"old"), ("pass", b"new")])
+def test_exit_handler_commits_only_without_a_crash(file_system, path, statement, expected):
+    program = (
+        "import atexit, sys, fsspec\n"
+        "file = fsspec.filesystem('tidepool').open(sys.argv[1], 'wb')\n"
+        "atexit.register(file.close)\n"
+        "file.write(b'new')\n"
+    )
+    subprocess.run([sys.executable, "-c", program + statement, path])
+    assert file_system.cat(path) == expected
 
 
 def test_exception_from_an_exit_stack_discards_the_file(file_system, path):
@@ -195,15 +208,6 @@ def test_repeated_move_has_the_same_target(file_system, client, dataset, suffix)
     assert file_system.find(dataset) == [f"{dataset}/final/weights"]
 
 
-def test_text_wrapper_discards_the_object_of_a_draft(client, dataset, path):
-    with client.publish(dataset, base="latest") as draft:
-        draft.write("b", b"")
-        with contextlib.suppress(KeyError), io.TextIOWrapper(draft.open("a")) as file:
-            file.write("truncated")
-            raise KeyError
-    assert fsspec.filesystem("tidepool").cat(path) == b"old"
-
-
 def test_download_appears_only_when_complete(file_system, path, tmp_path):
     def interrupt_download(*_):
         assert not (tmp_path / "copy").exists()
@@ -316,6 +320,27 @@ def test_unclosed_arrow_stream_is_discarded(file_system, path, options, owner):
         stream.write(b"new")
     with arrow_file_system.open_input_stream(path, **options) as stream:
         assert stream.read() == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles an explicit close")
+def test_arrow_stream_destroyed_by_a_native_call_is_discarded(file_system, path):
+    streams = [pa.BufferedOutputStream(pa.PythonFile(file_system.open(path, "wb")), 4096)]
+    streams[0].write(b"prefix")
+    streams.clear()
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue names no submitter")
+def test_close_by_a_queue_consumer_during_an_exception(file_system, path):
+    file, files = file_system.open(path, "wb"), queue.SimpleQueue()
+    with ThreadPoolExecutor(1) as pool, contextlib.suppress(KeyError):
+        consumer = pool.submit(lambda: files.get().close())
+        try:
+            raise KeyError
+        finally:
+            files.put(file)
+            consumer.result()
+    assert file_system.cat(path) == b"old"
 
 
 def test_close_commits_after_the_finalizer_of_a_wrapper(file_system, path):

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import multiprocessing
 import pickle
+import queue
 import signal
 import subprocess
 import sys
@@ -79,6 +80,24 @@ def test_queued_task_cannot_write_after_rollback(file_system, url, kind):
             get_result()
         submit_task(file_system.pipe, f"{url}/a", b"later")()
     assert read_files(url) == [b"later", b"old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue names no submitter")
+def test_queue_consumer_cannot_write_after_rollback(file_system, url):
+    paths, rollback_event = queue.SimpleQueue(), threading.Event()
+
+    def write_queued_path():
+        rollback_event.wait(TIMEOUT_SECONDS)
+        with contextlib.suppress(InvalidArgumentError):
+            file_system.pipe(paths.get(), b"new")
+
+    with open_pool("executor") as submit_task:
+        get_result = submit_task(write_queued_path)
+        with roll_back(file_system):
+            paths.put(f"{url}/a")
+        rollback_event.set()
+        get_result()
+    assert read_files(url) == [b"old", b"old"]
 
 
 @pytest.mark.parametrize("is_retry_open", [False, True])

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import sys
+import threading
 import traceback
 import warnings
 from dataclasses import dataclass
@@ -36,6 +37,10 @@ class _CallContext(NamedTuple):
 
 def _inspect_callers() -> _CallContext:
     candidates: list[object] = [sys.exception()]
+    main_thread = threading.main_thread()
+    is_exit_handler = threading.current_thread() is main_thread and not main_thread.is_alive()
+    if is_exit_handler and not hasattr(sys, "ps1"):  # An interactive session survives exceptions.
+        candidates.append(getattr(sys, "last_exc", None))
     is_in_finalizer, is_in_arrow_open = is_collecting_garbage(), False
     for frame, _ in traceback.walk_stack(sys._getframe(1)):
         is_in_finalizer |= frame.f_code.co_name == "__del__"
