@@ -225,6 +225,18 @@ def test_save_whose_first_request_is_delayed_conflicts(
     assert "after this save was called" in str(error)
 
 
+def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset):
+    class CommittingPlanner(dcp.DefaultSavePlanner):
+        def create_local_plan(self):  # Runs between the call and its draft.
+            with client.publish(dataset, base="latest") as draft:
+                draft.write("evaluation.json", b"{}")
+            return super().create_local_plan()
+
+    dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
+    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset), planner=CommittingPlanner())
+    assert load_steps(client, dataset) == [1, 1, 2]
+
+
 def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset):
     lookups = []
 

@@ -75,7 +75,7 @@ with contextlib.suppress(OSError):
 for descriptor in descriptors[:4]:
     os.close(descriptor)
     with contextlib.suppress(tidepool.TidepoolError):
-        tidepool.Client()
+        tidepool.Client().list_datasets()
         break
 """
 

@@ -51,8 +51,7 @@ class ConflictCheck:
     def require_no_other_commit(self) -> None:
         latest_number = self.record_latest_version()
         for info in self._list_versions():
-            # A partial version is no checkpoint, and its retention deletes none.
-            if info.is_partial or (info.number, info.content_id) in self._own_versions:
+            if not info.is_checkpoint or (info.number, info.content_id) in self._own_versions:
                 continue
             # A partition or a pause can delay the first listing too. Only the clocks show that.
             is_recent = self._call_time < info.published_at < datetime.now(UTC) + _MAX_CLOCK_SKEW
