@@ -165,7 +165,10 @@ class Draft:
         if self._refusal:
             raise ConflictError(f"cannot publish draft {self.name!r}: {self._refusal}")
         if keys := list(self._open_files.values()):
-            raise ConflictError(f"close the files of draft {self.name!r} first: {keys}")
+            raise ConflictError(
+                f"close the files of draft {self.name!r} first, outside any exception handler, or "
+                f"discard them: {keys}"
+            )
 
     def __enter__(self) -> Self:
         return self

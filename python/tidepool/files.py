@@ -122,11 +122,17 @@ def open_object(version: Version, key: str) -> ObjectReader:
 class DiscardableFile(io.RawIOBase):
     """A write-only file that is discarded, not closed, if an exception leaves its `with` block."""
 
+    _is_wrapper_finalized = False
+
     def writable(self) -> bool:
         return True
 
     def discard(self) -> None:
         raise NotImplementedError
+
+    def _dealloc_warn(self, _source: object) -> None:
+        """The finalizer of an `io` wrapper calls this method, and then `close`."""
+        self._is_wrapper_finalized = True
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if exception_type is None:
@@ -139,7 +145,8 @@ class ObjectWriter(DiscardableFile):
     """A write-only binary file that streams one object of any size into a draft.
 
     `close` adds the object to the draft. The object is discarded if an exception leaves the
-    `with` block, so a truncated object is never published. Not thread-safe.
+    `with` block. A `close` during an exception, or by a wrapper's finalizer, leaves the file open,
+    which fails the commit, so a truncated object is never published. Not thread-safe.
     """
 
     def __init__(
@@ -162,12 +169,13 @@ class ObjectWriter(DiscardableFile):
         return view.nbytes
 
     def close(self) -> None:
-        if not self.closed:
+        if self._is_wrapper_finalized:
+            self._is_wrapper_finalized = False
+        elif not self.closed:
             # A wrapper, such as `io.TextIOWrapper`, calls `close` after an exception in its block.
             error = sys.exception()
             if error is not None and error is not self._exception_at_open and not self._is_complete:
-                self.discard()
-                error.add_note("an object was closed during this exception, and is discarded")
+                error.add_note("an object's file was closed during this exception, and stays open")
                 raise error
             self._is_complete = True
             self._native.close()

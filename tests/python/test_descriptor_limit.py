@@ -99,7 +99,11 @@ def run_script(cluster, script):
     return result.stdout
 
 
-def test_shortage_at_the_start_of_a_client_is_a_tidepool_error(cluster):
+def test_shortage_at_the_start_of_a_client_is_a_tidepool_error(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.client_config.write_text(
+        'metadata_timeout = "1s"\n' + cluster.client_config.read_text()
+    )
     run_script(cluster, SHORTAGE_AT_START)
 
 

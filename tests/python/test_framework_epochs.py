@@ -275,6 +275,17 @@ def test_preview_through_a_fabric_wrapper_consumes_no_epoch(version, epochs, reu
         assert take_batches(wrapper, limit) == expected[:limit]
 
 
+@pytest.mark.parametrize("is_temporary", [True, False])
+def test_state_after_one_fabric_batch_omits_only_a_trained_batch(version, epochs, is_temporary):
+    loader, wrapper = create_fabric_loaders(version)
+    take_batches(wrapper, 1)
+    if is_temporary:
+        del wrapper
+    resumed_loader, resumed_wrapper = create_fabric_loaders(version)
+    resumed_loader.load_state_dict(loader.state_dict())
+    assert take_batches(resumed_wrapper) == epochs[0][0 if is_temporary else 1 :]
+
+
 def test_preview_between_passes_of_another_fabric_wrapper_consumes_no_epoch(version, epochs):
     loader, wrapper = create_fabric_loaders(version)
     take_batches(wrapper)

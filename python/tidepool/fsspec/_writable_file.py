@@ -97,7 +97,6 @@ class WritableFile(DiscardableFile):
         self._process_id = os.getpid()
         self._stream = compr[compression](writer, mode="w")
         self._position = writer.tell() if compression is None else 0
-        self._is_wrapper_finalized = False
         self._id = next(_file_ids)
         _files[self._id] = self
         install_thread_hooks()
@@ -184,10 +183,6 @@ class WritableFile(DiscardableFile):
     def discard(self) -> None:
         super().close()
         self.abort_write()
-
-    def _dealloc_warn(self, _source: object) -> None:
-        """The finalizer of an `io` wrapper calls this method, and then `close`."""
-        self._is_wrapper_finalized = True
 
     def __del__(self) -> None:
         is_unclosed = not self._has_ended and os.getpid() == self._process_id

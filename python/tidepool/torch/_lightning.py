@@ -9,7 +9,7 @@ import torch.utils.data
 from tidepool._lightning_callback import is_tuning
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._mixture_order import MixtureOrder
-from tidepool.torch._progress import EpochCounter, Progress
+from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
 from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
 
@@ -56,7 +56,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         progress.wrapper_id = wrapper_id
         is_restarted = is_other_wrapper and not (self.has_callback or progress.is_explicit)
         replaced = previous if previous and previous.is_pass_counter and is_restarted else None
-        if replaced and self._is_preview(replaced):
+        if replaced and replaced.is_preview(progress.get_next_cursor()):
             previous = replaced._replace(value=epoch, offset=replaced.offset - epoch)
         elif replaced and not epoch:
             previous = replaced._replace(value=-1, offset=replaced.offset + replaced.value + 1)
@@ -67,14 +67,6 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         pass_start = progress.cursor if self._is_resuming_epoch else None
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
-
-    def _is_preview(self, counter: EpochCounter) -> bool:
-        """Return whether the passes of `counter` left their epoch after at most one batch."""
-        if counter.value or not (start := counter.pass_start):
-            return False
-        world_size, batch_size = self.get_layout()
-        batch_end = Cursor(start.epoch, start.position + world_size * batch_size)
-        return self._sampler.get_progress().get_next_cursor() <= batch_end
 
     def prepare_pass(self) -> None:
         self._requires_callback = False
@@ -93,8 +85,10 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if (counter := progress.counter) and not counter.pass_start:
             offset = start.epoch - counter.value
             is_ambiguous = bool(is_restored and offset and start.position and not self.has_callback)
+            world_size, batch_size = self.get_layout()
+            batch_end = Cursor(start.epoch, start.position + world_size * batch_size)
             progress.counter = EpochCounter(
-                counter.value, offset, start, is_ambiguous, is_pass_counter=not self.has_callback
+                counter.value, offset, start, is_ambiguous, not self.has_callback, batch_end
             )
         return current
 
@@ -209,7 +203,9 @@ def _find_fabric_wrapper_id() -> int | None:
     """Identify the Fabric wrapper that has called `set_epoch`, which no argument or hook shows."""
     frame = sys._getframe(2).f_back  # The wrapper calls it through one utility function.
     if frame and frame.f_code.co_qualname == "_FabricDataLoader.__iter__":
-        return id(frame.f_locals["self"])
+        wrapper = frame.f_locals["self"]
+        fabric_wrappers[id(wrapper)] = wrapper
+        return id(wrapper)
     return None
 
 

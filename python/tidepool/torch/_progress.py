@@ -11,6 +11,8 @@ from tidepool.torch._order import DatasetOrder, Order
 from tidepool.torch._schedule import Cursor, Schedule
 from tidepool.torch._torchdata_state import convert_torchdata_state
 
+fabric_wrappers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # By id.
+
 
 class EpochCounter(NamedTuple):
     """The latest value of a framework's epoch counter, and the first pass that followed it."""
@@ -20,6 +22,13 @@ class EpochCounter(NamedTuple):
     pass_start: Cursor | None = None
     is_ambiguous: bool = False  # Unless that pass finishes, the epoch of the next one is unknown.
     is_pass_counter: bool = False  # The pass ran without the callback, as under Fabric.
+    first_batch_end: Cursor | None = None  # Of that pass.
+
+    def is_preview(self, cursor: Cursor) -> bool:
+        """Return whether its passes left their epoch at `cursor` after at most one batch."""
+        return (
+            not self.value and self.first_batch_end is not None and cursor <= self.first_batch_end
+        )
 
 
 @dataclasses.dataclass(eq=False)
@@ -76,7 +85,14 @@ class Progress:
                 "the position is unknown because Accelerator.prepare reads this loader ahead: set "
                 "use_stateful_dataloader=True and call save_state"
             )
-        return self.order.create_state(self.cursor)
+        return self.order.create_state(self._find_preview_start() or self.cursor)
+
+    def _find_preview_start(self) -> Cursor | None:
+        """Return where a deleted Fabric wrapper started, if it has only inspected a batch."""
+        is_deleted = self.wrapper_id is not None and self.wrapper_id not in fabric_wrappers
+        if not (is_deleted and self.counter and self.counter.pass_start) or self.is_explicit:
+            return None
+        return self.counter.pass_start if self.counter.is_preview(self.get_next_cursor()) else None
 
     def load_state(self, state: Mapping[str, Any]) -> None:
         state = convert_torchdata_state(state)
