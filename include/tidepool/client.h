@@ -112,6 +112,9 @@ class Client {
   // Returns named pins and process pins, of every dataset if `dataset` is empty.
   [[nodiscard]] Result<std::vector<PinInfo>> ListPins(std::string_view dataset = {}) const;
   [[nodiscard]] Status ReleasePin(std::string_view dataset, std::string_view name) const;
+  // The same, but only if the pin holds `version`, unless that is kLatestVersion. Returns the pin.
+  [[nodiscard]] Result<PinInfo> ReleasePin(std::string_view dataset, uint64_t version,
+                                           std::string_view name) const;
   // Declares a host lost: releases its process pins, and collection no longer waits for its report.
   [[nodiscard]] Status ReleaseHost(std::string_view host) const;
 

@@ -24,10 +24,22 @@ Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
       });
 }
 
+// Parses a "DATASET[@VERSION]". The result has kLatestVersion only if `text` names no version.
+Result<DatasetPath> ResolvePinnedVersion(const Client& client, const std::string& text) {
+  Result<DatasetPath> path = ResolveVersionArgument(client, text);
+  if (!path || path->version != kLatestVersion || !text.contains('@')) return path;
+  const Result<std::vector<VersionInfo>> versions = client.ListVersions(path->dataset);
+  if (!versions) return std::unexpected(versions.error());
+  if (versions->empty())
+    return MakeError(ErrorCode::kNotFound, "dataset '{}' has no visible version", path->dataset);
+  path->version = versions->back().number;
+  return path;
+}
+
 // Returns the pins of a "DATASET[@VERSION]", or every pin if `text` is empty.
 Result<std::vector<PinInfo>> FindPins(const Client& client, const std::string& text) {
   if (text.empty()) return client.ListPins();
-  const Result<DatasetPath> path = ResolveVersionArgument(client, text);
+  const Result<DatasetPath> path = ResolvePinnedVersion(client, text);
   if (!path) return std::unexpected(path.error());
   Result<std::vector<PinInfo>> pins = client.ListPins(path->dataset);
   if (pins && path->version != kLatestVersion) {
@@ -61,16 +73,14 @@ Status ReleasePins(const CommandContext& context, const PinArguments& arguments)
   if (arguments.name.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "pin release requires DATASET NAME, or --host");
   }
-  const auto pins = FindPins(context.client, arguments.path);
-  if (!pins) return std::unexpected(pins.error());
-  const auto pin = std::ranges::find(*pins, arguments.name, &PinInfo::name);
-  if (pin == pins->end()) {
-    return MakeError(ErrorCode::kNotFound, "{} has no pin {:?}", arguments.path, arguments.name);
-  }
-  return context.client.ReleasePin(pin->dataset, pin->name).transform([&] {
-    PrintResult(context.is_json, *pin,
-                std::format("Released pin {} of {}@{}", pin->name, pin->dataset, pin->version));
-  });
+  return ResolvePinnedVersion(context.client, arguments.path)
+      .and_then([&](const DatasetPath& path) {
+        return context.client.ReleasePin(path.dataset, path.version, arguments.name);
+      })
+      .transform([&](const PinInfo& pin) {
+        PrintResult(context.is_json, pin,
+                    std::format("Released pin {} of {}@{}", pin.name, pin.dataset, pin.version));
+      });
 }
 
 }  // namespace

@@ -46,6 +46,12 @@ Result<Version> Client::OpenHandle(std::string_view handle) const {
 }
 
 Result<Draft> Client::Publish(std::string_view dataset, const PublishOptions& options) const {
+  if (options.draft.contains('/')) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "draft name {0:?} contains '/', so {1}@{0} would select another version: use "
+                     "another separator, such as '-'",
+                     options.draft, dataset);
+  }
   if (!options.draft.empty() && !IsDraftName(options.draft)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "draft name {0:?} is a number or \"latest\", so {1}@{0} would select another "
@@ -100,6 +106,11 @@ Result<std::vector<PinInfo>> Client::ListPins(std::string_view dataset) const {
 
 Status Client::ReleasePin(std::string_view dataset, std::string_view name) const {
   return CallMeta(*impl_, &MetaClient::ReleasePin, dataset, name);
+}
+
+Result<PinInfo> Client::ReleasePin(std::string_view dataset, uint64_t version,
+                                   std::string_view name) const {
+  return CallMeta(*impl_, &MetaClient::ReleaseVersionPin, dataset, version, name);
 }
 
 Status Client::ReleaseHost(std::string_view host) const {

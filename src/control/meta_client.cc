@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
+#include <limits>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -17,6 +18,8 @@ constexpr Duration kAbandonReportInterval = 2s;
 constexpr Duration kShareRetryInterval = 250ms;
 // The ReadPlan::pin of a shared pin is its name, this, and a number.
 constexpr char kShareSeparator = '+';
+// A creation with this count has no effect, so a refusal leaves no duplicate that could have one.
+constexpr uint64_t kUnknownReleaseCount = std::numeric_limits<uint64_t>::max();
 
 Timestamp DecodeTimestamp(int64_t milliseconds) {
   return Timestamp(std::chrono::milliseconds(milliseconds));
@@ -235,6 +238,7 @@ Task<Result<ReadPlan>> MetaClient::SharePinWhenNodeReturns(const wire::PinGroupT
 // Only this loop renews `release_count`, so no request has an effect after the call has returned.
 Task<Result<wire::PinT>> MetaClient::FindOrCreatePin(wire::NamedPinRequestT request,
                                                      bool& use_node) {
+  request.release_count = kUnknownReleaseCount;
   while (true) {
     Result<wire::PinListT> reply;
     if (use_node) {
@@ -393,6 +397,12 @@ Task<Result<PinInfo>> MetaClient::CreatePin(std::string dataset, uint64_t versio
 }
 
 Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
+  co_return DiscardValue(
+      co_await ReleaseVersionPin(std::move(dataset), kLatestVersion, std::move(name)));
+}
+
+Task<Result<PinInfo>> MetaClient::ReleaseVersionPin(std::string dataset, uint64_t version,
+                                                    std::string name) {
   if (dataset.empty() || name.empty()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "a release needs a dataset and a pin name");
   }
@@ -401,13 +411,29 @@ Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
       co_await service_->Call(kListPins, {.dataset = dataset, .name = name});
   if (!list) co_return std::unexpected(list.error());
   if (list->pins.empty()) {
+    // Without the read permission, the list has only the caller's own pins.
+    const auto versions =
+        co_await service_->Call(kListVersions, {.dataset = dataset, .omits_versions = true});
+    if (GetErrorCode(versions) == ErrorCode::kPermissionDenied)
+      co_return std::unexpected(versions.error());
     co_return MakeMissingPinError(dataset, name);
   }
-  const std::string& id = list->pins.front().id;
-  if (id.empty()) co_return co_await ReleaseProcessPin(std::move(dataset), std::move(name));
-  co_return DiscardValue(co_await service_->Call(
-      kReleaseNamedPin,
-      {.dataset = dataset, .name = name, .id = id, .request_id = GenerateId(runtime_.random())}));
+  const wire::PinT& pin = list->pins.front();
+  if (version != kLatestVersion && pin.version != version) {
+    co_return MakeError(ErrorCode::kNotFound, "{}@{} has no pin {:?}, which holds version {}",
+                        dataset, version, name, pin.version);
+  }
+  Status status;
+  if (pin.id.empty()) {
+    status = co_await ReleaseProcessPin(std::move(dataset), std::move(name));
+  } else {
+    status = DiscardValue(
+        co_await service_->Call(kReleaseNamedPin, {.dataset = dataset,
+                                                   .name = name,
+                                                   .id = pin.id,
+                                                   .request_id = GenerateId(runtime_.random())}));
+  }
+  co_return status.transform([&] { return DecodePin(pin); });
 }
 
 Task<Result<std::vector<PinInfo>>> MetaClient::ListPins(std::string dataset) {

@@ -90,6 +90,8 @@ class MetaClient {
                                   std::string draft = {});
   // Releases the pin with that PinInfo::name. Only its owner and administrators may.
   Task<Status> ReleasePin(std::string dataset, std::string name);
+  // The same, but only if the pin holds `version`, unless that is kLatestVersion.
+  Task<Result<PinInfo>> ReleaseVersionPin(std::string dataset, uint64_t version, std::string name);
   // Lists the pins of every dataset if `dataset` is empty.
   Task<Result<std::vector<PinInfo>>> ListPins(std::string dataset);
 

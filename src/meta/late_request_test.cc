@@ -89,6 +89,35 @@ TEST(LateDuplicateTest, RefusedDeletionSparesALaterVersion) {
   }
 }
 
+TEST(LateDuplicateTest, RefusedPinCreationSparesALaterVersion) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    MetaClient& client = AddClientOfFirstNode(cluster);
+    const auto publish_version = [&](const Result<PinInfo>& pin) {
+      EXPECT_THAT(pin, FailsWith(ErrorCode::kNotFound));
+      cluster.Publish("a");
+    };
+    if (!DelayDuplicateAtStep(cluster, step_count,
+                              client.CreatePin(kDataset, kLatestVersion, "run"), publish_version))
+      break;
+    EXPECT_EQ(cluster.ListPins().size(), 0) << step_count;
+  }
+}
+
+TEST_F(LateRequestTest, PinCreationThatFindsNoVersionOutdatesItsDuplicates) {
+  Publish("a");
+  Delete(1);
+  SimProcess& process = client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel channel(process, rpc, addresses, 30s);
+  const wire::NamedPinRequestT request{
+      .dataset = kDataset, .name = "run", .id = GenerateId(process.random())};
+  std::ignore = Run(channel.Call(kCreateNamedPin, request));
+  Publish("b");
+  Require(channel.Call(kCreateNamedPin, request));
+  EXPECT_EQ(ListPins().size(), 0);
+}
+
 TEST(LateDuplicateTest, DraftDoesNotFenceItsSuccessorAfterARecovery) {
   TestCluster cluster;
   const DraftRequest request{

@@ -35,6 +35,17 @@ Status ValidateRequest(const wire::NamedPinRequestT& request) {
   return ValidateId("pin id", request.id);
 }
 
+Result<const VersionRecord*> FindRequestedVersion(const DatasetState& state,
+                                                  const wire::NamedPinRequestT& request) {
+  Result<const VersionRecord*> version = state.ResolveVersion(request.version, request.draft);
+  if (version && !request.content_id.empty() && request.content_id != GetContentId(**version)) {
+    return MakeError(ErrorCode::kConflict,
+                     "version {} of dataset '{}' has the content id {}, not {:.64}",
+                     (*version)->number, state.name, GetContentId(**version), request.content_id);
+  }
+  return version;
+}
+
 Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
                                        const wire::NamedPinRequestT& request) {
   const DatasetState& state = transaction.state();
@@ -45,13 +56,13 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
       return wire::PinListT{.pins = {EncodeNamedPin(state, *existing)}};
     });
   }
-  const Result<const VersionRecord*> version = state.ResolveVersion(request.version, request.draft);
-  if (!version) return std::unexpected(version.error());
-  if (!request.content_id.empty() && request.content_id != GetContentId(**version)) {
-    return MakeError(ErrorCode::kConflict,
-                     "version {} of dataset '{}' has the content id {}, not {:.64}",
-                     (*version)->number, state.name, GetContentId(**version), request.content_id);
+  const Result<const VersionRecord*> version = FindRequestedVersion(state, request);
+  if (!version && state.CheckExists() && request.release_count == state.head.release_count) {
+    // A duplicate may find a version later. Only the repetition, with an outdated count, fails.
+    ++transaction.MutateHead().release_count;
+    return wire::PinListT{.release_count = request.release_count};
   }
+  if (!version) return std::unexpected(version.error());
   if (request.release_count != state.head.release_count)
     return wire::PinListT{.release_count = state.head.release_count};
   const auto pin_count =
@@ -137,7 +148,9 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query) {
   if (!states) co_return std::unexpected(states.error());
   for (const DatasetStatePtr& state : *states) {
     for (const NamedPinRecord& pin : state->GetRecords<NamedPinRecord>()) {
-      if (!pin.IsTombstone()) list.pins.push_back(EncodeNamedPin(*state, pin));
+      // A pending creation would not survive the loss of the catalog. Only a release looks it up.
+      if (!pin.IsTombstone() && pin.state != NamedPinState::kCreating)
+        list.pins.push_back(EncodeNamedPin(*state, pin));
     }
   }
   const auto append_group = [&](const wire::PinGroupT& group) {

@@ -261,6 +261,22 @@ TEST_F(PinTest, HostReleaseRequiresAnAnswerOfEveryMetadataNode) {
   EXPECT_THAT(Run(client.ReleaseHost("direct:client")), IsOk());
 }
 
+TEST_F(PinTest, NamedPinIsListedOnlyOnceTheSourceHasItsRecord) {
+  source_machine.file_system().conditions().is_full = true;
+  EXPECT_FALSE(Run(client.CreatePin(kDataset, 1, "run")));
+  EXPECT_THAT(ListPins(), IsEmpty());
+  source_machine.file_system().conditions().is_full = false;
+  Require(client.CreatePin(kDataset, 1, "run"));
+  EXPECT_THAT(ListPins(), SizeIs(1));
+}
+
+TEST_F(PinTest, ReleaseForOneVersionSparesAPinThatHasMoved) {
+  Publish("b");
+  Require(client.CreatePin(kDataset, 2, "run"));
+  EXPECT_THAT(Run(client.ReleaseVersionPin(kDataset, 1, "run")), FailsWith(ErrorCode::kNotFound));
+  EXPECT_EQ(Require(client.ReleaseVersionPin(kDataset, 2, "run")).version, 2);
+}
+
 TEST_F(PinTest, OpenOfOtherContentCreatesNoNamedPin) {
   EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .named_pin = "run", .content_id = "other"})),
               FailsWith(ErrorCode::kConflict));

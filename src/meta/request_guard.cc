@@ -55,8 +55,10 @@ RequestGuard::Description RequestGuard::DescribeRequest(
 }
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::PinQueryT& request) {
-  return {.access = request.dataset.empty() ? Access::kNone : Access::kRead,
-          .dataset = request.dataset};
+  // InspectReply filters every list. A query by name precedes a release, which needs only
+  // ownership.
+  const bool lists_dataset = !request.dataset.empty() && request.name.empty();
+  return {.access = lists_dataset ? Access::kRead : Access::kNone, .dataset = request.dataset};
 }
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::DatasetRequestT& request) {
@@ -141,8 +143,9 @@ void RequestGuard::InspectReply(wire::DatasetListT& reply) const {
 }
 
 void RequestGuard::InspectReply(wire::PinListT& reply) const {
-  std::erase_if(reply.pins,
-                [&](const wire::PinT& pin) { return !permissions_.CheckRead(pin.dataset); });
+  std::erase_if(reply.pins, [&](const wire::PinT& pin) {
+    return pin.holder != permissions_.name() && !permissions_.CheckRead(pin.dataset);
+  });
 }
 
 void RequestGuard::InspectReply(wire::VersionT& reply) {

@@ -335,3 +335,13 @@ def test_mistake_in_a_grant_is_refused(tmp_path, grants, expected_message):
     config = tmp_path / "meta.toml"
     config.write_text(f'etcd.endpoints = ["127.0.0.1:1"]\nsource.directory = "data"\n{grants}')
     assert re.search(expected_message, run_tidepool("meta", config, "--check", exit_code=2).stderr)
+
+
+def test_owner_releases_its_pin_after_losing_the_read_permission(start_cluster):
+    teams = Teams(start_cluster("--secure", host_count=1))
+    teams.publish("alice", "tokens")
+    teams.run("dave", "pin create tokens run")
+    teams.add_grants('[[grants]]\nprefix = "tokens"\nadmin = ["alice"]\n')
+    teams.assert_refused("bob", "pin release tokens run", "tokens")
+    teams.run("dave", "pin release tokens run")
+    assert teams.cluster.run_json("pin", "list") == []

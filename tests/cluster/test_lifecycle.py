@@ -64,6 +64,16 @@ def test_process_pin_ends_when_its_reader_is_killed(cluster, dataset):
     wait_until(lambda: cluster.run_json("pin", "list", dataset) == [])
 
 
+@pytest.mark.parametrize("version", ["2", "latest", "second"])
+def test_pin_commands_apply_only_to_the_given_version(cluster, dataset, version):
+    cluster.publish(dataset, {"key": b"1"})
+    cluster.run("pin", "create", dataset, "run")
+    cluster.publish(dataset, {"key": b"2"}, "--draft", "second")
+    assert cluster.run_json("pin", "list", f"{dataset}@{version}") == []
+    cluster.run("pin", "release", f"{dataset}@{version}", "run", exit_code=3)
+    assert cluster.run_json("pin", "release", dataset, "run")["version"] == 1
+
+
 def create_stale_pin(cluster):
     """Kills host-1 while a reader has a pin through it, and returns that pin once it is stale."""
     cluster.publish("model", {"weights": CONTENT})

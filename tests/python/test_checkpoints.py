@@ -237,6 +237,24 @@ def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset):
     assert load_steps(client, dataset) == [1, 1, 2]
 
 
+def test_exception_of_a_signal_handler_leaves_async_save(client, dataset):
+    class InterruptingValue:
+        def __reduce__(self):
+            signal.raise_signal(signal.SIGUSR1)
+
+    def raise_timeout(_number, _frame):
+        raise TimeoutError
+
+    previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
+    try:
+        with pytest.raises(TimeoutError):
+            dcp.async_save({"step": InterruptingValue()}, storage_writer=CheckpointWriter(dataset))
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
+    assert load_steps(client, dataset) == [2]
+
+
 def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset):
     lookups = []
 

@@ -36,6 +36,12 @@ def test_name_that_is_a_version_is_refused(publish_draft, name):
         publish_draft(name)
 
 
+@pytest.mark.parametrize("name", ["2/", "run/best"])
+def test_name_with_a_slash_is_refused(publish_draft, name):
+    with pytest.raises(tidepool.InvalidArgumentError, match="contains '/'"):
+        publish_draft(name)
+
+
 def test_deletion_by_name_never_moves_to_another_version(client, cluster, dataset, publish_draft):
     path = f"{dataset}@snapshot"
     publish_draft("snapshot")

@@ -31,6 +31,7 @@ from torch.distributed.checkpoint.metadata import Metadata
 from torch.distributed.checkpoint.staging import DefaultStager
 from torch.distributed.checkpoint.storage import StorageWriter
 
+from tidepool._call_stack import has_signal_handler
 from tidepool.errors import TidepoolError
 from tidepool.torch._checkpoint_conflicts import ConflictCheck, record_own_version
 from tidepool.torch._checkpoint_staging import require_default_stager_support
@@ -57,14 +58,17 @@ class SaveCall:
     conflict_check: ConflictCheck
     is_coordinator: bool
     failure: str | None = None  # A formatted traceback, which can always be pickled.
+    interruption: Exception | None = None  # A signal handler's, which `async_save` also raises.
 
     @contextlib.contextmanager
     def defer_errors(self) -> Iterator[None]:
         """Postpone an error to the save's first collective, where it fails every rank."""
         try:
             yield
-        except Exception:
+        except Exception as error:
             self.failure = traceback.format_exc().rstrip()
+            if has_signal_handler([frame for frame, _ in traceback.walk_tb(error.__traceback__)]):
+                self.interruption = error
 
     def raise_deferred_error(self) -> None:
         if self.failure:
@@ -194,9 +198,12 @@ def _wrap_executor(executor_class: Any) -> None:
         if not (is_ordered and (call := take_current_call())):
             return method(executor, staging_future_or_state_dict, **options)
         options["checkpoint_id"] = None  # `create_call` has applied it.
+        interruption, call.interruption = call.interruption, None
         future = method(executor, _StagedStateFuture(call, staging_future_or_state_dict), **options)
         if executor_class is _ProcessBasedAsyncCheckpointExecutor:
             _process_saves.add(future)
+        if interruption is not None:  # The started save fails on all ranks, which stay in step.
+            raise interruption
         return future
 
     executor_class.execute_save = execute_save
