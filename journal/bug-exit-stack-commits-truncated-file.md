@@ -6,6 +6,5 @@
 - **Fix.** `close` also looks at the arguments of the `__exit__` calls above it. A thread or task
   [carries the files](fsspec-delegation.md) that a `close` by its submitter would discard. `Draft.open` got the check of `sys.exception()`, which its wrappers need.
 - **Cost.** A stack walk at `open` and `close`.
-- **Test.** `test_exception_from_an_exit_stack_discards_the_file`, `test_close_in_another_thread_during_an_exception` and
-  `test_text_wrapper_discards_the_object_of_a_draft` in
+- **Test.** `test_exception_from_an_exit_stack_discards_the_file` and `test_close_in_another_thread_during_an_exception` in
   `test_fsspec_failures.py`.
