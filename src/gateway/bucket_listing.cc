@@ -4,6 +4,7 @@
 #include <format>
 #include <utility>
 
+#include "gateway/manifest_wait.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -83,6 +84,7 @@ class PageBuilder {
     };
     const ListOptions options{remove_directory(query_.prefix), remove_directory(query_.start_after),
                               query_.delimiter, GetFreeCount()};
+    const LookupScope scope;
     auto listed = version->List(options);
     if (!listed) return std::unexpected(listed.error());
 

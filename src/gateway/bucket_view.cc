@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "gateway/manifest_wait.h"
 #include "s3/s3_server.h"
 #include "tidepool/dataset_path.h"
 
@@ -13,7 +14,7 @@ namespace {
 
 S3Result<ResolvedObject> StatObject(const S3Result<Version>& version, std::string_view key) {
   if (!version) return std::unexpected(version.error());
-  return version->Stat(key).transform([&](ObjectInfo object) {
+  return LookUpObject(*version, key).transform([&](ObjectInfo object) {
     return ResolvedObject{*version, DescribeObject(*version, std::move(object))};
   });
 }
@@ -186,7 +187,7 @@ Result<bool> BucketView::IsEqualInAllVersions(const S3ObjectInfo& object,
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (GetErrorCode(version) == ErrorCode::kNotFound) return false;
     if (!version) return std::unexpected(version.error());
-    const auto other = version->Stat(object.key);
+    const auto other = LookUpObject(*version, object.key);
     if (GetErrorCode(other) == ErrorCode::kNotFound) continue;
     if (!other) return std::unexpected(other.error());
     if (DescribeObject(*version, *other).etag != object.etag) return false;

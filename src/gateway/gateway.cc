@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "gateway/gateway_handler.h"
+#include "gateway/manifest_wait.h"
 #include "http/http_server.h"
 #include "http/monitoring.h"
 #include "http/server_threads.h"
@@ -43,8 +44,10 @@ Status RunGateway(const GatewayConfig& config) {
   const Result<Security> metrics_security = access_policy->LoadMetricsSecurity(config);
   if (!metrics_security) return std::unexpected(metrics_security.error());
   std::atomic<bool> is_stopping = false;
-  const auto client = Client::Connect({.config_path = config.client_config_path,
-                                       .is_interrupted = [&] { return is_stopping.load(); }});
+  const auto client =
+      Client::Connect({.config_path = config.client_config_path, .is_interrupted = [&] {
+                         return is_stopping.load() || CheckLookupTimeout();
+                       }});
   if (!client) return std::unexpected(client.error());
   GatewayState state{.access_policy = *access_policy, .versions = VersionCache(*client)};
 
@@ -59,9 +62,9 @@ Status RunGateway(const GatewayConfig& config) {
   if (!status) return status;
   // The HTTP server's timeout, not the kernel's, ends a download whose client has paused.
   const Duration peer_timeout = HttpServerOptions().idle_timeout + kDefaultPeerTimeout;
-  const auto server =
-      StartServerThreads(config.listen, security, config.thread_count,
-                         std::bind_front(ServeGateway, std::ref(state)), peer_timeout);
+  const auto server = StartServerThreads(config.listen, security, config.thread_count,
+                                         std::bind_front(ServeGateway, std::ref(state)),
+                                         peer_timeout, kMaxSourceWorkerCount);
   if (!server) return std::unexpected(server.error());
   tasks.Spawn(ExpireIdleVersions(*loop, state, config.pin_timeout));
   LogInfo("gateway started",

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "gateway/bucket_listing.h"
+#include "gateway/manifest_wait.h"
 #include "gateway/object_sender.h"
 #include "gateway/sync_listing.h"
 #include "s3/list_buckets.h"
@@ -70,25 +71,33 @@ class GatewayHandler {
 
  private:
   // The worker's function owns this, since it outlives a cancelled request and even the handler.
-  struct MetadataPermit {
+  struct WorkerPermit {
     std::shared_ptr<Semaphore> semaphore;
     Permit permit;
   };
 
-  Task<Result<MetadataPermit>> AcquireMetadataPermit() {
+  Task<Result<WorkerPermit>> AcquireMetadataPermit() {
     Permit permit = co_await metadata_workers_->Acquire();
-    co_return MetadataPermit{metadata_workers_, std::move(permit)};
+    co_return WorkerPermit{metadata_workers_, std::move(permit)};
   }
 
   template <typename Function, typename Value = std::invoke_result_t<Function>>
   Task<Value> CallOnWorker(bool needs_metadata, Function function) {
-    Result<MetadataPermit> permit;
+    Result<WorkerPermit> permit;
     if (needs_metadata)
       permit = co_await WithTimeout(loop_.clock(), kMetadataWorkerTimeout, AcquireMetadataPermit());
     if (!permit) co_return AddContext(permit.error(), "waiting for the metadata service");
-    auto call = [permit = *std::move(permit), function = std::move(function)] {
-      return function();
+    auto try_call = [permit = *std::move(permit), function] {
+      std::optional<Value> value;
+      if (!RunWithLookupTimeout([&] { value = function(); })) value.reset();
+      return value;
     };
+    std::optional<Value> value = co_await loop_.RunBlocking(std::move(try_call));
+    if (value) co_return *std::move(value);
+
+    Permit source_permit = co_await source_workers_->Acquire();
+    auto call = [permit = WorkerPermit{source_workers_, std::move(source_permit)},
+                 function = std::move(function)] { return function(); };
     co_return co_await loop_.RunBlocking(std::move(call));
   }
 
@@ -201,6 +210,7 @@ class GatewayHandler {
   Semaphore read_ahead_budget_{kReadAheadBytesPerThread};
   std::shared_ptr<Semaphore> metadata_workers_ =
       std::make_shared<Semaphore>(kMaxMetadataWorkerCount);
+  std::shared_ptr<Semaphore> source_workers_ = std::make_shared<Semaphore>(kMaxSourceWorkerCount);
 };
 
 }  // namespace

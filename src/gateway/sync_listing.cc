@@ -3,6 +3,8 @@
 #include <chrono>
 #include <string>
 
+#include "gateway/manifest_wait.h"
+
 namespace tidepool {
 
 bool IsFromAwsSync(const HttpHeaders& headers) {
@@ -35,7 +37,7 @@ S3Result<std::vector<bool>> FindAmbiguousObjects(const BucketView& bucket,
     for (size_t index = 0; index < objects.size(); ++index) {
       const S3ObjectInfo& object = objects[index];
       if (is_ambiguous[index] || object.key.starts_with(segment + '/')) continue;
-      const auto other = version->Stat(object.key.substr(object.key.find('/') + 1));
+      const auto other = LookUpObject(*version, object.key.substr(object.key.find('/') + 1));
       if (GetErrorCode(other) == ErrorCode::kNotFound) continue;
       if (!other) return std::unexpected(other.error());
       is_ambiguous[index] =

@@ -25,7 +25,7 @@ void ServeUntilStopped(const std::stop_token& stop_token, std::unique_ptr<EventL
 
 Result<ServerThreads> StartServerThreads(const Address& address, const Security& security,
                                          size_t thread_count, const ServeFunction& serve,
-                                         Duration peer_timeout) {
+                                         Duration peer_timeout, size_t extra_worker_count) {
   if (thread_count == 0) {
     thread_count = std::clamp(ReadResourceLimits().core_count, 1U, kMaxDefaultThreadCount);
   }
@@ -39,7 +39,7 @@ Result<ServerThreads> StartServerThreads(const Address& address, const Security&
 
   ServerThreads server{.address = *bound_address};
   while (server.threads.size() < thread_count) {
-    auto loop = EventLoop::Create({.worker_count = kWorkerCount});
+    auto loop = EventLoop::Create({.worker_count = kWorkerCount + extra_worker_count});
     auto listener = loop->network().Listen(
         server.address, {.security = security, .reuse_port = true, .peer_timeout = peer_timeout});
     if (!listener) return std::unexpected(listener.error());

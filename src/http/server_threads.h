@@ -22,6 +22,7 @@ using ServeFunction = std::function<Task<>(EventLoop&, std::unique_ptr<Listener>
 // A `thread_count` of 0 starts one thread per core, up to 8. See ListenOptions::peer_timeout.
 Result<ServerThreads> StartServerThreads(const Address& address, const Security& security,
                                          size_t thread_count, const ServeFunction& serve,
-                                         Duration peer_timeout = kDefaultPeerTimeout);
+                                         Duration peer_timeout = kDefaultPeerTimeout,
+                                         size_t extra_worker_count = 0);
 
 }  // namespace tidepool

@@ -258,3 +258,26 @@ def test_open_version_is_served_while_other_requests_wait_for_metadata(start_clu
         assert gateway.send_request("GET", "/tokens/1/key").body == b"content"
         assert gateway.send_request("GET", "/tokens?prefix=1/").status == 200
         assert gateway.send_request("GET", "/tokens/1/absent").status == 404
+
+
+def test_cached_object_is_served_while_other_requests_wait_for_the_source(start_cluster):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("uncached", {f"key-{index}": b"uncached" for index in range(3000)})
+    cluster.publish("cached", {"key": b"cached"})
+    with (
+        run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway,
+        contextlib.ExitStack() as stack,
+    ):
+        assert gateway.send_request("GET", "/cached/latest/key").status == 200
+        cluster.processes["source"].pause()
+        stack.callback(cluster.processes["source"].resume)
+        connections = [http.client.HTTPConnection(gateway.address) for _ in range(80)]
+        for connection in connections:
+            stack.callback(connection.close)
+            connection.request("GET", "/uncached/latest/key-0")
+
+        assert gateway.send_request("GET", "/cached/latest/key").body == b"cached"
+        assert gateway.send_request("GET", "/cached?prefix=1/").status == 200
+
+        cluster.processes["source"].resume()
+        assert {connection.getresponse().read() for connection in connections} == {b"uncached"}
