@@ -241,15 +241,16 @@ def test_worker_cannot_share_a_pin_after_the_loss_of_the_permission(teams, datas
         assert version.read("shard") == b"content"
 
 
-def test_refused_overwrite_is_logged(teams, dataset):
+@pytest.mark.parametrize(("identity", "status"), [("alice", 412), ("bob", 403)])
+def test_refused_overwrite_is_logged(teams, dataset, identity, status):
     teams.publish("alice", dataset)
     path = "/tidepool/" + teams.cluster.run_json("plan", f"{dataset}/shard")[0]["blob"]
     source = teams.cluster.processes["source"].address
-    tls = make_tls_context(teams.cluster.credentials, "bob")
+    tls = make_tls_context(teams.cluster.credentials, identity)
 
-    assert send_http_request(source, path, method="PUT", body=b"other", tls=tls)[0] == 412
+    assert send_http_request(source, path, method="PUT", body=b"other", tls=tls)[0] == status
 
-    events = teams.list_audit_events(identity="bob", action="source_request", outcome="refused")
+    events = teams.list_audit_events(identity=identity, action="source_request", outcome="refused")
     assert any(dataset in event["reason"] for event in events)
 
 
