@@ -4,4 +4,6 @@
 - **Symptom:** With a killed node and `error_fraction = 1`, an open ends with a retryable error. With the node running, it succeeds.
 - **Cause:** A client without a node must enter the roster, which is a write to the source, before its pin is acknowledged.
 - **Options, none built:** Acknowledging without the write loses the pin if etcd rolls back. Waiting without a limit ignores `metadata_timeout`.
+  Borrowing the stopped node's session would let the restarted node report a round without these pins. A placeholder session
+  for each metadata node is awaited after every crash of that node with its etcd member, so it would stop all collection.
 - **Test:** `test_service_limits.py::test_version_opens_while_the_source_refuses_requests`, expected to fail without the node.

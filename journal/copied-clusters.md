@@ -1,6 +1,7 @@
 # Copies of a cluster
 
-For etcd, [a later fix](bug-known-c1-copied-etcd-frees-pinned-version.md) reverses this decision.
+Later fixes reverse this decision, for [etcd](bug-known-c1-copied-etcd-frees-pinned-version.md) and for
+[the state directory](bug-copied-state-directory-releases-pins.md).
 
 **Decision: two running copies of one etcd or one state directory are outside the fault model**, as they are for
 etcd itself. Only `up`'s refusal of a copied data directory remains, because it is exact and costs nothing.

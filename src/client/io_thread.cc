@@ -66,6 +66,7 @@ struct IoThread::LoopState {
     // Destructors on this thread could not wait for the release of their pins.
     while (is_detached && !operations.empty()) co_await operation_ended.Wait();
     while (!operations.empty()) EndOperation(OperationPtr(operations.begin()->first));
+    if (core) co_await core->meta().EndSession();
     core.reset();
   }
 };

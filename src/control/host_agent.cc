@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/activity_reports.h"
+#include "control/boot_history.h"
 #include "control/cluster_identity.h"
 #include "control/member_session.h"
 #include "control/pin_session.h"
@@ -20,12 +21,19 @@ constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kPinSynchronizationInterval = 10s;
 constexpr Duration kSaveTimeout = 1s;
 
+std::string DescribeMachine(const HostAgentOptions& options) {
+  return std::format("{}/{}",
+                     ParseHostPort(options.member.addresses.front()).value_or(HostPort{}).host,
+                     options.processes->GetMachineId());
+}
+
 class HostAgentImpl final : public HostAgent {
  public:
   HostAgentImpl(Runtime& runtime, RpcClient& rpc, HostAgentOptions options)
       : clock_(runtime.clock()),
         options_(std::move(options)),
         boot_id_(options_.processes->GetOwnIdentity().boot_id),
+        boot_history_(options_.member.name, DescribeMachine(options_), boot_id_),
         service_(runtime, rpc, options_.metadata, kRetryTimeout),
         activity_sender_(rpc, options_.metadata),
         markers_(runtime, *options_.processes),
@@ -33,23 +41,17 @@ class HostAgentImpl final : public HostAgent {
               {.host = options_.member.name, .boot_ids = {boot_id_}, .markers = &markers_}),
         boot_file_(
             runtime.disk(), options_.state_directory, "boots.state",
-            [this] { return Serialize(pins_.ExportBootHistory()); }, /*is_durable=*/true),
+            [this] { return Serialize(boot_history_.ExportHistory()); }, /*is_durable=*/true),
         pin_file_(runtime.disk(), options_.state_directory, "pins.state",
                   [this] { return Serialize(pins_.ExportState()); }),
-        membership_(runtime, rpc, options_, [this](uint64_t round_id, bool has_new_grants) {
-          if (has_new_grants) ++grants_change_count_;
-          if (round_id != pins_.round_id() || has_new_grants) round_changed_.NotifyAll();
-          // The node follows its member list to a cluster that has replaced the earlier one.
-          const std::string cluster_id = membership_.cache().MakeRequest().cluster_id;
-          if (!cluster_id.empty() && cluster_id != service_.cluster_id())
-            service_.set_cluster_id({});
-        }) {}
+        membership_(runtime, rpc, options_,
+                    std::bind_front(&HostAgentImpl::HandleHeartbeatReply, this)) {}
 
   Task<> LoadAndStart() {
     service_.set_is_cache_node(true);
-    const auto boot_history = co_await boot_file_.Load<wire::HostPinsT>();
+    boot_history_.ImportHistory(co_await boot_file_.Load<wire::HostPinsT>());
     std::ignore = co_await markers_.Refresh();
-    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), boot_history, markers_);
+    pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), markers_);
     session_marker_ = options_.processes->AddMarker(ComputeMarkerId(pins_.id(), PinRole::kSession))
                           .value_or(nullptr);
     boot_file_.StartSave();
@@ -95,6 +97,20 @@ class HostAgentImpl final : public HostAgent {
 
  private:
   using CreationBatcher = Batcher<wire::NamedPinRequestT, wire::PinListT>;
+
+  void HandleHeartbeatReply(const wire::HeartbeatReplyT& reply, bool has_new_grants) {
+    if (has_new_grants) ++grants_change_count_;
+    const size_t boot_count = boot_history_.boot_ids().size();
+    const bool has_rebooted =
+        boot_history_.RecordHeartbeatReply(clock_.Now(), reply.is_name_shared);
+    if (has_rebooted) pins_.set_boot_ids(boot_history_.boot_ids());
+    if (boot_history_.boot_ids().size() != boot_count) boot_file_.StartSave();
+    if (reply.round_id != pins_.round_id() || has_new_grants || has_rebooted)
+      round_changed_.NotifyAll();
+    // The node follows its member list to a cluster that has replaced the earlier one.
+    const std::string cluster_id = membership_.cache().MakeRequest().cluster_id;
+    if (!cluster_id.empty() && cluster_id != service_.cluster_id()) service_.set_cluster_id({});
+  }
 
   Task<Result<wire::ClusterIdentityT>> IdentifyCluster() {
     while (service_.cluster_id().empty()) {
@@ -239,7 +255,10 @@ class HostAgentImpl final : public HostAgent {
   Task<Result<wire::EmptyT>> HandleAbandon(wire::AbandonRequestT request,
                                            const PeerIdentity& peer) {
     for (const uint64_t open_id : request.open_ids) AbandonOpen(peer.name, open_id);
-    co_return wire::EmptyT{};
+    if (!has_synchronized_)
+      co_return MakeError(ErrorCode::kUnavailable, "the node has not fetched its pins");
+    co_await ReleaseUnheldPins({std::from_range, pins_.groups() | std::views::values});
+    co_return (co_await pin_file_.Save()).transform([] { return wire::EmptyT{}; });
   }
 
   void AbandonOpen(const std::string& owner, uint64_t open_id) {
@@ -288,6 +307,7 @@ class HostAgentImpl final : public HostAgent {
       pins_.set_has_name_conflict(GetErrorCode(CheckJoined()) == ErrorCode::kAlreadyExists);
       const Result<std::vector<wire::PinGroupT>> direct_groups = co_await pins_.Synchronize();
       if (direct_groups) {
+        has_synchronized_ = true;
         checked_grants_change_count_ = grants_change_count;
         co_await ReleaseUnheldPins(*direct_groups);
         pin_file_.StartSave();
@@ -302,12 +322,14 @@ class HostAgentImpl final : public HostAgent {
   HostAgentOptions options_;
   std::string boot_id_;
   uint64_t pid_namespace_ = options_.processes->GetOwnIdentity().pid_namespace;
+  BootHistory boot_history_;
   MetaChannel service_;
   ActivitySender activity_sender_;
   Signal round_changed_;
   PinMarkers markers_;
   PinSession pins_;
   Marker session_marker_;
+  bool has_synchronized_ = false;
   // No pin is shared between a change of the grants and the synchronization that applies it.
   uint64_t grants_change_count_ = 0;
   uint64_t checked_grants_change_count_ = 0;

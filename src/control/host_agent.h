@@ -18,8 +18,7 @@ struct HostAgentOptions {
   Member member;  // This node.
   Address metrics_address;
   // Holds the pins and the member list across a restart of the node. If it is empty or lost, both
-  // are fetched from the metadata service. It must never move to another machine, where the other
-  // boot id would count as proof that the holders have exited.
+  // are fetched from the metadata service. See BootHistory for a copy on another machine.
   std::string state_directory;
   const ProcessTable* processes = &GetSystemProcessTable();
   // Returns at most 4 KiB, which each heartbeat carries to NodeInfo::activity. Optional.

@@ -25,7 +25,7 @@ constexpr Duration kSilenceBeforeReconnect = 10s;
 }  // namespace
 
 MemberSession::MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options,
-                             std::function<void(uint64_t, bool)> on_reply)
+                             ReplyHandler on_reply)
     : clock_(runtime.clock()),
       random_(runtime.random()),
       rpc_(rpc),
@@ -129,7 +129,7 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
     heartbeat_errors_[address] = {ErrorCode::kAlreadyExists, reply->name_conflict};
   }
   uint64_t& grants_hash = grants_hashes_.try_emplace(address, reply->grants_hash).first->second;
-  on_reply_(reply->round_id, std::exchange(grants_hash, reply->grants_hash) != reply->grants_hash);
+  on_reply_(*reply, std::exchange(grants_hash, reply->grants_hash) != reply->grants_hash);
   if (heartbeat.needs_source_identity && !reply->source_identity.empty())
     options_.on_source_identity(reply->source_identity);
   if (reply->member_list_number >= members_.list()->number) list_confirmation_time_ = clock_.Now();

@@ -14,10 +14,10 @@ namespace tidepool {
 // keeps the list across restarts. Not thread-safe; `runtime` and `rpc` must outlive it.
 class MemberSession {
  public:
-  // `on_reply` receives the pin round that each heartbeat's reply names, and whether its metadata
-  // node has other grants than before.
-  MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options,
-                std::function<void(uint64_t round_id, bool has_new_grants)> on_reply);
+  // Receives each heartbeat's reply, and whether its metadata node has other grants than before.
+  using ReplyHandler = std::function<void(const wire::HeartbeatReplyT&, bool has_new_grants)>;
+
+  MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions options, ReplyHandler on_reply);
 
   // Heartbeats keep the pin session `session_id` active.
   Task<> LoadAndStart(std::string session_id);
@@ -44,7 +44,7 @@ class MemberSession {
   Random& random_;
   RpcClient& rpc_;
   HostAgentOptions options_;
-  std::function<void(uint64_t, bool)> on_reply_;
+  ReplyHandler on_reply_;
   std::map<Address, uint64_t> grants_hashes_;
   std::string boot_id_;
   std::string session_id_;

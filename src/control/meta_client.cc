@@ -16,6 +16,9 @@ namespace {
 
 constexpr Duration kAbandonReportInterval = 2s;
 constexpr Duration kShareRetryInterval = 250ms;
+constexpr Duration kSessionEndTimeout = 500ms;
+// No dataset reaches this version number.
+constexpr uint64_t kUnreachableNumber = UINT64_MAX;
 // The ReadPlan::pin of a shared pin is its name, this, and a number.
 constexpr char kShareSeparator = '+';
 // A creation with this count has no effect, so a refusal leaves no duplicate that could have one.
@@ -105,6 +108,17 @@ Task<Result<wire::VersionListT>> ReadDatasetCounters(MetaChannel& service, std::
   const Result<wire::VersionListT> list =
       co_await service.Call(kListVersions, {.dataset = std::move(dataset), .omits_versions = true});
   co_return IsFinal(list) ? list.value_or(wire::VersionListT{}) : list;
+}
+
+Task<Result<wire::PinListT>> ListAllPins(MetaChannel& service, std::string dataset) {
+  wire::PinListT list;
+  for (wire::PinQueryT query{.dataset = std::move(dataset), .is_paginated = true};;) {
+    Result<wire::PinListT> page = co_await service.Call(kListPins, query);
+    if (!page) co_return page;
+    list.pins.append_range(page->pins | std::views::as_rvalue);
+    if (page->cursor.empty()) co_return list;
+    query.cursor = std::move(page->cursor);
+  }
 }
 
 // Fails unless `node` is in the cluster of `service`, which the requests to `node` then name. If
@@ -239,6 +253,8 @@ Task<Result<ReadPlan>> MetaClient::SharePinWhenNodeReturns(const wire::PinGroupT
 Task<Result<wire::PinT>> MetaClient::FindOrCreatePin(wire::NamedPinRequestT request,
                                                      bool& use_node) {
   request.release_count = kUnknownReleaseCount;
+  // A server that ignores `draft` must not select `latest`.
+  if (!request.draft.empty()) request.version = kUnreachableNumber;
   while (true) {
     Result<wire::PinListT> reply;
     if (use_node) {
@@ -247,6 +263,13 @@ Task<Result<wire::PinT>> MetaClient::FindOrCreatePin(wire::NamedPinRequestT requ
     }
     use_node = use_node && IsFinal(reply);
     if (!use_node) reply = co_await service_->Call(kCreateNamedPin, request);
+    if (!reply && !request.draft.empty() &&
+        reply.error().message.ends_with(std::to_string(kUnreachableNumber))) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "cannot pin the draft name {:?}: upgrade the metadata nodes and the "
+                          "host's node before this client",
+                          request.draft);
+    }
     if (!reply) co_return std::unexpected(reply.error());
     if (!reply->pins.empty()) co_return std::move(reply->pins.front());
     request.release_count = reply->release_count;
@@ -308,18 +331,30 @@ Task<Result<ReadPlan>> MetaClient::OpenDirectly(const wire::PinGroupT& request) 
 }
 
 void MetaClient::AbandonOpen(uint64_t open_id) {
-  if (abandoned_open_ids_.size() == kMaxAbandonedOpenCount) abandoned_open_ids_.pop_front();
   abandoned_open_ids_.push_back(open_id);
   if (abandon_reporter_.empty()) abandon_reporter_.Spawn(ReportAbandonedOpens());
 }
 
-// It repeats after an acknowledgement too, since the node may restart before it releases a pin.
+// The newest ids are repeated after an acknowledgement too, since their opens may still arrive.
 Task<> MetaClient::ReportAbandonedOpens() {
-  while (true) {
-    co_await runtime_.clock().Sleep(kAbandonReportInterval);
-    const wire::AbandonRequestT request{.open_ids = {std::from_range, abandoned_open_ids_}};
-    std::ignore = co_await node_->Call(kAbandonOpens, request);
+  for (size_t erased_count = 0;;) {
+    if (erased_count == 0) co_await runtime_.clock().Sleep(kAbandonReportInterval);
+    const wire::AbandonRequestT request{
+        .open_ids = {std::from_range,
+                     abandoned_open_ids_ | std::views::take(kMaxAbandonedOpenCount)}};
+    const Result<wire::EmptyT> reply = co_await node_->Call(kAbandonOpens, request);
+    const size_t sent_count = request.open_ids.size();
+    erased_count = reply && sent_count == kMaxAbandonedOpenCount
+                       ? std::min(sent_count, abandoned_open_ids_.size() - sent_count)
+                       : 0;
+    abandoned_open_ids_.erase(abandoned_open_ids_.begin(),
+                              abandoned_open_ids_.begin() + static_cast<ptrdiff_t>(erased_count));
   }
+}
+
+Task<> MetaClient::EndSession() {
+  std::ignore =
+      co_await WithTimeout(runtime_.clock(), kSessionEndTimeout, direct_pins_->ReportEnd());
 }
 
 Task<> MetaClient::SynchronizeDirectPins() {
@@ -437,14 +472,14 @@ Task<Result<PinInfo>> MetaClient::ReleaseVersionPin(std::string dataset, uint64_
 }
 
 Task<Result<std::vector<PinInfo>>> MetaClient::ListPins(std::string dataset) {
-  Result<wire::PinListT> list = co_await service_->Call(kListPins, {.dataset = dataset});
+  Result<wire::PinListT> list = co_await ListAllPins(*service_, dataset);
   if (!list) co_return std::unexpected(list.error());
   // Each metadata node times heartbeats by itself, and ReleaseHost() requires that all agree.
   for (const Address& address : options_.metadata) {
     if (std::ranges::none_of(list->pins, &wire::PinT::is_stale)) break;
     MetaChannel channel = MakeServerChannel(address);
     const Result<wire::PinListT> reply = co_await WithTimeout(
-        runtime_.clock(), options_.retry_timeout, channel.Call(kListPins, {.dataset = dataset}));
+        runtime_.clock(), options_.retry_timeout, ListAllPins(channel, dataset));
     if (reply) MarkLivePins(*reply, *list);
   }
   co_return DecodeAll(list->pins, DecodePin);

@@ -82,6 +82,8 @@ class MetaClient {
   // Releases a ReadPlan::pin once no process shares it. Succeeds if it was already released. After
   // a retryable error, the release completes in the background.
   Task<Status> Close(std::string dataset, std::string pin);
+  // The last call, if any. Without it, a pin round in the next seconds awaits this client.
+  Task<> EndSession();
   // Returns the current member list. Only changes are transferred.
   Task<Result<MemberListPtr>> GetMembers();
 

@@ -108,6 +108,10 @@ Task<Status> PinSession::ReleaseBatch(const std::string& dataset,
   wire::ReleaseRequestT request{.dataset = dataset};
   if (!options_.is_direct) request.boot_ids = options_.boot_ids;
   for (const auto& entry : batch) request.pins.push_back(entry->request);
+  request.is_forced =
+      options_.is_direct && std::ranges::any_of(request.pins, [&](const std::string& pin) {
+        return !pin.contains(id_prefix_);
+      });
   co_return DiscardValue(co_await service_.Call(kReleaseProcessPins, std::move(request)));
 }
 
@@ -191,6 +195,11 @@ Task<Result<std::vector<wire::PinGroupT>>> PinSession::Synchronize() {
   co_return direct_groups;
 }
 
+Task<Status> PinSession::ReportEnd() {
+  if (group_count_ == 0 || !groups_.empty()) co_return {};
+  co_return DiscardValue(co_await service_.Call(kEndSession, {.session_id = id_}));
+}
+
 bool PinSession::IsOfOtherNode(std::string_view session_id) const {
   return options_.markers != nullptr && session_id != id_ &&
          options_.markers->IsHeld(ComputeMarkerId(session_id, PinRole::kSession));
@@ -235,33 +244,25 @@ wire::HostPinsT PinSession::ExportState() const {
           .versions = {std::from_range, versions_ | std::views::values}};
 }
 
-void PinSession::ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history,
-                             const PinMarkers& markers) {
-  constexpr size_t kMaxBootCount = 8;
-  if (state.host == options_.host) {
-    round_id_ = state.round_id;
-    if (state.boot_ids == options_.boot_ids && !state.session_id.empty()) {
-      id_ = std::move(state.session_id);
-      id_prefix_ = std::format("{}-{}", id_, id_prefix_);
-    }
-    adopted_session_ids_ = std::move(state.adopted_session_ids);
-    settled_groups_ = SettledGroups(std::move(state.settled_groups));
-    // The holders of an earlier boot have exited. Synchronize() yields their pins for the release.
-    for (wire::PinGroupT& group : state.groups) {
-      if (std::ranges::contains(group.holders, options_.boot_ids.back(), &wire::HolderT::boot_id))
-        std::swap(groups_[group.id], group);
-    }
-    for (const wire::VersionT& version : state.versions)
-      versions_[{version.dataset, version.number, version.content_id}] = version;
-    for (const wire::PinGroupT& group : groups_ | std::views::values)
-      unconfirmed_pins_.insert_range(GetPinNames(group));
-    std::erase_if(unconfirmed_pins_, std::bind_front(&PinMarkers::HasHolder, &markers));
+void PinSession::ImportState(wire::HostPinsT state, const PinMarkers& markers) {
+  if (state.host != options_.host) return;
+  round_id_ = state.round_id;
+  if (state.boot_ids == options_.boot_ids && !state.session_id.empty()) {
+    id_ = std::move(state.session_id);
+    id_prefix_ = std::format("{}-{}", id_, id_prefix_);
   }
-  if (boot_history.host != options_.host || boot_history.boot_ids.empty()) return;
-  const std::string boot_id = std::exchange(options_.boot_ids, boot_history.boot_ids).back();
-  if (boot_id == options_.boot_ids.back()) return;
-  options_.boot_ids.push_back(boot_id);
-  if (options_.boot_ids.size() > kMaxBootCount) options_.boot_ids.erase(options_.boot_ids.begin());
+  adopted_session_ids_ = std::move(state.adopted_session_ids);
+  settled_groups_ = SettledGroups(std::move(state.settled_groups));
+  // Synchronize() yields the pins of another boot once that is known to have ended.
+  for (wire::PinGroupT& group : state.groups) {
+    if (std::ranges::contains(group.holders, options_.boot_ids.back(), &wire::HolderT::boot_id))
+      std::swap(groups_[group.id], group);
+  }
+  for (const wire::VersionT& version : state.versions)
+    versions_[{version.dataset, version.number, version.content_id}] = version;
+  for (const wire::PinGroupT& group : groups_ | std::views::values)
+    unconfirmed_pins_.insert_range(GetPinNames(group));
+  std::erase_if(unconfirmed_pins_, std::bind_front(&PinMarkers::HasHolder, &markers));
 }
 
 const wire::VersionT* PinSession::FindVersion(const std::string& pin) const {

@@ -50,18 +50,17 @@ class PinSession {
   // pins that the node's state lacks, and releases those that a failed request or a rollback left.
   // Returns the groups that other clients on this machine created without a node.
   Task<Result<std::vector<wire::PinGroupT>>> Synchronize();
+  // Tells the service that a session without pins takes no more, so that no pin round awaits it.
+  Task<Status> ReportEnd();
   // A node adopts no pins while the cluster gives its name to another node.
   void set_has_name_conflict(bool has_conflict) { has_name_conflict_ = has_conflict; }
   // Returns whether another node that runs on this machine has the session `session_id`.
   [[nodiscard]] bool IsOfOtherNode(std::string_view session_id) const;
 
   [[nodiscard]] wire::HostPinsT ExportState() const;
-  // `boot_history` is a durable ExportBootHistory(), saved before any pin of its boot was used.
-  void ImportState(wire::HostPinsT state, const wire::HostPinsT& boot_history,
-                   const PinMarkers& markers);
-  [[nodiscard]] wire::HostPinsT ExportBootHistory() const {
-    return {.host = options_.host, .boot_ids = options_.boot_ids};
-  }
+  void ImportState(wire::HostPinsT state, const PinMarkers& markers);
+  // All of `boot_ids` but the last must have ended.
+  void set_boot_ids(std::vector<std::string> boot_ids) { options_.boot_ids = std::move(boot_ids); }
 
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
   // Returns the read plan of `pin`. It is null unless the session holds the pin, has opened its

@@ -98,6 +98,12 @@ class SystemProcessTable final : public ProcessTable {
             ReadProcessStat("self").value_or(ProcessStat{}).start_time};
   }
 
+  [[nodiscard]] std::string GetMachineId() const override {
+    std::string machine_id;
+    std::ifstream("/etc/machine-id") >> machine_id;
+    return machine_id;
+  }
+
   [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override {
     return ReadProcessStat(std::to_string(pid)).transform([&](const ProcessStat& stat) {
       return ProcessIdentity{boot_id_, pid_namespace_, pid, stat.start_time};

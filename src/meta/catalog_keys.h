@@ -29,6 +29,11 @@ inline std::string GetRefusalKey(std::string_view refusal_id = {}) {
   return std::format("tidepool/refusals/{}", refusal_id);
 }
 
+// Marks a pin group that an operator has released, so that its session cannot register it again.
+inline std::string GetReleasedGroupKey(std::string_view group_id = {}) {
+  return std::format("tidepool/released-pins/{}", group_id);
+}
+
 inline std::string GetUsedNumberKey(std::string_view dataset = {}) {
   return std::format("tidepool/used-numbers/{}", dataset);
 }

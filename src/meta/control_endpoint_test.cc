@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
+#include "meta/source_stamps.h"
 #include "source/source_identity.h"
 #include "source_server/source_server.h"
 
@@ -92,6 +93,15 @@ class ControlEndpointTest : public ClusterTest {
       Require(control.Delete(key));
       const size_t index = ComputeHash64(AsBytes(key)) % kEndpointCount;
       Require(endpoints[index].store->Put(key, {content}, {}));
+    }
+  }
+
+  // Leaves the endpoints as e71df29 does.
+  void RemoveEndpointRosters() {
+    for (size_t index = 1; index < kEndpointCount; ++index) {
+      for (const std::string& key :
+           Require(ListSourceKeys(*source, GetEndpointKey(index, "roster/"))))
+        Require(source->Delete(key));
     }
   }
 
@@ -199,6 +209,42 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAnyEndpointOfARunningCluster) {
   EXPECT_EQ(Publish("e"), 5);
 }
 
+TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointOfAStoppedCluster) {
+  simulator.RunFor(2s);
+  StopMetas();
+  const auto report = Run(StartOtherCluster(CopyFirstEndpoint()).Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("another first endpoint"));
+  StartMetas();
+  EXPECT_EQ(Publish("e"), 5);
+}
+
+TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst) {
+  const std::vector<Address> source_addresses = CopyFirstEndpoint();
+  Publish("e");
+  StopMetas();
+  RemoveEndpointRosters();
+  const auto report = Run(StartOtherCluster(source_addresses).Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("has changes that the first endpoint"));
+}
+
+TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedItsEndpoint) {
+  StopMetas();
+  RemoveEndpointRosters();
+  const std::string epoch_id = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{}).id;
+  MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
+  Require(other.Recover());
+  EXPECT_THAT(Run(other.CollectGarbage(false)), IsOk());
+
+  const uint64_t sequence = Require(FindLastStampSequence(*source, 1, epoch_id)) + 2;
+  const std::string stamp = std::format("{}/{}-0", epoch_id, FormatSequenceNumber(sequence));
+  Require(source->Put(GetEndpointKey(1, stamp), {}, {}));
+  const auto report = Run(other.CollectGarbage(false));
+  ASSERT_THAT(report, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(report.error().message, HasSubstr("another cluster has written"));
+}
+
 TEST_F(ControlEndpointTest, RecoveryRefusesTheSlowSourceOfARunningCluster) {
   SourceServerConfig server_config{.listen = config.source.endpoints[0], .directory = "/source"};
   server_config.limits.latency_median = 700ms;
@@ -220,7 +266,7 @@ TEST_F(ControlEndpointTest, ClusterDefendsItsOtherEndpointsWhileTheFirstIsDown) 
 TEST_F(ControlEndpointTest, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver) {
   StopMetas();
   MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
-  Require(other.Recover());
+  Require(other.Recover(/*accepts_loss=*/true));
   StartMetas();
   const std::vector<std::string> blobs = ListBlobs();
   EXPECT_THAT(Require(second.GetClusterStatus()).problems, ElementsAre(HasSubstr("taken over")));
@@ -228,7 +274,7 @@ TEST_F(ControlEndpointTest, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver) {
   EXPECT_EQ(ListBlobs(), blobs);
 
   other_service.reset();
-  Require(second.Recover());
+  Require(second.Recover(/*accepts_loss=*/true));
   EXPECT_EQ(Publish("e"), 5);
 }
 

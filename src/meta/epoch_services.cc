@@ -104,7 +104,12 @@ Task<Status> EpochServices::CheckCatalogIsNotACopy() {
   const bool has_moved = co_await takeover.HasEtcdMoved(context.roster.current().header);
   if (!has_moved || !context.stamps.last_check()) co_return {};
   LogInfo("etcd has moved, so this node asks whether another cluster uses the source");
-  const Status status = co_await takeover.RequestEndpoints(/*is_serving=*/false);
+  const wire::RosterT roster = context.roster.current().header;
+  Status status = co_await takeover.RequestEndpoints(/*is_serving=*/false);
+  if (GetErrorCode(status) != ErrorCode::kConflict)
+    status = co_await takeover.CheckOwnerCatalogIsGone(roster);
+  if (GetErrorCode(status) != ErrorCode::kConflict)
+    status = co_await takeover.CheckEndpointsMatch();
   // Only a refusal prevents the start: a node must also start while the source is full.
   if (GetErrorCode(status) != ErrorCode::kConflict) co_return {};
   co_return co_await context.catalog.MarkOutdated("it is a copy: " + status.error().message);
@@ -136,16 +141,17 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
   const uint64_t known_number = heartbeat.member_list_number;
   const Result<bool> has_name = membership.RecordHeartbeat(*member, std::move(heartbeat));
   if (!has_name) co_return std::unexpected(has_name.error());
-  std::string name_conflict = *has_name ? "" : membership.DescribeNameConflict(member->name);
+  const std::string name_conflict = membership.DescribeNameConflict(member->name);
   if (*has_name && member->role == NodeRole::kHost && ValidateLabel("session id", session.id))
     sessions.ActivateInBackground(std::move(session));
   const uint64_t list_number = co_await membership.WaitForChange(known_number);
   co_return wire::HeartbeatReplyT{
       .round_id = context.round_id(),
       .member_list_number = list_number,
-      .name_conflict = std::move(name_conflict),
+      .name_conflict = *has_name ? "" : name_conflict,
       .source_identity = sends_identity ? SerializeSourceIdentity(context.stamps.identity()) : "",
-      .grants_hash = grants_hash};
+      .grants_hash = grants_hash,
+      .is_name_shared = !name_conflict.empty()};
 }
 
 Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(

@@ -121,13 +121,15 @@ Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
   }
   if (request.is_awaited)
     co_return co_await sessions_.DismissSessions(request.session_ids, request.round_id);
-  std::vector<KeyRange> keys;
-  keys.reserve(request.groups.size());
-  for (const wire::PinGroupT& group : request.groups)
-    keys.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
-  for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
-    const auto reply =
-        co_await context_.catalog.Execute({.deletes = std::ranges::to<std::vector>(chunk)});
+  for (const auto chunk : request.groups | std::views::chunk(kMaxKeysPerTransaction / 2)) {
+    CatalogTransaction transaction;
+    for (const wire::PinGroupT& group : chunk) {
+      transaction.deletes.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
+      // A full catalog accepts only deletions.
+      if (!context_.space.usage().has_alarm)
+        transaction.puts.push_back({GetReleasedGroupKey(group.id), "1"});
+    }
+    const auto reply = co_await context_.catalog.Execute(std::move(transaction));
     if (!reply) co_return std::unexpected(reply.error());
   }
   co_return {};

@@ -106,6 +106,9 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
             reply = std::unexpected(allowed.error());
           }
           guard.Finish(reply);
+          if (const Status current = co_await services->context.catalog.FollowClaimFence();
+              !current)
+            reply = std::unexpected(current.error());
         } else {
           reply = MakeStartupError();
         }
@@ -140,6 +143,7 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
                       &ProcessPinService::ReleasePins);
   RegisterEpochMethod(kSynchronizePins, &Services::host_pins, &HostPinService::SynchronizePins);
+  RegisterEpochMethod(kEndSession, &Services::freezer, &SessionFreezer::EndSession);
   RegisterEpochMethod(kPrepareHostRelease, &Services::host_pins,
                       &HostPinService::PrepareHostRelease);
   RegisterEpochMethod(kReleaseHost, &Services::host_pins, &HostPinService::ReleaseHost);

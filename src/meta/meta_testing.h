@@ -43,7 +43,10 @@ struct FakeProcessTable final : SimulatedProcessTable {
     return process.boot_id != boot_id || exited_pids.contains(process.pid);
   }
 
+  [[nodiscard]] std::string GetMachineId() const override { return machine_id; }
+
   std::string boot_id;
+  std::string machine_id;
   std::set<int32_t> exited_pids;
 };
 

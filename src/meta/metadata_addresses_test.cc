@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -35,6 +37,12 @@ TEST_F(MetadataAddressesTest, ClusterOfOneNodeDoesNotDecideForTwoAddresses) {
   AddHost("host");
   simulator.RunFor(2s);
   EXPECT_THAT(ConnectClient({addresses[0], "source:7600"}), FailsWith(ErrorCode::kUnavailable));
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(MetadataAddressesTest, ClusterThatKnowsNoAddressDoesNotDecideForTwo) {
+  const bool is_connected = ConnectClient({addresses[0], "source:7600"}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_connected), "is_connected");
 }
 
 }  // namespace

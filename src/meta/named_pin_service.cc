@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/protocol.h"
+#include "meta/grants.h"
 #include "meta/process_pin_service.h"
 #include "meta/version_service.h"
 #include "tidepool/dataset_path.h"
@@ -80,6 +81,25 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
   return wire::PinListT{.pins = {EncodeNamedPin(transaction.state(), pin)}};
 }
 
+// The named pins of a dataset have one key, so they are on one page and are a snapshot.
+std::pair<std::string_view, std::string_view> GetSortKey(const wire::PinT& pin) {
+  return {pin.dataset, pin.id.empty() ? pin.name : std::string_view()};
+}
+
+// Reduces the sorted `list` to the page after `cursor`.
+void SelectPage(wire::PinListT& list, std::string_view cursor) {
+  // With kMaxNamedPinsPerDataset further pins, the longest names stay below the limit of a reply.
+  constexpr ptrdiff_t kPageSize = 8'000;
+  const size_t separator = cursor.find('/');
+  const std::pair start(cursor.substr(0, separator), cursor.substr(separator + 1));
+  std::vector<wire::PinT>& pins = list.pins;
+  pins.erase(pins.begin(), std::ranges::upper_bound(pins, start, {}, GetSortKey));
+  if (std::ssize(pins) <= kPageSize) return;
+  const auto last = GetSortKey(pins[kPageSize - 1]);
+  list.cursor = std::format("{}/{}", last.first, last.second);
+  pins.erase(std::ranges::upper_bound(pins, last, {}, GetSortKey), pins.end());
+}
+
 }  // namespace
 
 Status CheckPinVersion(const DatasetState& state, const NamedPinRecord& pin,
@@ -135,13 +155,21 @@ Task<Status> NamedPinService::ReleasePin(wire::NamedReleaseRequestT request,
   co_return MakeMissingPinError(request.dataset, request.name);
 }
 
-Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query) {
+Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query,
+                                                       const PeerIdentity& peer) {
+  const Permissions permissions(context_.config.grants, peer.name,
+                                peer.roles.Contains(Role::kAdmin));
+  const auto is_omitted = [&](const wire::PinT& pin) {
+    return (!query.name.empty() && pin.name != query.name) ||
+           (pin.holder != peer.name && !permissions.CheckRead(pin.dataset));
+  };
   wire::PinListT list;
   if (!query.name.empty() && !ParseProcessPinName(query.name)) {
     const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(query.dataset);
     if (!state) co_return std::unexpected(state.error());
     if (const NamedPinRecord* pin = (*state)->FindNamedPin(query.name))
       list.pins = {EncodeNamedPin(**state, *pin)};
+    std::erase_if(list.pins, is_omitted);
     co_return list;
   }
   const auto states = co_await ReadStates(query.dataset);
@@ -168,10 +196,9 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query) {
   if (Status status = co_await ScanPinGroups(context_.catalog, query.dataset, append_group);
       !status)
     co_return std::unexpected(status.error());
-  std::erase_if(list.pins, [&](const wire::PinT& pin) {
-    return !query.name.empty() && pin.name != query.name;
-  });
-  std::ranges::stable_sort(list.pins, {}, &wire::PinT::dataset);
+  std::erase_if(list.pins, is_omitted);
+  std::ranges::stable_sort(list.pins, {}, GetSortKey);
+  if (query.is_paginated) SelectPage(list, query.cursor);
   co_return list;
 }
 

@@ -21,7 +21,7 @@ class NamedPinService {
 
   Task<Result<wire::PinListT>> CreatePin(wire::NamedPinRequestT request, const PeerIdentity& peer);
   Task<Status> ReleasePin(wire::NamedReleaseRequestT request, const PeerIdentity& peer);
-  Task<Result<wire::PinListT>> ListPins(wire::PinQueryT query);
+  Task<Result<wire::PinListT>> ListPins(wire::PinQueryT query, const PeerIdentity& peer);
 
  private:
   // An empty `dataset` selects all.

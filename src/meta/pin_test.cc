@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
@@ -105,7 +106,7 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   host.RemoveStateFile("pins");
   host.processes.boot_id = "rebooted";
   StartNode(host);
-  simulator.RunFor(1s);
+  simulator.RunFor(12s);
   EXPECT_THAT(ListPins(), IsEmpty());
 
   Require(AddReader(host, 200).Open({kDataset}));
@@ -118,22 +119,115 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::is_stale, true)));
 }
 
+class CopiedStateTest : public PinTest {
+ protected:
+  CopiedStateTest() {
+    Require(reader.Open({kDataset}));
+    Delete(1);
+    copy_processes.boot_id = "copy";
+  }
+
+  // The second agent loads the same files under another boot id, and then overwrites them.
+  void StartCopy(const Address& address) {
+    copy.reset();
+    copy = Require(HostAgent::Start(host.process, host.rpc,
+                                    {.metadata = addresses,
+                                     .member = {.name = "host", .addresses = {address}},
+                                     .state_directory = "/state",
+                                     .processes = &copy_processes}));
+    simulator.RunFor(1min);
+  }
+
+  FakeProcessTable copy_processes;
+  std::unique_ptr<HostAgent> copy;
+};
+
+TEST_F(CopiedStateTest, CopyOfARunningNodeReleasesNoPin) {
+  StartCopy("host:7000");
+  EXPECT_EQ(Collect().version_count, 0);
+
+  host.StopNode();
+  StartCopy("host:7000");
+  EXPECT_EQ(Collect().version_count, 0);
+  Require(client.Recover());
+  simulator.RunFor(1min);
+  EXPECT_EQ(Collect().version_count, 0);
+}
+
+TEST_F(CopiedStateTest, CopyOfAStoppedNodeAtAnotherAddressReleasesNoPin) {
+  host.StopNode();
+  StartCopy("copy:7000");
+  EXPECT_EQ(Collect().version_count, 0);
+}
+
+TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithAnotherMachineIdLeavesStalePins) {
+  host.StopNode();
+  copy_processes.machine_id = "copy";
+  StartCopy("host:7000");
+  EXPECT_EQ(Collect().version_count, 0);
+  Require(client.ReleaseHost("host"));
+  EXPECT_EQ(Collect().version_count, 1);
+}
+
 // Expected to fail: see "Known issues" in README.md.
-TEST_F(PinTest, CopyOfTheStateDirectoryOnAnotherMachineReleasesNoPin) {
-  Require(reader.Open({kDataset}));
-  Delete(1);
-  // The second agent loads the same files under another boot id.
-  FakeProcessTable processes;
-  processes.boot_id = "clone";
-  const std::unique_ptr<HostAgent> clone =
-      Require(HostAgent::Start(host.process, host.rpc,
-                               {.metadata = addresses,
-                                .member = {.name = "host", .addresses = {"clone:7000"}},
-                                .state_directory = "/state",
-                                .processes = &processes}));
-  simulator.RunFor(5s);
+TEST_F(CopiedStateTest, IdenticalCopyOfAStoppedNodeReleasesNoPin) {
+  host.StopNode();
+  StartCopy("host:7000");
   const uint64_t collected_count = Collect().version_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(collected_count, 0), "collected_count");
+}
+
+TEST_F(PinTest, AnyNumberOfClosesApplyWhenTheNodeReturns) {
+  std::vector<std::string> pins(2 * kMaxAbandonedOpenCount + 10);
+  for (std::string& pin : pins) pin = Require(reader.Open({kDataset})).pin;
+  host.StopNode();
+  for (const std::string& pin : pins | std::views::drop(1))
+    ASSERT_THAT(Run(reader.Close(kDataset, pin)), FailsWith(ErrorCode::kUnavailable));
+  StartNode(host);
+  simulator.RunFor(20s);
+  EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, pins.front())));
+}
+
+TEST_F(PinTest, PinThatAnOperatorHasReleasedIsNotRegisteredAgain) {
+  Require(client.ReleasePin(kDataset, Require(reader.Open({kDataset})).pin));
+  Require(first.Open({kDataset}));
+  Require(client.ReleaseHost("direct:client"));
+  etcd.Restart(etcd.data);
+  simulator.RunFor(20s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(PinTest, OnlyASessionWithoutPinsEnds) {
+  MetaClient& holder = AddClient(simulator.AddMachine("holder"), {.metadata = addresses});
+  Require(holder.Open({kDataset}));
+  Require(client.Close(kDataset, Require(client.Open({kDataset})).pin));
+  Run(holder.EndSession());
+  Run(client.EndSession());
+  for (const char* machine : {"holder", "client"}) simulator.network().Block(machine, "*");
+  etcd.Restart(etcd.data);
+  simulator.RunFor(5s);
+  EXPECT_THAT(Require(reader.GetClusterStatus()).awaited_hosts, ElementsAre("direct:holder"));
+}
+
+// A server of e71df29 drops the fields that it does not know.
+TEST_F(PinTest, ServerThatIgnoresTheDraftNameCreatesNoPin) {
+  Publish("b");
+  MetaChannel service(host.process, host.rpc, addresses, 10s);
+  RpcServer server(host.process);
+  RegisterControlMethod(server, kConfirmCluster,
+                        [&](wire::ClusterIdentityT request, const PeerIdentity&) {
+                          return service.Call(kConfirmCluster, std::move(request));
+                        });
+  RegisterControlMethod(server, kCreateNamedPin,
+                        [&](wire::NamedPinRequestT request, const PeerIdentity&) {
+                          request.draft.clear();
+                          return service.Call(kCreateNamedPin, std::move(request));
+                        });
+  ASSERT_THAT(server.Listen("host:7600", {}), IsOk());
+  MetaClient& upgraded = AddClient(client_machine, {.metadata = {"host:7600"}});
+  EXPECT_THAT(Run(upgraded.CreatePin(kDataset, kLatestVersion, "run", "a")),
+              FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(ListPins(), IsEmpty());
 }
 
 TEST_F(PinTest, ReleaseOfALostHostKeepsThePinsOfItsReplacement) {

@@ -110,7 +110,6 @@ Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::P
 Status RemoveHolders(DatasetTransaction& transaction, const std::string& key,
                      const std::set<uint32_t>& indexes, const std::vector<std::string>& boot_ids,
                      const PeerIdentity& peer) {
-  if (transaction.GetValue(key).empty()) return {};
   Result<wire::PinGroupT> group = DecodeGroup(transaction.GetValue(key));
   if (!group) return std::unexpected(group.error());
   const auto is_released = [&](const wire::HolderT& holder) {
@@ -215,20 +214,27 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
     co_return MakeError(ErrorCode::kInvalidArgument, "a request releases at most {} pins",
                         kMaxPinsPerRequest);
   }
-  std::map<std::string, std::set<uint32_t>> indexes_by_key;
+  std::map<std::string, std::set<uint32_t>> indexes_by_group_id;
   for (const std::string& pin : request.pins) {
     if (Status valid = ValidateLabel("pin name", pin); !valid) co_return valid;
     if (const std::optional<ProcessPinName> name = ParseProcessPinName(pin)) {
-      indexes_by_key[GetPinGroupKey(request.dataset, name->group_id)].insert(name->index);
+      indexes_by_group_id[name->group_id].insert(name->index);
     }
   }
   std::vector<Task<Status>> releases;
-  releases.reserve(indexes_by_key.size());
-  for (const auto& [key, indexes] : indexes_by_key) {
+  releases.reserve(indexes_by_group_id.size());
+  for (const auto& [id, indexes] : indexes_by_group_id) {
+    std::vector keys = {GetPinGroupKey(request.dataset, id)};
+    if (request.is_forced) keys.push_back(GetReleasedGroupKey(id));
     releases.push_back(context_.datasets.UpdateKeys(
-        request.dataset, {key},
-        [key, indexes, boot_ids = request.boot_ids, &peer](DatasetTransaction& transaction) {
-          return RemoveHolders(transaction, key, indexes, boot_ids, peer);
+        request.dataset, keys,
+        [keys, indexes, boot_ids = request.boot_ids,
+         &peer](DatasetTransaction& transaction) -> Status {
+          if (transaction.GetValue(keys.front()).empty()) return {};
+          Status status = RemoveHolders(transaction, keys.front(), indexes, boot_ids, peer);
+          if (keys.size() == 2 && transaction.GetValue(keys.front()).empty())
+            transaction.PutValue(keys.back(), "1");
+          return status;
         }));
   }
   for (const Status& status : co_await WhenAll(std::move(releases))) {
@@ -257,14 +263,22 @@ Task<Status> ProcessPinService::RestoreGroups(std::string session_id,
 Task<Status> ProcessPinService::RestoreGroup(const wire::PinGroupT& group,
                                              const PeerIdentity& peer) {
   const std::string key = GetPinGroupKey(group.dataset, group.id);
+  const std::string release_key = GetReleasedGroupKey(group.id);
+  // A round usually finds every group, and a second key would halve its batches.
+  const Result<bool> is_missing = co_await context_.datasets.UpdateKeys(
+      group.dataset, {key}, [&](DatasetTransaction& transaction) -> Result<bool> {
+        return transaction.GetValue(key).empty();
+      });
+  if (is_missing != true) co_return DiscardValue(is_missing);
   const auto restore_pins = [&](DatasetTransaction& transaction) -> Status {
     const auto version = FindPinnedVersion(transaction.state(), group.version);
     if (version && IsSameContent(group, **version) && (*version)->round_id < context_.round_id() &&
-        transaction.GetValue(key).empty())
+        transaction.GetValue(key).empty() && transaction.GetValue(release_key).empty())
       PutGroup(transaction, group, **version);
     return {};
   };
-  const Status status = co_await context_.datasets.UpdateKeys(group.dataset, {key}, restore_pins);
+  const Status status =
+      co_await context_.datasets.UpdateKeys(group.dataset, {key, release_key}, restore_pins);
   // Other clients may only read, so their word does not change a dataset.
   if (!status || !peer.roles.Contains(Role::kNode) ||
       group.version <= context_.cache.GetState(group.dataset)->head.last_version) {

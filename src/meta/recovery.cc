@@ -13,6 +13,7 @@
 #include "meta/membership.h"
 #include "meta/record_index.h"
 #include "meta/record_verification.h"
+#include "meta/session_freezer.h"
 #include "meta/takeover.h"
 
 namespace tidepool {
@@ -236,6 +237,15 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
   co_return co_await SaveUsedNumbers(catalog, std::move(lost_numbers));
 }
 
+// A restored roster lacks the holders of later pins. Those of an older catalog may have ended.
+Task<Status> KeepPinHolders(const Takeover& takeover, const CatalogEntry& stored, bool is_serving,
+                            RosterStore& roster) {
+  const ClusterRecord cluster = DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord{});
+  if (!is_serving && cluster.epoch.number <= takeover.epoch.number) co_return {};
+  const Status status = co_await AddMissingSessions(takeover.catalog, roster);
+  co_return GetErrorCode(status) == ErrorCode::kMalformedData ? Status() : status;
+}
+
 }  // namespace
 
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
@@ -258,12 +268,14 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   Status status = co_await takeover.RequestEndpoints(*is_serving);
   if (status && !*is_serving)
     status = co_await takeover.CheckOwnerReachesSource(roster.current().header);
+  if (status && !request.accepts_loss) status = co_await takeover.CheckEndpointsMatch();
   if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
   const Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
   if (!new_epoch) co_return std::unexpected(new_epoch.error());
   CatalogBuilder builder(source, *old_epoch, *new_epoch);
   status = co_await PrepareRecovery(catalog, source, builder, used_numbers, *stored,
                                     request.accepts_loss);
+  if (status) status = co_await KeepPinHolders(takeover, *stored, *is_serving, roster);
   if (!status) {
     std::ignore = co_await builder.DeleteCopies();
     co_return co_await ExplainRefusal(catalog, *stored, status.error());
@@ -275,7 +287,8 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
       .conditions = {{kClusterKey, stored->revision}},
       .puts = {{kClusterKey, EncodeRecord(cluster)}},
       .deletes = {MakePrefixRange(GetDatasetHeadKey()), MakePrefixRange(kAllRecordsPrefix),
-                  MakePrefixRange(kAllPinGroupsPrefix), MakePrefixRange(kAllWritersPrefix)}};
+                  MakePrefixRange(kAllPinGroupsPrefix), MakePrefixRange(kAllWritersPrefix),
+                  MakePrefixRange(GetReleasedGroupKey())}};
   Result<CatalogReply> reply = co_await catalog.Execute(fence);
   // Its transactions fail if a concurrent recovery has taken over.
   EpochCatalog new_catalog(catalog, source, roster, cluster);
@@ -290,6 +303,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   });
   if (status) status = co_await builder.CopyRecords();
   if (!status) co_return std::unexpected(status.error());
+  if (!*is_serving) co_await takeover.NotifyOwner(roster.current().header);
   builder.BuildEntries();
   for (const auto chunk : builder.entries() | std::views::chunk(kMaxKeysPerTransaction)) {
     reply = co_await new_catalog.Execute({.puts = std::ranges::to<std::vector>(chunk)});

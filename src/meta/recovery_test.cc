@@ -98,7 +98,7 @@ TEST_F(RecoveryTest, SecondRecoveryWaitsForAHostThatReportedToTheFirstUntilItReb
   host.process.machine().file_system().LosePower(simulator.random());
   host.processes.boot_id = "rebooted";
   StartNode(host);
-  simulator.RunFor(5s);
+  simulator.RunFor(15s);
   EXPECT_EQ(Collect().version_count, 1);
 }
 

@@ -55,7 +55,7 @@ RequestGuard::Description RequestGuard::DescribeRequest(
 }
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::PinQueryT& request) {
-  // InspectReply filters every list. A query by name precedes a release, which needs only
+  // The service filters every list. A query by name precedes a release, which needs only
   // ownership.
   const bool lists_dataset = !request.dataset.empty() && request.name.empty();
   return {.access = lists_dataset ? Access::kRead : Access::kNone, .dataset = request.dataset};
@@ -139,12 +139,6 @@ Status RequestGuard::CheckState(const DatasetState& state) const {
 void RequestGuard::InspectReply(wire::DatasetListT& reply) const {
   std::erase_if(reply.datasets, [&](const wire::DatasetT& dataset) {
     return !permissions_.CheckRead(dataset.name);
-  });
-}
-
-void RequestGuard::InspectReply(wire::PinListT& reply) const {
-  std::erase_if(reply.pins, [&](const wire::PinT& pin) {
-    return pin.holder != permissions_.name() && !permissions_.CheckRead(pin.dataset);
   });
 }
 

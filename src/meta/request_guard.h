@@ -22,7 +22,7 @@ class RequestGuard {
   // The request may run only if this succeeds.
   Task<Status> Authorize(DatasetStore& datasets);
 
-  // Logs the outcome, and removes from a list the datasets that the caller may not read.
+  // Logs the outcome, and removes from a list of datasets those that the caller may not read.
   template <typename Reply>
   void Finish(Result<Reply>& reply) {
     if (reply) InspectReply(*reply);
@@ -70,7 +70,6 @@ class RequestGuard {
 
   [[nodiscard]] Status CheckState(const DatasetState& state) const;
   void InspectReply(wire::DatasetListT& reply) const;
-  void InspectReply(wire::PinListT& reply) const;
   void InspectReply(wire::VersionT& reply);
   static void InspectReply(auto& /*reply*/) {}
   void LogOutcome(const Status& status) const;

@@ -11,7 +11,9 @@
 namespace tidepool {
 namespace {
 
-// Nothing reports the exit of a process that has no node.
+// The longest that a client's exit waits for the roster.
+constexpr Duration kRemovalTimeout = 250ms;
+// Nothing reports the crash of a process that has no node.
 constexpr Duration kDirectIdleTimeout = 2s;
 // For such a process that another metadata node may be serving.
 constexpr Duration kUnobservedIdleTimeout = 1min;
@@ -60,9 +62,11 @@ wire::SessionT* FindUnchangedSession(Roster& roster, const std::string& id,
 Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
   if (Status status = co_await rounds_.CheckNewGeneration(); !status) co_return status;
   if (!is_roster_complete_) {
-    if (Status status = co_await AddMissingSessions(); !status) co_return status;
+    if (Status status = co_await AddMissingSessions(context_.catalog, context_.roster); !status)
+      co_return status;
     is_roster_complete_ = true;
   }
+  if (Status status = co_await RemoveEndedSessions(); !status) co_return status;
   if (const Selection idle = SelectIdleSessions(is_stopping); !idle.empty()) {
     const Status status = co_await context_.roster.Update([&](Roster& roster) {
       bool is_changed = false;
@@ -81,18 +85,44 @@ Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
   co_return co_await FreezeSessions(std::move(*sessions), round_id);
 }
 
-Task<Status> SessionFreezer::AddMissingSessions() {
+Task<Status> SessionFreezer::EndSession(wire::HostPinsT request, const PeerIdentity& peer) {
+  const wire::SessionT* session = context_.roster.current().FindSession(request.session_id);
+  if (session == nullptr ||
+      !std::ranges::contains(session->process, peer.name, &wire::HolderT::owner))
+    co_return {};
+  ended_session_ids_.insert(session->id);
+  std::ignore = co_await WithTimeout(context_.runtime.clock(), kRemovalTimeout,
+                                     context_.roster.Update([&request](Roster& roster) {
+                                       return roster.sessions.erase(request.session_id) != 0;
+                                     }));
+  co_return {};
+}
+
+Task<Status> SessionFreezer::RemoveEndedSessions() {
+  if (ended_session_ids_.empty()) co_return {};
+  const Status status = co_await context_.roster.Update([this](Roster& roster) {
+    return std::erase_if(roster.sessions, [this](const auto& entry) {
+             return ended_session_ids_.contains(entry.first);
+           }) != 0;
+  });
+  std::erase_if(ended_session_ids_, [this](const std::string& id) {
+    return context_.roster.current().FindSession(id) == nullptr;
+  });
+  co_return status;
+}
+
+Task<Status> AddMissingSessions(Catalog& catalog, RosterStore& store) {
   std::map<std::string, wire::SessionT> missing;
   const auto check_group = [&](const wire::PinGroupT& group) {
-    const wire::SessionT* session = context_.roster.current().FindSession(GetSessionId(group.id));
+    const wire::SessionT* session = store.current().FindSession(GetSessionId(group.id));
     if (session == nullptr ||
         (session->state == wire::SessionState::Frozen && !ContainsGroup(session->groups, group))) {
       missing.try_emplace(std::string(GetSessionId(group.id)), DescribeSession(group));
     }
   };
-  Status status = co_await ScanPinGroups(context_.catalog, {}, check_group);
+  Status status = co_await ScanPinGroups(catalog, {}, check_group);
   if (!status || missing.empty()) co_return status;
-  co_return co_await context_.roster.Update([&](Roster& roster) {
+  co_return co_await store.Update([&](Roster& roster) {
     bool is_changed = false;
     for (const auto& [id, session] : missing) {
       const auto [entry, is_new] = roster.sessions.try_emplace(id, session);

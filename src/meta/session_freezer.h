@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,10 @@
 #include "meta/session_registry.h"
 
 namespace tidepool {
+
+// Adds the holders of the catalog's pins that the roster omits. A backup can lack them, and so can
+// a copy of the source that passes every check, because a roster write advances no stamp.
+Task<Status> AddMissingSessions(Catalog& catalog, RosterStore& store);
 
 // Replaces each idle session in the roster by the list of its pins, or removes it if it has none,
 // so that a later pin round does not wait for a host or process that is gone. Its timeouts affect
@@ -24,14 +29,14 @@ class SessionFreezer {
 
   // If `is_stopping`, the direct sessions that this node has served count as idle.
   Task<Status> FreezeIdleSessions(bool is_stopping = false);
+  // Removes a direct session of `peer` from the roster. FreezeIdleSessions() repeats a failure.
+  Task<Status> EndSession(wire::HostPinsT request, const PeerIdentity& peer);
 
  private:
   // The `change_number` on which a decision is based, by session id.
   using Selection = std::map<std::string, uint64_t>;
 
-  // Adds the holders of the catalog's pins that the roster omits. A roster write advances no stamp,
-  // so a copy of the source that passes every check can lack them.
-  Task<Status> AddMissingSessions();
+  Task<Status> RemoveEndedSessions();
   Selection SelectIdleSessions(bool is_stopping);
   // Returns the suspended sessions, and the frozen ones that the catalog shows to be out of date.
   Task<Result<std::vector<wire::SessionT>>> SelectSessionsToScan();
@@ -41,6 +46,7 @@ class SessionFreezer {
   const Membership& membership_;
   PinRounds& rounds_;
   SessionRegistry& sessions_;
+  std::set<std::string> ended_session_ids_;
   bool is_roster_complete_ = false;
   // When this node first saw each active session, by id and `change_number`.
   std::map<std::pair<std::string, uint64_t>, TimePoint> activation_times_;

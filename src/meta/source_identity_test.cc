@@ -59,6 +59,7 @@ class SourceIdentityTest : public ClusterTest {
     for (MetaNode& node : metas) node.service.reset();
     ASSERT_EQ(GetDisk().at("control")->entries.erase("endpoints"), 1);
     ASSERT_EQ(etcd.data.entries.erase(kSourceIdentityKey), 1);
+    source->SetIdentity({});  // Restarted nodes know no stamp.
   }
 
   void DeleteDataBlob(const DraftInfo& draft) {
@@ -303,6 +304,20 @@ TEST_F(SourceIdentityTest, HolderThatACopiedRosterOmitsIsAddedAgain) {
   RestartMetas();
   simulator.RunFor(2s);
   EXPECT_THAT(ListHostsAwaitedAfterRecovery(), ElementsAre("direct:laptop"));
+}
+
+TEST_F(SourceIdentityTest, RestoreKeepsAPinThatIsNewerThanTheBackup) {
+  Publish("a");
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Publish("b");
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset, 1}));
+  simulator.network().Block("laptop", "*");
+  for (MetaNode& node : metas) node.service.reset();
+  GetDisk() = backup;
+  RestartMetas();
+  Require(second.Recover());
+  Delete(1);
+  EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
 }
 
 TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {

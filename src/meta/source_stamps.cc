@@ -67,14 +67,43 @@ Task<Status> SourceStamps::CheckEndpoint(SourceIdentity identity, size_t endpoin
       endpoint_index, config_.endpoints[endpoint_index]);
 }
 
+Task<Status> SourceStamps::CheckStampLimit(size_t endpoint_index) {
+  const std::string limit = endpoint_rosters_.at(endpoint_index).current().header.stamp_limit;
+  if (limit.empty()) co_return {};
+  SourceListing listing{.prefix = GetEndpointKey(endpoint_index, ParseStamp(limit).epoch_id + "/"),
+                        .start_after = GetEndpointKey(endpoint_index, limit)};
+  const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
+  if (!page || page->empty()) co_return DiscardValue(page);
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "another cluster has written to source endpoint {} ({}) since the recovery: remove it from "
+      "the [source] table of the wrong cluster, and then use `tidepool recover` in the right one",
+      endpoint_index, config_.endpoints[endpoint_index]);
+}
+
+// A release without endpoint rosters neither refuses a takeover nor stops after one.
+Task<Result<std::string>> SourceStamps::ComputeStampLimit(size_t endpoint_index) {
+  const uint64_t epoch_number = catalog_.epoch().number;
+  if (epoch_number == 1 || endpoint_rosters_.at(endpoint_index).current().number != 0) co_return "";
+  const auto previous =
+      co_await ReadSourceRecord<EpochRecord>(source_, GetEpochPath(epoch_number - 1));
+  if (GetErrorCode(previous) == ErrorCode::kNotFound) co_return "";
+  if (!previous) co_return std::unexpected(previous.error());
+  const Result<uint64_t> sequence =
+      co_await FindLastStampSequence(source_, endpoint_index, previous->id);
+  if (!sequence) co_return std::unexpected(sequence.error());
+  co_return std::format("{}/{}", previous->id, FormatSequenceNumber(*sequence + 2));
+}
+
 // The roster is read before the epoch is verified, so an ended epoch cannot replace a later owner.
-Task<Status> SourceStamps::ClaimEndpoint(RosterStore& roster) {
+Task<Status> SourceStamps::ClaimEndpoint(RosterStore& roster, std::string stamp_limit) {
   const std::string owner_id = roster.current().header.round_epoch_id;
   if (owner_id == catalog_.epoch().id) co_return {};
   if (Status status = co_await catalog_.VerifyEpoch(); !status) co_return status;
   co_return co_await roster.Update([&](Roster& next) {
     if (next.header.round_epoch_id != owner_id) return false;
     next.header.round_epoch_id = catalog_.epoch().id;
+    next.header.stamp_limit = stamp_limit;
     return true;
   });
 }
@@ -87,6 +116,18 @@ Task<Status> SourceStamps::PollEndpointRoster(size_t endpoint_index, const EtcdC
   if (status && roster.current().header.round_epoch_id.empty())
     status = co_await ClaimEndpoint(roster);
   if (status) status = co_await RefuseTakeover(runtime_.random(), catalog_, roster, etcd);
+  // Only once, because the metadata nodes may spell the addresses differently.
+  if (!status || described_indexes_.contains(endpoint_index)) co_return status;
+  status = co_await roster.Update([&](Roster& next) {
+    wire::RosterT& header = next.header;
+    if (header.round_epoch_id != catalog_.epoch().id ||
+        (header.source_endpoints == config_.endpoints && header.round_endpoints == etcd.endpoints))
+      return false;
+    header.source_endpoints = config_.endpoints;
+    header.round_endpoints = etcd.endpoints;
+    return true;
+  });
+  if (status) described_indexes_.insert(endpoint_index);
   co_return status;
 }
 
@@ -119,6 +160,7 @@ Task<Status> SourceStamps::CheckState(const State& state) {
   const size_t endpoint_count = config_.CountEndpoints();
   const auto check_endpoint = [&](size_t index) -> Task<Status> {
     const Status status = co_await CheckEndpoint(state.identity, index);
+    if (status && index != kControlEndpointIndex) co_return co_await CheckStampLimit(index);
     if (index != kControlEndpointIndex || (!status && status.error().IsRetryable()))
       co_return status;
     // A stamp outlasts a recovery. A disk that is only old or foreign does not stop the opens.
@@ -215,8 +257,10 @@ Task<Status> SourceStamps::AdoptSource(const SourceIdentity& identity) {
     if (index == kControlEndpointIndex) co_return status;
     if (status) status = co_await CheckEndpointStamp(index);
     if (status) status = co_await endpoint_rosters_.at(index).Refresh();
-    if (status) status = co_await ClaimEndpoint(endpoint_rosters_.at(index));
-    co_return status;
+    if (!status) co_return status;
+    const Result<std::string> stamp_limit = co_await ComputeStampLimit(index);
+    if (!stamp_limit) co_return DiscardValue(stamp_limit);
+    co_return co_await ClaimEndpoint(endpoint_rosters_.at(index), *stamp_limit);
   };
   const size_t endpoint_count = config_.CountEndpoints();
   co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, adopt_endpoint);
@@ -267,6 +311,14 @@ Task<Status> SourceStamps::ReplaceOldStamps(size_t endpoint_index, SourceIdentit
     if (!status) co_return status;
   }
   co_return {};
+}
+
+Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
+                                             std::string epoch_id) {
+  const std::string prefix = GetEndpointKey(endpoint_index, "");
+  const auto keys = co_await ListSourceKeys(source, prefix + epoch_id + "/");
+  if (!keys) co_return std::unexpected(keys.error());
+  co_return keys->empty() ? 0 : ParseStamp(keys->back().substr(prefix.size())).sequence;
 }
 
 Task<Status> CheckSourceIsComplete(SourceStore& source, const SourceConfig& config) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <variant>
 
@@ -55,7 +56,10 @@ class SourceStamps {
   Task<Status> CheckEndpointStamp(size_t endpoint_index);
   // Fails with kConflict if the endpoint lacks the stamp of `identity`, or another epoch owns it.
   Task<Status> CheckEndpoint(SourceIdentity identity, size_t endpoint_index);
-  Task<Status> ClaimEndpoint(RosterStore& roster);
+  // Fails with kConflict if the endpoint has a stamp above its roster's `stamp_limit`.
+  Task<Status> CheckStampLimit(size_t endpoint_index);
+  Task<Result<std::string>> ComputeStampLimit(size_t endpoint_index);
+  Task<Status> ClaimEndpoint(RosterStore& roster, std::string stamp_limit = {});
   // Returns the error to report for the result of a check of all endpoints.
   Status RecordCheck(const Status& status);
   Task<Status> AdvanceUntilConfirmed();
@@ -71,11 +75,16 @@ class SourceStamps {
   SourceStore& source_;
   SourceIdentity identity_;
   std::map<size_t, RosterStore> endpoint_rosters_;  // By index, without the control endpoint.
+  std::set<size_t> described_indexes_;              // Whose rosters have got this node's addresses.
   Status last_check_;
   Status availability_;
   TaskGroup cleanup_task_;
   Batcher<std::monostate, void> batcher_;
 };
+
+// Returns 0 if the endpoint has no stamp of `epoch_id`.
+Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
+                                             std::string epoch_id);
 
 // Precedes a recovery, which accepts an old source. It fails with kConflict if only some endpoints
 // have the cluster's identity, because the records on the others would be lost.

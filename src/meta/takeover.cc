@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "meta/catalog_keys.h"
+#include "meta/source_stamps.h"
 
 namespace tidepool {
 namespace {
@@ -49,6 +50,66 @@ Task<Status> RequestEndpoint(const Takeover& takeover, RosterStore& roster, std:
                       header.refusing_endpoints);
 }
 
+bool AreDisjoint(const std::vector<Address>& first, const std::vector<Address>& second) {
+  return std::ranges::find_first_of(first, second) == first.end();
+}
+
+// Returns null unless `roster` names another etcd than that of `takeover`.
+std::unique_ptr<CatalogClient> OpenOwnerCatalog(const Takeover& takeover,
+                                                const wire::RosterT& roster) {
+  const EtcdConfig& etcd = takeover.config.etcd;
+  if (roster.round_endpoints.empty() || !AreDisjoint(roster.round_endpoints, etcd.endpoints))
+    return nullptr;
+  return OpenEtcdCatalog(takeover.runtime, {roster.round_endpoints, etcd.security})
+      .value_or(nullptr);
+}
+
+CatalogCondition MakeServingCondition(const EpochRecord& epoch) {
+  return {.key = kClusterKey, .value = EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})};
+}
+
+// Returns whether the endpoint has a later stamp of `epoch_id` than both the first endpoint and the
+// catalog. An interrupted change leaves a difference of one.
+Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_index,
+                                    std::string epoch_id) {
+  const Result<uint64_t> sequence =
+      co_await FindLastStampSequence(takeover.source, endpoint_index, epoch_id);
+  if (!sequence) co_return std::unexpected(sequence.error());
+  const Result<uint64_t> control_sequence =
+      co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, epoch_id);
+  if (!control_sequence) co_return std::unexpected(control_sequence.error());
+  if (*sequence <= *control_sequence + 1) co_return false;
+  const Result<CatalogEntry> entry = co_await takeover.catalog.ReadEntry(kSourceIdentityKey);
+  if (!entry) co_return std::unexpected(entry.error());
+  const StampPosition known =
+      ParseStamp(ParseSourceIdentity(entry->value).value_or(SourceIdentity{}).stamp);
+  co_return known.epoch_id != epoch_id || *sequence > known.sequence + 1;
+}
+
+Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index) {
+  if (index == kControlEndpointIndex) co_return {};
+  RosterStore roster(takeover.source, {}, index);
+  if (Status status = co_await roster.Refresh(); !status) co_return status;
+  const wire::RosterT& owner = roster.current().header;
+  const std::string owner_id =
+      owner.round_epoch_id.empty() ? takeover.epoch.id : owner.round_epoch_id;
+  const Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id);
+  if (!is_newer) co_return DiscardValue(is_newer);
+  const std::vector<Address>& endpoints = takeover.config.source.endpoints;
+  const bool is_shared = owner.source_endpoints.size() == endpoints.size() &&
+                         owner.source_endpoints[index] == endpoints[index] &&
+                         owner.source_endpoints.front() != endpoints.front() &&
+                         AreDisjoint(owner.round_endpoints, takeover.config.etcd.endpoints);
+  if (!*is_newer && !is_shared) co_return {};
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "source endpoint {} ({}) {}, so it may be another cluster's: correct the [source] table, or "
+      "take the endpoint over with `tidepool recover --accept-loss`",
+      index, endpoints[index],
+      *is_newer ? "has changes that the first endpoint and the catalog lack"
+                : "was last used with another first endpoint and another etcd");
+}
+
 }  // namespace
 
 Task<bool> Takeover::HasEtcdMoved(wire::RosterT roster) const {
@@ -75,27 +136,53 @@ Task<Status> Takeover::RequestEndpoints(bool is_serving) const {
 }
 
 Task<Status> Takeover::CheckOwnerReachesSource(wire::RosterT roster) const {
-  const std::vector<Address>& endpoints = roster.round_endpoints;
-  if (endpoints.empty() ||
-      std::ranges::find_first_of(endpoints, config.etcd.endpoints) != endpoints.end())
-    co_return {};
-  const auto owner = OpenEtcdCatalog(runtime, {endpoints, config.etcd.security});
+  const std::unique_ptr<CatalogClient> owner = OpenOwnerCatalog(*this, roster);
   if (!owner) co_return {};
-  const CatalogTransaction transaction{
-      .conditions = {{.key = kClusterKey,
-                      .value = EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})}},
-      .reads = {{.begin = kSourceOutageKey}}};
+  const CatalogTransaction transaction{.conditions = {MakeServingCondition(epoch)},
+                                       .reads = {{.begin = kSourceOutageKey}}};
   Clock& clock = runtime.clock();
   // The usual reason for a recovery is that this etcd is lost.
-  const auto before = co_await WithTimeout(clock, kTakeoverTimeout, (*owner)->Execute(transaction));
+  const auto before = co_await WithTimeout(clock, kTakeoverTimeout, owner->Execute(transaction));
   if (!before || !before->succeeded) co_return {};
   co_await clock.Sleep(kOutageReportTimeout);
-  const auto after = co_await (*owner)->Execute(transaction);
+  const auto after = co_await owner->Execute(transaction);
   if (!after || !after->succeeded || after->reads == before->reads) co_return DiscardValue(after);
   co_return MakeError(ErrorCode::kConflict,
                       "a running cluster with etcd at {::s} cannot reach its source, which may be "
                       "this one: stop its metadata nodes first, or restore their access",
-                      endpoints);
+                      roster.round_endpoints);
+}
+
+Task<> Takeover::NotifyOwner(wire::RosterT roster) const {
+  const std::unique_ptr<CatalogClient> owner = OpenOwnerCatalog(*this, roster);
+  if (!owner) co_return;
+  const CatalogTransaction transaction{.conditions = {MakeServingCondition(epoch)},
+                                       .puts = {{kClaimFenceKey, "1"}}};
+  std::ignore =
+      co_await WithTimeout(runtime.clock(), kTakeoverTimeout, owner->Execute(transaction));
+}
+
+Task<Status> Takeover::CheckOwnerCatalogIsGone(wire::RosterT roster) const {
+  const std::unique_ptr<CatalogClient> owner = OpenOwnerCatalog(*this, roster);
+  if (!owner) co_return {};
+  // One etcd can have several names, so only a key that it lacks shows another one.
+  const CatalogEntry probe{GetRefusalKey(GenerateId(runtime.random())), "1"};
+  if (const auto reply = co_await catalog.Execute({.puts = {probe}}); !reply)
+    co_return DiscardValue(reply);
+  const CatalogTransaction transaction{.conditions = {MakeServingCondition(epoch)},
+                                       .reads = {{.begin = probe.key}},
+                                       .deletes = {{.begin = kAbsentKey}}};
+  const auto reply =
+      co_await WithTimeout(runtime.clock(), kTakeoverTimeout, owner->Execute(transaction));
+  if (!reply || !reply->succeeded || reply->GetEntry(0).revision != 0) co_return {};
+  co_return MakeError(ErrorCode::kConflict, "the etcd at {::s} also has this source's catalog",
+                      roster.round_endpoints);
+}
+
+Task<Status> Takeover::CheckEndpointsMatch() const {
+  const size_t endpoint_count = config.source.CountEndpoints();
+  return ForEachConcurrently(endpoint_count, endpoint_count,
+                             [this](size_t index) { return CheckEndpointMatches(*this, index); });
 }
 
 Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& roster,

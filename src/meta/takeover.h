@@ -25,6 +25,14 @@ struct Takeover {
   // A cluster that cannot read its source still serves opens, but cannot refuse a request. This
   // fails with kConflict if the etcd that `roster` names is another one, and shows such a cluster.
   [[nodiscard]] Task<Status> CheckOwnerReachesSource(wire::RosterT roster) const;
+  // Follows the claim of the next epoch. If the etcd that `roster` names is another one and
+  // answers, its metadata nodes then serve nothing before they have read their source's roster.
+  [[nodiscard]] Task<> NotifyOwner(wire::RosterT roster) const;
+  // Fails with kConflict if the etcd that `roster` names still has the epoch, and is not `catalog`.
+  [[nodiscard]] Task<Status> CheckOwnerCatalogIsGone(wire::RosterT roster) const;
+  // Fails with kConflict if an endpoint was last used with another first endpoint and catalog, as
+  // is the original's endpoint in the table of a staging copy. The owner need not be running.
+  [[nodiscard]] Task<Status> CheckEndpointsMatch() const;
 
   Runtime& runtime;
   const MetaConfig& config;

@@ -1,11 +1,13 @@
 """A client uses one cluster, whatever its configuration names."""
 
+import json
 import shutil
 
 import pytest
 
 import tidepool
 from tests.support.cluster import wait_until
+from tests.support.etcd import run_etcdctl
 
 INVALID_ARGUMENT = 2
 CONFLICT = 5
@@ -150,21 +152,64 @@ def test_recover_refuses_a_source_that_its_running_cluster_cannot_reach(clusters
     assert new.list_versions("tokens") == [1]
 
 
-@pytest.mark.xfail(
-    strict=False,  # An election in the old etcd makes its metadata nodes wait for the source.
-    raises=AssertionError,
-    reason="a cluster that misses a takeover and cannot reach the source serves old versions",
+@pytest.mark.parametrize(
+    "paused_roles",
+    [
+        ["meta"],
+        pytest.param(
+            ["meta", "etcd"],
+            marks=pytest.mark.xfail(
+                strict=False,  # An election makes the old metadata nodes wait for the source.
+                raises=AssertionError,
+                reason="nothing informs a cluster whose etcd and source are both unreachable",
+            ),
+        ),
+    ],
+    ids="+".join,
 )
-def test_isolated_cluster_lists_no_stale_versions_after_a_takeover(clusters_of_one_source):
+def test_isolated_cluster_lists_no_stale_versions_after_a_takeover(
+    clusters_of_one_source, paused_roles, tmp_path
+):
     old, new = clusters_of_one_source
-    for node in old.get_processes("meta"):
-        node.pause()
+    for process in old.get_processes(*paused_roles):
+        process.pause()
     new.run("recover")
     new.publish("tokens", {"shard": b"2"})
-    for node in old.get_processes("meta"):
-        node.resume()
+    for process in old.get_processes(*paused_roles):
+        process.resume()
+    config = write_client_config(tmp_path, old.get_processes("meta"), 'metadata_timeout = "5s"')
 
-    assert old.run("ls", "tokens", "--versions", exit_code=None).returncode == UNAVAILABLE
+    old.run("ls", "tokens", "--versions", "--config", config, exit_code=UNAVAILABLE)
+
+
+def test_copy_of_etcd_does_not_serve_while_its_original_answers(start_cluster, tmp_path):
+    original = start_cluster("--source", tmp_path / "source", host_count=0)
+    original.publish("tokens", {"shard": b"content"})
+    original.stop("--only", "meta")
+    # After a linearizable read, this member has every write.
+    run_etcdctl([original.processes["etcd-0"]], "get", "tidepool/cluster")
+    original.stop("--only", "etcd")
+    copy = start_cluster("--source", tmp_path / "source", "--only", "etcd", host_count=0)
+    copy.stop()
+    member, *other_members = copy.get_processes("etcd")
+    shutil.rmtree(member.directory / "data")
+    shutil.copytree(original.processes["etcd-0"].directory / "data", member.directory / "data")
+    settings = json.loads(member.config_file.read_text()) | {"force-new-cluster": True}
+    member.config_file.write_text(json.dumps(settings))
+    node = copy.processes["meta-0"]
+    for other in other_members:
+        node.config_file.write_text(
+            node.config_file.read_text().replace(f", '{other.address}'", "")
+        )
+    original.start("--only", "etcd")
+    member.start()
+    node.start()
+
+    copy.run("delete", "tokens@1", exit_code=UNAVAILABLE)
+
+    assert "also has this source's catalog" in node.log_file.read_text()
+    original.start("--only", "meta")
+    assert original.run("cat", "tokens/shard").stdout == b"content"
 
 
 def test_wrong_one_of_two_addresses_is_not_used(cluster, other_cluster, dataset, tmp_path):

@@ -175,7 +175,6 @@ def replace_in_configs(cluster, old_text, new_text, *roles):
         process.config_file.write_text(process.config_file.read_text().replace(old_text, new_text))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stopped cluster cannot object")
 def test_copy_spares_an_endpoint_of_a_stopped_cluster(start_cluster):
     original, copy, store = (start_cluster("--only", "source", host_count=0) for _ in range(3))
     for cluster in (original, copy):
@@ -191,17 +190,12 @@ def test_copy_spares_an_endpoint_of_a_stopped_cluster(start_cluster):
     blobs = store.list_blobs("model")
 
     copy.start()
-    for command in ("recover", "gc"):
-        copy.run(command, exit_code=None)
+    assert "may be another cluster's" in copy.run("recover", exit_code=5).stderr
+    copy.run("gc", exit_code=None)
 
     assert store.list_blobs("model") == blobs
 
 
-@pytest.mark.xfail(
-    strict=False,  # The session ends if the kill comes 2 s after the open.
-    raises=AssertionError,
-    reason="nothing proves the exit of a client without a node",
-)
 def test_collection_does_not_wait_for_an_exited_client(start_cluster):
     cluster = start_cluster(host_count=0)
     cluster.stop("--only", "regional")
@@ -212,7 +206,7 @@ def test_collection_does_not_wait_for_an_exited_client(start_cluster):
     cluster.start("--only", "etcd")
     cluster.run("delete", "model@1")
 
-    assert cluster.run_json("gc")["held_version_count"] == 0
+    wait_until(lambda: cluster.run_json("gc")["held_version_count"] == 0)
 
 
 def test_running_client_follows_a_moved_endpoint(start_cluster):

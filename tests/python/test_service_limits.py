@@ -91,7 +91,6 @@ def copy_named_pin(member, dataset, copy_count):
         list(executor.map(write_records, itertools.batched(range(copy_count), 128)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list of pins is a single reply")
 def test_pins_that_exceed_one_reply_are_listed(start_cluster):
     cluster = start_cluster(host_count=1)
     member = cluster.processes["etcd-0"]
