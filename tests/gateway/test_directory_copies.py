@@ -1,9 +1,9 @@
 """A copy of a directory has one version, so "latest" cannot be listed."""
 
+import os
 import re
 import subprocess
 import time
-import os
 
 import pytest
 from botocore.exceptions import ClientError
