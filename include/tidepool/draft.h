@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -134,8 +135,9 @@ class Draft {
   [[nodiscard]] Result<VersionInfo> Commit(std::vector<std::string> writers = {},
                                            const CommitOptions& options = {});
 
-  // Abandons the attempt for every writer. Its blobs are collected later.
-  Status Abort();
+  // Abandons the attempt for every writer. Its blobs are collected later. Returns once the source
+  // has recorded the abort, or fails with kDeadlineExceeded after `timeout`.
+  Status Abort(std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
 
  private:
   std::shared_ptr<Impl> impl_;

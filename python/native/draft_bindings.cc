@@ -9,6 +9,9 @@
 namespace tidepool {
 namespace {
 
+// Longer than a failover between metadata nodes. A source outage delays an exception by this long.
+constexpr std::chrono::seconds kCleanupTimeout{5};
+
 void AppendData(ObjectWriter& writer, nb::handle data) {
   const BufferView view(data, PyBUF_SIMPLE);
   CallBlocking([&] { return writer.Append(view.GetBytes()); });
@@ -88,7 +91,9 @@ void BindDraft(nb::module_& module) {
       .def("preview", PreviewDraft)
       .def("finish", [](Draft& draft) { CallBlocking([&] { return draft.Finish(); }); })
       .def("commit", CommitDraft, nb::arg(), nb::arg(), nb::arg(), nb::arg().none())
-      .def("abort", [](Draft& draft) { CallBlocking([&] { return draft.Abort(); }); });
+      .def("abort", [](Draft& draft) { CallBlocking([&] { return draft.Abort(); }); })
+      .def("abort_after_failure",
+           [](Draft& draft) { CallBlocking([&] { return draft.Abort(kCleanupTimeout); }); });
 }
 
 }  // namespace tidepool

@@ -156,10 +156,17 @@ class Draft:
         return self.published
 
     def abort(self) -> None:
-        """Abandon the attempt for every writer."""
+        """Abandon the attempt for every writer. Returns once the source has recorded the abort."""
         self._is_aborted = True
         self._is_writable = False
         self._native.abort()
+
+    def _abort_after_failure(self) -> None:
+        self._is_aborted = True
+        self._is_writable = False
+        # The collector removes an abandoned draft, so the original exception takes priority.
+        with contextlib.suppress(TidepoolError):
+            self._native.abort_after_failure()
 
     def _require_files_closed(self) -> None:
         if self._refusal:
@@ -181,9 +188,7 @@ class Draft:
         elif exception_type is None:
             self.finish()
         elif self._is_single_writer:
-            # The collector removes an abandoned draft, so the original exception takes priority.
-            with contextlib.suppress(TidepoolError):
-                self.abort()
+            self._abort_after_failure()
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a Draft cannot be pickled: pass Draft.handle to Client.join_draft")

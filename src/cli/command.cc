@@ -16,7 +16,10 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 #include <iostream>
+#include <ranges>
+#include <span>
 
 #include "cli/json.h"
 #include "cli/output.h"
@@ -94,6 +97,42 @@ void ParseIntegersAsDecimal(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) ParseIntegersAsDecimal(*subcommand);
 }
 
+// An unset shell variable must select neither a default nor everything.
+void RefuseEmptyValues(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // The last transform runs before all other validators. CLI11 omits it for a flag.
+    option->transform([](const std::string& text) {
+      if (text.empty()) throw CLI::ValidationError("the value is empty");
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) RefuseEmptyValues(*subcommand);
+}
+
+// CLI11 would ignore an empty environment variable.
+void RefuseEmptyVariables(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    const char* value = std::getenv(option->get_envname().c_str());
+    if (option->empty() && value != nullptr && *value == '\0')
+      throw CLI::ValidationError(option->get_envname(), "the value is empty");
+  }
+}
+
+// Returns the arguments in reverse, as CLI11 expects. It would take the value of "--NAME=" from the
+// next argument, so an empty one is inserted.
+std::vector<std::string> PrepareArguments(std::span<char*> argv) {
+  std::vector<std::string> arguments;
+  bool is_positional = false;
+  for (const std::string_view argument : argv | std::views::drop(1)) {
+    arguments.emplace_back(argument);
+    is_positional = is_positional || argument == "--";
+    if (!is_positional && argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      arguments.emplace_back();
+  }
+  std::ranges::reverse(arguments);
+  return arguments;
+}
+
 // Gives `command` the options that precede its name.
 void InheritGlobalOptions(CLI::App& command) {
   const CLI::App* root = &command;
@@ -114,8 +153,9 @@ int RunCommandLine(CLI::App& app, int argc, char** argv) {
   app.add_option("-c,--config", "The same as after the command")->type_name("FILE");
   app.add_flag("--json", "The same as after the command");
   ParseIntegersAsDecimal(app);
+  RefuseEmptyValues(app);
   try {
-    app.parse(argc, argv);
+    app.parse(PrepareArguments({argv, argv + argc}));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
@@ -133,6 +173,7 @@ int RunCommandLine(CLI::App& app, int argc, char** argv) {
 void SetAction(CLI::App& command, std::function<Status()> action) {
   command.preparse_callback([&command](size_t) { InheritGlobalOptions(command); });
   command.callback([&command, action = std::move(action)] {
+    RefuseEmptyVariables(command);
     Status status;
     try {
       status = action().and_then(FlushOutput);
@@ -155,8 +196,7 @@ void AddClientConfigOption(CLI::App& command, std::filesystem::path& path) {
   command
       .add_option("-c,--config", path,
                   "The client.toml (default: $TIDEPOOL_CONFIG, or the cluster of 'tidepool up')")
-      ->type_name("FILE")
-      ->check(MakeValidator(ValidateNotEmpty));
+      ->type_name("FILE");
 }
 
 CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::string description) {
@@ -165,15 +205,8 @@ CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::st
       ->check(MakeValidator(ValidateDatasetName));
 }
 
-Status ValidateNotEmpty(std::string_view value) {
-  if (!value.empty()) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "the value is empty");
-}
-
 CLI::Option* AddPinOption(CLI::App& command, std::string& pin) {
-  return command.add_option("--pin", pin, "Use the version of this named pin")
-      ->type_name("NAME")
-      ->check(MakeValidator(ValidateNotEmpty));
+  return command.add_option("--pin", pin, "Use the version of this named pin")->type_name("NAME");
 }
 
 bool IsInterrupted() { return is_interrupted; }

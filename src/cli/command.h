@@ -33,9 +33,6 @@ CLI::Validator MakeValidator(Parser parse) {
   return {get_error, ""};
 }
 
-// For an option whose default must not be selected by an unset shell variable.
-Status ValidateNotEmpty(std::string_view value);
-
 // Adds the positional argument DATASET. A trailing slash, as shell completion adds, is dropped.
 CLI::Option* AddDatasetArgument(CLI::App& command, std::string& dataset, std::string description);
 

@@ -257,8 +257,7 @@ void AddDoctorCommand(CLI::App& app) {
   command
       .add_option("--node-config", arguments->node_config_path,
                   "The file of the host's node (default: node.toml beside the client.toml)")
-      ->type_name("FILE")
-      ->check(MakeValidator(ValidateNotEmpty));
+      ->type_name("FILE");
   command.add_option("--read", arguments->read_paths, "Also read one byte of it from the source")
       ->type_name("DATASET[@VERSION][/KEY]");
   command

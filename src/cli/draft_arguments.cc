@@ -33,9 +33,13 @@ Status AbandonDraft(const DraftArguments& arguments, Draft& draft, const Error& 
 Result<VersionInfo> ResolveInterruptedCommit(const DraftArguments& arguments, Draft& draft,
                                              const Error& cause) {
   DeferCancellation(kAbortTimeout);
-  if (arguments.options.attempt_token.empty() && draft.Abort())
+  const bool is_shared = !arguments.options.attempt_token.empty();
+  if (!is_shared && draft.Abort(kAbortTimeout / 2))
     return AddContext(cause, "nothing was published");
   Result<VersionInfo> version = draft.Commit(arguments.committed_writers);
+  // During a source outage, only the catalog has the abort.
+  if (!is_shared && GetErrorCode(version) == ErrorCode::kConflict)
+    return AddContext(cause, "nothing was published");
   if (GetErrorCode(version) != ErrorCode::kCancelled) return version;
   return MakeError(ErrorCode::kUnavailable,
                    "the interrupted commit may still take effect: see `tidepool ls {} --versions`",
@@ -76,8 +80,7 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
       .add_option("--base", arguments.base_version,
                   "Start with the objects of this version, and upload only what differs. Only "
                   "'latest' keeps the changes of later versions")
-      ->type_name("VERSION")
-      ->check(MakeValidator(ValidateNotEmpty));
+      ->type_name("VERSION");
   command.add_flag("--checkpoint", options.is_checkpoint,
                    "Also fill the caches, for a fast restart");
   CLI::Option* draft = command
@@ -105,8 +108,6 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
                             ->allow_extra_args(false)
                             ->needs(writer)
                             ->excludes(no_commit);
-  for (CLI::Option* option : {draft, attempt, writer})
-    option->check(MakeValidator(ValidateNotEmpty));
   for (CLI::Option* option : {attempt, writer, no_commit, commit}) option->group("MANY WRITERS");
 }
 

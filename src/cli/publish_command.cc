@@ -69,7 +69,6 @@ void AddPublishCommand(CLI::App& app) {
   command
       .add_option("DIRECTORY", arguments->directory,
                   "Each file below it becomes an object, whose key is its relative path")
-      ->check(MakeValidator(ValidateNotEmpty))
       ->required();
   command.add_option("--prefix", arguments->key_prefix, "Put the keys below this key directory");
   command.add_option("--remove", arguments->removed_keys, "Omit an object of the base; repeatable")

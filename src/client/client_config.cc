@@ -48,7 +48,14 @@ std::filesystem::path GetDefaultDataDirectory() {
 
 Result<std::filesystem::path> FindClientConfig(const std::filesystem::path& explicit_path) {
   std::filesystem::path path = explicit_path;
-  if (path.empty()) path = GetEnvironmentPath("TIDEPOOL_CONFIG");
+  if (const char* value = std::getenv("TIDEPOOL_CONFIG"); path.empty() && value != nullptr) {
+    path = value;
+    if (path.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "TIDEPOOL_CONFIG is empty: set it to the path of a client.toml, or unset it "
+                       "to use the cluster of `tidepool up`");
+    }
+  }
   if (path.empty()) path = GetDefaultDataDirectory() / "client.toml";
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) path /= "client.toml";

@@ -196,6 +196,11 @@ Result<VersionInfo> Draft::Commit(std::vector<std::string> writers, const Commit
   });
 }
 
-Status Draft::Abort() { return impl_->writer.Run(std::mem_fn(&DraftWriter::Abort)); }
+Status Draft::Abort(std::optional<std::chrono::nanoseconds> timeout) {
+  return impl_->writer.Run([&](DraftWriter& writer) {
+    if (!timeout) return writer.Abort();
+    return WithTimeout(writer.context().runtime.clock(), *timeout, writer.Abort());
+  });
+}
 
 }  // namespace tidepool

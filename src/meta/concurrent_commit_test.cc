@@ -51,23 +51,29 @@ TEST(RebaseInterleavingTest, SurvivesTheCollectionOfItsBaseAtAnyStep) {
 // The draft expects the version that is collected, and pins it only with the base `latest`.
 TEST(RebaseInterleavingTest, CollectionOfTheExpectedVersionAtAnyStepDamagesNothing) {
   for (const auto base : {std::optional(kLatestVersion), std::optional<uint64_t>()}) {
+    std::set<uint64_t> replacement_numbers;
     for (size_t step_count = 0;; ++step_count) {
       TestCluster cluster;
       cluster.Publish("old");
       cluster.Require(cluster.second.SetRetention(kDataset, 1));
       const DraftInfo draft = cluster.PrepareDraft("rebased", base);
+      uint64_t replacement = 0;
       const auto result = cluster.InterleaveAtStep(step_count, Commit(cluster.first, draft), [&] {
-        cluster.Publish("replacement");
+        replacement = cluster.Publish("replacement");
         cluster.Collect();
       });
       if (!result) break;
-      if (base || result->has_value()) {
-        EXPECT_EQ(result->value().object_count, 2 * kObjectsPerDraft) << step_count;
+      replacement_numbers.insert(replacement);
+      // Only a commit without a base and without a number yet can lose its expected version.
+      if (base || replacement == 3) {
+        ASSERT_THAT(*result, IsOk()) << step_count;
+        EXPECT_EQ((*result)->object_count, 2 * kObjectsPerDraft) << step_count;
       } else {
-        EXPECT_THAT(*result, FailsWith(ErrorCode::kConflict)) << step_count;
+        ASSERT_THAT(*result, FailsWith(ErrorCode::kConflict)) << step_count;
       }
       EXPECT_TRUE(cluster.IsReadable(result->has_value() ? 3 : 2)) << step_count;
     }
+    EXPECT_THAT(replacement_numbers, ElementsAre(2, 3));
   }
 }
 
@@ -257,6 +263,60 @@ TEST_F(RebaseTest, ExpectationOfACollectedVersionConflicts) {
   Delete(1);
   Collect();
   EXPECT_THAT(Run(Commit(client, draft, {})), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(RebaseTest, CommitWithoutChangesAndBaseIsRefused) {
+  const auto commit_empty_draft = [&] {
+    return Run(Commit(client, PrepareChange(*this, std::nullopt, "none", 0)));
+  };
+  EXPECT_THAT(commit_empty_draft(), FailsWith(ErrorCode::kInvalidArgument));
+  const uint64_t number = Publish("retained");
+  Require(client.SetRetention(kDataset, 1));
+  EXPECT_THAT(commit_empty_draft(), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(number));
+}
+
+// Lets a started commit of `draft` on node 0 lose a race during a source outage, and returns once
+// it has a reservation.
+void WaitForReservationAfterOutage(TestCluster& cluster, const DraftInfo& draft) {
+  Breakpoint& breakpoint = cluster.metas[0].breakpoint;
+  breakpoint.Arm(16);  // Within the merge.
+  while (!breakpoint.is_hit()) cluster.simulator.RunFor(1ms);
+  breakpoint.is_source_silent = true;
+  breakpoint.Resume();
+  cluster.simulator.RunFor(20s);
+  cluster.Publish("winner", kLatestVersion);
+  breakpoint.is_source_silent = false;
+  breakpoint.Resume();
+  const TimePoint deadline = cluster.simulator.clock().Now() + 1s;
+  while (!cluster.etcd.data.entries.at(GetDatasetHeadKey(kDataset)).value.contains(draft.attempt)) {
+    ASSERT_LT(cluster.simulator.clock().Now(), deadline);
+    cluster.simulator.RunFor(100us);
+  }
+}
+
+TEST_F(RebaseTest, RefusedCommitReleasesItsReservation) {
+  Publish("first");
+  const DraftInfo draft = PrepareDraft("refused", kLatestVersion);
+  const ManifestRoot fragment = WriteFragment(draft, "omitted");
+  const auto commit = Start(Commit(first, draft));
+  WaitForReservationAfterOutage(*this, draft);
+  metas[0].breakpoint.Arm(0);
+  Require(second.FinishWriter(kDataset, draft.attempt, "omitted", fragment));
+  metas[0].breakpoint.Resume();
+  EXPECT_THAT(Await(commit), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(Run(WithTimeout(simulator.clock(), 2s, Commit(second, PrepareDraft("next")))),
+              IsOk());
+}
+
+TEST_F(RebaseTest, SourceOutageDoesNotExtendTheReservationOfAPausedCommit) {
+  Publish("first");
+  const DraftInfo draft = PrepareDraft("paused", kLatestVersion);
+  Start(Commit(first, draft));
+  WaitForReservationAfterOutage(*this, draft);
+  metas[0].breakpoint.Arm(0);
+  EXPECT_THAT(Run(WithTimeout(simulator.clock(), 10s, Commit(second, PrepareDraft("next")))),
+              IsOk());
 }
 
 TEST_F(RebaseTest, RebaseConflictsOnceItsExpectedVersionIsCollected) {

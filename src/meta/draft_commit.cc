@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kFragmentAuditConcurrency = 128;
 constexpr Duration kReservationPollInterval = 5ms;
+// The first lost merge may have been slow only because of a source outage.
+constexpr Duration kMaxFirstReservation = 5s;
 constexpr Duration kMaxReservation = 60s;
 constexpr size_t kMaxRefusedRequestCount = 64;
 
@@ -125,8 +127,13 @@ Status CheckExpectedVersionExists(const DraftRecord& draft, const CommitVersions
 Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
                               const CommitVersions& versions, CommitInputs& inputs,
                               const MergedManifest& manifest) {
-  // Retention would delete a real version in favor of an empty one.
-  if (!inputs.parent && manifest.totals.object_count == 0) {
+  const bool has_changes =
+      std::ranges::any_of(inputs.fragments, [](const WriterFragment& fragment) {
+        return GetFragmentTotals(fragment.root) != ManifestTotals();
+      });
+  // Retention would delete a real version in favor of an empty one, or of a rebased duplicate.
+  if ((!inputs.parent && manifest.totals.object_count == 0) ||
+      (draft.base_version == 0 && !has_changes)) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "no writer has objects, and it has no base version");
   }
@@ -160,11 +167,21 @@ Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitR
   return {};
 }
 
+// Returns the reservation of `attempt`, whose merge on `state` lost a race after `elapsed`.
+CommitReservation MakeReservation(const DatasetState& state, const std::string& attempt,
+                                  Duration elapsed) {
+  const Duration limit =
+      state.head.reservation.attempt == attempt ? kMaxReservation : kMaxFirstReservation;
+  return {attempt, std::min(2 * elapsed, limit) / 1ms};
+}
+
 // A refusal is final: a delayed duplicate of `request` must not apply the draft later.
 std::unexpected<Error> RefuseRequest(DatasetTransaction& transaction, DraftRecord draft,
                                      const wire::CommitRequestT& request, Error error) {
   // A directory source reports a shortage of descriptors or memory in this way.
   if (error.code == ErrorCode::kIoError) error.code = ErrorCode::kUnavailable;
+  if (transaction.state().head.reservation.attempt == request.attempt)
+    transaction.MutateHead().reservation = {};
   std::vector<std::string>& ids = draft.refused_request_ids;
   if (!error.IsRetryable() && ValidateId("request id", request.request_id) &&
       !std::ranges::contains(ids, request.request_id)) {
@@ -420,9 +437,8 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
       return false;
     }
     if (IsStale(versions, current, **draft)) {
-      const Duration elapsed = context_.runtime.clock().Now() - start;
-      transaction.MutateHead().reservation = {request.attempt,
-                                              std::min(2 * elapsed, kMaxReservation) / 1ms};
+      transaction.MutateHead().reservation =
+          MakeReservation(state, request.attempt, context_.runtime.clock().Now() - start);
       return false;
     }
     if (!manifest) return RefuseRequest(transaction, **open_draft, request, manifest.error());

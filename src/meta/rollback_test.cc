@@ -379,6 +379,21 @@ TEST_F(RollbackTest, CollectedDraftDoesNotCommit) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
 }
 
+TEST_F(RollbackTest, AbortedDraftDoesNotCommit) {
+  const DraftInfo draft = PrepareDraft("aborted");
+  const CatalogData snapshot = etcd.data;
+  metas[0].breakpoint.is_source_silent = true;
+  EXPECT_FALSE(Run(first.AbortDraft(kDataset, draft.attempt)));
+  EXPECT_THAT(Run(second.Commit(kDataset, draft.attempt, {"main"})),
+              FailsWith(ErrorCode::kConflict));
+  Require(second.AbortDraft(kDataset, draft.attempt));
+  RollBackWithoutEvidence(snapshot);
+  EXPECT_THAT(Run(second.Commit(kDataset, draft.attempt, {"main"})),
+              FailsWith(ErrorCode::kUnavailable));
+  Require(second.Recover());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
+}
+
 TEST_F(RollbackTest, RestartedNodeReleasesAPinThatTheRollbackBroughtBack) {
   const ReadPlan plan = Require(reader.Open({kDataset}));
   const CatalogData snapshot = etcd.data;

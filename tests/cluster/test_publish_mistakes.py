@@ -189,6 +189,13 @@ def test_empty_pin_name_does_not_select_latest(cluster, client, retained_dataset
         client.open(retained_dataset, pin="")
 
 
+def test_empty_dataset_releases_no_pin(cluster, retained_dataset):
+    cluster.run("pin", "create", retained_dataset, retained_dataset)
+    cluster.run("pin", "release", "", retained_dataset, exit_code=2)
+    cluster.run("pin", "release", f"{retained_dataset}@", retained_dataset, exit_code=2)
+    cluster.run("pin", "release", retained_dataset, retained_dataset)
+
+
 def test_python_publish_refuses_the_same_mistakes(client, retained_dataset, tmp_path):
     with pytest.raises(tidepool.InvalidArgumentError, match="attempt_token"):
         client.publish(retained_dataset, draft="step", attempt_token="")

@@ -57,6 +57,45 @@ def test_usage_errors_refer_to_help(arguments):
 
 
 @pytest.mark.parametrize(
+    "arguments",
+    [
+        ["down", "--data-dir", ""],
+        ["down", "--only", ""],
+        ["down", "--data-dir=", "--only=meta"],
+        ["--config", "", "gc"],
+        ["gateway", "--config", ""],
+        ["ls", ""],
+        ["pin", "list", ""],
+        ["pin", "release", "--host", ""],
+        ["cat", "tokens/key", "--range", ""],
+        ["get", "tokens", ""],
+        ["publish", "tokens", ".", "--base=latest", "--mirror", "--prefix", ""],
+        ["publish", "tokens", ".", "--prefix=", "--base=latest"],
+        [
+            *("import", "tokens", ".", "--draft=a", "--attempt=a", "--writer=1", "--no-commit"),
+            *("--shard-count=2", "--shard-index", ""),
+        ],
+    ],
+    ids=" ".join,
+)
+def test_empty_argument_selects_no_default(tmp_path, monkeypatch, arguments):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.delenv("TIDEPOOL_CONFIG", raising=False)
+    assert "the value is empty" in run_tidepool(*arguments, exit_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("command", "variable"),
+    [("gc", "TIDEPOOL_CONFIG"), ("gateway", "TIDEPOOL_GATEWAY_ACCESS_KEY_ID")],
+)
+def test_empty_variable_selects_no_default(tmp_path, monkeypatch, command, variable):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.delenv("TIDEPOOL_CONFIG", raising=False)
+    monkeypatch.setenv(variable, "")
+    assert re.search(f"{variable}.* is empty", run_tidepool(command, exit_code=2).stderr)
+
+
+@pytest.mark.parametrize(
     ("command", "text", "message"),
     [
         ("node", '[cache]\nmemory_size = "lots"', ':2: cache.memory_size = "lots"'),

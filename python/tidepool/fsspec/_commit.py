@@ -230,10 +230,8 @@ class PendingCommit:
                 named_draft._refusal = "a transaction that changed it was rolled back: start again"
         self._changes, self.reads, self.named_drafts, self._start_frames = {}, {}, set(), set()
         if draft:
-            # The collector removes an abandoned draft, so the original exception takes priority.
-            with contextlib.suppress(TidepoolError):
-                if not draft.published:
-                    draft.abort()
+            if not draft.published:
+                draft._abort_after_failure()
             advance_write_stamp(f"{draft.dataset}@latest")
 
     def __enter__(self) -> Self:
