@@ -6,6 +6,6 @@
 - **Cause:** Only a collection wrote an aborted draft's record to the source, so nothing showed the rollback
   until then.
 - **Fix:** A new attempt writes the record of the one that it fences before it is acknowledged.
-- **Cost:** One source write for each reuse of an open draft's name. Such a rollback needs `recover`. An
-  explicit abort must work while the source is down, so it is still recorded only by the next collection.
+- **Cost:** One source write for each reuse of an open draft's name. Such a rollback needs `recover`.
+  Explicit aborts [followed later](bug-aborted-draft-commits-after-etcd-rollback.md).
 - **Test:** `LateRequestTest.FencedAttemptStaysFencedAfterARollback`.
