@@ -19,6 +19,16 @@ std::string FormatChecksumField(std::string_view covered_text) {
   return std::format("{}{:016x}\"}}", kChecksumField, ComputeHash64(AsBytes(covered_text)));
 }
 
+// Returns whether the last dataset of `paths` follows one whose name starts with its own. MinIO
+// ends a listing early if that skips keys there: see S3Backend::List.
+bool FollowsLongerName(const std::vector<RecordPath>& paths) {
+  const std::string& dataset = paths.back().dataset;
+  for (const RecordPath& path : paths | std::views::reverse) {
+    if (path.dataset != dataset) return path.dataset.starts_with(dataset);
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<RecordPath> ParseRecordPath(std::string_view text) {
@@ -79,7 +89,7 @@ Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const
       if (!paths.empty() && get_identity(paths.back()) == get_identity(*path)) paths.pop_back();
       paths.push_back(std::move(*path));
     }
-    if (!skip || listing.is_finished || page->empty()) continue;
+    if (!skip || listing.is_finished || page->empty() || FollowsLongerName(paths)) continue;
     RecordPath next{paths.back().dataset, paths.back().kind};
     next.id = co_await skip(paths.back());
     if (next.id > paths.back().id)

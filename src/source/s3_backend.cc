@@ -122,6 +122,13 @@ class S3Backend final : public SourceBackend {
     target.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", listing.prefix}};
     if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
     std::vector<SourceObject> objects;
+    // With only start-after=NAME/..., MinIO counts the earlier keys of NAME-SUFFIX/ against
+    // max-keys, and reports a short page as the last one.
+    if (!listing.start_after.empty() && listing.start_after == listing.cursor.last_key) {
+      if (listing.cursor.continuation_token.empty()) co_return objects;
+      target.query["continuation-token"] = listing.cursor.continuation_token;
+    }
+    std::string token;
     // A truncated S3 page may hold fewer keys than requested, or none.
     while (objects.size() < listing.page_size) {
       target.query["max-keys"] =
@@ -134,9 +141,12 @@ class S3Backend final : public SourceBackend {
         objects.push_back(
             {std::move(object.key), object.size, object.modification_time, std::move(object.etag)});
       }
-      if (!page->continuation) break;
-      target.query["continuation-token"] = *page->continuation;
+      token = page->continuation.value_or("");
+      if (token.empty()) break;
+      target.query["continuation-token"] = token;
     }
+    listing.cursor.continuation_token = std::move(token);
+    listing.cursor.last_key = objects.empty() ? "" : objects.back().key;
     co_return objects;
   }
 

@@ -74,6 +74,9 @@ struct ListingCursor {
   uint64_t id = 0;  // Random. It names the cursor that `tidepool source` keeps for the listing.
   // The directories that contain the listing's position.
   std::map<std::string, std::vector<DirectoryEntry>> open_directories;
+  // An S3 store's token for the page that follows `last_key`. It is empty if there is no such page.
+  std::string continuation_token;
+  std::string last_key;
 };
 
 // The position of a listing in byte order of keys, which SourceStore::List advances.

@@ -1,0 +1,54 @@
+"""Listings of MinIO whose first page ends in NAME/, which sorts after NAME-SUFFIX/."""
+
+import concurrent.futures
+import json
+import shutil
+
+import tidepool
+
+KEY_COUNTS = {"model-ema": 990, "model": 40, "tokens": 1}
+
+
+def put_objects(minio, bucket, objects):
+    client = minio.make_client()
+
+    def put_object(key):
+        client.put_object(Bucket=bucket, Key=key, Body=objects[key])
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(put_object, objects))
+
+
+def test_recover_lists_every_record(start_cluster, minio):
+    bucket, client = minio.create_bucket(), minio.make_client()
+    cluster = start_cluster(
+        "--source", f"s3://{bucket}", host_count=0, environment=minio.environment
+    )
+    for dataset in KEY_COUNTS:
+        cluster.publish(dataset, {"shard": b"1"})
+    cluster.stop()
+    for member in cluster.get_processes("etcd"):
+        shutil.rmtree(member.directory / "data")
+    epoch = json.load(client.get_object(Bucket=bucket, Key="control/epochs/000000000001")["Body"])
+    # A recovery lists the records of aborted drafts, and does not read them.
+    draft_records = {
+        f"control/{epoch['id']}/datasets/{dataset}/drafts/{index:032x}.2": b""
+        for dataset, count in KEY_COUNTS.items()
+        for index in range(count)
+    }
+    put_objects(minio, bucket, draft_records)
+    cluster.start()
+
+    assert cluster.run_json("recover")["version_count"] == len(KEY_COUNTS)
+
+
+def test_import_lists_every_object(start_cluster, minio):
+    bucket = minio.create_bucket()
+    keys = [f"{name}/{index:04}" for name, count in KEY_COUNTS.items() for index in range(count)]
+    put_objects(minio, bucket, {f"input/{key}": b"1" for key in keys})
+    cluster = start_cluster(host_count=0, environment=minio.environment)
+
+    cluster.run("import", "corpus", f"s3://{bucket}/input", "--copy")
+
+    with tidepool.Client(cluster.client_config).open("corpus") as version:
+        assert list(version.list_keys()) == keys
