@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "meta/record_verification.h"
-#include "source/source_identity.h"
 
 namespace tidepool {
 namespace {
@@ -14,7 +13,7 @@ namespace {
 constexpr const char* kCompletionName = "complete";
 
 std::string GetIndexPrefix(uint64_t epoch_number) {
-  return std::format("{}{}-", kRecordIndexPrefix, epoch_number);
+  return std::format("control/index/{}-", epoch_number);
 }
 
 std::string GetIndexKey(const EpochRecord& epoch, std::string_view name) {
@@ -27,7 +26,14 @@ std::string GetEntryKey(const EpochRecord& epoch, const RecordPath& path) {
 }
 
 Task<Status> PutEmptyObject(SourceStore& source, std::string key) {
-  return source.Put(std::move(key), {}, {.urgency = {.priority = Priority::kDemand}});
+  return source.Put(std::move(key), {},
+                    {.urgency = {.priority = Priority::kDemand}, .needs_identity = true});
+}
+
+Task<Result<bool>> HasObject(SourceStore& source, std::string key) {
+  const Result<SourceObject> object = co_await source.Stat({.key = key});
+  if (GetErrorCode(object) == ErrorCode::kNotFound) co_return false;
+  co_return object.transform([](const SourceObject&) { return true; });
 }
 
 Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
@@ -59,9 +65,10 @@ Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
 }
 
 Task<Result<bool>> IsEpochIndexed(SourceStore& source, const EpochRecord& epoch) {
-  const Result<SourceObject> marker = co_await source.Stat({.key = GetIndexMarkerPath(epoch)});
-  if (GetErrorCode(marker) == ErrorCode::kNotFound) co_return false;
-  co_return marker.transform([](const SourceObject&) { return true; });
+  const Result<bool> has_marker = co_await HasObject(source, GetIndexMarkerPath(epoch));
+  if (!has_marker.value_or(false)) co_return has_marker;
+  // The marker may be that of a discarded epoch with the same number.
+  co_return co_await HasObject(source, GetIndexKey(epoch, kCompletionName));
 }
 
 Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const DatasetCache& cache) {
@@ -88,7 +95,7 @@ Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
                                                       const EpochRecord& epoch) {
   if (const Status status = co_await CheckEpochIsLatest(source, epoch); !status)
     co_return std::unexpected(status.error());
-  const Result<bool> is_indexed = co_await IsEpochIndexed(source, epoch);
+  const Result<bool> is_indexed = co_await HasObject(source, GetIndexMarkerPath(epoch));
   if (!is_indexed) co_return std::unexpected(is_indexed.error());
   const std::string prefix = GetIndexKey(epoch, "");
   const auto keys = co_await ListSourceKeys(source, prefix);

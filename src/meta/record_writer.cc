@@ -73,8 +73,8 @@ void ApplyRetention(DatasetTransaction& transaction) {
 template <typename Record>
 Task<Status> CreateDatasetRecord(SourceStore& source, const EpochRecord& epoch, std::string dataset,
                                  Record record) {
-  co_return DiscardValue(
-      co_await CreateSourceRecord(source, GetRecordPath(dataset, record).Format(epoch), record));
+  co_return DiscardValue(co_await CreateSourceRecord(
+      source, GetRecordPath(dataset, record).Format(epoch), record, /*needs_identity=*/true));
 }
 
 // The index must not prevent the deletions that empty a full source.
@@ -181,6 +181,9 @@ Task<Status> RecordWriter::FinalizeListedChanges(std::string dataset,
 }
 
 Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Changes& changes) {
+  // A recovery trusts every record, so none may reach a restored backup. This also loads the newest
+  // stamp, which each write then requires.
+  if (Status checked = co_await stamps_.CheckControlEndpoint(); !checked) co_return checked;
   std::vector<Task<Status>> writes;
   writes.reserve(changes.versions.size() + changes.pins.size() + 1);
   std::vector<RecordPath> paths;
@@ -220,7 +223,8 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
 
 Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord version) {
   const std::string path = GetRecordPath(dataset, version).Format(catalog_.epoch());
-  const Result<VersionRecord> stored = co_await CreateSourceRecord(source_, path, version);
+  const Result<VersionRecord> stored =
+      co_await CreateSourceRecord(source_, path, version, /*needs_identity=*/true);
   if (stored && (stored->attempt != version.attempt ||
                  stored->delete_request_id != version.delete_request_id)) {
     co_return co_await catalog_.MarkOutdated(std::format("{} is from another request", path));

@@ -79,16 +79,18 @@ Task<Result<Record>> ReadSourceRecord(SourceStore& source, std::string path) {
 
 template <typename Record>
 Task<Status> WriteSourceRecord(SourceStore& source, std::string path, const Record& record,
-                               bool if_absent = false) {
+                               SourcePutOptions options = {}) {
+  options.urgency.priority = Priority::kDemand;
   return source.Put(std::move(path),
-                    {Buffer::FromString(AppendRecordChecksum(EncodeRecord(record)))},
-                    {.if_absent = if_absent, .urgency = {.priority = Priority::kDemand}});
+                    {Buffer::FromString(AppendRecordChecksum(EncodeRecord(record)))}, options);
 }
 
 // Writes `record` unless `path` exists. Returns the record that is durably stored there.
 template <typename Record>
-Task<Result<Record>> CreateSourceRecord(SourceStore& source, std::string path, Record record) {
-  const Status status = co_await WriteSourceRecord(source, path, record, /*if_absent=*/true);
+Task<Result<Record>> CreateSourceRecord(SourceStore& source, std::string path, Record record,
+                                        bool needs_identity = false) {
+  const Status status = co_await WriteSourceRecord(
+      source, path, record, {.if_absent = true, .needs_identity = needs_identity});
   if (status) co_return record;
   if (status.error().code != ErrorCode::kAlreadyExists) co_return AddContext(status.error(), path);
   co_return co_await ReadSourceRecord<Record>(source, std::move(path));

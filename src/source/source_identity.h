@@ -24,7 +24,6 @@ namespace tidepool {
 inline constexpr std::string_view kControlPrefix = "control/";
 inline constexpr size_t kControlEndpointIndex = 0;
 inline constexpr std::string_view kEndpointsPrefix = "control/endpoints/";
-inline constexpr std::string_view kRecordIndexPrefix = "control/index/";
 inline constexpr uint64_t kStampsPerInterval = 256;
 
 // The parts of SourceIdentity::stamp that order it. The sequence of an empty stamp is 0.

@@ -88,8 +88,8 @@ class RetryingSourceStore final : public SourceStore {
     Status status = co_await target->endpoint->writes.RunWithRetries(
         MakeBoundedPolicy(options.urgency), [&]() -> Task<Status> {
           ++attempt_count;
-          if (may_have_restarted) {
-            const Status checked = MakeMismatchRetryable(co_await CheckDiskOfBlob(key));
+          if (options.needs_identity || (may_have_restarted && !key.starts_with(kControlPrefix))) {
+            const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
             if (!checked && checked.error().IsRetryable()) co_return checked;
           }
           const Status written = co_await target->backend().Put(target->key, parts, options);
@@ -187,9 +187,12 @@ class RetryingSourceStore final : public SourceStore {
 
   // Precedes an attempt, because a retry may reach a server that has restarted on another disk.
   Task<Status> CheckDiskOfBlob(const std::string& key) {
-    // An index entry must reach only the disk that has its record.
-    const bool is_exempt = key.starts_with(kControlPrefix) && !key.starts_with(kRecordIndexPrefix);
-    if (identity_.stamp.empty() || is_exempt) co_return {};
+    if (key.starts_with(kControlPrefix)) co_return {};
+    co_return co_await CheckDiskOfKey(key);
+  }
+
+  Task<Status> CheckDiskOfKey(const std::string& key) {
+    if (identity_.stamp.empty()) co_return {};
     const SourceConfig& config = router_->config();
     co_return co_await CheckEndpointIdentity(*this, config, identity_,
                                              GetEndpointIndex(key, config.CountEndpoints()));

@@ -61,6 +61,8 @@ struct SourcePutOptions {
   // Fails with kAlreadyExists if the key exists, in which case the existing object is durable.
   bool if_absent = false;
   Urgency urgency = {.priority = Priority::kPublish};
+  // Each attempt first checks that the endpoint has the identity from SetIdentity.
+  bool needs_identity = false;
   // Set by AddWriteProbes. A store that rejects a wrong checksum gives kChecksumMismatch.
   UploadChecksum checksum = UploadChecksum::kCrc64;
   bool declares_wrong_checksum = false;

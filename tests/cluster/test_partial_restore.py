@@ -1,5 +1,6 @@
 """`tidepool recover` and `tidepool gc` on a source whose records are incomplete or damaged."""
 
+import json
 import re
 import shutil
 
@@ -112,6 +113,20 @@ def test_index_covers_a_recovered_epoch(cluster, source, pattern):
     assert_recover_is_refused_without(cluster, source, pattern)
 
 
+def test_previous_epoch_restores_a_backup_that_was_taken_during_a_recovery(cluster, source):
+    cluster.run("recover")
+    wait_for_index(source, epoch_number=2)
+    epoch_path = source / "control/epochs/000000000002"
+    shutil.rmtree(source / "control" / json.loads(epoch_path.read_text())["id"])
+    cluster.run("recover", exit_code=5)
+
+    epoch_path.unlink()
+    cluster.run("recover", "--accept-loss")
+
+    assert_model_is_intact(cluster)
+    cluster.run("recover")
+
+
 def test_accept_loss_omits_only_the_missing_record(cluster, source):
     (path,) = source.glob("control/*/datasets/model/versions/*3.1")
     path.unlink()
@@ -122,6 +137,30 @@ def test_accept_loss_omits_only_the_missing_record(cluster, source):
     assert cluster.publish("model", {"weights": b"4"}) == 4
     cluster.run("recover")
     assert cluster.list_versions("model") == [2, 4]
+
+
+@pytest.mark.parametrize("command", ["delete model@2", "retention model --keep 1"])
+def test_pending_change_does_not_reach_a_restored_backup(start_cluster, source, tmp_path, command):
+    cluster = start_cluster("--source", source, host_count=0)
+    for content in (b"1", b"2"):
+        cluster.publish("model", {"weights": content})
+    cluster.stop("--only", "meta")
+    shutil.copytree(source, tmp_path / "backup")
+    cluster.start()
+    cluster.publish("model", {"weights": b"lost"})
+    config = tmp_path / "client.toml"
+    config.write_text(f'metadata_timeout = "3s"\n{cluster.client_config.read_text()}')
+    for process in cluster.get_processes("meta"):
+        process.pause()
+    source.rename(tmp_path / "lost")
+    (tmp_path / "backup").rename(source)
+    for process in cluster.get_processes("meta"):
+        process.resume()
+    cluster.run(*command.split(), "--config", config, exit_code=75)
+
+    cluster.run("recover")
+
+    assert cluster.list_versions("model") == [1, 2]
 
 
 def test_catalog_replaces_damaged_records_without_a_checksum(cluster, source):

@@ -7,7 +7,6 @@ import pytest
 from tests.support.etcd import run_etcdctl
 from tests.support.trees import write_tree
 
-
 LOST_TOKEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has the token")
 
 

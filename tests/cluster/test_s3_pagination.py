@@ -6,7 +6,7 @@ import shutil
 
 import tidepool
 
-KEY_COUNTS = {"model-ema": 990, "model": 40, "tokens": 1}
+KEY_COUNTS = {"model-ema": 950, "model": 200, "tokens": 1}
 
 
 def put_objects(minio, bucket, objects):
@@ -46,7 +46,9 @@ def test_import_lists_every_object(start_cluster, minio):
     bucket = minio.create_bucket()
     keys = [f"{name}/{index:04}" for name, count in KEY_COUNTS.items() for index in range(count)]
     put_objects(minio, bucket, {f"input/{key}": b"1" for key in keys})
-    cluster = start_cluster(host_count=0, environment=minio.environment)
+    cluster = start_cluster(
+        f"--import-root=s3://{bucket}", host_count=0, environment=minio.environment
+    )
 
     cluster.run("import", "corpus", f"s3://{bucket}/input", "--copy")
 
