@@ -6,8 +6,9 @@
 - **Cause:** The mount looked only for a pending SIGKILL, which a signal with a core dump does not set. A request from another
   namespace has no process id.
 - **Fix:** Any pending signal with a core dump counts, unless it is blocked, ignored or caught. The other namespace remains open.
-- **Rejected:** FUSE_INTERRUPT, without a trial. The kernel sends none for a direct read, and sends one for a caught signal too,
-  which would fail a healthy program's `stat`.
+- **Failed attempt:** For requests without a process id, FUSE_INTERRUPT ended the wait with `EINTR`. That needs libfuse's `intr` option,
+  and `FUSE_CAP_ASYNC_DIO` off for direct reads. Every reader could then be killed. But an interrupt does not name its signal: after a
+  caught SIGALRM with `SA_RESTART`, `os.path.exists` returned `False` for an existing file. That wrong answer is worse than the wait.
 - **Cost:** None.
 - **Test:** `test_mount.py::test_blocked_reader_can_be_killed`, and `test_blocked_reader_outside_the_pid_namespace_can_be_killed`,
   which is expected to fail.
