@@ -225,7 +225,9 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
   releases.reserve(indexes_by_group_id.size());
   for (const auto& [id, indexes] : indexes_by_group_id) {
     std::vector keys = {GetPinGroupKey(request.dataset, id)};
-    if (request.is_forced) keys.push_back(GetReleasedGroupKey(id));
+    // A full catalog accepts only deletions.
+    if (request.is_forced && !context_.space.usage().has_alarm)
+      keys.push_back(GetReleasedGroupKey(id));
     releases.push_back(context_.datasets.UpdateKeys(
         request.dataset, keys,
         [keys, indexes, boot_ids = request.boot_ids,

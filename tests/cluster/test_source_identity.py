@@ -4,6 +4,7 @@ import os
 import shutil
 import stat
 import subprocess
+import sys
 
 import pytest
 
@@ -196,11 +197,19 @@ def test_copy_spares_an_endpoint_of_a_stopped_cluster(start_cluster):
     assert store.list_blobs("model") == blobs
 
 
-def test_collection_does_not_wait_for_an_exited_client(start_cluster):
+READER_COMMANDS = {
+    "cli": ["tidepool", "cat", "model/weights"],
+    "python": [sys.executable, "-c", "import tidepool; version = tidepool.connect().open('model')"],
+}
+
+
+@pytest.mark.parametrize("reader", READER_COMMANDS)
+def test_collection_does_not_wait_for_an_exited_client(start_cluster, reader):
     cluster = start_cluster(host_count=0)
     cluster.stop("--only", "regional")
     cluster.publish("model", {"weights": b"1"})
-    cluster.run("cat", "model/weights")
+    environment = os.environ | {"TIDEPOOL_CONFIG": str(cluster.client_config)}
+    subprocess.run(READER_COMMANDS[reader], env=environment, check=True)
     for member in cluster.get_processes("etcd"):
         member.kill()
     cluster.start("--only", "etcd")
