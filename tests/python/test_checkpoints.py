@@ -5,7 +5,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -225,16 +225,60 @@ def test_save_whose_first_request_is_delayed_conflicts(
     assert "after this save was called" in str(error)
 
 
-def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset):
-    class CommittingPlanner(dcp.DefaultSavePlanner):
-        def create_local_plan(self):  # Runs between the call and its draft.
-            with client.publish(dataset, base="latest") as draft:
-                draft.write("evaluation.json", b"{}")
-            return super().create_local_plan()
+class DelayedDraftPlanner(dcp.DefaultSavePlanner):
+    """Runs `action` between the call of a save and its draft."""
 
-    dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
-    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset), planner=CommittingPlanner())
-    assert load_steps(client, dataset) == [1, 1, 2]
+    def __init__(self, action):
+        super().__init__()
+        self._action = action
+
+    def create_local_plan(self):
+        self._action()
+        return super().create_local_plan()
+
+
+@pytest.mark.parametrize("origin", ["saved", "loaded", "unread"])
+def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset, tmp_path, origin):
+    def commit_evaluation():
+        with client.publish(dataset, base="latest") as draft:
+            draft.write("evaluation.json", b"{}")
+
+    save_as_another_job(client, dataset, tmp_path, 0)
+    if origin == "saved":
+        dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
+    elif origin == "loaded":
+        assert load_steps(client, dataset) == [0]
+    client.set_retention(dataset, 2 if origin == "unread" else 1)
+    planner = DelayedDraftPlanner(commit_evaluation)
+    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset), planner=planner)
+    assert load_steps(client, dataset)[-1] == 2
+
+
+def test_pending_save_does_not_replace_a_published_directory(client, dataset, tmp_path):
+    def publish_successor():
+        dcp.save({"step": 200}, checkpoint_id=tmp_path)
+        with client.publish(dataset) as draft:
+            draft.write_directory(tmp_path)
+
+    planner = DelayedDraftPlanner(publish_successor)
+    with pytest.raises(dcp.CheckpointException, match="after this save was called"):
+        dcp.save({"step": 100}, storage_writer=CheckpointWriter(dataset), planner=planner)
+    assert load_steps(client, dataset) == [200]
+
+
+def test_slow_clock_does_not_fail_the_saves_after_a_load(client, dataset, tmp_path, monkeypatch):
+    list_versions = tidepool.Client.list_versions
+
+    def list_with_slow_clock(*arguments):
+        time = datetime.now(UTC) + timedelta(seconds=5)
+        return [dataclasses.replace(info, published_at=time) for info in list_versions(*arguments)]
+
+    for step in (1, 2):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset))
+    monkeypatch.setattr(tidepool.Client, "list_versions", list_with_slow_clock)
+    dcp.save({"step": 3}, storage_writer=CheckpointWriter(dataset))
+    assert load_steps(client, dataset) == [1, 2, 3]
 
 
 def test_exception_of_a_signal_handler_leaves_async_save(client, dataset):

@@ -8,7 +8,7 @@ import pytest
 import torch
 from accelerate.data_loader import prepare_data_loader, skip_first_batches
 from lightning.fabric import Fabric
-from lightning.pytorch.callbacks import LearningRateFinder
+from lightning.pytorch.callbacks import Callback, LearningRateFinder
 from lightning.pytorch.tuner import Tuner
 
 import tidepool
@@ -340,3 +340,59 @@ def test_fabric_resumes_training_on_a_copy_only_from_its_own_state(version, epoc
     copied.load_state_dict(loader.state_dict())
     assert take_batches(training) == epochs[1][3:]
     assert take_batches(training) == epochs[2]
+
+
+def test_deep_copy_of_a_restored_dataset_evaluates_all_samples(version, tmp_path):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    dataset.load_state_dict(create_state(version, 1, 12))
+    create_trainer(tmp_path).validate(model, DataLoader(copy.deepcopy(dataset), 4))
+    assert sorted(model.validation_tokens[0]) == list(range(SAMPLE_COUNT))
+    assert dataset.state_dict() == create_state(version, 1, 12)
+
+
+@pytest.mark.parametrize(
+    "pass_index",
+    [
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a resumed training makes the same calls"
+            ),
+        ),
+        1,
+    ],
+)
+def test_restored_loader_repeats_an_epoch_that_is_selected_again(version, epochs, pass_index):
+    loader, passes = DataLoader(TokenWindowDataset(version, 1), 4), []
+    loader.load_state_dict(create_state(version, 1, 0))
+    for _ in range(2):
+        loader.set_epoch(0)
+        passes.append(take_batches(loader))
+    assert passes[pass_index] == epochs[0]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("is_callback", [False, True])
+@pytest.mark.parametrize(
+    "hook", ["on_train_start", "on_train_epoch_start", "on_validation_epoch_start"]
+)
+def test_example_batches_in_a_hook_consume_nothing(
+    version, epochs, tmp_path, hook, is_callback, is_resumed
+):
+    def create_loaders():
+        return [DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2)]
+
+    def read_examples(*_):
+        take_batches(trainer.train_dataloader if "train" in hook else trainer.val_dataloaders, 2)
+
+    path = tmp_path / "step-3.ckpt" if is_resumed else None
+    if is_resumed:
+        trainer = create_trainer(tmp_path, max_steps=3)
+        trainer.fit(RecordingModel(), create_loaders()[0])
+        trainer.save_checkpoint(path)
+    model, callback = RecordingModel(), Callback()
+    setattr(callback if is_callback else model, hook, read_examples)
+    trainer = create_trainer(tmp_path, max_epochs=2, callbacks=[callback])
+    trainer.fit(model, *create_loaders(), ckpt_path=path)
+    assert model.batches == (epochs[0] + epochs[1])[3 * is_resumed :]
+    assert list(map(sorted, model.validation_tokens.values())) == [list(range(SAMPLE_COUNT))] * 2

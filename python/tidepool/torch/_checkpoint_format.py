@@ -16,6 +16,7 @@ from torch.distributed.checkpoint.filesystem import _StorageInfo
 from torch.distributed.checkpoint.metadata import Metadata, MetadataIndex, TensorStorageMetadata
 
 from tidepool.errors import MalformedDataError, NotFoundError
+from tidepool.torch._checkpoint_conflicts import record_loaded_version
 from tidepool.version import Version
 
 METADATA_KEY = ".metadata"
@@ -67,7 +68,8 @@ def _migrate_format_1(metadata: Metadata) -> Metadata:
 def load_metadata(version: Version, prefix: str) -> Metadata:
     """Return the metadata of the checkpoint whose keys start with `prefix`, in any format."""
     if prefix + METADATA_KEY in version:
-        metadata: Metadata = pickle.loads(version.read(prefix + METADATA_KEY))
+        metadata: Metadata = pickle.loads(content := version.read(prefix + METADATA_KEY))
+        record_loaded_version(version.info, content)
         return metadata
     if prefix + _FORMAT_1_METADATA_KEY in version:
         return _migrate_format_1(pickle.loads(version.read(prefix + _FORMAT_1_METADATA_KEY)))

@@ -1,8 +1,9 @@
 """What Lightning, and the callback in `tidepool._lightning_callback`, see of a loader."""
 
+import copy
 import sys
 from collections.abc import Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch.utils.data
 
@@ -12,6 +13,14 @@ from tidepool.torch._mixture_order import MixtureOrder
 from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
 from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
+
+
+class _Snapshot(NamedTuple):
+    """The state of a `TrainerSampler` before a pass."""
+
+    progress: Progress
+    is_evaluating: bool
+    pass_epoch: int
 
 
 class TrainerSampler(torch.utils.data.Sampler[int]):
@@ -25,6 +34,8 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def __init__(self, sampler: Sampler) -> None:
         self.has_callback = self.is_exhausted = False
         self._sampler = sampler
+        self._is_awaiting_step = False
+        self._snapshot: _Snapshot | None = None
         self._is_resuming_epoch = self._is_evaluating = False
         self._requires_callback = False
 
@@ -42,6 +53,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         passes of each wrapper from 0, so its new counter continues the previous one, unless that
         one only inspected a batch, which one rank alone may do.
         """
+        self._rewind_inspection()
         is_new = not self._sampler.has_progress()
         progress = self._sampler.acquire_progress(is_replaced=True)
         progress.has_trainer, progress.successor = True, None
@@ -68,16 +80,36 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
 
+    def await_step(self) -> None:
+        """Until `record_step`, let each pass undo the previous one, which a hook has inspected."""
+        self._rewind_inspection()
+        self._is_awaiting_step = True
+
+    def record_step(self) -> None:
+        self._is_awaiting_step, self._snapshot = False, None
+
+    def _rewind_inspection(self) -> None:
+        snapshot, self._snapshot = self._snapshot, None
+        progress = self._sampler.get_progress()
+        # A finished pass is kept, because Lightning may cycle a resumed loader before a step.
+        if snapshot and not progress.is_explicit and progress.cursor.epoch == snapshot.pass_epoch:
+            self._is_evaluating = snapshot.is_evaluating
+            vars(self._sampler.acquire_progress()).update(vars(snapshot.progress))
+
     def prepare_pass(self) -> None:
         self._requires_callback = False
 
     def start_pass(self) -> Pass | None:
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
-        is_restored = self._sampler.get_progress().is_restored
+        self._rewind_inspection()
+        previous = copy.copy(self._sampler.get_progress())
+        is_restored = previous.is_restored
         if self.is_exhausted or not (current := self._sampler.start_pass()):
             return None
         progress, start = self._sampler.get_progress(), current.cursor
+        if self._is_awaiting_step and not is_tuning():
+            self._snapshot = _Snapshot(previous, self._is_evaluating, start.epoch)
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if not (self._is_evaluating or progress.tuning_start):
             progress.training_epoch = start.epoch

@@ -1,5 +1,6 @@
 """The point at which the next pass of a loader starts."""
 
+import copy
 import dataclasses
 import weakref
 from collections.abc import Mapping
@@ -47,7 +48,8 @@ class Progress:
     tuning_start: Cursor | None = None  # Where a `Trainer` began to read without the callback.
     training_epoch: int | None = None  # Of the latest pass that was no evaluation and no tuning.
     wrapper_id: int | None = None  # Of the Fabric wrapper that set `counter`.
-    is_copied: bool = False  # `cursor` is that of the dataset that `copy.copy` duplicated.
+    is_copied: bool = False  # `cursor` is that of the dataset that `copy` duplicated.
+    skipped_epoch: int | None = None  # The latest selected one that precedes the restored `cursor`.
 
     @property
     def epoch(self) -> int:
@@ -61,7 +63,7 @@ class Progress:
     def move_cursor(self, cursor: Cursor, *, is_exact: bool = True) -> None:
         self.cursor, self.is_exact = cursor, is_exact
         self.is_restored = self.is_epoch_selected = self.is_pass_skipped = self.is_copied = False
-        self.successor = None
+        self.successor = self.skipped_epoch = None
 
     def get_next_cursor(self) -> Cursor:
         """Return the cursor of the next sample, which is never at the end of an epoch."""
@@ -108,8 +110,10 @@ class Progress:
     def select_epoch(self, epoch: int) -> None:
         """Move to `epoch`. Keep a position within it, and a restored position after it."""
         require_at_least(0, epoch=epoch)
-        if self.is_restored and epoch <= self.cursor.epoch:
+        is_repeated = epoch == self.skipped_epoch and not self.is_pass_skipped  # After its pass.
+        if self.is_restored and epoch <= self.cursor.epoch and not is_repeated:
             self.is_pass_skipped = epoch < self.cursor.epoch
+            self.skipped_epoch = epoch if self.is_pass_skipped else None
         elif self.cursor.epoch != epoch or not self.get_next_cursor().position:
             self.move_cursor(Cursor(epoch))
         self.is_epoch_selected = not self.is_pass_skipped
@@ -136,6 +140,11 @@ class ProgressGroup:
 
     def __copy__(self) -> "ProgressGroup":
         return ProgressGroup(dataclasses.replace(self.latest, is_copied=True))
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "ProgressGroup":
+        duplicate = ProgressGroup(copy.deepcopy(self.latest, memo))
+        duplicate.latest.is_copied = True
+        return duplicate
 
     def set_latest(self, progress: Progress) -> None:
         self._members.add(progress)

@@ -139,7 +139,9 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         if checkpoint_id:
             dataset = self._dataset = _parse_dataset_name(str(checkpoint_id))
         identity = SaveIdentity(dataset, self._draft_name, call_number)
-        return SaveCall(identity, ConflictCheck(self._client, dataset), is_coordinator)
+        return SaveCall(
+            identity, ConflictCheck(self._client, dataset, METADATA_KEY), is_coordinator
+        )
 
     def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
         call = current_call.get()
@@ -229,10 +231,10 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         require_planned_items(metadata)
         draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
         metadata.storage_meta = self._create_storage_meta(draft.dataset)
-        draft.write(METADATA_KEY, pickle.dumps(metadata))
+        draft.write(METADATA_KEY, content := pickle.dumps(metadata))
         # The delayed commit of a dead job must not become `latest` after its successor's save.
         draft.expect_unchanged([METADATA_KEY])
         writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
         self.published = published = draft.commit(writers)
-        attach_version(metadata, published)
+        attach_version(metadata, published, content)
         record_own_version(metadata)
