@@ -143,6 +143,7 @@ def assume_documented_roles(minio, bucket):
     document = (Path(__file__).parents[2] / "docs/source.md").read_text()
     # The page says to omit this condition with MinIO, which rejects its key.
     document = re.sub(r',\s+"Condition": \{"Null": \{"s3:if-none-match": "false"}}', "", document)
+    document = document.replace("TEAM-", "model")
     service = boto3.Session(ACCESS_KEY, SECRET_KEY, region_name=REGION).client(
         "sts", endpoint_url=minio.endpoint
     )
