@@ -31,6 +31,8 @@ HttpRequest MakePost(std::string path, std::string body) {
       .method = "POST", .target = std::move(path), .body = {Buffer::FromString(std::move(body))}};
 }
 
+bool IsCompactedError(const Error& error) { return error.message.contains("has been compacted"); }
+
 class EtcdCatalog final : public CatalogClient {
  public:
   EtcdCatalog(Runtime& runtime, const std::vector<Address>& endpoints, const Security& security)
@@ -53,7 +55,7 @@ class EtcdCatalog final : public CatalogClient {
   Task<Status> Compact(Revision revision) override {
     const Result<std::string> body = co_await PostWithRetries(
         "/v3/kv/compaction", std::format(R"({{"revision":{}}})", revision));
-    if (body || body.error().message.contains("has been compacted")) co_return {};
+    if (body || IsCompactedError(body.error())) co_return {};
     co_return std::unexpected(body.error());
   }
 
@@ -163,6 +165,10 @@ class EtcdCatalog final : public CatalogClient {
         co_return reply;
       }
       if (reply.error().code == ErrorCode::kStorageFull) co_return reply;
+      // This answer is routine when several nodes compact. A new generation would need the source.
+      if (IsCompactedError(reply.error()))
+        co_return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}", members_[index].address(),
+                            reply.error().message);
       if (reply.error().code == ErrorCode::kDeadlineExceeded) {
         timeout = timeout * 3 / 2;
         RaiseAttemptTimeout(timeout);

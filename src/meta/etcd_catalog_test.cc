@@ -24,6 +24,11 @@ class EtcdCatalogTest : public testing::Test {
       ++identification_count;
       co_return co_await exchange.Respond({.body = "\nprocess_start_time_seconds 1\n"});
     }
+    if (exchange.request().target == "/v3/kv/compaction") {
+      co_return co_await exchange.Respond(
+          {.status = 400,
+           .body = R"({"error":"etcdserver: mvcc: required revision has been compacted"})"});
+    }
     co_await simulator.clock().Sleep(std::exchange(next_delay, 0s));
     co_return co_await exchange.Respond(
         {.body = std::format(R"({{"header":{{"revision":"1","raft_term":"{}"}}}})", raft_term)});
@@ -49,6 +54,12 @@ TEST_F(EtcdCatalogTest, TimeoutsCauseNoVerificationAndReuseTheirConnections) {
     simulator.RunFor(5s);
   }
   EXPECT_LE(identification_count, 3);
+}
+
+TEST_F(EtcdCatalogTest, RepeatedCompactionStartsNoGeneration) {
+  const Generation generation = ReadGeneration();
+  EXPECT_TRUE(simulator.Run(catalog->Compact(1)));
+  EXPECT_EQ(ReadGeneration(), generation);
 }
 
 TEST_F(EtcdCatalogTest, ElectionStartsAGenerationAndRepeatsARequestBeforeItsTimeout) {
