@@ -12,6 +12,8 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kPendingCreationTimeout = 2s;
+
 uint64_t GetVersionBytes(const DatasetState& state, uint64_t number) {
   const VersionRecord* version = state.FindVersion(number);
   return version == nullptr ? 0 : version->total_bytes;
@@ -25,6 +27,14 @@ wire::PinT EncodeNamedPin(const DatasetState& state, const NamedPinRecord& pin) 
           .holder = pin.owner,
           .held_bytes = GetVersionBytes(state, pin.version),
           .created_at_ms = pin.created_at_ms};
+}
+
+// Returns whether the pending `pin` still holds the latest version when it becomes final. Each
+// change that starts later becomes final with it or after it.
+bool CanTakeEffectLater(const DatasetState& state, const NamedPinRecord& pin) {
+  const Result<const VersionRecord*> latest = state.ResolveVersion(kLatestVersion);
+  return latest && (*latest)->number == pin.version &&
+         std::ranges::none_of(state.GetRecords<VersionRecord>(), &VersionRecord::IsPending);
 }
 
 Status ValidateRequest(const wire::NamedPinRequestT& request) {
@@ -124,9 +134,11 @@ Task<Result<wire::PinListT>> NamedPinService::CreatePin(wire::NamedPinRequestT r
   Result<wire::PinListT> reply = co_await context_.datasets.UpdateRecords(
       request.dataset, 1,
       [&](DatasetTransaction& transaction) { return FindOrCreatePin(transaction, request); });
-  if (!reply || reply->pins.empty()) co_return reply;
-  co_return (co_await context_.records.RollForward(request.dataset)).transform([&] {
-    return *reply;
+  const bool reveals_pin =
+      reply ? !reply->pins.empty() : reply.error().code == ErrorCode::kConflict;
+  if (!reveals_pin) co_return reply;
+  co_return (co_await context_.records.RollForward(request.dataset)).and_then([&] {
+    return reply;
   });
 }
 
@@ -175,11 +187,9 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query,
   const auto states = co_await ReadStates(query.dataset);
   if (!states) co_return std::unexpected(states.error());
   for (const DatasetStatePtr& state : *states) {
-    for (const NamedPinRecord& pin : state->GetRecords<NamedPinRecord>()) {
-      // A pending creation would not survive the loss of the catalog. Only a release looks it up.
-      if (!pin.IsTombstone() && pin.state != NamedPinState::kCreating)
-        list.pins.push_back(EncodeNamedPin(*state, pin));
-    }
+    const Result<std::vector<wire::PinT>> pins = co_await ListDurablePins(state);
+    if (!pins) co_return std::unexpected(pins.error());
+    list.pins.append_range(*pins);
   }
   const auto append_group = [&](const wire::PinGroupT& group) {
     const DatasetStatePtr state = context_.cache.GetState(group.dataset);
@@ -200,6 +210,25 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query,
   std::ranges::stable_sort(list.pins, {}, GetSortKey);
   if (query.is_paginated) SelectPage(list, query.cursor);
   co_return list;
+}
+
+Task<Result<std::vector<wire::PinT>>> NamedPinService::ListDurablePins(DatasetStatePtr state) {
+  Status status;
+  if (std::ranges::contains(state->GetRecords<NamedPinRecord>(), NamedPinState::kCreating,
+                            &NamedPinRecord::state)) {
+    status = co_await WithTimeout(context_.runtime.clock(), kPendingCreationTimeout,
+                                  context_.records.RollForward(state->name));
+  }
+  std::vector<wire::PinT> pins;
+  for (const NamedPinRecord& pin : state->GetRecords<NamedPinRecord>()) {
+    if (status || pin.state != NamedPinState::kCreating) {
+      if (!pin.IsTombstone()) pins.push_back(EncodeNamedPin(*state, pin));
+    } else if (!CanTakeEffectLater(*state, pin)) {
+      co_return AddContext(status.error(), std::format("pin {:?} of dataset '{}' awaits its record",
+                                                       pin.name, state->name));
+    }
+  }
+  co_return pins;
 }
 
 Task<Result<std::vector<DatasetStatePtr>>> NamedPinService::ReadStates(const std::string& dataset) {

@@ -24,6 +24,8 @@ class NamedPinService {
   Task<Result<wire::PinListT>> ListPins(wire::PinQueryT query, const PeerIdentity& peer);
 
  private:
+  // Completes the pending creations first, since they would not survive the loss of the catalog.
+  Task<Result<std::vector<wire::PinT>>> ListDurablePins(DatasetStatePtr state);
   // An empty `dataset` selects all.
   Task<Result<std::vector<DatasetStatePtr>>> ReadStates(const std::string& dataset);
 

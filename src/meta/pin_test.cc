@@ -364,6 +364,32 @@ TEST_F(PinTest, NamedPinIsListedOnlyOnceTheSourceHasItsRecord) {
   EXPECT_THAT(ListPins(), SizeIs(1));
 }
 
+TEST(NamedPinTest, ListHasEveryCreationThatHasChosenItsVersion) {
+  for (size_t step_count = 0;; ++step_count) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    bool is_listed = false;
+    const auto pin = cluster.InterleaveAtStep(
+        step_count, cluster.first.CreatePin(kDataset, kLatestVersion, "run"), [&] {
+          is_listed = !cluster.ListPins().empty();
+          cluster.Publish("b");
+        });
+    if (!pin) break;
+    EXPECT_EQ(pin->value().version, is_listed ? 1 : 2) << step_count;
+  }
+}
+
+TEST_F(PinTest, PendingPinOfAnEarlierVersionIsNeitherReportedNorDenied) {
+  Publish("b");
+  source_machine.file_system().conditions().is_full = true;
+  EXPECT_FALSE(Run(client.CreatePin(kDataset, 1, "run")));
+  EXPECT_TRUE(Run(client.ListPins(kDataset)).error_or(Error{}).IsRetryable());
+  EXPECT_TRUE(Run(client.CreatePin(kDataset, 2, "run")).error_or(Error{}).IsRetryable());
+  source_machine.file_system().conditions().is_full = false;
+  EXPECT_THAT(Run(client.CreatePin(kDataset, 2, "run")), FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(ListPins(), SizeIs(1));
+}
+
 TEST_F(PinTest, ReleaseForOneVersionSparesAPinThatHasMoved) {
   Publish("b");
   Require(client.CreatePin(kDataset, 2, "run"));
