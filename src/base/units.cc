@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <format>
+#include <limits>
 #include <optional>
 #include <span>
 
@@ -132,6 +133,14 @@ Result<uint64_t> ParseSize(std::string_view text) {
                    "{:?} is not a size: expected a non-negative number and a binary (KiB, MiB, "
                    "GiB, TiB) or decimal (kB, MB, GB, TB) unit, such as \"64 MiB\"",
                    text);
+}
+
+Result<uint64_t> ParseExactSize(std::string_view text) {
+  const double size = ParseQuantity(text, GetSizeFactor).value_or(0);
+  // The product for "1.001 kB" has a rounding error.
+  if (std::abs(size - std::round(size)) <= size * std::numeric_limits<double>::epsilon())
+    return ParseSize(text);
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a whole number of bytes", text);
 }
 
 Result<double> ParseRate(std::string_view text) {

@@ -19,6 +19,8 @@ inline constexpr uint64_t kTiB = 1024 * kGiB;
 // Returns bytes. "64MB" is decimal, "64 MiB" and "64Mi" are binary, and "64M" is rejected as
 // ambiguous. A number without a unit counts bytes.
 Result<uint64_t> ParseSize(std::string_view text);
+// Like ParseSize, but refuses a fraction of a byte instead of rounding it.
+Result<uint64_t> ParseExactSize(std::string_view text);
 
 // Returns bytes per second from "500 MiB/s", "400 Gbit/s", "10 Gb/s", "10Gbps" or a size.
 Result<double> ParseRate(std::string_view text);

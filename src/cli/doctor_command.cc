@@ -144,7 +144,8 @@ class Examination {
 };
 
 Finding CheckFlash(EventLoop& loop, std::filesystem::path node_config_path,
-                   const std::filesystem::path& client_config_path) {
+                   const std::filesystem::path& client_config_path, bool is_node_running) {
+  const bool may_be_hidden = is_node_running && node_config_path.empty();
   if (node_config_path.empty()) {
     node_config_path = client_config_path.parent_path() / "node.toml";
     if (access(node_config_path.c_str(), R_OK) != 0)
@@ -152,6 +153,11 @@ Finding CheckFlash(EventLoop& loop, std::filesystem::path node_config_path,
   }
   const auto config = ParseConfig(ConfigTable::LoadFile(node_config_path), ParseNodeConfig);
   if (!config) return {Severity::kFailure, config.error().message};
+  // A job's container can have the node's configuration without its volume.
+  const std::string& directory = config->cache.flash_directory;
+  if (may_be_hidden && config->cache.flash_size != 0 && access(directory.c_str(), F_OK) != 0)
+    return MakeFinding(Severity::kSkipped, "the node runs, but this process cannot see {}",
+                       directory);
   return loop.Run(CheckFlashDirectory(loop, config->cache));
 }
 
@@ -221,7 +227,10 @@ Result<Findings> RunChecks(const DoctorArguments& arguments) {
     findings.emplace_back("server_certificates",
                           CheckExpiration(first_to_expire, loop->clock().GetWallTime()));
   }
-  findings.emplace_back("flash", CheckFlash(*loop, arguments.node_config_path, *path));
+  // That check exists only for a node that answers and has joined.
+  const bool is_node_running = std::ranges::contains(findings | std::views::keys, "flash_errors");
+  findings.emplace_back("flash",
+                        CheckFlash(*loop, arguments.node_config_path, *path, is_node_running));
   if (is_usable) ProbeDatasets(arguments, findings);
   return findings;
 }

@@ -109,12 +109,10 @@ Status OutputFile::Append(ByteView bytes) {
   return {};
 }
 
-Status OutputFile::Sync() {
-  if (fsync(file_.get()) != 0) return MakeSystemError(errno, "cannot sync " + path_.string());
-  return {};
-}
-
 Status OutputFile::Commit() {
+  // EINVAL: the file system does not support synchronization.
+  if (fsync(file_.get()) != 0 && errno != EINVAL)
+    return MakeSystemError(errno, "cannot sync " + path_.string());
   // A network file system reports a delayed write error on any close(), also that of a duplicate.
   if (close(dup(file_.get())) != 0 || renameat(parent_.get(), temporary_name_.c_str(),
                                                parent_.get(), path_.filename().c_str()) != 0) {
@@ -128,9 +126,7 @@ Status WriteTextFile(const std::filesystem::path& path, std::string_view text, m
   std::filesystem::create_directories(path.parent_path());
   Result<OutputFile> file = OutputFile::Create(path.parent_path(), path.filename().native(), mode);
   if (!file) return std::unexpected(file.error());
-  return file->Append(AsBytes(text)).and_then([&] { return file->Sync(); }).and_then([&] {
-    return file->Commit();
-  });
+  return file->Append(AsBytes(text)).and_then([&] { return file->Commit(); });
 }
 
 }  // namespace tidepool

@@ -30,9 +30,8 @@ class OutputFile {
   ~OutputFile();
 
   Status Append(ByteView bytes);
-  Status Sync();
 
-  // Atomically replaces any existing file.
+  // Makes the content durable, and then atomically replaces any existing file.
   Status Commit();
 
  private:

@@ -1,8 +1,22 @@
 #include "cli/output_file.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
+#include <utility>
+
+namespace {
+int next_fsync_error = 0;
+}
+
+// Replaces the function of libc in this program.
+extern "C" int fsync(int fd) {
+  errno = std::exchange(next_fsync_error, 0);
+  return errno == 0 ? static_cast<int>(syscall(SYS_fsync, fd)) : -1;
+}
 
 namespace tidepool {
 namespace {
@@ -37,6 +51,14 @@ TEST_F(OutputFileTest, KeepsTheOldFileUnlessCommitted) {
   ASSERT_TRUE(OutputFile::Create(directory_, "a/file")->Append(AsBytes("incomplete")));
   EXPECT_EQ(fs::file_size(directory_ / "a/file"), 3U);
   EXPECT_EQ(std::ranges::distance(fs::directory_iterator(directory_ / "a")), 1);
+}
+
+TEST_F(OutputFileTest, GetsItsNameOnlyOnceItIsDurable) {
+  Result<OutputFile> file = OutputFile::CreateReplacement(directory_, "file");
+  ASSERT_TRUE(file->Append(AsBytes("content")));
+  next_fsync_error = EIO;
+  EXPECT_FALSE(file->Commit());
+  EXPECT_FALSE(fs::exists(directory_ / "file"));
 }
 
 }  // namespace

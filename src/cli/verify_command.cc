@@ -2,17 +2,21 @@
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/selection_command.h"
+#include "client/object_verifier.h"
 
 namespace tidepool {
 namespace {
 
 Status RunVerify(const VersionContext& context, const ObjectSelection& selection) {
   const Result<Progress> totals = selection.CountTotals();
-  if (!totals) return std::unexpected(totals.error());
+  // Unlike a listing, the verification continues after a damaged manifest page.
+  if (!totals && !IsDamage(totals.error())) return std::unexpected(totals.error());
+  Progress shown_totals;
   std::optional<ProgressBar> bar("Verifying");
   const auto show_progress = [&](Progress progress) {
-    progress.total_object_count = totals->total_object_count;
-    progress.total_byte_count = totals->total_byte_count;
+    shown_totals = totals.value_or(progress);
+    progress.total_object_count = shown_totals.total_object_count;
+    progress.total_byte_count = shown_totals.total_byte_count;
     bar->Update(progress);
   };
   const Result<DamageReport> report = context.version.Verify(
@@ -27,7 +31,7 @@ Status RunVerify(const VersionContext& context, const ObjectSelection& selection
     damaged_objects.push_back({{"key", key}, {"error", error}});
     damage_report += std::format("\n{:?}: {}", key, EscapeText(error.message));
   }
-  PrintSummary(context, "Checked", *totals,
+  PrintSummary(context, "Checked", totals.value_or(shown_totals),
                damaged_count == 0 ? ": every checksum matches" : ":" + damage_report,
                {{"damaged_count", damaged_count}, {"damaged_objects", damaged_objects}});
   if (damaged_count == 0) return {};

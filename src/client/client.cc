@@ -4,6 +4,7 @@
 
 #include "base/config.h"
 #include "client/client_impl.h"
+#include "format/label.h"
 
 namespace tidepool {
 namespace {
@@ -46,17 +47,10 @@ Result<Version> Client::OpenHandle(std::string_view handle) const {
 }
 
 Result<Draft> Client::Publish(std::string_view dataset, const PublishOptions& options) const {
-  if (options.draft.contains('/')) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "draft name {0:?} contains '/', so {1}@{0} would select another version: use "
-                     "another separator, such as '-'",
-                     options.draft, dataset);
-  }
-  if (!options.draft.empty() && !IsDraftName(options.draft)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "draft name {0:?} is a number or \"latest\", so {1}@{0} would select another "
-                     "version: add a prefix, as in \"step-{0}\"",
-                     options.draft, dataset);
+  // With a token the call may join a stored attempt, so the metadata service decides.
+  if (!options.draft.empty() && options.attempt_token.empty()) {
+    if (const Status valid = ValidateNewDraftName(dataset, options.draft); !valid)
+      return std::unexpected(valid.error());
   }
   return OpenDraft(impl_,
                    [&](ClientCore& core) { return core.Publish(std::string(dataset), options); });

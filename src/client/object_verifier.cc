@@ -15,6 +15,20 @@
 namespace tidepool {
 namespace {
 
+bool MayContainListedKeys(const PageSummary& page, const ListOptions& options) {
+  return page.last_key > options.start_after && page.last_key >= options.prefix &&
+         page.first_key.substr(0, options.prefix.size()) <= options.prefix;
+}
+
+void AppendLeafObjects(const ManifestPage& page, const ListOptions& options, ListPage& listing) {
+  for (size_t index = 0; index < page.extent_count(); ++index) {
+    const std::string_view key = page.GetKey(index);
+    const Extent extent = page.GetExtent(index);
+    if (extent.object_offset == 0 && key > options.start_after && key.starts_with(options.prefix))
+      listing.objects.push_back({.key = std::string(key), .size = extent.object_size});
+  }
+}
+
 class ObjectVerifier {
  public:
   ObjectVerifier(ReadEngine& engine, Urgency urgency, DamageReport& report)
@@ -49,12 +63,17 @@ class ObjectVerifier {
       return {};
     }
     if (!damaged_key_hashes_.insert(ComputeHash128(AsBytes(key))).second) return {};
-    ++report_.damaged_count;
-    report_.errors.emplace(key, error);
-    if (report_.errors.size() > DamageReport::kMaxErrorCount) {
-      report_.errors.erase(std::prev(report_.errors.end()));
-    }
+    AddToReport(key, error, 1);
     return {};
+  }
+
+  // Like `objects.list`, but reports and omits the objects of damaged manifest pages.
+  Task<Result<ListPage>> ListIntactPages(const ObjectSet& objects, ListOptions options) {
+    Result<ListPage> page = co_await objects.list(options);
+    if (page || !IsDamage(page.error()) || objects.match == KeyMatch::kExact) co_return page;
+    const Status status =
+        co_await ListSubtree(objects.manifest, objects.manifest.root(), options, page.emplace());
+    co_return status.and_then([&] { return std::move(page); });
   }
 
   // The first permanent error that is no evidence of damage.
@@ -65,6 +84,50 @@ class ObjectVerifier {
     BlockMask intact_blocks = 0;
     Semaphore mutex{1};
   };
+
+  void AddToReport(const std::string& key, const Error& error, uint64_t object_count) {
+    report_.damaged_count += object_count;
+    report_.errors.emplace(key, error);
+    if (report_.errors.size() > DamageReport::kMaxErrorCount) {
+      report_.errors.erase(std::prev(report_.errors.end()));
+    }
+  }
+
+  Status RecordDamagedPage(const PageSummary& page, const Error& error) {
+    if (!IsDamage(error)) return std::unexpected(error);
+    // A page that only continues an object is reported with that object.
+    const uint64_t object_count = page.totals.object_count;
+    if (object_count == 0 || !damaged_page_keys_.insert(page.last_key).second) return {};
+    const std::string context =
+        std::format("the manifest page of {} objects from {:?} to {:?} is damaged", object_count,
+                    page.first_key, page.last_key);
+    // Unlike its first key, the last one starts in this page.
+    AddToReport(page.last_key, AddContext(error, context).error(), object_count);
+    return {};
+  }
+
+  // Appends whole leaves to `listing`, until it has `options.limit` objects.
+  Task<Status> ListSubtree(ManifestReader& manifest, ManifestPagePtr page,
+                           const ListOptions& options, ListPage& listing) {
+    AppendLeafObjects(*page, options, listing);
+    for (const ChildPage& child : page->children()) {
+      if (!MayContainListedKeys(child.summary, options)) continue;
+      if (listing.objects.size() >= options.limit) {
+        listing.next_start_after = listing.objects.back().key;
+        break;
+      }
+      const Result<ManifestPagePtr> loaded = co_await manifest.LoadPage(child.reference);
+      Status status = loaded.and_then(
+          [&](const ManifestPagePtr& value) { return value->VerifySummary(child); });
+      if (status) {
+        status = co_await ListSubtree(manifest, *loaded, options, listing);
+      } else {
+        status = RecordDamagedPage(child.summary, status.error());
+      }
+      if (!status) co_return status;
+    }
+    co_return {};
+  }
 
   Task<Status> ReadBlocks(ChunkPtr chunk, BlockRange blocks) {
     const Buffer bytes = Buffer::Allocate(chunk->GetByteCount(blocks));
@@ -100,6 +163,7 @@ class ObjectVerifier {
   std::unordered_map<ChunkKey, PackedChunk> packed_chunks_;
   std::unordered_set<Hash128> verified_segments_;
   std::unordered_set<Hash128> damaged_key_hashes_;
+  std::unordered_set<std::string> damaged_page_keys_;
 };
 
 }  // namespace
@@ -115,9 +179,13 @@ Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgenc
                            DamageReport& report, ProgressCounters& progress) {
   urgency.priority = Priority::kPrefetch;  // No training step waits for these bytes.
   ObjectVerifier verifier(engine, urgency, report);
-  const Status status = co_await ForEachChunk(
-      std::move(objects), progress, std::bind_front(&ObjectVerifier::VerifySlices, &verifier),
-      std::bind_front(&ObjectVerifier::RecordDamage, &verifier));
+  ObjectSet listed_objects = objects;
+  listed_objects.list =
+      std::bind_front(&ObjectVerifier::ListIntactPages, &verifier, std::cref(objects));
+  const Status status =
+      co_await ForEachChunk(std::move(listed_objects), progress,
+                            std::bind_front(&ObjectVerifier::VerifySlices, &verifier),
+                            std::bind_front(&ObjectVerifier::RecordDamage, &verifier));
   const Status& refusal = verifier.first_refusal();
   if (!status || refusal) co_return status;
   if (report.damaged_count == 0) co_return refusal;

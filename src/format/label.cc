@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "tidepool/dataset_path.h"
+
 namespace tidepool {
 namespace {
 
@@ -22,6 +24,22 @@ Status ValidateLabel(std::string_view kind, std::string_view label) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} {:?} must be 1 to {} bytes of UTF-8 without control characters", kind,
                      label.substr(0, kMaxLabelLength), kMaxLabelLength);
+  }
+  return {};
+}
+
+Status ValidateNewDraftName(std::string_view dataset, std::string_view name) {
+  if (name.contains('/')) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "draft name {0:?} contains '/', so {1}@{0} would select another version: use "
+                     "another separator, such as '-'",
+                     name, dataset);
+  }
+  if (!IsDraftName(name)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "draft name {0:?} is a number or \"latest\", so {1}@{0} would select another "
+                     "version: add a prefix, as in \"step-{0}\"",
+                     name, dataset);
   }
   return {};
 }

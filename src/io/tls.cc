@@ -43,20 +43,44 @@ ByteView TakeRecordBytes(std::span<ByteView>& parts, size_t max_size, MutableByt
   return bytes;
 }
 
+std::string_view GetText(const ASN1_STRING* data) {
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(data)),
+          static_cast<size_t>(ASN1_STRING_length(data))};
+}
+
+// Returns the first DNS, URI or email alternative name, or else the whole subject.
+std::string ReadAlternativeName(const X509& certificate) {
+  auto* names = static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr));
+  char* subject = X509_NAME_oneline(X509_get_subject_name(&certificate), nullptr, 0);
+  const boost::scope::defer_guard cleanup([&] {
+    GENERAL_NAMES_free(names);
+    OPENSSL_free(subject);
+  });
+  for (int index = 0; index < sk_GENERAL_NAME_num(names); ++index) {
+    int type = 0;
+    const void* value = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names, index), &type);
+    if (type != GEN_DNS && type != GEN_URI && type != GEN_EMAIL) continue;
+    const std::string_view name = GetText(static_cast<const ASN1_STRING*>(value));
+    if (!name.empty()) return std::string(name);
+  }
+  return subject == nullptr ? "" : subject;
+}
+
 void ReadSubject(const X509& certificate, PeerIdentity& peer) {
   const OpenSslGuard guard;
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   for (int index = 0; index < X509_NAME_entry_count(subject); ++index) {
     const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, index);
-    const ASN1_STRING* data = X509_NAME_ENTRY_get_data(entry);
-    const std::string_view value(reinterpret_cast<const char*>(ASN1_STRING_get0_data(data)),
-                                 ASN1_STRING_length(data));
+    const std::string_view value = GetText(X509_NAME_ENTRY_get_data(entry));
     const int field = OBJ_obj2nid(X509_NAME_ENTRY_get_object(entry));
     if (field == NID_commonName) peer.name = value;
     if (const auto role = ParseRole(value); role && field == NID_organizationalUnitName) {
       peer.roles.Add(*role);
     }
   }
+  // An empty name would own nothing, and equal every other empty name.
+  if (peer.name.empty()) peer.name = ReadAlternativeName(certificate);
 }
 
 // Returns the SSL_ERROR_* code of `operation(ssl, arguments...)`.

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/serialization.h"
 #include "format/blob_name.h"
+#include "format/label.h"
 #include "format/manifest_walk.h"
 #include "meta/attempt_directory.h"
 #include "meta/source_records.h"
@@ -131,6 +132,11 @@ Status CheckJoin(const DatasetState& state, const DraftRecord& draft,
 Result<DraftRecord> StartAttempt(DatasetTransaction& transaction,
                                  const wire::DraftRequestT& request, std::string attempt,
                                  const Permissions& permissions) {
+  // A client of e71df29 names no fenced attempt, and its job must continue during an upgrade.
+  if (request.names_fenced_attempt && !request.has_random_token) {
+    if (const Status valid = ValidateNewDraftName(request.dataset, request.name); !valid)
+      return std::unexpected(valid.error());
+  }
   DraftRecord draft{.attempt = std::move(attempt),
                     .name = request.name,
                     .token = request.token,

@@ -1,3 +1,4 @@
+#include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
@@ -22,6 +23,18 @@ TEST_F(DraftTest, CatalogNearItsQuotaRefusesOnlyNewDrafts) {
   Delete(version);
   etcd.usage.used_bytes = 10;
   EXPECT_EQ(Publish("next"), 2);
+}
+
+TEST_F(DraftTest, AmbiguousNameIsRefusedOnlyForANewAttemptOfAnUpgradedClient) {
+  SimProcess& process = client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel released_client(process, rpc, addresses, 1s);
+  for (const char* name : {"1200", "run/best"}) {
+    const DraftRequest request{.dataset = kDataset, .name = name, .token = "job"};
+    EXPECT_THAT(Run(client.BeginDraft(request)), FailsWith(ErrorCode::kInvalidArgument));
+    const DraftInfo draft = Require(released_client.Call(kBeginDraft, request));
+    EXPECT_EQ(Require(client.BeginDraft(request)).attempt, draft.attempt);
+  }
 }
 
 TEST_F(DraftTest, CommitWaitsForEveryNamedWriter) {

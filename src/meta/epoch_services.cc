@@ -182,8 +182,18 @@ Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
 
 Task<Result<wire::VersionT>> EpochServices::CommitDraft(wire::CommitRequestT request,
                                                         const PeerIdentity& peer) {
-  while (IsAwaitingReports()) co_await context.runtime.clock().Sleep(kGenerationPollInterval);
+  co_await WaitForReports();
   co_return co_await drafts.CommitDraft(std::move(request), peer);
+}
+
+Task<Result<wire::CollectReplyT>> EpochServices::CollectGarbage(wire::CollectRequestT request) {
+  co_await WaitForReports();
+  const CollectionMode mode = request.is_dry_run ? CollectionMode::kDryRun : CollectionMode::kFull;
+  co_return co_await collector.Collect(mode);
+}
+
+Task<> EpochServices::WaitForReports() const {
+  while (IsAwaitingReports()) co_await context.runtime.clock().Sleep(kGenerationPollInterval);
 }
 
 bool EpochServices::IsAwaitingReports() const {
@@ -235,6 +245,7 @@ Task<Status> EpochServices::EraseOldTombstones() {
 }
 
 Task<Status> EpochServices::CollectInBackground() {
+  co_await WaitForReports();
   const Result<wire::CollectReplyT> report =
       co_await collector.Collect(CollectionMode::kBackground);
   if (report && report->blob_count != 0) {

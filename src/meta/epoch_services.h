@@ -31,6 +31,8 @@ class EpochServices {
   // After a recovery, it first waits for the running nodes' reports, whose pins name the version
   // numbers that an older source has lost.
   Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request, const PeerIdentity& peer);
+  // Waits like CommitDraft, because an older roster omits nodes that hold pins.
+  Task<Result<wire::CollectReplyT>> CollectGarbage(wire::CollectRequestT request);
   Task<Result<wire::ClusterDescriptionT>> DescribeCluster(wire::DescribeRequestT request);
 
   ServiceContext context;
@@ -55,6 +57,7 @@ class EpochServices {
   Task<> RunPeriodically(std::string_view name, Duration interval,
                          std::function<Task<Status>()> run);
   [[nodiscard]] bool IsAwaitingReports() const;
+  Task<> WaitForReports() const;
   Task<Status> PollRoster();
   Task<Status> RollForwardAll();
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.

@@ -28,11 +28,6 @@ Result<Reply> ToReply(Result<Reply> reply) {
   return reply;
 }
 
-Task<Result<wire::CollectReplyT>> CollectGarbage(Collector& collector,
-                                                 const wire::CollectRequestT& request) {
-  return collector.Collect(request.is_dry_run ? CollectionMode::kDryRun : CollectionMode::kFull);
-}
-
 }  // namespace
 
 Task<Result<std::unique_ptr<MetaService>>> MetaService::Start(Runtime& runtime, MetaConfig config,
@@ -167,7 +162,7 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kListVersions, &Services::versions, &VersionService::ListVersions);
   RegisterEpochMethod(kDeleteVersion, &Services::versions, &VersionService::DeleteVersion);
   RegisterEpochMethod(kSetRetention, &Services::versions, &VersionService::SetRetention);
-  RegisterEpochMethod(kCollectGarbage, &Services::collector, &CollectGarbage);
+  RegisterEpochMethod(kCollectGarbage, std::identity(), &Services::CollectGarbage);
   RegisterClusterMethod(kGetClusterStatus, [this](const wire::EmptyT&, const PeerIdentity&) {
     return GetClusterStatus();
   });

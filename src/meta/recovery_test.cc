@@ -32,6 +32,31 @@ class RecoveryTest : public ClusterTest {
   }
 };
 
+TEST_F(RecoveryTest, CorruptRosterNamesARemedyThatKeepsThePinsOfRunningNodes) {
+  Publish("pinned");
+  MetaClient& reader = AddReader(AddHost("host"), 100);
+  simulator.RunFor(5s);
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  Delete(1);
+  // Only the newest roster has the host.
+  const std::string path = Require(ListSourceKeys(*source, "control/roster/")).back();
+  Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
+  RestoreCatalog({});
+  const auto refusal = Run(client.Recover());
+  ASSERT_THAT(refusal, FailsWith(ErrorCode::kMalformedData));
+  EXPECT_THAT(refusal.error().message,
+              HasSubstr(path + " is corrupt: restore that object, or delete it"));
+
+  Require(source->Delete(path));
+  Require(client.Recover());
+  for (const Duration delay : {0s, 15s}) {
+    simulator.RunFor(delay);
+    Collect();
+    EXPECT_TRUE(IsIntact(plan.manifest_root));
+  }
+  EXPECT_EQ(ListPins().size(), 1);
+}
+
 TEST_F(RecoveryTest, RebuildsEverythingAcknowledgedFromAnEmptyCatalog) {
   for (const char* name : {"a", "b", "c", "d"}) Publish(name);
   Require(client.CreatePin(kDataset, 1, "kept"));

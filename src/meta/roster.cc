@@ -29,8 +29,11 @@ std::vector<Buffer> EncodeRoster(const Roster& roster) {
 
 Result<Roster> DecodeRoster(uint64_t number, const std::string& path, const Buffer& bytes) {
   const ByteView content = bytes.span().first(std::max(bytes.size(), kTrailerSize) - kTrailerSize);
-  if (!AsString(bytes.span()).ends_with(MakeTrailer(content)))
-    return MakeError(ErrorCode::kMalformedData, "{} is corrupt", path);
+  if (!AsString(bytes.span()).ends_with(MakeTrailer(content))) {
+    return MakeError(ErrorCode::kMalformedData,
+                     "{} is corrupt: restore that object, or delete it to use the previous roster",
+                     path);
+  }
   return Deserialize<wire::RosterT>(content).transform([&](wire::RosterT stored) {
     Roster roster{.number = number};
     for (wire::SessionT& session : std::exchange(stored.sessions, {}))

@@ -136,18 +136,32 @@ def test_limits_are_checked_for_the_planned_size(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("directory", "expected"), [(".", "flash_size is 60.0 TiB"), ("absent", "No such file")]
+    ("directory", "has_node", "is_explicit", "expected"),
+    [
+        (".", True, False, "failure.*flash_size is 60.0 TiB"),
+        ("absent", False, False, "failure.*No such file"),
+        ("absent", True, True, "failure.*No such file"),
+        ("absent", True, False, "skipped.*cannot see"),  # As in a job's container.
+    ],
 )
-def test_flash_that_is_too_small_or_absent_fails(cluster, tmp_path, directory, expected):
-    config = shutil.copy(cluster.client_config, tmp_path)
+def test_flash_that_is_too_small_or_absent_fails(
+    cluster, tmp_path, directory, has_node, is_explicit, expected
+):
+    config = tmp_path / "client.toml"
+    text = cluster.client_config.read_text()
+    config.write_text(
+        text if has_node else re.sub("node_socket = .*", 'node_socket = "/absent"', text)
+    )
     (tmp_path / "node.toml").write_text(f"""
         metadata = ["127.0.0.1:1"]
         source.directory = "source"
         cache.flash_size = "60 TiB"
         cache.flash_directory = "{directory}"
     """)
+    options = ["--node-config", tmp_path / "node.toml"] if is_explicit else []
+    exit_code = FAILED if expected.startswith("failure") else 0
     assert re.match(
-        f"failure.*{expected}", run_doctor(cluster, "-c", config, exit_code=FAILED)["flash"]
+        expected, run_doctor(cluster, "-c", config, *options, exit_code=exit_code)["flash"]
     )
 
 

@@ -298,6 +298,31 @@ def test_verify_reads_the_whole_checksum_table(cluster, dataset):
     assert [entry["key"] for entry in report["damaged_objects"]] == ["shard"]
 
 
+@pytest.mark.parametrize("suffix", ["", "/small"])
+def test_verify_continues_after_a_damaged_manifest_page(start_cluster, dataset, suffix):
+    cluster = start_cluster(host_count=0)  # The damage would fail a shared cluster's `gc`.
+    keys = sorted(f"small/{make_bytes(16, seed).hex()}" for seed in range(20_000))
+    with tidepool.Client(cluster.client_config).publish(dataset) as draft:
+        for key in keys:
+            draft.write(key, b"")
+        for key in ("small/-first", "small/last"):
+            draft.write(key, SHARD)
+    blobs = sorted(cluster.list_blobs(dataset), key=lambda blob: blob.stat().st_size)
+    manifest_blob = [blob for blob in blobs if not blob.suffix][-1]
+    for blob in (manifest_blob, *(blob for blob in blobs if blob.suffix)):
+        with blob.open("r+b") as file:
+            file.seek(blob.stat().st_size // 2)
+            file.write(b"damage")
+
+    report = cluster.run_json("verify", dataset + suffix, exit_code=6)
+
+    first, page, last = report["damaged_objects"]
+    assert (first["key"], last["key"]) == ("small/-first", "small/last")
+    page_keys = keys[: keys.index(page["key"]) + 1][2 - report["damaged_count"] :]
+    expected = f'{len(page_keys)} objects from "{page_keys[0]}" to "{page_keys[-1]}"'
+    assert expected in page["error"]["message"]
+
+
 def test_verify_does_not_report_a_refused_read_as_damage(cluster, dataset, tmp_path):
     originals = write_tree(tmp_path / "originals", {"shard": b"intact"})
     cluster.run("import", dataset, originals, "--allow-unversioned")

@@ -263,3 +263,24 @@ def test_listener_leaves_loopback_only_with_insecure(tmp_path, role, key):
             wait_until(lambda: " 00000000:1000 " in Path(f"/proc/{server.pid}/net/tcp").read_text())
         finally:
             server.kill()
+
+
+@pytest.mark.parametrize("options", ["/O={}", " -addext subjectAltName=IP:127.0.0.9,DNS:{}.test"])
+def test_certificate_without_a_common_name_is_an_identity(
+    secure_cluster, run_as, dataset, tmp_path, options
+):
+    owner, other = tmp_path / "owner", tmp_path / "other"
+    for stem in (owner, other):
+        command = (
+            f"openssl req -newkey ed25519 -nodes -CA ca.crt -CAkey ca.key -keyout {stem}.key "
+            f"-out {stem}.crt -subj /OU=reader/OU=publisher{options.format(stem.name)}"
+        )
+        subprocess.run(command.split(), cwd=secure_cluster.credentials, check=True)
+    tree = write_tree(tmp_path / "tree", {"key": b"1"})
+    run_as(owner, "publish", dataset, tree)
+    run_as(owner, "pin", "create", dataset, "run")
+
+    run_as(other, "publish", dataset, tree, exit_code=PERMISSION_DENIED)
+    run_as(other, "pin", "release", dataset, "run", exit_code=PERMISSION_DENIED)
+    run_as(owner, "pin", "release", dataset, "run")
+    run_as(owner, "retention", dataset, "--keep=5")

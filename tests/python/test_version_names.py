@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 import tidepool
+from tests.support.etcd import run_etcdctl
 
 
 @pytest.fixture
@@ -40,6 +41,25 @@ def test_name_that_is_a_version_is_refused(publish_draft, name):
 def test_name_with_a_slash_is_refused(publish_draft, name):
     with pytest.raises(tidepool.InvalidArgumentError, match="contains '/'"):
         publish_draft(name)
+
+
+def test_stored_attempt_with_a_numeric_name_can_be_committed(start_cluster):
+    cluster = start_cluster(host_count=0)
+    client = tidepool.Client(cluster.client_config)
+    with client.publish("model", draft="step", attempt_token="job", writer="1") as draft:
+        draft.write("rank-1", b"1")
+    cluster.stop("--only", "meta")
+    attempt = draft.handle.partition("/")[2]
+    key = f"tidepool/records/model/drafts/{attempt}"
+    members = cluster.get_processes("etcd")
+    record = run_etcdctl(members, "get", key, "--print-value-only").decode().strip()
+    run_etcdctl(members, "put", key, record.replace('"step"', '"1200"'))
+    cluster.start()
+
+    with pytest.raises(tidepool.InvalidArgumentError, match="add a prefix"):
+        client.publish("model", draft="1200", attempt_token="next", writer="0")
+    draft = client.publish("model", draft="1200", attempt_token="job", writer="0")
+    assert draft.commit(["0", "1"]).object_count == 1
 
 
 def test_deletion_by_name_never_moves_to_another_version(client, cluster, dataset, publish_draft):
