@@ -12,7 +12,8 @@ depended on the requester: whether that was in a transaction, in a signal handle
 | Wrap the signal handlers during a transaction | Not built. It replaces native handlers, and misses one that is installed meanwhile |
 | **Wrap the functions that hand work over** | Chosen. The submitter's state is captured in the submitter, so it is exact |
 
-The wrapped functions are `Thread.start`, `asyncio.run_coroutine_threadsafe`, `submit` of both executors, and the submitting methods of
+The wrapped functions are `Thread.start`, `Process.start`, `Future.add_done_callback`, the event loop's `create_task`,
+`asyncio.run_coroutine_threadsafe`, `submit` of both executors, and the submitting methods of
 the pools of `multiprocessing` and `multiprocess`. A process that only reads wraps nothing. A pool's task is passed on unchanged
 unless its submitter has such state.
 

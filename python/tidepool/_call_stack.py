@@ -47,16 +47,32 @@ def _rebinds_parameter(code: CodeType) -> bool:
     )
 
 
-def has_signal_handler(frames: list[FrameType]) -> bool:
+def list_signal_handlers() -> list[CodeType | None]:
+    handlers = filter(callable, map(signal.getsignal, range(1, signal.NSIG)))
+    return [_find_code(handler) for handler in handlers]
+
+
+def has_signal_handler(
+    frames: list[FrameType], earlier_handlers: list[CodeType | None] | None = None
+) -> bool:
     """Return whether one of `frames` runs for a signal, and not for a direct call of its handler.
 
     A handler receives the frame that it interrupts. If it may have dropped that argument, its
-    registration counts instead.
+    registration suffices. Reading a frame's arguments keeps its deleted variables alive. With
+    `earlier_handlers`, only those, the registered ones and users of `signal` are inspected.
     """
+    handlers = [*(earlier_handlers or ()), *list_signal_handlers()] if frames else []
     for frame in frames:
-        if frame.f_back and any(argument is frame.f_back for argument in list_arguments(frame)):
+        is_registered = frame.f_code in handlers
+        if is_registered and _rebinds_parameter(frame.f_code):
             return True
-    codes = [frame.f_code for frame in frames if _rebinds_parameter(frame.f_code)]
-    return bool(codes) and any(
-        _find_code(signal.getsignal(number)) in codes for number in range(1, signal.NSIG)
-    )
+        is_candidate = (
+            earlier_handlers is None or is_registered or "signal" in frame.f_code.co_names
+        )
+        if (
+            is_candidate
+            and frame.f_back
+            and any(item is frame.f_back for item in list_arguments(frame))
+        ):
+            return True
+    return False

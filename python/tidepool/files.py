@@ -6,10 +6,17 @@ import copy
 import io
 import sys
 from collections.abc import Buffer, Callable
+from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from tidepool import _native
 from tidepool._buffers import BufferLike, get_buffer
+from tidepool._finalizers import (
+    call_natively,
+    is_in_finalizer,
+    is_releasing_reference,
+    monitor_garbage_collection,
+)
 from tidepool.errors import InvalidArgumentError
 
 if TYPE_CHECKING:
@@ -122,7 +129,10 @@ def open_object(version: Version, key: str) -> ObjectReader:
 class DiscardableFile(io.RawIOBase):
     """A write-only file that is discarded, not closed, if an exception leaves its `with` block."""
 
-    _is_wrapper_finalized = False
+    def __init__(self) -> None:
+        monitor_garbage_collection()
+        self._is_opened_by_finalizer = is_in_finalizer()
+        self._is_wrapper_finalized = False
 
     def writable(self) -> bool:
         return True
@@ -133,6 +143,18 @@ class DiscardableFile(io.RawIOBase):
     def _dealloc_warn(self, _source: object) -> None:
         """The finalizer of an `io` wrapper calls this method, and then `close`."""
         self._is_wrapper_finalized = True
+
+    def _is_closed_by_finalizer(self, caller: FrameType | None) -> bool:
+        """Return whether to ignore a `close`, since a finalizer also runs for a failed writer.
+
+        `caller` is the frame below `close`, which needs the decorator `call_natively`.
+        """
+        is_wrapper_finalized, self._is_wrapper_finalized = self._is_wrapper_finalized, False
+        return (
+            is_wrapper_finalized
+            or (is_in_finalizer() and not self._is_opened_by_finalizer)
+            or (caller is not None and is_releasing_reference(caller))
+        )
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if exception_type is None:
@@ -152,6 +174,7 @@ class ObjectWriter(DiscardableFile):
     def __init__(
         self, native: _native.ObjectWriter, on_close: Callable[[ObjectWriter], object]
     ) -> None:
+        super().__init__()
         self._native = native
         self._on_close = on_close
         self._exception_at_open = sys.exception()
@@ -168,10 +191,9 @@ class ObjectWriter(DiscardableFile):
         self._position += view.nbytes
         return view.nbytes
 
+    @call_natively
     def close(self) -> None:
-        if self._is_wrapper_finalized:
-            self._is_wrapper_finalized = False
-        elif not self.closed:
+        if not (self.closed or self._is_closed_by_finalizer(sys._getframe().f_back)):
             # A wrapper, such as `io.TextIOWrapper`, calls `close` after an exception in its block.
             error = sys.exception()
             if error is not None and error is not self._exception_at_open and not self._is_complete:

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import threading
+import weakref
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
@@ -81,7 +82,20 @@ def test_crash_discards_a_native_stream(file_system, path):
     assert file_system.cat(path) == b"old"
 
 
-@pytest.mark.parametrize(("statement", "expected"), [("raise KeyError", b"old"), ("pass", b"new")])
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("raise KeyError", b"old"),
+        ("pass", b"new"),
+        pytest.param(
+            "sys.exit(1)",
+            b"old",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the exit status is not accessible"
+            ),
+        ),
+    ],
+)
 def test_exit_handler_commits_only_without_a_crash(file_system, path, statement, expected):
     program = (
         "import atexit, sys, fsspec\n"
@@ -341,6 +355,61 @@ def test_close_by_a_queue_consumer_during_an_exception(file_system, path):
             files.put(file)
             consumer.result()
     assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("kind", ["arrow", "finalize"])
+def test_dropped_wrapper_does_not_commit(file_system, path, kind):
+    def write_prefix():
+        if kind == "arrow":
+            wrapper = pa.CompressedOutputStream(file, "gzip")
+        else:
+            weakref.finalize(wrapper := io.BytesIO(), file.close)
+        wrapper.write(b"prefix")
+
+    file = file_system.open(path, "wb")
+    write_prefix()
+    assert file_system.cat(path) == b"old"
+    weakref.finalize(file, file.close)()  # An explicit call.
+    assert file_system.cat(path) != b"old"
+
+
+@pytest.mark.parametrize("is_shielded", [False, True])
+def test_coroutine_closes_in_a_thread_during_an_exception(file_system, path, is_shielded):
+    async def write_prefix():
+        file = file_system.open(path, "wb")
+        try:
+            raise KeyError
+        finally:
+            closing = asyncio.to_thread(file.close)
+            await (asyncio.shield(closing) if is_shielded else closing)
+
+    async def submit_write():
+        loop = asyncio.get_running_loop()
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(write_prefix(), loop))
+
+    with pytest.raises(KeyError):
+        asyncio.run(submit_write())
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks a save's first file")
+def test_retention_keeps_a_save_whose_last_file_was_written_first(
+    file_system, client, dataset, path
+):
+    client.set_retention(dataset, 1)
+    for step, keys in enumerate(["bca", "bca", "b"]):
+        for key in keys:
+            file_system.pipe(f"{dataset}/{key}", b"%d" % step)
+    contents = [file_system.cat(f"{info.path}/*") for info in client.list_versions(dataset)]
+    assert {b"1"} in [set(files.values()) for files in contents]
+
+
+def test_pyarrow_copy_to_a_subtree_reports_a_failed_close(file_system, dataset, path, tmp_path):
+    (tmp_path / "input").write_bytes(b"new")
+    arrow_file_system = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(file_system))
+    subtree = pyarrow.fs.SubTreeFileSystem(dataset, arrow_file_system)
+    with pytest.raises(tidepool.ConflictError):
+        pyarrow.fs.copy_files(str(tmp_path), "a/below-a-file", destination_filesystem=subtree)
 
 
 def test_close_commits_after_the_finalizer_of_a_wrapper(file_system, path):

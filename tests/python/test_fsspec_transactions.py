@@ -1,5 +1,6 @@
 """Transactions with threads, worker processes and signal handlers."""
 
+import asyncio
 import contextlib
 import functools
 import multiprocessing
@@ -9,10 +10,12 @@ import signal
 import subprocess
 import sys
 import threading
+import weakref
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
 
 import fsspec
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.dataset
@@ -100,6 +103,77 @@ def test_queue_consumer_cannot_write_after_rollback(file_system, url):
     assert read_files(url) == [b"old", b"old"]
 
 
+@pytest.mark.parametrize("kind", ["executor", "pool"])
+def test_callback_cannot_write_after_rollback(file_system, url, kind):
+    rollback_event, callback_event = threading.Event(), threading.Event()
+
+    def write_result(_):
+        with contextlib.suppress(InvalidArgumentError):
+            file_system.pipe(f"{url}/a", b"new")
+        callback_event.set()
+
+    with ThreadPoolExecutor(1) as executor, ThreadPool(1) as pool:
+        with roll_back(file_system):
+            if kind == "executor":
+                executor.submit(rollback_event.wait).add_done_callback(write_result)
+            else:
+                pool.apply_async(rollback_event.wait, callback=write_result)
+        rollback_event.set()
+        assert callback_event.wait(TIMEOUT_SECONDS)
+    assert read_files(url) == [b"old", b"old"]
+
+
+@pytest.mark.parametrize("is_delegated", [False, True])
+def test_rolled_back_coroutine_cannot_join_the_retry(file_system, url, is_delegated):
+    async def write_file():
+        write = functools.partial(file_system.pipe, f"{url}/a", b"rolled back")
+        if is_delegated:
+            await asyncio.get_running_loop().run_in_executor(None, write)
+        else:
+            write()
+
+    async def retry_transaction():
+        with roll_back(file_system):
+            task = asyncio.create_task(write_file())
+        with file_system.transaction, pytest.raises(InvalidArgumentError, match="rolled back"):
+            await task
+
+    asyncio.run(retry_transaction())
+    assert read_files(url) == [b"old", b"old"]
+
+
+def test_anyio_worker_writes_after_rollback(file_system, url):
+    anyio = pytest.importorskip("anyio")
+
+    async def write_after_rollback():
+        with roll_back(file_system):
+            await anyio.to_thread.run_sync(int)
+        await anyio.to_thread.run_sync(file_system.pipe, f"{url}/a", b"later")
+
+    asyncio.run(write_after_rollback())
+    assert read_files(url) == [b"later", b"old"]
+
+
+def test_thread_target_needs_no_truth_value(file_system):
+    thread = threading.Timer(0, int)
+    thread._target = np.zeros(2)
+    with file_system.transaction:
+        thread.start()
+    thread.join()
+    assert thread.finished.is_set()
+
+
+def test_transaction_does_not_retain_deleted_variables(file_system, url):
+    def write_array():
+        reference = weakref.ref(array := np.zeros(2))
+        file_system.pipe(f"{url}/a", array.tobytes())
+        del array
+        return reference()
+
+    with file_system.transaction:
+        assert write_array() is None
+
+
 @pytest.mark.parametrize("is_retry_open", [False, True])
 def test_rolled_back_thread_cannot_overwrite_the_retry(file_system, url, is_retry_open):
     retry_event, errors = threading.Event(), []
@@ -146,10 +220,10 @@ def test_process_pool_refuses_only_the_tasks_of_a_transaction(
     assert read_files(url) == [b"old", b"later"]
 
 
-def test_process_pool_serves_another_thread_during_a_transaction(file_system, url):
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_process_pool_serves_another_thread_during_a_transaction(file_system, url, start_method):
     submission = Future()
-    with ThreadPoolExecutor(1) as threads, open_pool("executor", "spawn") as submit_task:
-        submit_task(int)()
+    with ThreadPoolExecutor(1) as threads, open_pool("executor", start_method) as submit_task:
         write = threads.submit(lambda: submit_task(submission.result(TIMEOUT_SECONDS))())
         with roll_back(file_system):
             file_system.pipe(f"{url}/a", b"new")

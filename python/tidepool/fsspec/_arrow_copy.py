@@ -31,13 +31,13 @@ def _monitor_returns(code: CodeType) -> None:
 
 
 def report_close_error(path: str, error: Exception) -> None:
-    """Fail each running `copy_files` whose destination contains `path`."""
+    """Fail each running `copy_files` whose destination, after any base path, contains `path`."""
     if not (module := sys.modules.get("pyarrow.fs")):
         return
     for top_frame in sys._current_frames().values():
         for frame, _ in traceback.walk_stack(top_frame):
             if frame.f_globals is vars(module) and frame.f_code.co_name == "copy_files":
                 destination = split_protocol(frame.f_locals.get("destination_path", ""))[1]
-                if f"{path}/".startswith(f"{destination.strip('/')}/"):
+                if f"/{destination.strip('/')}/".replace("//", "/") in f"/{path}/":
                     _errors.setdefault(frame, error)
                     _monitor_returns(frame.f_code)

@@ -14,7 +14,7 @@ from weakref import WeakSet
 
 from fsspec.transaction import Transaction
 
-from tidepool._call_stack import has_signal_handler
+from tidepool._call_stack import has_signal_handler, list_signal_handlers
 from tidepool.client import Client
 from tidepool.draft import Draft
 from tidepool.errors import (
@@ -48,9 +48,7 @@ from tidepool.fsspec._series import get_series
 from tidepool.fsspec._worker_processes import (
     TransactionState,
     TransactionToken,
-    end_inheritance,
     install_process_hooks,
-    start_inheritance,
 )
 from tidepool.fsspec._writable_file import WritableFile
 from tidepool.version import Version
@@ -96,7 +94,7 @@ class PendingCommit:
         if operation == "transaction":
             self._start_frames = {frame for frame, _ in traceback.walk_stack(sys._getframe(1))}
             self.token = TransactionToken.create_token()
-            start_inheritance(self.token)
+            self._start_handlers = list_signal_handlers()
             install_process_hooks(_list_caller_tokens)
 
     @property
@@ -126,7 +124,7 @@ class PendingCommit:
             if not _get_module_name(frame).startswith(("tidepool.", "fsspec.")):
                 frames.append(frame)
             frame = frame.f_back
-        return has_signal_handler(frames)
+        return has_signal_handler(frames, self._start_handlers)
 
     def get_draft(self, dataset: str, copy_source: int | None = None, key: str = "") -> Draft:
         """Return the draft for a change of `key`. A new one can copy from version `copy_source`."""
@@ -224,7 +222,6 @@ class PendingCommit:
                 self.token.store_state(
                     TransactionState.COMMITTED if self.is_committed else TransactionState.FAILED
                 )
-            end_inheritance(self.token)
             self.owners.add(get_caller())
             for named_draft in () if self.is_committed else self.named_drafts:
                 named_draft._refusal = "a transaction that changed it was rolled back: start again"
@@ -251,7 +248,7 @@ context_transaction: ContextVar[PendingCommit | None] = ContextVar("transaction"
 def _list_caller_transactions() -> list[PendingCommit]:
     """Return the uncommitted transactions that the caller works for."""
     own = context_transaction.get()
-    if own and not (own.is_committed or own.has_failed):
+    if own and not (own.is_committed or (own.has_failed and get_caller() in own.owners)):
         return [] if own.is_interrupted() else [own]
     return [item for item in delegating_transactions.get_items() if not item.is_committed]
 

@@ -6,15 +6,17 @@ first write therefore wraps its entry points. journal/fsspec-delegation.md gives
 
 import asyncio
 import functools
+import inspect
+import itertools
+import sys
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from multiprocessing.pool import ThreadPool
-from typing import Any
+from typing import Any, NamedTuple
 
 type Function = Callable[..., Any]
-type _State = dict[DelegatedSet[Any], frozenset[Any]]
 
 _STATE_ATTRIBUTE = "_tidepool_delegated_state"  # Of a thread, whose class may be unhashable.
 _POOL_METHODS = (
@@ -31,9 +33,18 @@ _POOL_MODULE_SUFFIXES = (
     "concurrent.futures.process",
     "multiprocessing.pool",
     "multiprocess.pool",
-    "loky.process_executor",
+    "anyio._backends._asyncio",  # This pool and the next run a task in its submitter's context.
+    "trio._core._thread_cache",
 )
 
+
+class _State(NamedTuple):
+    sequence_number: int
+    items: dict["DelegatedSet[Any]", frozenset[Any]]
+
+
+_EMPTY_STATE = _State(0, {})
+_sequence_numbers = itertools.count(1)
 _sets: list["DelegatedSet[Any]"] = []
 _coroutine_state: ContextVar[_State] = ContextVar("tidepool_delegated_state")
 
@@ -46,35 +57,45 @@ class DelegatedSet[T]:
         _sets.append(self)
 
     def get_items(self) -> frozenset[T]:
-        state: _State = _coroutine_state.get(
-            getattr(threading.current_thread(), _STATE_ATTRIBUTE, {})
-        )
-        return state.get(self, frozenset())
+        # A coroutine's context can run in a pool's task, and a pool's task can run a coroutine.
+        states = _coroutine_state.get(_EMPTY_STATE), _get_thread_state()
+        return max(states, key=lambda state: state.sequence_number).items.get(self, frozenset())
+
+
+def _get_thread_state() -> _State:
+    return getattr(threading.current_thread(), _STATE_ATTRIBUTE, _EMPTY_STATE)
 
 
 def _capture_state() -> _State:
-    return {item_set: items for item_set in _sets if (items := frozenset(item_set.list_items()))}
+    items = {key: value for key in _sets if (value := frozenset(key.list_items()))}
+    return _State(next(_sequence_numbers), items)
 
 
 def _bind_state(function: Function) -> Function:
-    if not (state := _capture_state()):
+    if not callable(function) or not (state := _capture_state()).items:
         return function
 
     def run_task(*arguments: Any, **options: Any) -> Any:
+        previous_state = _get_thread_state()
         setattr(threading.current_thread(), _STATE_ATTRIBUTE, state)
         try:
             return function(*arguments, **options)
         finally:
-            setattr(threading.current_thread(), _STATE_ATTRIBUTE, {})
+            setattr(threading.current_thread(), _STATE_ATTRIBUTE, previous_state)
 
     # `func` identifies a call by `asyncio.to_thread`.
     return functools.update_wrapper(run_task, function, assigned=("func",), updated=())
 
 
+def get_target_module(thread_or_process: object) -> str:
+    target = getattr(thread_or_process, "_target", None)
+    is_python_function = inspect.isfunction(target) or inspect.ismethod(target)
+    return str(getattr(target if is_python_function else type(thread_or_process), "__module__", ""))
+
+
 def is_pool_worker(thread_or_process: object) -> bool:
     """Return whether it runs the tasks of any submitter, regardless of who has started it."""
-    target = getattr(thread_or_process, "_target", None) or thread_or_process
-    return str(getattr(target, "__module__", "")).endswith(_POOL_MODULE_SUFFIXES)
+    return get_target_module(thread_or_process).endswith(_POOL_MODULE_SUFFIXES)
 
 
 def wrap_executor_tasks(executor_type: Any, bind_task: Callable[[Function], Function]) -> None:
@@ -94,7 +115,10 @@ def wrap_pool_tasks(pool_type: Any, bind_task: Callable[[Function], Function]) -
     def wrap_method(method: Function) -> Function:
         @functools.wraps(method)
         def submit_tasks(self: Any, func: Function, *arguments: Any, **options: Any) -> Any:
-            return method(self, bind_task(func), *arguments, **options)
+            for name in options.keys() & {"callback", "error_callback"}:
+                options[name] = _bind_state(options[name])
+            callbacks = map(_bind_state, arguments[2:])
+            return method(self, bind_task(func), *arguments[:2], *callbacks, **options)
 
         return submit_tasks
 
@@ -102,25 +126,42 @@ def wrap_pool_tasks(pool_type: Any, bind_task: Callable[[Function], Function]) -
         setattr(pool_type, name, wrap_method(getattr(pool_type, name)))
 
 
+def _start_coroutine(start: Function, /, *arguments: Any, **options: Any) -> Any:
+    token = _coroutine_state.set(_capture_state())  # The coroutine gets a copy of the context.
+    try:
+        return start(*arguments, **options)
+    finally:
+        _coroutine_state.reset(token)
+
+
 @functools.cache
 def install_thread_hooks() -> None:
     start, run_coroutine = threading.Thread.start, asyncio.run_coroutine_threadsafe
+    create_task, add_done_callback = asyncio.BaseEventLoop.create_task, Future.add_done_callback
 
     @functools.wraps(start)
     def start_thread(self: threading.Thread) -> None:
-        if not is_pool_worker(self) and (state := _capture_state()):
+        if not is_pool_worker(self) and (state := _capture_state()).items:
             setattr(self, _STATE_ATTRIBUTE, state)
         start(self)
 
     @functools.wraps(run_coroutine)
     def submit_coroutine(*arguments: Any, **options: Any) -> Any:
-        token = _coroutine_state.set(_capture_state())  # The coroutine gets a copy of the context.
-        try:
-            return run_coroutine(*arguments, **options)
-        finally:
-            _coroutine_state.reset(token)
+        return _start_coroutine(run_coroutine, *arguments, **options)
+
+    @functools.wraps(create_task)
+    def start_task(*arguments: Any, **options: Any) -> Any:
+        if sys.exception() is None:  # The task shares the rest of the state with its creator.
+            return create_task(*arguments, **options)
+        return _start_coroutine(create_task, *arguments, **options)
+
+    @functools.wraps(add_done_callback)
+    def add_callback(self: Future[Any], fn: Function) -> None:
+        add_done_callback(self, _bind_state(fn))
 
     threading.Thread.start = start_thread  # type: ignore[method-assign]
+    asyncio.BaseEventLoop.create_task = start_task  # type: ignore[method-assign]
+    Future.add_done_callback = add_callback  # type: ignore[method-assign]
     asyncio.run_coroutine_threadsafe = submit_coroutine
     wrap_executor_tasks(ThreadPoolExecutor, _bind_state)
     wrap_pool_tasks(ThreadPool, _bind_state)

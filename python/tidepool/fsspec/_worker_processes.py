@@ -20,12 +20,14 @@ from tidepool.client import Client
 from tidepool.errors import InvalidArgumentError, NotFoundError
 from tidepool.fsspec._delegation import (
     Function,
+    get_target_module,
     install_thread_hooks,
     is_pool_worker,
     wrap_executor_tasks,
     wrap_pool_tasks,
 )
 
+_TOKENS_ATTRIBUTE = "_tidepool_tokens"  # Of a process object, which every start method copies.
 _NONCE_SIZE = 8
 _NO_DATASET = bytes(8)
 _RECORD_FORMAT = struct.Struct("8s8sB")  # A nonce, the hash of the dataset's name, and a state.
@@ -120,7 +122,7 @@ class TransactionToken(NamedTuple):
         return state
 
 
-_open_tokens: dict[object, object] = {}  # By nonce. A forked child has a copy.
+_fork_tokens: list[TransactionToken] = []  # Those of the caller that has forked this process.
 _task_tokens: list[TransactionToken] = []  # Those that this worker's task was submitted with.
 
 
@@ -134,22 +136,16 @@ def _list_process_objects() -> list[Any]:
     return [importlib.import_module(name).current_process() for name in _list_process_packages()]
 
 
-def _list_inherited_settings() -> list[dict[object, object]]:
-    """Return the dictionaries that a new worker receives a copy of, with every start method.
+def _list_inherited_tokens() -> list[TransactionToken]:
+    """Return the tokens of the caller that has started this process, unless tasks bring theirs.
 
     The environment would also reach unrelated subprocesses, and miss a fork server's workers.
     """
-    return [_open_tokens, *(process._config for process in _list_process_objects())]
-
-
-def start_inheritance(token: TransactionToken) -> None:
-    for settings in _list_inherited_settings():
-        settings[token.nonce] = token
-
-
-def end_inheritance(token: TransactionToken) -> None:
-    for settings in _list_inherited_settings():
-        settings.pop(token.nonce, None)
+    processes = _list_process_objects()
+    if any(map(is_pool_worker, processes)):
+        return []
+    tokens = (getattr(process, _TOKENS_ATTRIBUTE, ()) for process in processes)
+    return list(itertools.chain(_fork_tokens, *tokens))
 
 
 def _run_task(
@@ -164,7 +160,16 @@ def _run_task(
 
 @functools.cache
 def install_process_hooks(list_tokens: Callable[[], list[TransactionToken]]) -> None:
-    """Send each task of a process pool with the result of `list_tokens` in its submitter."""
+    """Give each process and pool task the result of `list_tokens` in the caller that starts it."""
+
+    def wrap_start(start: Function) -> Function:
+        @functools.wraps(start)
+        def start_process(self: object) -> None:
+            if tokens := {*list_tokens(), *_task_tokens, *_list_inherited_tokens()}:
+                setattr(self, _TOKENS_ATTRIBUTE, tokens)
+            start(self)
+
+        return start_process
 
     def bind_tokens(function: Function) -> Function:
         tokens = [*list_tokens(), *_task_tokens]
@@ -174,23 +179,21 @@ def install_process_hooks(list_tokens: Callable[[], list[TransactionToken]]) -> 
     wrap_executor_tasks(ProcessPoolExecutor, bind_tokens)
     for name in _list_process_packages():
         wrap_pool_tasks(importlib.import_module(f"{name}.pool").Pool, bind_tokens)
+        process_type = importlib.import_module(f"{name}.process").BaseProcess
+        process_type.start = wrap_start(process_type.start)
+    os.register_at_fork(after_in_child=lambda: _fork_tokens.extend(list_tokens()))
 
 
 def refuse_worker_write(
     client: Client, dataset: str, pickled_tokens: Iterable[TransactionToken]
 ) -> None:
     """Raise if a change of `dataset` is work for an uncommitted transaction of another process."""
-    inherited_tokens = {
-        value
-        for settings in _list_inherited_settings()
-        for value in list(settings.values())
-        if isinstance(value, TransactionToken)
-    }
-    # A pool's worker serves later callers after a rollback, and a pickle can outlive its process.
-    is_reused = any(map(is_pool_worker, _list_process_objects()))
+    # joblib's workers serve later callers after a rollback, and a pickle can outlive its process.
+    modules = map(get_target_module, _list_process_objects())
+    is_reused = any(module.endswith("loky.process_executor") for module in modules)
     for tokens, allowed_state in (
         (_task_tokens, None),
-        (inherited_tokens, TransactionState.FAILED if is_reused else None),
+        (_list_inherited_tokens(), TransactionState.FAILED if is_reused else None),
         (pickled_tokens, TransactionState.EXITED),
     ):
         for token in tokens:

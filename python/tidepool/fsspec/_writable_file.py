@@ -7,48 +7,35 @@ import sys
 import threading
 import traceback
 import warnings
+import weakref
 from dataclasses import dataclass
-from typing import Any, NamedTuple
-from weakref import WeakValueDictionary
+from typing import Any
 
 from fsspec.compression import compr
 
 from tidepool._buffers import BufferLike, get_buffer
 from tidepool._call_stack import list_arguments
-from tidepool._finalizers import (
-    is_collecting_garbage,
-    is_releasing_reference,
-    monitor_garbage_collection,
-)
+from tidepool._finalizers import call_natively
 from tidepool.errors import ConflictError
 from tidepool.files import DiscardableFile, ObjectWriter
 from tidepool.fsspec._arrow_copy import report_close_error
 from tidepool.fsspec._delegation import DelegatedSet, install_thread_hooks
 
 _file_ids = itertools.count()
-_files: WeakValueDictionary[int, "WritableFile"] = WeakValueDictionary()
+_files: weakref.WeakValueDictionary[int, "WritableFile"] = weakref.WeakValueDictionary()
 
 
-class _CallContext(NamedTuple):
-    exceptions: list[BaseException]  # Those that are being handled, or passed to an `__exit__`.
-    is_in_finalizer: bool
-    is_in_arrow_open: bool
-
-
-def _inspect_callers() -> _CallContext:
+def _list_exceptions() -> list[BaseException]:
+    """Return the exceptions that are being handled, or are passed to an `__exit__`."""
     candidates: list[object] = [sys.exception()]
     main_thread = threading.main_thread()
     is_exit_handler = threading.current_thread() is main_thread and not main_thread.is_alive()
     if is_exit_handler and not hasattr(sys, "ps1"):  # An interactive session survives exceptions.
         candidates.append(getattr(sys, "last_exc", None))
-    is_in_finalizer, is_in_arrow_open = is_collecting_garbage(), False
     for frame, _ in traceback.walk_stack(sys._getframe(1)):
-        is_in_finalizer |= frame.f_code.co_name == "__del__"
-        is_in_arrow_open |= frame.f_code.co_qualname.startswith("FSSpecHandler.open_")
         if frame.f_code.co_name in ("__exit__", "__aexit__"):
             candidates += list_arguments(frame)
-    exceptions = [item for item in candidates if isinstance(item, BaseException)]
-    return _CallContext(exceptions, is_in_finalizer, is_in_arrow_open)
+    return [item for item in candidates if isinstance(item, BaseException)]
 
 
 @dataclass(eq=False)
@@ -62,8 +49,8 @@ def _list_write_failures() -> list[_WriteFailure]:
     files = [file for item in _files.valuerefs() if (file := item()) and not file.closed]
     if not files:
         return []
-    context = _inspect_callers()
-    errors = {file._id: file._find_exception(context) for file in files}
+    exceptions = _list_exceptions()
+    errors = {file._id: file._find_exception(exceptions) for file in files}
     return [_WriteFailure(file_id, error) for file_id, error in errors.items() if error is not None]
 
 
@@ -88,11 +75,12 @@ class WritableFile(DiscardableFile):
         commit_scope: contextlib.AbstractContextManager[Any],
         close_scope: contextlib.AbstractContextManager[Any],
     ) -> None:
+        super().__init__()
         self.path = path
         self._writer = writer
         self._commit_scope = commit_scope
         self._close_scope = close_scope
-        self._context_at_open = _inspect_callers()
+        self._exceptions_at_open = _list_exceptions()
         self._has_ended = False
         self._process_id = os.getpid()
         self._stream = compr[compression](writer, mode="w")
@@ -100,7 +88,6 @@ class WritableFile(DiscardableFile):
         self._id = next(_file_ids)
         _files[self._id] = self
         install_thread_hooks()
-        monitor_garbage_collection()
 
     def tell(self) -> int:
         return self._position
@@ -122,32 +109,24 @@ class WritableFile(DiscardableFile):
                 f"{self.path!r} was discarded after an error or a rollback: open and write it again"
             )
 
-    def _find_exception(self, context: _CallContext) -> BaseException | None:
-        """Return an exception since the `open`, of `context` or of the caller's submitter."""
-        earlier_ids = set(map(id, self._context_at_open.exceptions))
-        errors = [error for error in context.exceptions if id(error) not in earlier_ids]
+    def _find_exception(self, exceptions: list[BaseException]) -> BaseException | None:
+        """Return an exception since the `open`, among `exceptions` or of the caller's submitter."""
+        earlier_ids = set(map(id, self._exceptions_at_open))
+        errors = [error for error in exceptions if id(error) not in earlier_ids]
         errors += [item.error for item in _write_failures.get_items() if item.file_id == self._id]
         return errors[0] if errors else None
 
+    @call_natively
     def close(self) -> None:
         if self.closed:
             return
         if sys.is_finalizing():
             self.__del__()
             return
-        # A finalizer cannot tell a failed writer from a finished one, nor report a failed commit.
-        # The file stays open for an explicit `close`, or until its own finalizer discards it.
-        context, caller = _inspect_callers(), sys._getframe().f_back
-        is_native = self._context_at_open.is_in_arrow_open  # No Python code has the file.
-        if (
-            self._is_wrapper_finalized
-            or (context.is_in_finalizer and not self._context_at_open.is_in_finalizer)
-            or (caller and is_releasing_reference(caller, is_callee_native=is_native))
-        ):
-            self._is_wrapper_finalized = False
-            return
+        if self._is_closed_by_finalizer(caller := sys._getframe().f_back):
+            return  # The file stays open for an explicit `close`, or its own finalizer discards it.
         # `fsspec.open`, text wrappers and pandas call `close` after an exception in their block.
-        if (error := self._find_exception(context)) is not None:
+        if (error := self._find_exception(_list_exceptions())) is not None:
             message = f"{self.path!r} was closed during this exception, and is discarded"
             is_reported = self._has_ended or not isinstance(error, SystemExit | GeneratorExit)
             self.abort_write()
@@ -158,7 +137,8 @@ class WritableFile(DiscardableFile):
         try:
             self._commit_content()
         except Exception as commit_error:
-            report_close_error(self.path, commit_error)
+            if caller is None:  # A native thread.
+                report_close_error(self.path, commit_error)
             raise
         super().close()
 

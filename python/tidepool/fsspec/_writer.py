@@ -106,12 +106,11 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         # A task of a failed transaction must not join its retry either, but may start its own.
         is_explicit = pending is not None and pending is context_transaction.get()
         joined = [] if is_explicit else [item for item in delegators if item in self._transactions]
-        if not pending:
-            joined += [
-                item
-                for item in self._list_pending_commits()
-                if item is context_transaction.get() or caller in item.callers
-            ]
+        joined += [
+            item
+            for item in self._list_pending_commits()
+            if item is context_transaction.get() or (not pending and caller in item.callers)
+        ]
         for item in joined:
             if item.has_failed and caller not in item.owners and not item.is_interrupted():
                 raise InvalidArgumentError(
