@@ -22,10 +22,7 @@ namespace {
 // Twice the thread's disk workers. When the disk or the CPU is the limit, further reads wait in
 // order of job and deadline, and a cancelled one has cost nothing.
 constexpr size_t kMaxDiskReadCount = 64;
-// An upload is stalled after one interval in which no upload has progressed. While others progress,
-// a saturated link may be delaying it, so the timeout applies.
 constexpr Duration kStallCheckInterval = 500ms;
-constexpr Duration kStallTimeout = 10s;
 
 bool IsHexadecimal(std::string_view text, size_t length) {
   return text.size() == length &&
@@ -151,18 +148,20 @@ Task<Result<Buffer>> ObjectService::ReadPart(ThrottledRequest& request, ObjectRe
   });
 }
 
-Task<Status> ObjectService::WaitForUploadEviction(std::function<bool()> has_credit) {
-  const SourceServerCounters& counters = limiter_.counters();
-  const uint64_t blocked_write_count = counters.blocked_write_count.value();
+Task<Status> ObjectService::WaitForUploadEviction(const PeekableStream& stream, Duration timeout,
+                                                  std::function<bool()> has_credit) {
+  const Counter& blocked_writes = limiter_.counters().blocked_write_count;
+  const uint64_t blocked_write_count = blocked_writes.value();
   for (Duration wait_time = 0s;;) {
     const bool had_credit = has_credit();
-    const uint64_t written_bytes = counters.written_bytes.value();
+    const uint64_t received_size = stream.GetReceivedSize();
     co_await runtime_.clock().Sleep(kStallCheckInterval);
-    if (!had_credit) continue;
-    wait_time += kStallCheckInterval;
-    const bool is_stalled =
-        wait_time >= kStallTimeout || counters.written_bytes.value() == written_bytes;
-    if (is_stalled && counters.blocked_write_count.value() != blocked_write_count) {
+    if (had_credit) wait_time += kStallCheckInterval;
+    if (stream.GetReceivedSize() != received_size) {
+      wait_time = 0s;
+      timeout = kUploadStallTimeout;
+    }
+    if (wait_time >= timeout && blocked_writes.value() != blocked_write_count) {
       co_return MakeError(ErrorCode::kOverloaded,
                           "the upload sent nothing for {} s while limits.max_pending_requests "
                           "refused other writes",

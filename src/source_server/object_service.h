@@ -6,12 +6,16 @@
 #include <string_view>
 
 #include "source/directory_store.h"
+#include "source_server/peekable_stream.h"
 #include "source_server/throttled_request.h"
 
 namespace tidepool {
 
 // The unit in which byte rates are granted.
 inline constexpr uint64_t kGrantSize = kChunkSize;
+
+// Exceeds the gaps of a congested link, and is well below a publisher's `retry_timeout`.
+inline constexpr Duration kUploadStallTimeout = 10s;
 
 enum class ObjectAccess : uint8_t { kRead, kWrite, kDelete };
 
@@ -50,9 +54,11 @@ class ObjectService {
   Task<Status> SendObject(ThrottledRequest& request, ObjectRead read);
   // Also adds `bytes` to `checksum`.
   Task<Status> AppendBytes(DirectoryStore::Upload& upload, Buffer bytes, uint64_t& checksum);
-  // Runs while an upload waits for its next part. Ends with kOverloaded once that upload is stalled
-  // and another write needs its slot. `has_credit` returns whether the client may send.
-  Task<Status> WaitForUploadEviction(std::function<bool()> has_credit);
+  // Runs while an upload waits for its next part. Ends with kOverloaded once `stream` has been
+  // silent for `timeout` and another write needs the slot. `has_credit` returns whether the client
+  // may send. After the first byte, the timeout is kUploadStallTimeout.
+  Task<Status> WaitForUploadEviction(const PeekableStream& stream, Duration timeout,
+                                     std::function<bool()> has_credit);
 
   Runtime& runtime() { return runtime_; }
   SharedLimiter& limiter() { return limiter_; }

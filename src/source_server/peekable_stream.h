@@ -24,10 +24,10 @@ class PeekableStream final : public Stream {
   }
 
   Task<Result<size_t>> ReadSome(MutableByteView buffer) override {
-    return peeked_ ? TakePeekedByte(buffer) : stream_.ReadSome(buffer);
+    return peeked_ ? TakePeekedByte(buffer) : CountBytes(stream_.ReadSome(buffer));
   }
   Task<Result<size_t>> ReadExpected(MutableByteView buffer) override {
-    return peeked_ ? TakePeekedByte(buffer) : stream_.ReadExpected(buffer);
+    return peeked_ ? TakePeekedByte(buffer) : CountBytes(stream_.ReadExpected(buffer));
   }
   [[nodiscard]] UnreadInput GetUnreadInput() const override { return stream_.GetUnreadInput(); }
   Task<Status> WriteParts(std::span<const ByteView> parts) override {
@@ -36,13 +36,23 @@ class PeekableStream final : public Stream {
   Task<Status> Handshake() override { return stream_.Handshake(); }
   [[nodiscard]] const PeerIdentity& peer() const override { return stream_.peer(); }
 
+  // Returns a value that changes whenever bytes arrive, even if no read has returned them.
+  [[nodiscard]] uint64_t GetReceivedSize() const { return read_size_ + GetUnreadInput().size; }
+
  private:
+  Task<Result<size_t>> CountBytes(Task<Result<size_t>> read) {
+    Result<size_t> size = co_await read;
+    read_size_ += size.value_or(0);
+    co_return size;
+  }
+
   Task<Result<size_t>> TakePeekedByte(MutableByteView buffer) {
     buffer.front() = std::exchange(peeked_, std::nullopt).value_or(std::byte());
     co_return 1;
   }
 
   Stream& stream_;
+  uint64_t read_size_ = 0;
   std::optional<std::byte> peeked_;
 };
 

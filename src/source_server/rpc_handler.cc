@@ -77,9 +77,13 @@ void RpcHandler::RegisterMethod(Method method,
   });
 }
 
-Task<> RpcHandler::ServeStream(Stream& stream) {
+Task<> RpcHandler::ServeStream(PeekableStream& stream) {
   const auto window = send_windows_.try_emplace(&stream.peer(), clock_, kSendWindowSize).first;
-  const boost::scope::defer_guard on_exit([&] { send_windows_.erase(window); });
+  const auto entry = streams_.emplace(&stream.peer(), &stream).first;
+  const boost::scope::defer_guard on_exit([&] {
+    send_windows_.erase(window);
+    streams_.erase(entry);
+  });
   co_await server_.ServeStream(stream);
 }
 
@@ -152,6 +156,7 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
       call.NotifyStatus(Serialize(wire::SourcePutCreditT{.end_offset = granted_size}));
     }
   });
+  const PeekableStream& stream = *streams_.at(&call.peer());
   const auto has_credit = [&] { return granted_size > written_size; };
   while (written_size < size) {
     Buffer part;
@@ -159,8 +164,8 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
       part = co_await call.ReceivePayload();
       co_return {};
     };
-    const Status received =
-        co_await WhenAny(receive_part(), service_.WaitForUploadEviction(has_credit));
+    const Status received = co_await WhenAny(
+        receive_part(), service_.WaitForUploadEviction(stream, kUploadStallTimeout, has_credit));
     if (!received) co_return received;
     if (part.size() > granted_size - written_size) {
       co_return MakeError(ErrorCode::kInvalidArgument, "the upload exceeds its credit of {} bytes",

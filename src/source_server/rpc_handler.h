@@ -15,7 +15,7 @@ class RpcHandler {
   explicit RpcHandler(ObjectService& service);
 
   // Runs until `stream` fails.
-  Task<> ServeStream(Stream& stream);
+  Task<> ServeStream(PeekableStream& stream);
 
  private:
   // Decodes the request of `method`, and passes it to `handle`.
@@ -34,6 +34,7 @@ class RpcHandler {
   Clock& clock_;
   ListingCursors cursors_{clock_};
   std::map<const PeerIdentity*, FairQueue> send_windows_;  // One for each connection.
+  std::map<const PeerIdentity*, const PeekableStream*> streams_;
   RpcServer server_;
 };
 

@@ -12,6 +12,8 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kFirstByteTimeout = 500ms;
+
 ObjectAccess GetAccess(std::string_view method) {
   if (method == "GET" || method == "HEAD") return ObjectAccess::kRead;
   return method == "PUT" ? ObjectAccess::kWrite : ObjectAccess::kDelete;
@@ -104,8 +106,10 @@ class S3Call {
         co_await throttled_.WaitForBytes(RateKind::kWrite, std::min(kGrantSize, *size - offset));
       }
       const Buffer part = Buffer::Allocate(std::min(kMaxSourcePayloadSize, *size - offset));
-      Status status =
-          co_await WhenAny(ReceivePart(part), service_.WaitForUploadEviction([] { return true; }));
+      // An HTTP body needs no credit, and an upload loses nothing before its first byte.
+      const Duration timeout = offset == 0 ? kFirstByteTimeout : kUploadStallTimeout;
+      Status status = co_await WhenAny(
+          ReceivePart(part), service_.WaitForUploadEviction(stream_, timeout, [] { return true; }));
       if (status) status = co_await service_.AppendBytes(upload, part, checksum);
       if (!status) co_return status;
     }

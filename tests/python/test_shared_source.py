@@ -1,11 +1,13 @@
 """What one publisher can do to a source that it shares with others."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
 import signal
 import socket
+import time
 
 import boto3
 import pytest
@@ -61,6 +63,32 @@ def test_stalled_uploads_do_not_block_a_publish(start_cluster):
         source = cluster.processes["source"]
         wait_until(lambda: source.get_metric("tidepool_source_server_refused_requests_total") > 0)
         cluster.publish("model", {"weights": b"content"})
+
+
+def test_slow_upload_keeps_its_slot(start_cluster):
+    cluster = start_cluster(host_count=0)
+    address = cluster.processes["source"].address
+    cluster.stop("--only", "meta")
+    cluster.set_source_limits("max_pending_requests = 4")
+
+    def generate_body():
+        for _ in range(40):
+            yield b"x"
+            time.sleep(0.05)
+            statuses.add(send_http_request(address, "/tidepool/other", method="PUT", body=b"")[0])
+
+    def upload_slowly():
+        with (
+            contextlib.closing(http.client.HTTPConnection(address)) as connection,
+            contextlib.suppress(OSError),
+        ):
+            connection.request("PUT", "/tidepool/slow", generate_body(), {"Content-Length": 40})
+            return connection.getresponse().status == 200 and 503 in statuses
+        return False
+
+    statuses = set()
+    # An attempt fails if this process is descheduled before its first bytes.
+    wait_until(upload_slowly, timeout_s=30)
 
 
 def test_paused_publisher_yields_its_slot_and_resumes(start_cluster, tmp_path):
