@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -79,6 +81,34 @@ double SumSamples(std::string_view metrics, std::string_view name) {
   return sum;
 }
 
+// Returns a path of the source directory `root` that a user other than its writer can change. Only
+// a sample of a large source is examined.
+std::optional<std::string> FindUnprotectedPath(const std::filesystem::path& root) {
+  constexpr size_t kMaxEntryCount = 2000;
+  constexpr mode_t kWriteBits = S_IWGRP | S_IWOTH;
+  struct stat root_info{};
+  if (stat(root.c_str(), &root_info) != 0) return std::nullopt;
+  if ((root_info.st_mode & kWriteBits) != 0) return root;
+  const auto is_unprotected = [&](const std::filesystem::path& path) {
+    struct stat info{};
+    if (lstat(path.c_str(), &info) != 0 || S_ISLNK(info.st_mode)) return false;
+    return ((info.st_mode & kWriteBits) != 0 && (info.st_mode & S_ISVTX) == 0) ||
+           (S_ISDIR(info.st_mode) && (root_info.st_mode & S_ISVTX) != 0 &&
+            info.st_uid != root_info.st_uid);
+  };
+  for (const std::filesystem::path& directory : {root / "datasets", root / "control"}) {
+    if (is_unprotected(directory)) return directory;
+    std::error_code error;
+    std::filesystem::recursive_directory_iterator entry(directory, error);
+    for (size_t count = 0; count < kMaxEntryCount && !error && entry != std::default_sentinel;
+         ++count) {
+      if (is_unprotected(entry->path())) return entry->path();
+      entry.increment(error);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Task<MetadataFindings> CheckMetadata(Runtime& runtime, RpcClient& rpc,
@@ -135,14 +165,13 @@ Task<Finding> CheckSource(Runtime& runtime, SourceConfig source, Security securi
   if (!status)
     co_return MakeFinding(Severity::kFailure, "{}: {}", DescribeSource(source),
                           status.error().message);
-  constexpr mode_t kGroupWritable = S_ISGID | S_IWGRP;
-  if (struct stat info{};
-      stat(source.directory.c_str(), &info) == 0 &&
-      ((info.st_mode & kGroupWritable) == kGroupWritable || (info.st_mode & S_IWOTH) != 0)) {
-    co_return MakeFinding(Severity::kWarning,
-                          "{} has mode {:o}, so one user can replace another's blobs: give it the "
-                          "metadata nodes' user and mode 3750",
-                          DescribeSource(source), info.st_mode & ALLPERMS);
+  if (const std::optional<std::string> path = FindUnprotectedPath(source.directory)) {
+    co_return MakeFinding(
+        Severity::kWarning,
+        "the mode or owner of {:?} lets one user replace another's files: while no "
+        "draft is open, `chown -R` {:?} to the metadata nodes' user, and give all "
+        "its directories mode 3750 and its files mode 640",
+        *path, source.directory);
   }
   co_return MakeFinding(Severity::kOk, "{} is readable, and is the cluster's current source",
                         DescribeSource(source));

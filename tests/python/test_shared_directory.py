@@ -150,7 +150,10 @@ with client.publish("model") as draft:
     assert writer.returncode == 0
 
 
-@pytest.mark.parametrize(("mode", "has_warning"), [(0o3750, False), (0o2770, True)])
-def test_doctor_names_a_group_writable_source(source, cluster, mode, has_warning):
-    source.chmod(mode)
-    assert (b"mode 3750" in cluster.run("doctor").stdout) == has_warning
+def test_doctor_names_each_unprotected_path(source, cluster):
+    cluster.publish("model", {"weights": b"content"})
+    blob = source / cluster.run_json("plan", "model/weights")[0]["blob"]
+    assert b"mode 3750" not in cluster.run("doctor").stdout
+    for path, mode in ((blob, 0o660), (source / "datasets", 0o2770), (source, 0o770)):
+        path.chmod(mode)
+        assert f'owner of "{path}"'.encode() in cluster.run("doctor").stdout
