@@ -11,6 +11,8 @@ namespace {
 
 // Exceeds the time between a GET of less than 8 MiB and its retry, whose read timeout is 60 s.
 constexpr Duration kRetryWindow = 10min;
+// A HEAD has no GET if its download was cancelled or was a dry run.
+constexpr Duration kFirstGetTimeout = 30s;
 
 // The AWS SDKs list the features of a request as "m/ID,ID", where "G" is the transfer manager.
 bool IsFromTransferManager(const HttpHeaders& headers) {
@@ -21,10 +23,20 @@ bool IsFromTransferManager(const HttpHeaders& headers) {
   return std::format(",{},", features.substr(0, features.find(' '))).contains(",G,");
 }
 
+// Omits the feature list, whose order can differ between the requests of one download.
+uint64_t ComputeClientId(const HttpExchange& exchange) {
+  std::string user_agent(exchange.request().headers.Get("user-agent"));
+  const size_t offset = user_agent.find(" m/");
+  user_agent.erase(offset, user_agent.find(' ', offset + 1) - offset);
+  const Address& address = exchange.peer().address;
+  return ComputeHash64(AsBytes(user_agent + address.substr(0, address.rfind(':'))));
+}
+
 }  // namespace
 
-S3Status DownloadTracker::AdmitRequest(const HttpRequest& http_request, const S3Request& request,
+S3Status DownloadTracker::AdmitRequest(const HttpExchange& exchange, const S3Request& request,
                                        const S3ObjectInfo& object, const Clock& clock) {
+  const HttpRequest& http_request = exchange.request();
   if (!IsFromTransferManager(http_request.headers) ||
       ParseVersionNumber(request.key.substr(0, request.key.find('/'))) != kLatestVersion)
     return {};
@@ -37,13 +49,16 @@ S3Status DownloadTracker::AdmitRequest(const HttpRequest& http_request, const S3
   }
   Entry& entry = entries_[ComputeHash64(AsBytes(request.target.path))];
   entry.expiration_time = now + kRetryWindow;
+  std::erase_if(entry.heads, [&](const PendingHead& head) { return head.expiration_time < now; });
+  const uint64_t client_id = ComputeClientId(exchange);
   if (http_request.method == "HEAD") {
-    ++entry.head_count;
+    entry.heads.push_back({client_id, now + kFirstGetTimeout});
     return {};
   }
   const auto range = http_request.headers.Find("range");
-  const bool is_first_get = entry.head_count > 0 && (!range || range->starts_with("bytes=0-"));
-  if (is_first_get) --entry.head_count;
+  const auto head = std::ranges::find(entry.heads, client_id, &PendingHead::client_id);
+  const bool is_first_get = head != entry.heads.end() && (!range || range->starts_with("bytes=0-"));
+  if (is_first_get) entry.heads.erase(head);
   if (range || http_request.headers.Find("if-match")) return {};
 
   const bool has_same_content =

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "s3/listing.h"
 #include "s3/s3_error.h"
@@ -19,13 +20,18 @@ namespace tidepool {
 class DownloadTracker {
  public:
   // Records a GET or HEAD that has resolved to `object`. Fails if it may continue other content.
-  S3Status AdmitRequest(const HttpRequest& http_request, const S3Request& request,
+  S3Status AdmitRequest(const HttpExchange& exchange, const S3Request& request,
                         const S3ObjectInfo& object, const Clock& clock);
 
  private:
+  struct PendingHead {
+    uint64_t client_id = 0;
+    TimePoint expiration_time;
+  };
+
   struct Entry {
-    size_t head_count = 0;  // HEAD requests whose GET has not arrived.
-    std::string etag;       // Of the last GET.
+    std::vector<PendingHead> heads;  // Those whose GET has not arrived, oldest first.
+    std::string etag;                // Of the last GET.
     TimePoint last_get_time = TimePoint::min();
     TimePoint last_other_get_time = TimePoint::min();  // Of content other than `etag`.
     TimePoint expiration_time;

@@ -1,6 +1,5 @@
 #include "gateway/gateway_handler.h"
 
-#include <algorithm>
 #include <chrono>
 #include <format>
 #include <utility>
@@ -23,8 +22,6 @@ constexpr size_t kReadAheadBytesPerThread = 128 * kMiB;
 // The other workers of a thread stay free for open versions during a metadata outage.
 constexpr size_t kMaxMetadataWorkerCount = 20;
 constexpr Duration kMetadataWorkerTimeout = 30s;
-// For one page of a listing. Its objects then count as ambiguous.
-constexpr Duration kComparisonTimeout = 10s;
 
 S3Result<HttpResponse> ListBuckets(const Client& client, const HttpTarget& target) {
   const auto datasets = client.ListDatasets();
@@ -146,7 +143,7 @@ class GatewayHandler {
     const auto object = co_await ResolveObject(bucket, request.key, exchange.request());
     if (!object) co_return std::unexpected(object.error());
     const S3Status admitted =
-        state_.downloads.AdmitRequest(exchange.request(), request, object->info, loop_.clock());
+        state_.downloads.AdmitRequest(exchange, request, object->info, loop_.clock());
     if (!admitted) co_return admitted;
     const VersionInfo& version = object->version.GetInfo();
     const auto range =
@@ -164,31 +161,17 @@ class GatewayHandler {
                              const S3Request& request) {
     const auto query = ParseListQuery(request.target);
     if (!query) co_return std::unexpected(query.error());
-    S3Result<S3ListPage> page = co_await CallOnWorker(!bucket.IsInOpenVersion(query->prefix),
-                                                      std::bind_front(ListBucket, bucket, *query));
-    if (!page) co_return std::unexpected(page.error());
-    if (IsFromAwsSync(exchange.request().headers) && !page->objects.empty())
-      co_await BackdateAmbiguousObjects(bucket, page->objects);
-    auto response = co_await loop_.RunBlocking(std::bind_front(
-        MakeListResponse, request.bucket, request.target, *query, *std::move(page)));
-    if (!response) co_return std::unexpected(response.error());
-    co_return co_await exchange.Respond(*std::move(response));
-  }
-
-  Task<> BackdateAmbiguousObjects(const BucketView& bucket, std::vector<S3ObjectInfo>& objects) {
-    std::vector<bool> is_ambiguous(objects.size(), true);
-    const auto compare_versions = [&]() -> Task<Status> {
-      auto result = co_await CallOnWorker(/*needs_metadata=*/true,
-                                          std::bind_front(FindAmbiguousObjects, bucket, objects));
-      if (result) is_ambiguous = *std::move(result);
-      co_return {};
+    const bool is_sync = IsFromAwsSync(exchange.request().headers);
+    const auto make_response = [bucket, request, query, is_sync]() -> S3Result<HttpResponse> {
+      const S3Result<S3ListPage> page = ListBucket(bucket, *query);
+      if (!page) return std::unexpected(page.error());
+      const S3Status status =
+          is_sync ? CheckSizesIdentifyContent(bucket, page->objects) : S3Status();
+      if (!status) return std::unexpected(status.error());
+      return MakeListResponse(request.bucket, request.target, *query, *page);
     };
-    std::ignore = co_await WithTimeout(loop_.clock(), kComparisonTimeout, compare_versions());
-    if (!std::ranges::contains(is_ambiguous, true)) co_return;
-    const WallTime time = co_await GenerateDecreasingTime(loop_.clock());
-    for (size_t index = 0; index < objects.size(); ++index) {
-      if (is_ambiguous[index]) objects[index].modification_time = time;
-    }
+    const bool needs_metadata = is_sync || !bucket.IsInOpenVersion(query->prefix);
+    co_return co_await RespondFromWorker(exchange, make_response, needs_metadata);
   }
 
   Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,
@@ -199,8 +182,9 @@ class GatewayHandler {
   }
 
   Task<S3Status> RespondFromWorker(HttpExchange& exchange,
-                                   std::function<S3Result<HttpResponse>()> make_response) {
-    auto response = co_await CallOnWorker(/*needs_metadata=*/true, std::move(make_response));
+                                   std::function<S3Result<HttpResponse>()> make_response,
+                                   bool needs_metadata = true) {
+    auto response = co_await CallOnWorker(needs_metadata, std::move(make_response));
     if (!response) co_return std::unexpected(response.error());
     co_return co_await exchange.Respond(std::move(*response));
   }

@@ -1,6 +1,5 @@
-// `aws s3 sync` keeps a local file of equal size unless that is newer than the listed object, and
-// gives a downloaded file the listed time in whole seconds. An object that it could confuse with
-// another version's therefore gets a time that is earlier in every listing.
+// `aws s3 sync` keeps a local file of equal size that is not newer than the listed object, although
+// it may be from another version. Its requests do not show what the local directory holds.
 #pragma once
 
 #include <vector>
@@ -11,13 +10,9 @@ namespace tidepool {
 
 bool IsFromAwsSync(const HttpHeaders& headers);
 
-// Returns a time before every publication time and every result of an earlier call. Takes up to 1
-// s.
-Task<WallTime> GenerateDecreasingTime(Clock& clock);
-
-// Returns, for each of `objects`, whether some version has other content of equal size under its
-// key. Fails if a version cannot be compared. It blocks.
-S3Result<std::vector<bool>> FindAmbiguousObjects(const BucketView& bucket,
-                                                 const std::vector<S3ObjectInfo>& objects);
+// Fails unless it is proven that no version has other content of equal size under the key of one of
+// `objects`. It blocks.
+S3Status CheckSizesIdentifyContent(const BucketView& bucket,
+                                   const std::vector<S3ObjectInfo>& objects);
 
 }  // namespace tidepool

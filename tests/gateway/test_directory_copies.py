@@ -1,9 +1,7 @@
 """A copy of a directory has one version, so "latest" cannot be listed."""
 
-import os
 import re
 import subprocess
-import time
 
 import pytest
 from botocore.exceptions import ClientError
@@ -63,23 +61,38 @@ def test_documented_download_replaces_an_earlier_version(gateway, cluster, datas
 
 def run_aws_sync(gateway, dataset, number, output_directory):
     command = ["aws", "--no-sign-request", "--endpoint-url", gateway.endpoint, "s3", "sync"]
-    return subprocess.check_output([*command, f"s3://{dataset}/{number}/", output_directory])
+    arguments = [f"s3://{dataset}/{number}/", output_directory]
+    return subprocess.run([*command, *arguments], capture_output=True)
 
 
-def test_aws_sync_replaces_only_the_files_of_another_version(gateway, cluster, dataset, tmp_path):
-    versions = [{"key": content, "constant": b"0"} for content in (b"1", b"2")]
-    for objects in versions:
-        run_aws_sync(gateway, dataset, cluster.publish(dataset, objects), tmp_path)
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_aws_sync_is_refused_for_other_content_of_equal_size(
+    gateway, cluster, dataset, tmp_path, is_deleted
+):
+    objects = {"key": b"1", "index": b"1"}
+    assert (
+        run_aws_sync(gateway, dataset, cluster.publish(dataset, objects), tmp_path).returncode == 0
+    )
+    cluster.publish(dataset, {"key": b"2", "index": b"22"})
+    if is_deleted:
+        cluster.run("delete", f"{dataset}@1")
+    result = run_aws_sync(gateway, dataset, 2, tmp_path)
+    assert result.returncode != 0
+    assert b"cp --recursive" in result.stderr
+    assert read_tree(tmp_path) == objects
+
+
+def test_aws_sync_follows_versions_whose_sizes_differ(gateway, cluster, dataset, tmp_path):
+    for content in (b"1", b"22"):
+        objects = {"constant": b"0", "index": content}
+        result = run_aws_sync(gateway, dataset, cluster.publish(dataset, objects), tmp_path)
+        assert result.returncode == 0
         assert read_tree(tmp_path) == objects
-    assert b"constant" not in run_aws_sync(gateway, dataset, 1, tmp_path)
-    assert read_tree(tmp_path) == versions[0]
+    assert b"constant" not in result.stdout
 
 
-def test_aws_sync_replaces_a_deleted_version(gateway, cluster, dataset, tmp_path):
-    cluster.publish(dataset, {"key": b"1"})
-    cluster.download(dataset, tmp_path)
-    os.utime(tmp_path / "key", (time.time() - 60,) * 2)
-    cluster.publish(dataset, {"key": b"2"})
-    cluster.run("delete", f"{dataset}@1")
-    run_aws_sync(gateway, dataset, 2, tmp_path)
-    assert read_tree(tmp_path) == {"key": b"2"}
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request shows the local files")
+def test_aws_sync_fills_an_empty_directory(gateway, cluster, dataset, tmp_path):
+    for content in (b"1", b"2"):
+        cluster.publish(dataset, {"key": content})
+    assert run_aws_sync(gateway, dataset, 2, tmp_path).returncode == 0

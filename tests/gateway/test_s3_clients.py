@@ -11,6 +11,7 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 import s3fs
+from boto3.s3.transfer import S3Transfer
 
 from tests.gateway.commands import make_rclone_command
 from tests.support.documentation import extract_example
@@ -168,6 +169,38 @@ def test_retried_download_of_a_changed_latest_fails(
     assert not (tmp_path / "key").exists()
     s3.download_file(dataset, "latest/key", tmp_path / "key")
     assert (tmp_path / "key").read_bytes() == b"2"
+
+
+def test_retry_does_not_use_the_head_of_another_client(
+    s3, signed_gateway, cluster, dataset, tmp_path
+):
+    cluster.publish(dataset, {"key": b"1" * (6 << 20)})
+
+    def publish_and_send_head():
+        cluster.publish(dataset, {"key": b"2"})
+        command = ["aws", "--endpoint-url", signed_gateway.endpoint, "s3", "cp", "--dryrun"]
+        subprocess.check_call([*command, f"s3://{dataset}/latest/key", tmp_path])
+
+    with pytest.raises(s3.exceptions.ClientError, match="start the download again"):
+        download_with_retry(s3, dataset, tmp_path / "key", publish_and_send_head)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its retry equals a get_object call")
+def test_retried_download_of_a_transfer_object_has_one_version(s3, cluster, dataset, tmp_path):
+    cluster.publish(dataset, {"key": b"1" * (6 << 20)})
+    received_sizes = []
+
+    def break_connection_once(size):
+        received_sizes.append(size)
+        if len(received_sizes) == 4:
+            cluster.publish(dataset, {"key": b"2" * 1000})
+            raise ConnectionResetError
+
+    with S3Transfer(s3) as transfer:
+        transfer.download_file(
+            dataset, "latest/key", tmp_path / "key", callback=break_connection_once
+        )
+    assert len(set((tmp_path / "key").read_bytes())) == 1
 
 
 def test_retried_download_of_an_unchanged_object_succeeds(s3, cluster, dataset, tmp_path):
