@@ -229,3 +229,14 @@ def test_deeply_dotted_key_is_refused(tmp_path):
     setting = "--set=host." + "a." * 60_000 + "a=1"
     result = run_tidepool("up", "--data-dir", tmp_path / "cluster", setting, exit_code=2)
     assert "at most 4096" in result.stderr
+
+
+def test_exception_aborts_a_draft_without_waiting_for_a_stopped_source(start_cluster):
+    cluster = start_cluster("--set=client.metadata_timeout=1h", host_count=0)
+    client = tidepool.Client(cluster.client_config)
+    with pytest.raises(KeyError), client.publish("model") as draft:
+        cluster.processes["source"].pause()
+        raise KeyError
+    cluster.processes["source"].resume()
+    with pytest.raises(tidepool.ConflictError, match="aborted"):
+        client.join_draft(draft.handle, "other")
