@@ -219,6 +219,24 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointOfAStoppedCluster) {
   EXPECT_EQ(Publish("e"), 5);
 }
 
+TEST_F(ControlEndpointTest, CatalogAndFirstEndpointCanMoveTogether) {
+  simulator.RunFor(2s);
+  StopMetas();
+  other_etcd.Restart(etcd.data);
+  config.etcd.endpoints = {"other:2379"};
+  EXPECT_THAT(Run(StartOtherCluster(CopyFirstEndpoint()).DeleteVersion(kDataset, 3)), IsOk());
+}
+
+TEST_F(ControlEndpointTest, CopiedCatalogDoesNotUseAnEndpointWithLaterChanges) {
+  const std::vector<Address> source_addresses = CopyFirstEndpoint();
+  other_etcd.Restart(etcd.data);
+  Publish("e");
+  StopMetas();
+  config.etcd.endpoints = {"other:2379"};
+  EXPECT_THAT(Run(StartOtherCluster(source_addresses).CollectGarbage(false)),
+              FailsWith(ErrorCode::kUnavailable));
+}
+
 TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst) {
   const std::vector<Address> source_addresses = CopyFirstEndpoint();
   Publish("e");

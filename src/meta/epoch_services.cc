@@ -102,14 +102,18 @@ Task<Status> EpochServices::CheckCatalogIsNotACopy() {
   const Takeover takeover{context.runtime, context.config, context.etcd, context.source,
                           context.epoch()};
   const bool has_moved = co_await takeover.HasEtcdMoved(context.roster.current().header);
-  if (!has_moved || !context.stamps.last_check()) co_return {};
+  if (!has_moved) co_return {};
+  // A copy must not vouch for the metadata nodes of its original.
+  const auto erased =
+      co_await context.catalog.Execute({.deletes = {{.begin = kMetadataAddressesKey}}});
+  if (!erased || !context.stamps.last_check()) co_return DiscardValue(erased);
   LogInfo("etcd has moved, so this node asks whether another cluster uses the source");
   const wire::RosterT roster = context.roster.current().header;
   Status status = co_await takeover.RequestEndpoints(/*is_serving=*/false);
   if (GetErrorCode(status) != ErrorCode::kConflict)
     status = co_await takeover.CheckOwnerCatalogIsGone(roster);
   if (GetErrorCode(status) != ErrorCode::kConflict)
-    status = co_await takeover.CheckEndpointsMatch();
+    status = co_await takeover.CheckEndpointsMatch(/*allows_move=*/true);
   // Only a refusal prevents the start: a node must also start while the source is full.
   if (GetErrorCode(status) != ErrorCode::kConflict) co_return {};
   co_return co_await context.catalog.MarkOutdated("it is a copy: " + status.error().message);

@@ -326,10 +326,10 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   const auto services =
       std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch);
   UsedNumbers& used_numbers = used_numbers_by_cluster_[epoch->cluster_id];
+  if (const Status status = co_await services->Start(used_numbers); !status)
+    co_return std::unexpected(status.error());
   if (const Status status = co_await known_addresses_.LoadAddresses(services->context.catalog);
       !status)
-    co_return std::unexpected(status.error());
-  if (const Status status = co_await services->Start(used_numbers); !status)
     co_return std::unexpected(status.error());
   // The catalog has a stamp now, so this completes the migration. The next start repeats a failure.
   std::ignore = co_await MakeMigration().Run();

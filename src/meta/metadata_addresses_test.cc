@@ -24,6 +24,18 @@ TEST_F(MetadataAddressesTest, LastNodeVouchesAfterARecoveryAndARestart) {
   EXPECT_THAT(ConnectClient({addresses[1], "source:7600"}), FailsWith(ErrorCode::kUnavailable));
 }
 
+TEST_F(MetadataAddressesTest, CopiedCatalogDoesNotVouchForItsOriginal) {
+  ASSERT_THAT(ConnectClient(addresses), IsOk());
+  for (MetaNode& node : metas) node.service.reset();
+  etcd.Restart(etcd.data);
+  config.etcd.endpoints = {"copy:2379"};
+  const Address original_address = std::exchange(addresses[1], "meta-1:7601");
+  StartMeta(1);
+  ASSERT_THAT(ConnectClient({addresses[1]}), IsOk());
+  EXPECT_THAT(ConnectClient({addresses[0], original_address, addresses[1]}),
+              FailsWith(ErrorCode::kUnavailable));
+}
+
 TEST_F(MetadataAddressesTest, OneOfTwoNodesServesIfTheOtherHasNeverAnswered) {
   metas[0].service.reset();
   AddHost("host");

@@ -86,7 +86,7 @@ Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_in
   co_return known.epoch_id != epoch_id || *sequence > known.sequence + 1;
 }
 
-Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index) {
+Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool allows_move) {
   if (index == kControlEndpointIndex) co_return {};
   RosterStore roster(takeover.source, {}, index);
   if (Status status = co_await roster.Refresh(); !status) co_return status;
@@ -96,7 +96,7 @@ Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index) {
   const Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id);
   if (!is_newer) co_return DiscardValue(is_newer);
   const std::vector<Address>& endpoints = takeover.config.source.endpoints;
-  const bool is_shared = owner.source_endpoints.size() == endpoints.size() &&
+  const bool is_shared = !allows_move && owner.source_endpoints.size() == endpoints.size() &&
                          owner.source_endpoints[index] == endpoints[index] &&
                          owner.source_endpoints.front() != endpoints.front() &&
                          AreDisjoint(owner.round_endpoints, takeover.config.etcd.endpoints);
@@ -179,10 +179,11 @@ Task<Status> Takeover::CheckOwnerCatalogIsGone(wire::RosterT roster) const {
                       roster.round_endpoints);
 }
 
-Task<Status> Takeover::CheckEndpointsMatch() const {
+Task<Status> Takeover::CheckEndpointsMatch(bool allows_move) const {
   const size_t endpoint_count = config.source.CountEndpoints();
-  return ForEachConcurrently(endpoint_count, endpoint_count,
-                             [this](size_t index) { return CheckEndpointMatches(*this, index); });
+  return ForEachConcurrently(endpoint_count, endpoint_count, [this, allows_move](size_t index) {
+    return CheckEndpointMatches(*this, index, allows_move);
+  });
 }
 
 Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& roster,

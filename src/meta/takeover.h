@@ -32,7 +32,8 @@ struct Takeover {
   [[nodiscard]] Task<Status> CheckOwnerCatalogIsGone(wire::RosterT roster) const;
   // Fails with kConflict if an endpoint was last used with another first endpoint and catalog, as
   // is the original's endpoint in the table of a staging copy. The owner need not be running.
-  [[nodiscard]] Task<Status> CheckEndpointsMatch() const;
+  // With `allows_move`, only stamps count, because etcd and the first endpoint can move together.
+  [[nodiscard]] Task<Status> CheckEndpointsMatch(bool allows_move = false) const;
 
   Runtime& runtime;
   const MetaConfig& config;
