@@ -507,7 +507,14 @@ TEST(PinRaceTest, NodeKilledAtEveryStepOfAnOpenLeavesNoPin) {
     cluster.simulator.RunFor(step * 200us);
     if (plan->has_value()) break;
     host.StopNode();
-    cluster.Require(reader.Close(kDataset, cluster.Await(plan).value().pin));
+    const ReadPlan opened = cluster.Await(plan).value();
+    // If the node had already sent its reply, the close takes effect when the node returns.
+    const Status closed = cluster.Run(reader.Close(kDataset, opened.pin));
+    if (opened.node_name.empty()) {
+      EXPECT_THAT(closed, IsOk()) << "step " << step;
+    } else {
+      EXPECT_THAT(closed, FailsWith(ErrorCode::kUnavailable)) << "step " << step;
+    }
     cluster.StartNode(host);
     cluster.simulator.RunFor(15s);
     EXPECT_THAT(cluster.ListPins(), IsEmpty()) << "step " << step;
