@@ -12,6 +12,9 @@
 namespace tidepool {
 namespace {
 
+// Bounds the versions that one request compares.
+constexpr uint64_t kMaxComparedVersionCount = 256;
+
 S3Result<ResolvedObject> StatObject(const S3Result<Version>& version, std::string_view key) {
   if (!version) return std::unexpected(version.error());
   return LookUpObject(*version, key).transform([&](ObjectInfo object) {

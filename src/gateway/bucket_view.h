@@ -12,9 +12,6 @@
 
 namespace tidepool {
 
-// Bounds the versions that one request compares.
-inline constexpr uint64_t kMaxComparedVersionCount = 256;
-
 struct ResolvedObject {
   Version version;
   S3ObjectInfo info;  // Its key lacks the version segment.

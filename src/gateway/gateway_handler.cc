@@ -9,7 +9,6 @@
 #include "gateway/bucket_listing.h"
 #include "gateway/manifest_wait.h"
 #include "gateway/object_sender.h"
-#include "gateway/sync_listing.h"
 #include "s3/list_buckets.h"
 #include "s3/s3_server.h"
 #include "s3/xml.h"
@@ -142,9 +141,6 @@ class GatewayHandler {
                            const S3Request& request) {
     const auto object = co_await ResolveObject(bucket, request.key, exchange.request());
     if (!object) co_return std::unexpected(object.error());
-    const S3Status admitted =
-        state_.downloads.AdmitRequest(exchange, request, object->info, loop_.clock());
-    if (!admitted) co_return admitted;
     const VersionInfo& version = object->version.GetInfo();
     const auto range =
         StartObjectResponse(exchange, request.target, object->info,
@@ -160,18 +156,15 @@ class GatewayHandler {
   Task<S3Status> ListObjects(HttpExchange& exchange, const BucketView& bucket,
                              const S3Request& request) {
     const auto query = ParseListQuery(request.target);
-    if (!query) co_return std::unexpected(query.error());
-    const bool is_sync = IsFromAwsSync(exchange.request().headers);
-    const auto make_response = [bucket, request, query, is_sync]() -> S3Result<HttpResponse> {
-      const S3Result<S3ListPage> page = ListBucket(bucket, *query);
-      if (!page) return std::unexpected(page.error());
-      const S3Status status =
-          is_sync ? CheckSizesIdentifyContent(bucket, page->objects) : S3Status();
-      if (!status) return std::unexpected(status.error());
-      return MakeListResponse(request.bucket, request.target, *query, *page);
+    const auto make_response = [bucket, request, query]() -> S3Result<HttpResponse> {
+      if (!query) return std::unexpected(query.error());
+      return ListBucket(bucket, *query)
+          .and_then([&](const S3ListPage& page) -> S3Result<HttpResponse> {
+            return MakeListResponse(request.bucket, request.target, *query, page);
+          });
     };
-    const bool needs_metadata = is_sync || !bucket.IsInOpenVersion(query->prefix);
-    co_return co_await RespondFromWorker(exchange, make_response, needs_metadata);
+    return RespondFromWorker(exchange, make_response,
+                             query && !bucket.IsInOpenVersion(query->prefix));
   }
 
   Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,

@@ -2,7 +2,6 @@
 
 #include "base/metrics.h"
 #include "gateway/access_policy.h"
-#include "gateway/download_tracker.h"
 #include "gateway/version_cache.h"
 
 namespace tidepool {
@@ -11,7 +10,6 @@ namespace tidepool {
 struct GatewayState {
   const AccessPolicy access_policy;
   VersionCache versions;
-  DownloadTracker downloads;
   Counter request_count;
   Counter failure_count;
   Counter sent_bytes;

@@ -59,40 +59,10 @@ def test_documented_download_replaces_an_earlier_version(gateway, cluster, datas
         assert read_tree(tmp_path) == {"tokens/key": content}
 
 
-def run_aws_sync(gateway, dataset, number, output_directory):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sync keeps a file of equal size")
+def test_aws_sync_replaces_an_earlier_version(gateway, cluster, dataset, tmp_path):
     command = ["aws", "--no-sign-request", "--endpoint-url", gateway.endpoint, "s3", "sync"]
-    arguments = [f"s3://{dataset}/{number}/", output_directory]
-    return subprocess.run([*command, *arguments], capture_output=True)
-
-
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_aws_sync_is_refused_for_other_content_of_equal_size(
-    gateway, cluster, dataset, tmp_path, is_deleted
-):
-    objects = {"key": b"1", "index": b"1"}
-    assert (
-        run_aws_sync(gateway, dataset, cluster.publish(dataset, objects), tmp_path).returncode == 0
-    )
-    cluster.publish(dataset, {"key": b"2", "index": b"22"})
-    if is_deleted:
-        cluster.run("delete", f"{dataset}@1")
-    result = run_aws_sync(gateway, dataset, 2, tmp_path)
-    assert result.returncode != 0
-    assert b"cp --recursive" in result.stderr
-    assert read_tree(tmp_path) == objects
-
-
-def test_aws_sync_follows_versions_whose_sizes_differ(gateway, cluster, dataset, tmp_path):
-    for content in (b"1", b"22"):
-        objects = {"constant": b"0", "index": content}
-        result = run_aws_sync(gateway, dataset, cluster.publish(dataset, objects), tmp_path)
-        assert result.returncode == 0
-        assert read_tree(tmp_path) == objects
-    assert b"constant" not in result.stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request shows the local files")
-def test_aws_sync_fills_an_empty_directory(gateway, cluster, dataset, tmp_path):
     for content in (b"1", b"2"):
-        cluster.publish(dataset, {"key": content})
-    assert run_aws_sync(gateway, dataset, 2, tmp_path).returncode == 0
+        number = cluster.publish(dataset, {"key": content})
+        subprocess.check_call([*command, f"s3://{dataset}/{number}/", tmp_path])
+    assert read_tree(tmp_path) == {"key": b"2"}

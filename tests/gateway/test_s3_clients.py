@@ -11,7 +11,6 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 import s3fs
-from boto3.s3.transfer import S3Transfer
 
 from tests.gateway.commands import make_rclone_command
 from tests.support.documentation import extract_example
@@ -139,75 +138,17 @@ def test_documentation_example(gateway, cluster, dataset):
     assert output == b"1/shard-00000.bin 16384\n"
 
 
-def download_with_retry(s3, dataset, path, before_retry):
-    """Downloads `latest/key`, and breaks the first response after its first bytes."""
-    actions = [before_retry]
-
-    def break_connection_once(_size):
-        if any(path.parent.iterdir()) and actions:
-            actions.pop()()
-            raise ConnectionResetError
-
-    s3.download_file(dataset, "latest/key", path, Callback=break_connection_once)
-    assert not actions
-    return path.read_bytes()
-
-
-@pytest.mark.parametrize("has_second_download", [False, True])
-def test_retried_download_of_a_changed_latest_fails(
-    s3, cluster, dataset, tmp_path, has_second_download
-):
-    cluster.publish(dataset, {"key": b"1" * (6 << 20)})
-
-    def publish_shorter_object():
-        cluster.publish(dataset, {"key": b"2"})
-        if has_second_download:
-            s3.download_file(dataset, "latest/key", tmp_path / "second")
-
-    with pytest.raises(s3.exceptions.ClientError, match="start the download again"):
-        download_with_retry(s3, dataset, tmp_path / "key", publish_shorter_object)
-    assert not (tmp_path / "key").exists()
-    s3.download_file(dataset, "latest/key", tmp_path / "key")
-    assert (tmp_path / "key").read_bytes() == b"2"
-
-
-def test_retry_does_not_use_the_head_of_another_client(
-    s3, signed_gateway, cluster, dataset, tmp_path
-):
-    cluster.publish(dataset, {"key": b"1" * (6 << 20)})
-
-    def publish_and_send_head():
-        cluster.publish(dataset, {"key": b"2"})
-        command = ["aws", "--endpoint-url", signed_gateway.endpoint, "s3", "cp", "--dryrun"]
-        subprocess.check_call([*command, f"s3://{dataset}/latest/key", tmp_path])
-
-    with pytest.raises(s3.exceptions.ClientError, match="start the download again"):
-        download_with_retry(s3, dataset, tmp_path / "key", publish_and_send_head)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its retry equals a get_object call")
-def test_retried_download_of_a_transfer_object_has_one_version(s3, cluster, dataset, tmp_path):
-    cluster.publish(dataset, {"key": b"1" * (6 << 20)})
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="boto3's retry names no content")
+def test_retried_download_of_latest_has_one_version(s3, cluster, dataset, tmp_path):
+    contents = [b"1" * (6 << 20), b"2" * 1000]
+    cluster.publish(dataset, {"key": contents[0]})
     received_sizes = []
 
     def break_connection_once(size):
         received_sizes.append(size)
         if len(received_sizes) == 4:
-            cluster.publish(dataset, {"key": b"2" * 1000})
+            cluster.publish(dataset, {"key": contents[1]})
             raise ConnectionResetError
 
-    with S3Transfer(s3) as transfer:
-        transfer.download_file(
-            dataset, "latest/key", tmp_path / "key", callback=break_connection_once
-        )
+    s3.download_file(dataset, "latest/key", tmp_path / "key", Callback=break_connection_once)
     assert len(set((tmp_path / "key").read_bytes())) == 1
-
-
-def test_retried_download_of_an_unchanged_object_succeeds(s3, cluster, dataset, tmp_path):
-    objects = {"key": b"2" * (6 << 20)}
-    cluster.publish(dataset, {"key": b"1"})
-    cluster.publish(dataset, objects)
-    content = download_with_retry(
-        s3, dataset, tmp_path / "key", lambda: cluster.publish(dataset, objects)
-    )
-    assert content == objects["key"]
