@@ -1,14 +1,16 @@
-# `aws s3 sync` mixed two versions
+# `aws s3 sync` mixes two versions (open)
 
 - **Found by:** the model-run tester `gateway`.
 - **Symptom:** `aws s3 sync` of version 1 and then 2 into one directory kept version 1's shards of equal size.
-- **Cause:** The AWS CLI skips a download if the sizes are equal and the local file is not newer.
-- **Fix:** The CLI names the command in `User-Agent`. The gateway refuses it a page with an object that has other content of equal
-  size in some version, or that cannot be compared with every version.
-- **Failed attempt:** Listing such objects with ever earlier dates made every `sync` exact, but [broke later
-  copies](bug-backdated-sync-mixes-exported-copy.md).
-- **Rejected:** With `--exact-timestamps`, versions of one second look equal.
-- **Cost:** The refusal also hits a `sync` into an empty directory, and can come after earlier pages were downloaded. `sync` needs
-  the metadata service, and pins the dataset's versions for `--pin-timeout`.
-- **Test:** `test_directory_copies.py::test_aws_sync_is_refused_for_other_content_of_equal_size`, and
-  `test_aws_sync_fills_an_empty_directory`, which is expected to fail.
+- **Cause:** The AWS CLI skips a download if the sizes are equal and the local file is not newer. It does that with any store.
+- **Mitigation:** The manual's example uses `cp --recursive`. With `--exact-timestamps`, versions of one second would still look
+  equal.
+- **First attempt:** The CLI names the command in `User-Agent`. For it, a00a2ba listed each object that has other content of equal
+  size in some version with an ever earlier date. Every `sync` was then exact, but the files kept the false date. The model-run
+  tester `tguards` showed that a later upload of the directory skipped them, which is a new wrong answer.
+- **Second attempt:** 4f149fa refused such a listing. No answer was wrong, but a `sync` into an empty directory failed too, for
+  every dataset with a changed shard or a deleted version. Both attempts were removed.
+- **No exact rule exists:** The listing request is the same for an empty and a stale directory, and the CLI decides from sizes and
+  dates alone. The gateway can only answer truthfully, falsify those, or refuse both.
+- **Test:** `test_directory_copies.py::test_documented_download_replaces_an_earlier_version`, and
+  `test_aws_sync_replaces_an_earlier_version`, which is expected to fail.

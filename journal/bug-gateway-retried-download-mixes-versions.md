@@ -1,16 +1,14 @@
-# A retried boto3 download of `latest` mixed two versions
+# A retried boto3 download of `latest` mixes two versions (open)
 
 - **Found by:** the model-run tester `connectors`.
 - **Symptom:** A connection broke during `download_file` of an object below 8 MiB, after a shorter one was published. The file had
-  the new bytes, followed by old ones. MinIO gives the same file.
+  the new bytes, followed by old ones. MinIO gives a mixed file too.
 - **Cause:** boto3 repeats its GET without `Range` or `If-Match`, writes from offset 0 again, and does not truncate the file.
-- **Fix:** The transfer manager names itself in `User-Agent`, and sends one HEAD for each download. The gateway counts these for
-  each key, so a surplus GET is a retry. That gets 409, unless all of the key's downloads in the last 10 minutes had this content,
-  or `latest` is older than that.
-- **Rejected:** Refusing every GET of an object that was ever longer ends the ordinary use of `latest`. Watching for broken
-  responses misses those that a proxy or the kernel has accepted. With 412, boto3 hides the message.
-- **Cost:** About 200 bytes for each such key, for 10 minutes. A GET whose HEAD went to another gateway can be refused.
-- **Limit:** A retry passes for a first GET if it arrives between another download's HEAD and GET of that key. A client that does
-  not report the feature is not recognized. A version number has neither limit.
-- **Test:** `test_s3_clients.py::test_retried_download_of_a_changed_latest_fails` and
-  `test_retried_download_of_an_unchanged_object_succeeds`.
+- **Failed attempt:** A download sends one HEAD, and `download_file` reports a feature in `User-Agent`. a00a2ba took a surplus GET
+  for a retry, and refused it if the content could have changed. That stopped this case. The model-run tester `tguards` then mixed
+  versions with an explicit `S3Transfer`, which omits the feature, and after another client's unused HEAD. 4f149fa paired HEADs by
+  host and `User-Agent`, which stopped the latter. It was removed, because behind a load balancer an ordinary GET also lacks its
+  HEAD and would be refused.
+- **No exact rule exists:** The retry equals the GET of a program that polls `latest`, which must get the newest version. The
+  gateway need not even notice the first failure: a proxy or the kernel may have accepted the whole response.
+- **Test:** `test_s3_clients.py::test_retried_download_of_latest_has_one_version`, which is expected to fail.
