@@ -3,6 +3,7 @@
 import functools
 import os
 from pathlib import Path
+from weakref import WeakValueDictionary
 from typing import Any
 
 from tidepool import _native, records
@@ -40,6 +41,8 @@ class Client:
     def __init__(self, config: ConfigPath = None) -> None:
         self.config_path = _find_config(config)
         self._native = _native.connect(self.config_path)
+        # By path, the versions whose number the program has obtained by resolving a name.
+        self._resolved_versions: WeakValueDictionary[str, Version] = WeakValueDictionary()
 
     def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
         """Pin and return the version at `DATASET[@VERSION]`.
@@ -50,6 +53,17 @@ class Client:
         caller with that name gets the same version, even after `latest` has changed. With
         `content_id`, a version that has another `Version.content_id` raises `ConflictError`.
         """
+        version = self._open_version(path, pin, content_id)
+        self._record_resolution(version)
+        return version
+
+    def _record_resolution(self, version: Version) -> None:
+        if version._resolver_pid:
+            self._resolved_versions.setdefault(version.info.path, version)
+
+    def _open_version(
+        self, path: str, pin: str | None = None, content_id: str | None = None
+    ) -> Version:
         require_not_empty(pin=pin, content_id=content_id)
         dataset, number, draft = _parse_version(path)
         native = self._native.open(dataset, number, draft, pin or "", content_id or "")

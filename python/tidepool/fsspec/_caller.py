@@ -6,9 +6,13 @@ import itertools
 import threading
 import weakref
 from contextvars import Context, ContextVar
-from typing import Any
+from typing import Any, NamedTuple
 
 from tidepool._call_stack import find_caller_variables
+from tidepool.fsspec._delegation import DelegatedSet
+
+# These run an event loop for the blocking calls of other threads.
+_LIBRARY_THREAD_NAMES = ("zarr_io", "fsspecIO")
 
 _caller_ids = itertools.count(1)
 
@@ -51,6 +55,54 @@ def get_caller() -> Caller:
     return entry[1]
 
 
+class Submission(NamedTuple):
+    """One call that has handed work to another thread, such as an assignment to a zarr array."""
+
+    submitter: Caller
+    id: int
+
+
+def _create_submission() -> list[Submission]:
+    # `get_caller` would store a caller in the context, which the submitted task then inherits.
+    executor = _find_task() or _find_work_item() or threading.current_thread()
+    if threading.current_thread().name in _LIBRARY_THREAD_NAMES:
+        return list(_submissions.get_items())
+    default = _main_caller if executor is threading.main_thread() else Caller()
+    submitter = vars(executor).setdefault("_tidepool_submitter", default)
+    return [Submission(submitter, next(_caller_ids))]
+
+
+_submissions: DelegatedSet[Submission] = DelegatedSet(_create_submission)
+
+
+def find_submission() -> Submission | None:
+    return next(iter(_submissions.get_items()), None)
+
+
+def _is_only_pool_thread() -> bool:
+    variables = find_caller_variables("_worker") or {}
+    pool = variables["executor_reference"]() if "executor_reference" in variables else None
+    return getattr(pool, "_max_workers", None) == 1
+
+
+def get_sequential_caller() -> Caller:
+    """Return the caller that reads and writes are attributed to.
+
+    The calls that one submitter hands to a single I/O thread are as ordered as its own.
+    """
+    thread = threading.current_thread()
+    if thread is threading.main_thread() or not (submission := find_submission()):
+        return get_caller()
+    if thread.name in _LIBRARY_THREAD_NAMES:
+        return submission.submitter
+    if _find_task() or not _is_only_pool_thread():
+        return get_caller()
+    callers: weakref.WeakKeyDictionary[Caller, Caller] = vars(thread).setdefault(
+        "_tidepool_callers", weakref.WeakKeyDictionary()
+    )
+    return callers.setdefault(submission.submitter, get_caller())
+
+
 def get_creator() -> Caller:
     """Return the caller that a new file system instance belongs to.
 
@@ -58,7 +110,7 @@ def get_creator() -> Caller:
     names no caller counts as the main thread's.
     """
     if _find_task() is None:
-        return get_caller()
+        return get_sequential_caller()
     entry = _context_caller.get(None)
     return entry[1] if entry else _main_caller
 

@@ -10,12 +10,14 @@ from weakref import WeakKeyDictionary
 
 from tidepool.draft import Draft
 from tidepool.errors import AlreadyExistsError, ConflictError, NotFoundError, TidepoolError
-from tidepool.fsspec._caller import get_caller
+from tidepool.fsspec._caller import get_sequential_caller
 from tidepool.fsspec._distributed_checkpoint import is_shard
 from tidepool.fsspec._read_set import (
     UNREAD,
     ChangeMode,
     FileAccess,
+    LastReads,
+    create_conflict_error,
     get_fingerprint,
     record_conflict,
 )
@@ -36,6 +38,8 @@ type DirectorySet = set[tuple[Path, Location]]  # With the client's resolved con
 
 # The directories that `mkdir` has made in this process. None is stored.
 created_directories: DirectorySet = set()
+
+_WRITTEN = -1  # The caller has ended its reads of a file by changing it.
 
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
@@ -59,12 +63,14 @@ def record_commit(draft: Draft, accesses: Iterable[FileAccess]) -> Iterator[None
         written = {access: get_fingerprint(preview, access.file_id[2]) for access in tracked}
         yield
     except TidepoolError:
-        callers = {get_caller()}.union(*(access.callers for access in tracked))
+        callers = {get_sequential_caller()}.union(*(access.callers for access in tracked))
         record_conflict(draft.dataset, callers)
         raise
     for access, fingerprint in written.items():
         # Opening a shard has only counted as a read, to protect it from PyTorch's cleanup.
         access.add_write(UNREAD if is_shard(access.file_id[2]) else fingerprint)
+    if draft.published:
+        get_draft_state(draft).commit_reads()
 
 
 class DraftState:
@@ -73,30 +79,68 @@ class DraftState:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.change_counts: dict[str, int] = {}  # By key.
+        self._read_lock = threading.RLock()  # `lock` is also held during uploads.
+        self._last_reads = LastReads()  # A state is `_WRITTEN`, or the change count plus one.
+        # Reads of the draft's own changes, as state and fingerprint. They count once it commits.
+        self._uncommitted_reads: dict[FileAccess, tuple[int, int]] = {}
         # The rest is only for a named draft.
         self.directories: DirectorySet = set()
         self._accesses: set[FileAccess] = set()
         self._latest: Version | None = None
 
-    def count_change(self, key: str) -> None:
-        with self.lock:
+    def count_change(self, access: FileAccess, *, is_append: bool = False) -> None:
+        key = access.file_id[2]
+        with self.lock, self._read_lock:
+            # After an append, the caller still does not know what another one has changed.
+            if not is_append or self._is_read_current(access):
+                self._last_reads.replace_reads(access, UNREAD)
+                self._last_reads.add_read(access, _WRITTEN)
             self.change_counts[key] = self.change_counts.get(key, 0) + 1
 
+    def count_read(self, access: FileAccess, change_count: int, preview: Version) -> None:
+        """Record a read from `preview`, which has at least `change_count` changes of the file."""
+        fingerprint = get_fingerprint(preview, access.file_id[2]) if change_count else UNREAD
+        with self._read_lock:
+            self._last_reads.add_read(access, change_count + 1)
+            if change_count:
+                self._uncommitted_reads[access] = change_count + 1, fingerprint
+
+    def require_current_read(self, access: FileAccess) -> None:
+        """Refuse to replace a change that another caller has made since the read by `access`."""
+        with self._read_lock:
+            if not self._is_read_current(access):
+                raise create_conflict_error(access.file_id)
+
+    def _is_read_current(self, access: FileAccess) -> bool:
+        if not (change_count := self.change_counts.get(access.file_id[2])):
+            return True
+        states = self._last_reads.list_states(access)
+        return states <= {change_count + 1, _WRITTEN} if states else not access.has_own_read()
+
+    def commit_reads(self) -> None:
+        """Add the reads of the committed changes to the read sets, unless a write ended them."""
+        with self._read_lock:
+            reads, self._uncommitted_reads = self._uncommitted_reads, {}
+            for access, (state, fingerprint) in reads.items():
+                if state in self._last_reads.list_states(access):
+                    access.add_read(fingerprint)
+
     @contextlib.contextmanager
-    def add_file(self, key: str, change_count: int, mode: str) -> Iterator[None]:
-        """Guard the block that closes `key`, which was opened after `change_count` changes."""
+    def add_file(self, access: FileAccess, change_count: int, mode: str) -> Iterator[None]:
+        """Guard the block that closes a file, which was opened after `change_count` changes."""
+        key = access.file_id[2]
         with self.lock:
             if self.change_counts.get(key, 0) != change_count:
                 error_type = AlreadyExistsError if mode == "xb" else ConflictError
                 raise error_type(f"{key!r} was written or removed while it was open: open it again")
             yield
-            self.count_change(key)
+            self.count_change(access, is_append=mode == "ab")
 
     def _get_latest_fingerprint(self, draft: Draft, key: str) -> int:
         """Any version since the draft began will do, because its commit checks from there."""
         if self._latest is None:
             with contextlib.suppress(NotFoundError):
-                self._latest = draft._client.open(draft.dataset)
+                self._latest = draft._client._open_version(draft.dataset)
         return get_fingerprint(self._latest, key)
 
     def _requires_check(self, draft: Draft, access: FileAccess) -> bool:

@@ -49,6 +49,7 @@ class PinnedPath(str):
 
     def __radd__(self, prefix: str) -> str:
         if isinstance(prefix, str) and prefix.endswith(_URL_PREFIX):
+            self.version.client._record_resolution(self.version)
             _, separator, key = self.removeprefix(_URL_PREFIX).partition("/")
             return type(self)(f"{prefix}{self.version.info.path}{separator}{key}", self.version)
         return prefix + str(self)

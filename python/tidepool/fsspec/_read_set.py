@@ -5,6 +5,8 @@ Only a write or a reported conflict ends a read. journal/fsspec-conflicts.md giv
 """
 
 import collections
+import contextlib
+import math
 import os
 import struct
 import threading
@@ -12,19 +14,24 @@ from pathlib import Path, PurePosixPath
 from typing import Literal, NamedTuple
 from weakref import WeakKeyDictionary
 
+from tidepool.client import connect
 from tidepool.errors import ConflictError, InvalidArgumentError, NotFoundError
 from tidepool.fsspec._caller import (
     Caller,
-    get_caller,
+    Submission,
+    find_submission,
     get_creator,
+    get_sequential_caller,
     is_delegated_by_task,
     is_native_thread,
 )
+from tidepool.fsspec._delegation import install_thread_hooks
+from tidepool.records import VersionInfo
 from tidepool.version import Version
 
 type FileId = tuple[Path, str, str]  # A client's resolved configuration, a dataset and a key.
 # An "indirect" change removes a file with its directory, or as the source of a rename.
-type ChangeMode = Literal["derived", "indirect", "append", "independent"]
+type ChangeMode = Literal["derived", "removal", "indirect", "append", "independent"]
 
 # A fingerprint is the hash of a file's size and checksum, or one of these values.
 UNREAD = 0
@@ -56,11 +63,26 @@ def get_fingerprint(version: Version | None, key: str) -> int:
     return hash((entry.size, entry.checksum)) if entry else ABSENT
 
 
+def get_publication_time_ms(info: VersionInfo) -> int:
+    return round(info.published_at.timestamp() * 1000)
+
+
+def _fetch_past_fingerprint(file_id: FileId, time_ms: int) -> int:
+    """Return the file's fingerprint in the last retained version until `time_ms`, or `UNREAD`."""
+    config_path, dataset, key = file_id
+    client = connect(config_path)
+    for info in reversed(client.list_versions(dataset)):
+        if get_publication_time_ms(info) <= time_ms:
+            with contextlib.suppress(NotFoundError), client.open(info.path) as version:
+                return get_fingerprint(version, key)
+    return UNREAD
+
+
 def create_conflict_error(file_id: FileId) -> ConflictError:
     _, dataset, key = file_id
     return ConflictError(
         f"{key!r} of dataset {dataset!r} has changed since it was first read: read it again from "
-        "the latest version, and repeat the change"
+        "the latest version, in the thread or task that writes it, and repeat the change"
     )
 
 
@@ -106,6 +128,49 @@ class _RecordTable:
             bucket[offset : offset + len(entry)] = entry
 
 
+class _NumberedRead(NamedTuple):
+    """The first read of a file by version number. The file may have changed before it."""
+
+    fingerprint: int
+    conflict_count: int
+    reader: int
+    time_ms: int  # Changes that were published until then may be replaced.
+
+
+class LastReads:
+    """The state in which each caller has last seen each file. Requires a lock."""
+
+    def __init__(self) -> None:
+        self._tables: WeakKeyDictionary[Caller, tuple[_RecordTable, _RecordTable]] = (
+            WeakKeyDictionary()
+        )
+
+    def _get_tables(self, access: "FileAccess") -> tuple[_RecordTable, _RecordTable]:
+        """Return the reads of the last call, and those of the zarr call before it."""
+        caller = access.zarr_call.submitter if access.zarr_call else access.process_caller
+        return self._tables.setdefault(caller, (_RecordTable(), _RecordTable()))
+
+    def add_read(self, access: "FileAccess", state: int) -> None:
+        last, previous = self._get_tables(access)
+        call_id = access.zarr_call.id if access.zarr_call else _NO_CALLER
+        record = last[access.file_id]
+        if call_id and record.fingerprint != UNREAD and record.reader != call_id:
+            previous[access.file_id] = record
+        last[access.file_id] = _Record(state, reader=call_id)
+
+    def list_states(self, access: "FileAccess") -> set[int]:
+        """Return the states that a write by `access` derives from."""
+        last, previous = (table[access.file_id] for table in self._get_tables(access))
+        # An assignment reads a partial chunk, and its value derives from the read before that.
+        is_same_call = access.zarr_call and access.zarr_call.id == last.reader
+        return {last.fingerprint, previous.fingerprint if is_same_call else UNREAD} - {UNREAD}
+
+    def replace_reads(self, access: "FileAccess", state: int) -> None:
+        for table, new_state in zip(self._get_tables(access), (state, UNREAD), strict=True):
+            if table[access.file_id].fingerprint != UNREAD:
+                table[access.file_id] = _Record(new_state)
+
+
 class _ReadSet:
     """The reads through one instance, or through all, in total and by caller. Requires `_lock`."""
 
@@ -113,13 +178,42 @@ class _ReadSet:
         self.totals = _RecordTable()
         self._callers: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
         self._refused_files: set[FileId] = set()
+        self.numbered_totals = _RecordTable()  # Each record is a `_NumberedRead`.
+        self._numbered_reads: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
+
+    def get_numbered_tables(self, caller: Caller) -> tuple[_RecordTable, _RecordTable]:
+        return self._numbered_reads.setdefault(caller, _RecordTable()), self.numbered_totals
+
+    def add_numbered_read(
+        self, caller: Caller, file_id: FileId, fingerprint: int, time_ms: int
+    ) -> None:
+        self._end_retried_numbered_reads(caller, file_id)
+        for records in self.get_numbered_tables(caller):
+            first = records[file_id]
+            if first.fingerprint == UNREAD:
+                read = _NumberedRead(fingerprint, _conflict_counts[file_id[1]], caller.id, time_ms)
+                records[file_id] = _Record(*read)
+            elif first.fingerprint != fingerprint:
+                records[file_id] = first._replace(fingerprint=_MIXED)
+
+    def _end_retried_numbered_reads(self, caller: Caller, file_id: FileId) -> None:
+        if conflict_count := caller.conflict_counts.get(file_id[1]):
+            self._end_numbered_reads(caller, file_id, conflict_count)
+
+    def _end_numbered_reads(self, caller: Caller, file_id: FileId, conflict_count: float) -> None:
+        """End the reads by number from before the dataset's conflict `conflict_count`."""
+        for records in self.get_numbered_tables(caller):
+            record = records[file_id]
+            if record.fingerprint != UNREAD and record.conflict_count < conflict_count:
+                records[file_id] = _Record()
 
     def get_records(self, caller: Caller) -> _RecordTable:
         return self._callers.setdefault(caller, _RecordTable())
 
     def _has_ended_reads(self, total: _Record, caller: Caller) -> bool:
         """Return whether a write has ended the reads of `total`, for a new read by `caller`."""
-        return total.reader == _NO_CALLER or (total.reader == caller.id and bool(total.writer))
+        is_new_content = total.reader == caller.id or total.fingerprint == ABSENT
+        return total.reader == _NO_CALLER or (is_new_content and bool(total.writer))
 
     def _allows_writer(self, total: _Record, caller: Caller) -> bool:
         """Return whether `caller`, which has not read the file, may replace the last write."""
@@ -129,7 +223,7 @@ class _ReadSet:
         """Return whether writing `fingerprint` leaves no expectation from other callers' reads."""
         return False
 
-    def _is_own_content(self, caller: Caller, file_id: FileId, fingerprint: int) -> bool:
+    def is_own_content(self, caller: Caller, file_id: FileId, fingerprint: int) -> bool:
         """Return whether `caller` may replace `fingerprint` despite the reads of other callers."""
         return False
 
@@ -174,7 +268,7 @@ class _ReadSet:
             own, total = (
                 _Record() if item.fingerprint == _NOT_FOUND else item for item in (own, total)
             )
-        if self._is_own_content(caller, file_id, fingerprint):
+        if self.is_own_content(caller, file_id, fingerprint):
             total = _Record()
         if own.fingerprint != UNREAD:
             # Idle readers never read again, so they fail only the first attempt.
@@ -197,6 +291,7 @@ class _ReadSet:
     def add_write(self, caller: Caller, file_id: FileId, fingerprint: int) -> None:
         """Replace a read by its modification, from which zarr, for one, derives the next."""
         self._refused_files.discard(file_id)
+        self._end_numbered_reads(caller, file_id, math.inf)
         written = _Record(fingerprint, _conflict_counts[file_id[1]])
         for records in (self.get_records(caller), self.totals):
             record = records[file_id]
@@ -242,7 +337,7 @@ class _ProcessReadSet(_ReadSet):
         is_one_lookup = total.fingerprint == _NOT_FOUND and total.reader != _SEVERAL_CALLERS
         return fingerprint == ABSENT or is_one_lookup
 
-    def _is_own_content(self, caller: Caller, file_id: FileId, fingerprint: int) -> bool:
+    def is_own_content(self, caller: Caller, file_id: FileId, fingerprint: int) -> bool:
         return self.last_writes[file_id] == _Record(fingerprint, writer=caller.id)
 
     def get_origin_records(self, caller: Caller) -> _RecordTable:
@@ -261,7 +356,9 @@ class InstanceReads:
     """The reads through one file system instance."""
 
     def __init__(self) -> None:
+        install_thread_hooks()
         self.read_set = _ReadSet()
+        self.chunk_reads = LastReads()  # Of the threads that share a zarr array.
         # An array keeps its metadata after creating it, and in pickled copies.
         self.zarr_metadata: set[FileId] = set()
         # Libraries create an instance for a URL in the caller's thread, and use it in their own.
@@ -277,8 +374,10 @@ class InstanceReads:
         self.add_zarr_metadata([file_id])
         # zarr makes each call in a new task, so no such caller could ever repeat its read.
         if self.is_in_zarr_store(file_id) and is_delegated_by_task():
-            return FileAccess(self, file_id, self._creator, self._creator)
-        caller = get_caller()
+            # The threads that share an array also share its copy of the metadata.
+            zarr_call = None if file_id in self.zarr_metadata else find_submission()
+            return FileAccess(self, file_id, self._creator, self._creator, zarr_call)
+        caller = get_sequential_caller()
         return FileAccess(self, file_id, caller, self._creator if is_native_thread() else caller)
 
     def is_in_zarr_store(self, file_id: FileId) -> bool:
@@ -308,6 +407,7 @@ class FileAccess(NamedTuple):
     file_id: FileId
     caller: Caller
     process_caller: Caller  # The caller that other instances attribute the access to.
+    zarr_call: Submission | None = None  # For a chunk.
 
     @property
     def callers(self) -> set[Caller]:
@@ -325,6 +425,17 @@ class FileAccess(NamedTuple):
             self.instance.read_set.add_read(
                 self.caller, self.file_id, fingerprint, is_first=is_first
             )
+            if self.zarr_call and fingerprint != _NOT_FOUND:
+                self.instance.chunk_reads.add_read(self, fingerprint)
+
+    def add_numbered_read(self, fingerprint: int, time_ms: int) -> None:
+        """Make a change expect `fingerprint`, or what the latest version held at `time_ms`."""
+        with _lock:
+            for read_set, caller in self._list_read_sets():
+                read_set.add_numbered_read(caller, self.file_id, fingerprint, time_ms)
+
+    def _list_read_sets(self) -> list[tuple[_ReadSet, Caller]]:
+        return [(self.instance.read_set, self.caller), (_process_reads, self.process_caller)]
 
     def add_lookup(self, *, is_found: bool) -> None:
         """Make the next write of a file that was not found expect its absence."""
@@ -339,16 +450,71 @@ class FileAccess(NamedTuple):
     def _list_records(self) -> list[_Record]:
         with _lock:
             return [
-                self.instance.read_set.totals[self.file_id],
-                self.instance.read_set.get_records(self.caller)[self.file_id],
-                _process_reads.totals[self.file_id],
-                _process_reads.get_records(self.process_caller)[self.file_id],
+                records[self.file_id]
+                for read_set, caller in self._list_read_sets()
+                for records in (
+                    read_set.totals,
+                    read_set.get_records(caller),
+                    *read_set.get_numbered_tables(caller),
+                )
             ]
+
+    def has_own_read(self) -> bool:
+        """Return whether the caller itself has read the file from `latest`, and not written it."""
+        with _lock:
+            if self.zarr_call:
+                return bool(self.instance.chunk_reads.list_states(self))
+            record = _process_reads.get_records(self.process_caller)[self.file_id]
+            return record.reader != _NO_CALLER and record.fingerprint != _NOT_FOUND
 
     def is_tracked(self) -> bool:
         """Return whether a write of the file has an expectation, or sets that of the next one."""
         is_read = any(record.fingerprint != UNREAD for record in self._list_records())
         return is_read or self.file_id in self.instance.zarr_metadata
+
+    def _require_current_numbered_reads(self, fingerprint: int) -> None:
+        with _lock:
+            if _process_reads.is_own_content(self.process_caller, self.file_id, fingerprint):
+                return
+            read_set, caller = self.instance.read_set, self.caller
+            totals = read_set.totals[self.file_id], read_set.numbered_totals[self.file_id]
+            is_source = any(total.reader != _NO_CALLER for total in totals)
+            if not is_source or self.instance.is_in_zarr_store(self.file_id):
+                read_set, caller = _process_reads, self.process_caller
+            tables = read_set.get_numbered_tables(caller)
+            reads = {_NumberedRead(*records[self.file_id]) for records in tables}
+        for read in reads:
+            if read.fingerprint not in (UNREAD, fingerprint) and (
+                _fetch_past_fingerprint(self.file_id, read.time_ms) != fingerprint
+            ):
+                raise create_conflict_error(self.file_id)
+
+    def _require_current_reads(self, fingerprint: int, mode: ChangeMode) -> None:
+        read_set, chunk_reads = self.instance.read_set, self.instance.chunk_reads
+        if self.zarr_call and chunk_reads.list_states(self) - {fingerprint}:
+            chunk_reads.replace_reads(self, UNREAD)  # A repeated assignment may read nothing.
+            raise create_conflict_error(self.file_id)
+        last_read = _process_reads.get_origin_records(self.process_caller)[self.file_id]
+        is_in_zarr_store = self.instance.is_in_zarr_store(self.file_id)
+        # A removal stores no value from an earlier read. zarr's stores the fill value.
+        is_removal = mode in ("removal", "indirect") and not is_in_zarr_store
+        own_read = _process_reads.get_records(self.process_caller)[self.file_id]
+        if own_read.fingerprint == UNREAD:
+            read_set.end_lookup(self.caller, self.file_id)  # Through another instance.
+        elif is_removal and last_read.fingerprint == fingerprint:
+            if read_set.get_records(self.caller)[self.file_id].fingerprint in (
+                UNREAD,
+                _MIXED,
+                fingerprint,
+            ):
+                return
+        read_set.require_current(self.caller, self.file_id, fingerprint, mode)
+        # A read through the same instance is the value's source, unless zarr has made it to
+        # complete a partial chunk or its metadata.
+        if read_set.totals[self.file_id].reader == _NO_CALLER or is_in_zarr_store:
+            if not last_read.matches(fingerprint):
+                raise create_conflict_error(self.file_id)
+            _process_reads.require_current(self.process_caller, self.file_id, fingerprint, mode)
 
     def check_change(self, fingerprint: int, mode: ChangeMode) -> bool:
         """Refuse a stale change of the content `fingerprint`. Return whether it ends the reads."""
@@ -356,25 +522,13 @@ class FileAccess(NamedTuple):
             return True
         if mode == "append":  # The caller still does not know what another writer has changed.
             return all(record.matches(fingerprint) for record in self._list_records())
-        read_set = self.instance.read_set
-        with _lock:
-            if _process_reads.get_records(self.process_caller)[self.file_id].fingerprint == UNREAD:
-                read_set.end_lookup(self.caller, self.file_id)  # Through another instance.
-            try:
-                read_set.require_current(self.caller, self.file_id, fingerprint, mode)
-                # A read through the same instance is the value's source, unless zarr has made it
-                # to complete a partial chunk or its metadata.
-                has_read = read_set.totals[self.file_id].reader != _NO_CALLER
-                if not has_read or self.instance.is_in_zarr_store(self.file_id):
-                    origin_records = _process_reads.get_origin_records(self.process_caller)
-                    if not origin_records[self.file_id].matches(fingerprint):
-                        raise create_conflict_error(self.file_id)
-                    _process_reads.require_current(
-                        self.process_caller, self.file_id, fingerprint, mode
-                    )
-            except (ConflictError, InvalidArgumentError):
-                record_conflict(self.file_id[1], self.callers)
-                raise
+        try:
+            self._require_current_numbered_reads(fingerprint)
+            with _lock:
+                self._require_current_reads(fingerprint, mode)
+        except (ConflictError, InvalidArgumentError):
+            record_conflict(self.file_id[1], self.callers)
+            raise
         return True
 
     def _is_zarr_chunk(self) -> bool:
@@ -387,6 +541,8 @@ class FileAccess(NamedTuple):
             if self.file_id in self.instance.zarr_metadata:
                 read_set.add_read(self.caller, self.file_id, fingerprint)
             read_set.add_write(self.caller, self.file_id, fingerprint)
+            if self.zarr_call:
+                self.instance.chunk_reads.replace_reads(self, UNREAD)
             _process_reads.add_write(self.process_caller, self.file_id, fingerprint)
             _process_reads.last_writes[self.file_id] = _Record(
                 fingerprint, writer=self.process_caller.id

@@ -22,7 +22,7 @@ from tidepool.client import ConfigPath, connect
 from tidepool.draft import Draft, find_open_draft
 from tidepool.errors import InvalidArgumentError, NotFoundError, TidepoolError
 from tidepool.files import ObjectReader
-from tidepool.fsspec._distributed_checkpoint import find_stored_key, is_shard, is_whole_checkpoint
+from tidepool.fsspec._distributed_checkpoint import find_stored_key
 from tidepool.fsspec._distributed_load import require_consistent_load
 from tidepool.fsspec._draft_state import (
     DirectorySet,
@@ -32,7 +32,7 @@ from tidepool.fsspec._draft_state import (
     get_write_stamp,
 )
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
-from tidepool.fsspec._read_set import FileAccess, FileId, InstanceReads, get_fingerprint
+from tidepool.fsspec._read_set import FileAccess, FileId, InstanceReads, get_fingerprint, get_publication_time_ms
 from tidepool.fsspec._unsafe_callers import (
     is_called_by_cache,
     refuse_distributed_load,
@@ -149,7 +149,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         write_stamp, open_time = get_write_stamp(location.root), time.monotonic()
         listed = None if self._pin else find_listed_version(self.client, location.root)
         try:
-            version = listed or self.client.open(location.root, pin=self._pin)
+            version = listed or self.client._open_version(location.root, self._pin)
         except NotFoundError:
             if view is None:
                 raise
@@ -182,6 +182,13 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         """Record what a later write expects. Without `version`, the file is absent."""
         self._get_access(location).add_read(get_fingerprint(version, location.key))
 
+    def _record_numbered_read(self, location: Location, version: Version) -> None:
+        """A program that selects an earlier version means to replace the changes since then."""
+        is_selected = version.info.path not in self.client._resolved_versions
+        time_ms = time.time_ns() // 10**6 if is_selected else get_publication_time_ms(version.info)
+        fingerprint = get_fingerprint(version, location.key)
+        self._get_access(location).add_numbered_read(fingerprint, time_ms)
+
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
         if is_found or not self._find_draft(location):
             self._get_access(location).add_lookup(is_found=is_found)
@@ -194,23 +201,23 @@ class ReadOnlyFileSystem(AbstractFileSystem):
     def _resolve_read(self, path: str) -> tuple[Version, str]:
         """Record a read of `path`, and return its version and the key of its content."""
         location = self._parse_path(path)
+        draft = self._find_draft(location)
+        change_count = get_draft_state(draft).change_counts.get(location.key, 0) if draft else 0
         try:
-            version = self._get_version(location)
+            version = draft.preview() if draft else self._get_published_version(location)
         except NotFoundError:
             if location.version == "latest":
                 self._record_read(location, None)
             raise
+        if draft:
+            get_draft_state(draft).count_read(self._get_access(location), change_count, version)
         if location.version == "latest":
-            self._record_read(location, version)
-        elif draft := self._find_draft(location):
+            if not change_count:
+                self._record_read(location, version)
+        elif draft:
             get_draft_state(draft).add_read(draft, self._get_access(location))
-        # A job that resumes from an earlier checkpoint is meant to replace the later ones.
-        elif not (
-            is_whole_checkpoint(location.key)
-            or is_shard(location.key)
-            or location.key.endswith((".pt", ".pth", ".safetensors"))
-        ):
-            self._record_read(location, version)
+        else:
+            self._record_numbered_read(location, version)
         return version, find_stored_key(version, location.key)
 
     def _resolve_range(
