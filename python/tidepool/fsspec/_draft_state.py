@@ -39,7 +39,7 @@ type DirectorySet = set[tuple[Path, Location]]  # With the client's resolved con
 # The directories that `mkdir` has made in this process. None is stored.
 created_directories: DirectorySet = set()
 
-_WRITTEN = -1  # The caller has ended its reads of a file by changing it.
+_ASSIGNED = -1  # The caller has written a zarr chunk, of which it keeps no copy.
 
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
@@ -80,7 +80,7 @@ class DraftState:
         self.lock = threading.RLock()
         self.change_counts: dict[str, int] = {}  # By key.
         self._read_lock = threading.RLock()  # `lock` is also held during uploads.
-        self._last_reads = LastReads()  # A state is `_WRITTEN`, or the change count plus one.
+        self._last_reads = LastReads()  # A state is `_ASSIGNED`, or the change count plus one.
         # Reads of the draft's own changes, as state and fingerprint. They count once it commits.
         self._uncommitted_reads: dict[FileAccess, tuple[int, int]] = {}
         # The rest is only for a named draft.
@@ -92,10 +92,12 @@ class DraftState:
         key = access.file_id[2]
         with self.lock, self._read_lock:
             # After an append, the caller still does not know what another one has changed.
-            if not is_append or self._is_read_current(access):
-                self._last_reads.replace_reads(access, UNREAD)
-                self._last_reads.add_read(access, _WRITTEN)
+            ends_reads = not is_append or self._is_read_current(access)
             self.change_counts[key] = self.change_counts.get(key, 0) + 1
+            if ends_reads and (self._last_reads.list_states(access) or access.has_own_read()):
+                state = _ASSIGNED if access.zarr_call else self.change_counts[key] + 1
+                self._last_reads.replace_reads(access, UNREAD)
+                self._last_reads.add_read(access, state)
 
     def count_read(self, access: FileAccess, change_count: int, preview: Version) -> None:
         """Record a read from `preview`, which has at least `change_count` changes of the file."""
@@ -115,7 +117,7 @@ class DraftState:
         if not (change_count := self.change_counts.get(access.file_id[2])):
             return True
         states = self._last_reads.list_states(access)
-        return states <= {change_count + 1, _WRITTEN} if states else not access.has_own_read()
+        return states <= {change_count + 1, _ASSIGNED} if states else not access.has_own_read()
 
     def commit_reads(self) -> None:
         """Add the reads of the committed changes to the read sets, unless a write ended them."""

@@ -234,6 +234,7 @@ class _ReadSet:
 
         `is_first` ends those reads.
         """
+        self._end_retried_numbered_reads(caller, file_id)
         if fingerprint != _NOT_FOUND:
             self.end_lookup(caller, file_id)
         records = self.get_records(caller)

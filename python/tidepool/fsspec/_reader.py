@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import secrets
+import sys
 import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -33,6 +34,8 @@ from tidepool.fsspec._draft_state import (
 )
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
 from tidepool.fsspec._read_set import FileAccess, FileId, InstanceReads, get_fingerprint, get_publication_time_ms
+from tidepool.fsspec._rsync import add_content_comparison, prepare_rsync
+from tidepool.fsspec._simple_cache import prepare_simple_cache
 from tidepool.fsspec._unsafe_callers import (
     is_called_by_cache,
     refuse_distributed_load,
@@ -114,6 +117,14 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._config_path = self.client.config_path.resolve()  # Identifies the cluster.
         self._reads = InstanceReads()
         self._is_checked_for_changes = False
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        prepare_simple_cache(sys._getframe(1))
+        return super()._strip_protocol(path)
+
+    def unstrip_protocol(self, name: str) -> str:
+        return prepare_rsync(super().unstrip_protocol(name))
 
     def _parse_path(self, path: str) -> Location:
         root, _, key = self._strip_protocol(path).partition("/")
@@ -299,6 +310,7 @@ class ReadOnlyFileSystem(AbstractFileSystem):
                 version = self._resolve_path(name)[1]
                 parents = [_pin_entry(item, version) for item in parents]
             entries = dict(sorted(({item["name"]: item for item in parents} | entries).items()))
+        add_content_comparison(self, path, entries)
         return entries if detail else list(entries)
 
     def glob(
