@@ -513,11 +513,29 @@ def test_hand_off_by_url(dataset, write_elsewhere):
 def test_work_items_of_one_thread_conflict(file_system, dataset, is_by_url):
     read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
     write(path := f"{dataset}/a", b"1")
-    with ThreadPoolExecutor(1) as pool:
-        first, second = pool.map(read, [path] * 2)
+    with ThreadPoolExecutor(2) as pool:
+        first, second = (pool.submit(read, path).result() for _ in range(2))
         pool.submit(write, path, first + b"2").result()
         with pytest.raises(tidepool.ConflictError):
             pool.submit(write, path, second + b"3").result()
+
+
+@pytest.mark.parametrize("is_by_url", [False, True])
+def test_tasks_that_share_an_io_thread_conflict(file_system, dataset, is_by_url):
+    read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
+    write(path := f"{dataset}/a", b"1")
+
+    async def append_suffix(suffix, barrier):
+        content = await asyncio.wrap_future(pool.submit(read, path))
+        await barrier.wait()
+        return pool.submit(write, path, content + suffix).exception()
+
+    async def run_tasks():
+        barrier = asyncio.Barrier(2)
+        return await asyncio.gather(append_suffix(b"2", barrier), append_suffix(b"3", barrier))
+
+    with ThreadPoolExecutor(1) as pool:
+        assert set(map(type, asyncio.run(run_tasks()))) == {type(None), tidepool.ConflictError}
 
 
 def test_readers_do_not_fail_periodic_saves_by_url(dataset):
@@ -618,7 +636,6 @@ def test_value_from_before_a_retry_conflicts(dataset, write_elsewhere):
         assert read_url(path) == b"concurrent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr's tasks name no thread")
 def test_threads_share_a_zarr_chunk(dataset, monkeypatch):
     array = zarr.create_array(f"tidepool://{dataset}/array", shape=(2,), dtype="uint8")
     file_system_type = fsspec.get_filesystem_class("tidepool")

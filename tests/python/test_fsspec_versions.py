@@ -2,6 +2,8 @@
 
 import copy
 import gc
+import gzip
+import itertools
 import multiprocessing
 import pickle
 
@@ -12,6 +14,7 @@ import pytest
 import torch
 from fsspec.generic import rsync
 
+import tidepool
 from tests.support.cluster import wait_until
 
 SHARD_COUNT = 4
@@ -193,7 +196,30 @@ def test_second_load_from_disk_returns_no_stale_rows(dataset, huggingface):
         huggingface.load_from_disk(url)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec compares only sizes")
+def test_default_rsync_copies_exactly_the_changed_files(dataset, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / "unchanged").write_bytes(b"old")
+    urls = [str(source), f"tidepool://{dataset}/a", f"tidepool://{dataset}/b", f"{tmp_path}/copy"]
+    for content, expected_count in ((b"old", 2), (b"new", 1), (b"new", 0), (b"end", 1)):
+        (source / "weights").write_bytes(content)
+        assert [len(rsync(*pair)) for pair in itertools.pairwise(urls)] == [expected_count] * 3
+        assert (tmp_path / "copy/weights").read_bytes() == content
+
+
+def test_default_rsync_reports_a_failed_copy(dataset, publish_objects, tmp_path):
+    url = f"tidepool://{dataset}/model"
+    publish_objects({"model/a": b"old"})
+    rsync(url, str(tmp_path))
+    publish_objects({"model/a": b"concurrent"})
+    with pytest.raises(tidepool.ConflictError, match="read it again"):
+        rsync(str(tmp_path), url)
+    rsync(url, str(tmp_path))
+    for content in (b"first", b"second"):
+        (tmp_path / "a").write_bytes(content)
+        rsync(str(tmp_path), url)
+    assert read_url(f"{url}/a") == b"second"
+
+
 def test_default_rsync_copies_a_change_of_equal_size(dataset, publish_objects, tmp_path):
     for content in (b"old", b"new"):
         publish_objects({"model/a": content})
@@ -201,7 +227,19 @@ def test_default_rsync_copies_a_change_of_equal_size(dataset, publish_objects, t
     assert (tmp_path / "a").read_bytes() == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache hit calls no file system")
+@pytest.mark.parametrize("options", [{}, {"same_names": True}, {"compression": "gzip"}])
+def test_simple_cache_instance_detects_changes(dataset, publish_objects, tmp_path, options):
+    cache = fsspec.filesystem(
+        "simplecache", fs=fsspec.filesystem("tidepool"), cache_storage=str(tmp_path), **options
+    )
+    for content in (b"old", b"new", b"new"):
+        publish_objects({"a": gzip.compress(content) if "compression" in options else content})
+        assert cache.cat(f"{dataset}/a") == content
+    publish_objects({"b": b""})
+    with pytest.raises(FileNotFoundError):
+        cache.open(f"{dataset}/a")
+
+
 def test_simple_cache_detects_changes(dataset, publish_objects, tmp_path):
     options = {"simplecache": {"cache_storage": str(tmp_path)}}
     for content in (b"old", b"new"):

@@ -33,7 +33,13 @@ from tidepool.fsspec._draft_state import (
     get_write_stamp,
 )
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
-from tidepool.fsspec._read_set import FileAccess, FileId, InstanceReads, get_fingerprint, get_publication_time_ms
+from tidepool.fsspec._read_set import (
+    FileAccess,
+    FileId,
+    InstanceReads,
+    get_fingerprint,
+    get_publication_time_ms,
+)
 from tidepool.fsspec._rsync import add_content_comparison, prepare_rsync
 from tidepool.fsspec._simple_cache import prepare_simple_cache
 from tidepool.fsspec._unsafe_callers import (

@@ -1,4 +1,4 @@
-"""fsspec with threads, workers and earlier versions. Known issues are expected to fail."""
+"""Which reads a change expects, with threads, drafts and earlier versions."""
 
 import asyncio
 import contextlib
@@ -56,7 +56,6 @@ def suppress_refusal():
     return contextlib.suppress(ConflictError, InvalidArgumentError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are compared with the base")
 @pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
 def test_threads_in_one_draft_lose_no_update(file_system, client, dataset, url, suffix):
     path = f"{url}{suffix}/a"
@@ -100,15 +99,7 @@ def test_reopened_zarr_group_loses_no_attribute_update(url):
 
 @pytest.mark.parametrize(
     "is_shared",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="zarr's tasks identify no thread"
-            ),
-        ),
-    ],
+    [False, True],
     ids=["separate_arrays", "shared_array"],
 )
 def test_zarr_threads_lose_no_update(url, is_shared):
@@ -144,7 +135,6 @@ def test_transaction_without_local_disk_space_reports_its_outcome(url):
     assert read_url(f"{url}/a") == (b"old" if error_message else b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the read expects the draft's base")
 def test_write_after_validation_in_transaction(file_system, url):
     with file_system.transaction:
         write_url(f"{url}/table", b"first")
@@ -153,7 +143,6 @@ def test_write_after_validation_in_transaction(file_system, url):
     assert read_url(f"{url}/table") == b"second"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rank expects its loaded shard")
 def test_resumed_ranks_reuse_removed_checkpoint_directory(url, start_ranks):
     program = """
         import sys, fsspec, torch
@@ -192,18 +181,46 @@ def test_directory_change_after_failed_lookup(file_system, url, publish_objects,
     assert not file_system.exists(f"{url}/staging/part")
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a change expects the first read")
-@pytest.mark.parametrize("operation", ["write", "mv"])
-def test_change_of_polled_file(file_system, url, publish_objects, operation):
+@pytest.fixture
+def polled_url(url, publish_objects):
+    """The URL of a file that this thread has read with two contents."""
     for status in (b"running", b"done"):
         publish_objects({"job/status": status}).close()
         assert read_url(f"{url}/job/status") == status
-    if operation == "write":
-        write_url(f"{url}/job/status", b"accepted")
-        assert read_url(f"{url}/job/status") == b"accepted"
+    return f"{url}/job/status"
+
+
+@pytest.mark.parametrize("operation", ["mv", "rm"])
+def test_removal_of_polled_file(file_system, url, polled_url, operation):
+    if operation == "rm":
+        file_system.rm(polled_url)
     else:
         file_system.mv(f"{url}/job", f"{url}/final", recursive=True)
         assert read_url(f"{url}/final/status") == b"done"
+    assert not file_system.exists(polled_url)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write expects the first read")
+def test_write_of_polled_file(polled_url):
+    with suppress_refusal():
+        write_url(polled_url, b"accepted")
+    assert read_url(polled_url) == b"accepted"
+
+
+def test_refusal_of_polled_file_names_a_remedy(polled_url):
+    with pytest.raises(ConflictError, match="read it again"):
+        write_url(polled_url, b"accepted")
+    write_url(polled_url, read_url(polled_url) + b", accepted")
+    assert read_url(polled_url) == b"done, accepted"
+
+
+def test_queue_consumer_reuses_a_file_name(file_system, url, publish_objects):
+    for content in (b"1", b"2", b"3"):
+        publish_objects({"job": content}).close()
+        assert run_in_new_thread(file_system.cat, f"{url}/job") == content
+        file_system.mv(f"{url}/job", f"{url}/finished")
+        assert read_url(f"{url}/finished") == content
+        file_system.rm(f"{url}/finished")
 
 
 def test_reader_thread_does_not_block_the_only_writer(url, thread_pool, monkeypatch):
@@ -225,15 +242,68 @@ def test_reader_thread_does_not_block_the_only_writer(url, thread_pool, monkeypa
     assert read_url(f"{url}/a") == b"step 2"
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="each work item is a new caller")
-def test_single_io_thread_saves_repeatedly(file_system, url, thread_pool):
-    thread_pool.submit(file_system.cat, f"{url}/a").result()
+@pytest.mark.parametrize("is_by_url", [False, True])
+def test_single_io_thread_saves_repeatedly(file_system, url, thread_pool, is_by_url):
+    read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
+    assert list(thread_pool.map(read, [f"{url}/a"] * 2)) == [b"old"] * 2
     for content in (b"step 1", b"step 2"):
-        thread_pool.submit(file_system.pipe, f"{url}/a", content).result()
+        thread_pool.submit(write, f"{url}/a", content).result()
     assert read_url(f"{url}/a") == b"step 2"
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a write expects a numbered read")
+@pytest.mark.parametrize("key", ["state.json", "model.pt", "last.ckpt"])
+def test_resume_conflicts_only_with_a_later_change(url, publish_objects, key):
+    for content in (b"step 1", b"step 2"):
+        publish_objects({key: content, f"other/{key}": content}).close()
+    assert read_url(f"{url}@2/{key}") == read_url(f"{url}@2/other/{key}") == b"step 1"
+    write_url(f"{url}/{key}", b"resumed")
+    publish_objects({f"other/{key}": b"concurrent"}).close()
+    with pytest.raises(ConflictError, match="read it again"):
+        write_url(f"{url}/other/{key}", b"resumed")
+    write_url(f"{url}/other/{key}", read_url(f"{url}/other/{key}") + b", resumed")
+    assert read_url(f"{url}/other/{key}") == b"concurrent, resumed"
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_number_resolved_from_latest_hides_no_change(
+    file_system, client, dataset, url, publish_objects, is_listed
+):
+    version = None if is_listed else client.open(dataset)
+    numbered_url = "tidepool://" + (f"{version.path}/a" if version else file_system.find(url)[0])
+    publish_objects({"a": b"concurrent"}).close()
+    with pytest.raises(ConflictError):
+        write_url(f"{url}/a", read_url(numbered_url) + b" derived")
+
+
+def test_validation_in_transaction_counts_as_a_read(file_system, url, publish_objects):
+    with file_system.transaction:
+        write_url(f"{url}/a", b"first")
+        content = file_system.cat(f"{url}/a")
+    publish_objects({"a": b"concurrent"}).close()
+    with pytest.raises(ConflictError):
+        file_system.pipe(f"{url}/a", content + b" derived")
+
+
+@pytest.mark.parametrize("is_in_transaction", [False, True])
+def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction):
+    def increment_file():
+        file_system.pipe(f"{url}/a", file_system.cat(f"{url}/a") + b"+")
+
+    def increment_element():
+        array[0] = array[0] + 1
+
+    def retry_conflicts(function):
+        while True:
+            with contextlib.suppress(ConflictError):
+                return function()
+
+    with file_system.transaction if is_in_transaction else contextlib.nullcontext():
+        array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(retry_conflicts, [increment_file] * 12 + [increment_element] * 12))
+    assert read_url(f"{url}/a").count(b"+") == zarr.open_array(f"{url}/array")[0] == 12
+
+
 @pytest.mark.parametrize("versions", [["1"], ["1", "latest"]], ids=["resume", "merge"])
 def test_write_after_reading_earlier_version(url, versions):
     write_url(f"{url}/a", b"new")
@@ -242,14 +312,13 @@ def test_write_after_reading_earlier_version(url, versions):
     assert read_url(f"{url}/a") == content + b" derived"
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a write expects a numbered read")
 @pytest.mark.parametrize("operation", ["rsync", "cp"])
 def test_restore_from_earlier_version(file_system, dataset, operation):
     source, target = f"tidepool://{dataset}@1/model", f"tidepool://{dataset}/model"
     for content in (b"intact", b"corrupted"):
         write_url(f"{target}/a", content)
     if operation == "rsync":
-        rsync(source, target, update_cond="always", on_error="raise")
+        rsync(source, target)
     else:
         assert file_system.cat(f"{source}/a") == b"intact"
         file_system.cp(f"{source}/a", f"{target}/a")
