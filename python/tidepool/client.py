@@ -3,8 +3,8 @@
 import functools
 import os
 from pathlib import Path
-from weakref import WeakValueDictionary
 from typing import Any
+from weakref import WeakValueDictionary
 
 from tidepool import _native, records
 from tidepool._validation import require_at_least, require_not_empty

@@ -269,7 +269,9 @@ def test_number_resolved_from_latest_hides_no_change(
     file_system, client, dataset, url, publish_objects, is_listed
 ):
     version = None if is_listed else client.open(dataset)
-    numbered_url = "tidepool://" + (f"{version.path}/a" if version else file_system.find(url)[0])
+    numbered_url = "tidepool://" + (
+        file_system.find(url)[0] if is_listed else f"{version.info.path}/a"
+    )
     publish_objects({"a": b"concurrent"}).close()
     with pytest.raises(ConflictError):
         write_url(f"{url}/a", read_url(numbered_url) + b" derived")

@@ -30,6 +30,8 @@ class Caller:
 
 _main_caller = Caller()
 _context_caller: ContextVar[tuple[weakref.ref[Any], Caller]] = ContextVar("tidepool_caller")
+_task_submitters: weakref.WeakKeyDictionary[object, Caller] = weakref.WeakKeyDictionary()
+_thread_state = threading.local()
 
 
 def _find_task() -> object | None:
@@ -63,12 +65,15 @@ class Submission(NamedTuple):
 
 
 def _create_submission() -> list[Submission]:
-    # `get_caller` would store a caller in the context, which the submitted task then inherits.
-    executor = _find_task() or _find_work_item() or threading.current_thread()
     if threading.current_thread().name in _LIBRARY_THREAD_NAMES:
         return list(_submissions.get_items())
-    default = _main_caller if executor is threading.main_thread() else Caller()
-    submitter = vars(executor).setdefault("_tidepool_submitter", default)
+    # `get_caller` would store a caller in the context, which the submitted task then inherits.
+    if executor := _find_task() or _find_work_item():
+        submitter = _task_submitters.setdefault(executor, Caller())
+    elif threading.current_thread() is threading.main_thread():
+        submitter = _main_caller
+    else:
+        submitter = vars(_thread_state).setdefault("submitter", Caller())
     return [Submission(submitter, next(_caller_ids))]
 
 
@@ -97,8 +102,8 @@ def get_sequential_caller() -> Caller:
         return submission.submitter
     if _find_task() or not _is_only_pool_thread():
         return get_caller()
-    callers: weakref.WeakKeyDictionary[Caller, Caller] = vars(thread).setdefault(
-        "_tidepool_callers", weakref.WeakKeyDictionary()
+    callers: weakref.WeakKeyDictionary[Caller, Caller] = vars(_thread_state).setdefault(
+        "callers", weakref.WeakKeyDictionary()
     )
     return callers.setdefault(submission.submitter, get_caller())
 

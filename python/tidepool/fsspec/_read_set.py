@@ -503,11 +503,8 @@ class FileAccess(NamedTuple):
         if own_read.fingerprint == UNREAD:
             read_set.end_lookup(self.caller, self.file_id)  # Through another instance.
         elif is_removal and last_read.fingerprint == fingerprint:
-            if read_set.get_records(self.caller)[self.file_id].fingerprint in (
-                UNREAD,
-                _MIXED,
-                fingerprint,
-            ):
+            instance_read = read_set.get_records(self.caller)[self.file_id]
+            if instance_read.fingerprint in (UNREAD, _MIXED, fingerprint):
                 return
         read_set.require_current(self.caller, self.file_id, fingerprint, mode)
         # A read through the same instance is the value's source, unless zarr has made it to

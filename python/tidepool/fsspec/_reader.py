@@ -129,6 +129,10 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         prepare_simple_cache(sys._getframe(1))
         return super()._strip_protocol(path)
 
+    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        prepare_simple_cache(sys._getframe(1))
+        return super().expand_path(path, *arguments, **options)
+
     def unstrip_protocol(self, name: str) -> str:
         return prepare_rsync(super().unstrip_protocol(name))
 

@@ -1,7 +1,7 @@
 """Keeps the local copies of `simplecache::` current, for paths without a version number.
 
-A cache hit calls only the target's `_strip_protocol` and the cache's own name mapper. The first
-therefore wraps the second, which updates a copy before the cache looks for it.
+A cache hit calls only the target's `_strip_protocol` or `expand_path`. Those therefore wrap the
+cache's name mapper, which then updates a copy before the cache looks for it.
 """
 
 import contextlib

@@ -43,7 +43,7 @@ from tidepool.fsspec._draft_state import (
     created_directories,
     get_draft_state,
 )
-from tidepool.fsspec._read_set import ChangeMode, get_fingerprint
+from tidepool.fsspec._read_set import ChangeMode, FileAccess, get_fingerprint
 from tidepool.fsspec._reader import ReadOnlyFileSystem, is_normalized_path
 from tidepool.fsspec._unsafe_callers import refuse_cache_upload
 from tidepool.fsspec._worker_processes import TransactionToken, refuse_worker_write
@@ -62,9 +62,9 @@ def _list_paths(paths: Paths) -> list[str]:
 
 @contextlib.contextmanager
 def _add_file(
-    draft: Draft, pending: PendingCommit, key: str, change_count: int, mode: str
+    draft: Draft, pending: PendingCommit, access: FileAccess, change_count: int, mode: str
 ) -> Iterator[None]:
-    with get_draft_state(draft).add_file(key, change_count, mode):
+    with get_draft_state(draft).add_file(access, change_count, mode):
         yield
     if draft is not pending.draft:
         pending.named_drafts.add(draft)
@@ -203,26 +203,29 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         self, path: str, keys: Iterable[str], pending: PendingCommit, mode: ChangeMode = "derived"
     ) -> Draft:
         """Return the draft of `path`, in which the caller then writes or removes `keys`."""
-        draft = self._check_changes(path, keys := list(keys), pending, mode)
-        for key in keys:
-            get_draft_state(draft).count_change(key)
+        draft = self._get_draft(path, pending)
+        with (state := get_draft_state(draft)).lock:
+            for access in self._check_changes(draft, keys := list(keys), pending, mode):
+                state.count_change(access)
         if keys and draft is not pending.draft:
             pending.named_drafts.add(draft)
         return draft
 
     def _check_changes(
-        self, path: str, keys: list[str], pending: PendingCommit, mode: ChangeMode
-    ) -> Draft:
-        draft = self._get_draft(path, pending)
+        self, draft: Draft, keys: list[str], pending: PendingCommit, mode: ChangeMode
+    ) -> list[FileAccess]:
         file_ids = [(self._config_path, draft.dataset, key) for key in keys]
         self._reads.add_zarr_metadata(file_ids)
-        for access in map(self._reads.get_access, file_ids):
+        accesses = list(map(self._reads.get_access, file_ids))
+        for access in accesses:
+            if mode in ("derived", "removal"):
+                get_draft_state(draft).require_current_read(access)
             if draft is pending.draft:
-                require_intact_save(draft, access.file_id[2])
-                pending.add_change(access, mode)
+                is_exclusive = require_intact_save(draft, access.file_id[2])
+                pending.add_change(access, "independent" if is_exclusive else mode)
             else:
                 get_draft_state(draft).add_change(draft, access, mode)
-        return draft
+        return accesses
 
     @contextlib.contextmanager
     def _start_operation(self, name: str) -> Iterator[tuple[Self, PendingCommit]]:
@@ -273,13 +276,15 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             cleanup.enter_context(commit_scope)
             key = self._parse_target_key(path)
             require_complete_results(key)
-            draft = self._check_changes(path, [key], pending, _CHANGE_MODES[mode])
+            draft, change_mode = self._get_draft(path, pending), _CHANGE_MODES[mode]
             change_count = get_draft_state(draft).change_counts.get(key, 0)
             # Each rank has its own transaction. A `put` or a named draft has the whole checkpoint.
             if draft is pending.draft and pending.operation in ("write", "transaction"):
                 require_exclusive_save(draft, key)
                 if is_shard(key):  # PyTorch removes it after an error, even if it is another job's.
                     super()._record_read(self._parse_path(path), None)
+                    change_mode = "independent"
+            (access,) = self._check_changes(draft, [key], pending, change_mode)
             exists = mode != "wb" and key in (preview := draft.preview())
             if exists and mode == "xb":
                 raise AlreadyExistsError(f"{path!r} already exists")
@@ -291,7 +296,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             writer = cleanup.enter_context(draft.open(key))
             if exists:
                 shutil.copyfileobj(preview.open(key), writer, _COPY_BUFFER_SIZE)
-            close_scope = _add_file(draft, pending, key, change_count, mode)
+            close_scope = _add_file(draft, pending, access, change_count, mode)
             file = WritableFile(path, writer, options.get("compression"), commit_scope, close_scope)
             if shared:
                 shared.files.append(file)  # An unclosed file makes the commit fail.
@@ -317,7 +322,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     def rm_file(self, path: str) -> None:
         with self._start_operation("rm") as (scope, pending):
             key = self._parse_path(path).key
-            scope._change_keys(path, [key], pending).remove(key)
+            scope._change_keys(path, [key], pending, "removal").remove(key)
 
     def rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None) -> None:
         with self._start_operation("rm") as (scope, pending):
@@ -330,7 +335,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             for name in names:
                 _, version, key = scope._resolve_path(name)
                 keys = [key] if key and key in version else []
-                draft = scope._change_keys(name, keys, pending)
+                draft = scope._change_keys(name, keys, pending, "removal")
                 if removes_subtrees and not keys:
                     keys = version.list_keys(prefix := f"{key}/" if key else "")
                     scope._change_keys(name, keys, pending, "indirect")
