@@ -4,5 +4,7 @@
 - **Symptom.** `rsync` from an earlier version, `cp` after reading its file, and a merge of both contents raise `ConflictError`.
   By default `rsync` ignores the error.
 - **Cause.** The write expects the earlier version's content in `latest`.
-- **Status.** Open. Read the latest file and `cp` over it through one new instance.
-- **Test.** `test_restore_from_earlier_version` in `test_fsspec_open_issues.py`, expected to fail.
+- **Fix.** The rule for [a resume](bug-resume-from-earlier-version-cannot-save.md). `rsync` also [raises by
+  default](bug-rsync-skips-changed-file-of-equal-size.md).
+- **Cost.** As there.
+- **Test.** `test_restore_from_earlier_version` in `test_fsspec_read_tracking.py`.

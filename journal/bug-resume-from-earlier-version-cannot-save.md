@@ -3,5 +3,12 @@
 - **Found by** the model-run tester `filesystem`.
 - **Symptom.** After a read of `DATASET@1/model.pt`, a write of that file raises `ConflictError` without a concurrent writer.
 - **Cause.** A numbered read is expected even if the file had changed before it. Only known checkpoint names are exempt.
-- **Status.** Open. Read the latest file and write it through one new instance.
-- **Test.** `test_write_after_reading_earlier_version` in `test_fsspec_open_issues.py`, expected to fail.
+- **Fix.** A read by number records its time. A later change passes if the file has the content that was read, the content that
+  was the latest at that time, or the writer's own. A number that the program obtained from `latest` (a `Version` that it holds,
+  or a listed URL) takes the version's publication time. This replaces the exemption by file suffix. Opening `latest` at each read
+  was rejected: it adds a request and a pin to every read by number.
+- **Cost.** Such a write lists the versions and opens one. It is refused if retention has deleted every version that proves the
+  content. Clock skew moves the boundary between an earlier and a concurrent change, which the program cannot order against its
+  read anyway.
+- **Test.** `test_resume_conflicts_only_with_a_later_change` and `test_number_resolved_from_latest_hides_no_change` in
+  `test_fsspec_read_tracking.py`.

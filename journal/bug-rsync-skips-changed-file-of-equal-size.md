@@ -3,7 +3,8 @@
 - **Found by** the model-run tester `connectors`.
 - **Symptom.** The documented call kept an earlier step's weights.
 - **Cause.** fsspec compares sizes by default.
-- **Fix.** None for the default: the file system sees only a listing, on fsspec's own thread. The manual's call has
-  `update_cond="always"`.
-- **Cost.** That call copies every file.
-- **Test.** `test_default_rsync_copies_a_change_of_equal_size` in `test_fsspec_versions.py`, expected to fail.
+- **Fix.** `rsync` normalizes both URLs in its caller's thread. The file system marks them there, and lists sizes that compare the
+  contents when they are equal. It also sets the default of `on_error` to `raise`. The first attempt changed only the manual.
+- **Cost.** Files of equal size are read on both sides, unless both are in Tidepool. It depends on the names of `rsync`'s
+  variables.
+- **Test.** The `test_default_rsync_*` tests in `test_fsspec_versions.py`.

@@ -3,5 +3,9 @@
 - **Found by** the model-run tester `filesystem`.
 - **Symptom.** Two threads read and rewrite one file in a transaction or named draft, and the later write erases the earlier one.
 - **Cause.** A read is compared with the draft's base. The draft's own changes are checked only between `open` and `close`.
-- **Status.** Open. Do not let another thread's write come between a read and its write.
-- **Test.** `test_threads_in_one_draft_lose_no_update` in `test_fsspec_open_issues.py`, expected to fail.
+- **Fix.** A draft records how many changes of a file each caller's last read has seen. A write or removal conflicts if there are
+  more.
+- **Cost.** 80 bytes for each file read in a draft. A writer that has not read the file itself is not checked against the draft's
+  changes.
+- **Test.** `test_threads_in_one_draft_lose_no_update` and `test_retrying_threads_lose_no_increment` in
+  `test_fsspec_read_tracking.py`.

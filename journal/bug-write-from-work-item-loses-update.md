@@ -6,4 +6,4 @@
 - **Cause.** The append ends the process's only read, after which any caller without a read of its own may write.
 - **Fix.** A work item expects the last read of its pool thread, or of the task that submitted it. That costs 40 bytes for each file.
 - **Test.** `test_write_in_later_work_item_loses_no_update` and `test_write_delegated_by_task_loses_no_update` in
-  `test_fsspec_open_issues.py`.
+  `test_fsspec_read_tracking.py`.

@@ -170,8 +170,7 @@ The pure rule, in which nothing ends a read, would refuse every retry loop, and 
 | By URL: any caller writes after the only read | Resume in the main thread, save in a new thread each time | A blind write between a hand-off's read and its write |
 | The writer has read the current content, which this process wrote | Threads that modify a file under a lock, beside an idle reader | It writes another thread's older value |
 
-One new instance for a read and its write is exact in all four. Threads that share a zarr array, or that open it without having used fsspec,
-are one caller: zarr's tasks carry a copy of a context in which no code of ours has run.
+One new instance for a read and its write is exact in all four. Threads that share a zarr array have [a check of their own](bug-threads-share-zarr-chunk.md).
 
 ## The call stack
 
