@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import functools
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from itertools import batched, islice
 from typing import TYPE_CHECKING, Any, Self
 
@@ -12,7 +13,7 @@ from tidepool import _native
 from tidepool._buffers import BufferLike, get_buffer
 from tidepool._native import PendingRead
 from tidepool._validation import require_at_least
-from tidepool.errors import NotFoundError
+from tidepool.errors import ConflictError, NotFoundError
 from tidepool.files import ObjectReader, open_object
 from tidepool.records import ListPage, ObjectChange, ObjectInfo, Range
 
@@ -42,7 +43,7 @@ def _convert_ranges(ranges: Iterable[RangeLike | ObjectInfo]) -> Iterator[_Range
             yield Range(item) if isinstance(item, str | bytes) else Range(*item)
 
 
-def _wait_in_order(reads: Iterator[PendingRead[bytes]], concurrency: int) -> Iterator[bytes]:
+def _wait_in_order(reads: Iterator[PendingRead[bytes]], concurrency: int) -> Generator[bytes]:
     """Yield the results of `reads`, which start on iteration, with `concurrency` in progress."""
     window = deque(islice(reads, concurrency))
     try:
@@ -53,6 +54,41 @@ def _wait_in_order(reads: Iterator[PendingRead[bytes]], concurrency: int) -> Ite
     finally:
         for read in window:
             read.cancel()
+
+
+class _CheckedIterator[Item](Iterator[Item]):
+    """Wraps a generator, which would look finished after an exception."""
+
+    def __init__(self, items: Generator[Item]) -> None:
+        self._items = items
+        self._failure: str | None = None
+
+    def __next__(self) -> Item:
+        if self._failure:
+            raise ConflictError(
+                f"this iterator has failed with {self._failure}: create a new one for the "
+                "remaining items"
+            )
+        try:
+            return next(self._items)
+        except StopIteration:
+            raise
+        except BaseException as error:
+            self._failure = repr(error)
+            raise
+
+    def close(self) -> None:
+        self._items.close()
+
+
+def _check_iterator[**Parameters, Item](
+    function: Callable[Parameters, Generator[Item]],
+) -> Callable[Parameters, Iterator[Item]]:
+    @functools.wraps(function)
+    def create_iterator(*args: Parameters.args, **kwargs: Parameters.kwargs) -> Iterator[Item]:
+        return _CheckedIterator(function(*args, **kwargs))
+
+    return create_iterator
 
 
 class Version:
@@ -143,9 +179,10 @@ class Version:
         """
         self._native.declare_reader_group(node_names)
 
+    @_check_iterator
     def stream(
         self, ranges: Iterable[RangeLike], *, concurrency: int = 2, prefetch_count: int = 4
-    ) -> Iterator[bytes]:
+    ) -> Generator[bytes]:
         """Yield the bytes of each of `ranges`, which may be endless, in order.
 
         The next `concurrency` ranges are read into this process in the background, and the
@@ -187,9 +224,10 @@ class Version:
     def stat(self, key: str) -> ObjectInfo:
         return ObjectInfo(*self._native.stat(key))
 
+    @_check_iterator
     def list_pages(
         self, prefix: str = "", *, delimiter: str = "", start_after: str = "", page_size: int = 1000
-    ) -> Iterator[ListPage]:
+    ) -> Generator[ListPage]:
         """Yield the listing in byte order, as at least one page.
 
         Keys that contain `delimiter` after `prefix` collapse into common prefixes.
@@ -203,7 +241,8 @@ class Version:
             if not start_after:
                 return
 
-    def list_objects(self, prefix: str = "") -> Iterator[ObjectInfo]:
+    @_check_iterator
+    def list_objects(self, prefix: str = "") -> Generator[ObjectInfo]:
         """Yield the objects whose keys start with `prefix`, in byte order."""
         for page in self.list_pages(prefix):
             yield from page.objects
@@ -212,7 +251,8 @@ class Version:
         """Return the keys that start with `prefix`, in byte order."""
         return [entry.key for entry in self.list_objects(prefix)]
 
-    def diff(self, new_version: Version, prefix: str = "") -> Iterator[ObjectChange]:
+    @_check_iterator
+    def diff(self, new_version: Version, prefix: str = "") -> Generator[ObjectChange]:
         """Yield the objects below `prefix` that differ in `new_version`, in byte order."""
         start_after = ""
         while True:

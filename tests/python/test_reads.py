@@ -127,6 +127,17 @@ def test_stream_reports_missing_key(version):
         list(version.stream(["data", "missing"]))
 
 
+@pytest.mark.parametrize("method", ["stream", "list_objects", "list_pages", "diff"])
+def test_failed_iterator_does_not_look_finished(version, method):
+    arguments = {"stream": [["data", "empty"]], "diff": [version]}.get(method, [])
+    iterator = getattr(version, method)(*arguments)
+    version.close()
+    with pytest.raises(tidepool.CancelledError):
+        next(iterator)
+    with pytest.raises(tidepool.ConflictError, match="CancelledError"):
+        next(iterator, None)
+
+
 def test_threads_share_a_version(version):
     offsets = range(0, len(CONTENT), 30011)
     with ThreadPoolExecutor(8) as executor:
