@@ -41,7 +41,8 @@ class Client:
     def __init__(self, config: ConfigPath = None) -> None:
         self.config_path = _find_config(config)
         self._native = _native.connect(self.config_path)
-        # By path, the versions whose number the program has obtained by resolving a name.
+        # By `id`, the versions opened as `latest`. By path, those whose number the program has.
+        self._latest_versions: WeakValueDictionary[int, Version] = WeakValueDictionary()
         self._resolved_versions: WeakValueDictionary[str, Version] = WeakValueDictionary()
 
     def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
@@ -58,7 +59,7 @@ class Client:
         return version
 
     def _record_resolution(self, version: Version) -> None:
-        if version._resolver_pid:
+        if id(version) in self._latest_versions:
             self._resolved_versions.setdefault(version.info.path, version)
 
     def _open_version(
@@ -70,6 +71,8 @@ class Client:
         version = Version(self, native)
         if number != version.number and not pin and not content_id:
             version._resolver_pid = os.getpid()
+            if not draft:
+                self._latest_versions[id(version)] = version
         return version
 
     def open_handle(self, handle: str) -> Version:

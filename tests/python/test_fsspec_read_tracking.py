@@ -325,3 +325,48 @@ def test_restore_from_earlier_version(file_system, dataset, operation):
         assert file_system.cat(f"{source}/a") == b"intact"
         file_system.cp(f"{source}/a", f"{target}/a")
     assert read_url(f"{target}/a") == b"intact"
+
+
+def test_resume_from_an_open_named_version(client, dataset, url, publish_objects):
+    with client.publish(dataset, draft="best") as draft:
+        draft.write("a", b"best")
+    publish_objects({"a": b"diverged"}).close()
+    with client.open(f"{dataset}@best") as version:
+        write_url(f"{url}/a", read_url(f"tidepool://{version.info.path}/a"))
+    assert read_url(f"{url}/a") == b"best"
+
+
+def test_resumed_job_saves_after_retention(file_system, client, dataset, url, publish_objects):
+    publish_objects({"a": b"diverged"}).close()
+    content = read_url(f"{url}@1/a")
+    client.set_retention(dataset, 1)
+    with file_system.transaction:
+        file_system.pipe(f"{url}/log", b"")
+    assert [info.number for info in client.list_versions(dataset)] == [3]
+    write_url(f"{url}/a", content)
+    assert read_url(f"{url}/a") == b"old"
+
+
+@pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
+def test_hand_off_in_one_draft_loses_no_update(file_system, client, dataset, url, suffix):
+    path = f"{url}{suffix}/a"
+    with (
+        client.publish(dataset, draft="next", base="latest") if suffix else file_system.transaction
+    ):
+        content = file_system.cat(path)
+        run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" concurrent"))
+        with pytest.raises(ConflictError, match="read it again"):
+            run_in_new_thread(file_system.pipe, path, content + b" derived")
+        run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" derived"))
+    assert read_url(f"{url}/a") == b"old concurrent derived"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no version dates the change")
+def test_resumed_job_saves_after_another_writers_retention(client, dataset, url, publish_objects):
+    publish_objects({"a": b"diverged"}).close()
+    content = read_url(f"{url}@1/a")
+    client.set_retention(dataset, 1)
+    publish_objects({"a": b"diverged", "log": b""}).close()
+    with suppress_refusal():
+        write_url(f"{url}/a", content)
+    assert read_url(f"{url}/a") == b"old"

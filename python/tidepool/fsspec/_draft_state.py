@@ -10,14 +10,14 @@ from weakref import WeakKeyDictionary
 
 from tidepool.draft import Draft
 from tidepool.errors import AlreadyExistsError, ConflictError, NotFoundError, TidepoolError
-from tidepool.fsspec._caller import get_sequential_caller
+from tidepool.fsspec._caller import Caller, get_sequential_caller
 from tidepool.fsspec._distributed_checkpoint import is_shard
 from tidepool.fsspec._read_set import (
     UNREAD,
     ChangeMode,
     FileAccess,
     LastReads,
-    create_conflict_error,
+    cache_past_fingerprints,
     get_fingerprint,
     record_conflict,
 )
@@ -61,6 +61,8 @@ def record_commit(draft: Draft, accesses: Iterable[FileAccess]) -> Iterator[None
     try:
         preview = draft.preview() if tracked else None
         written = {access: get_fingerprint(preview, access.file_id[2]) for access in tracked}
+        if preview is not None:
+            cache_past_fingerprints(tracked[0].file_id[:2], preview)
         yield
     except TidepoolError:
         callers = {get_sequential_caller()}.union(*(access.callers for access in tracked))
@@ -83,6 +85,10 @@ class DraftState:
         self._last_reads = LastReads()  # A state is `_ASSIGNED`, or the change count plus one.
         # Reads of the draft's own changes, as state and fingerprint. They count once it commits.
         self._uncommitted_reads: dict[FileAccess, tuple[int, int]] = {}
+        # By key, the only reader since the last change, or None for several.
+        self._readers: dict[str, Caller | None] = {}
+        # By key, the last writer, if another reader's value is outdated and may be handed off.
+        self._exclusive_writers: dict[str, Caller] = {}
         # The rest is only for a named draft.
         self.directories: DirectorySet = set()
         self._accesses: set[FileAccess] = set()
@@ -94,6 +100,10 @@ class DraftState:
             # After an append, the caller still does not know what another one has changed.
             ends_reads = not is_append or self._is_read_current(access)
             self.change_counts[key] = self.change_counts.get(key, 0) + 1
+            has_several_readers = self._readers.pop(key, access.process_caller) is None
+            is_first_change = self.change_counts[key] == 1
+            if has_several_readers or (is_first_change and access.has_several_readers()):
+                self._exclusive_writers[key] = access.process_caller
             if ends_reads and (self._last_reads.list_states(access) or access.has_own_read()):
                 state = _ASSIGNED if access.zarr_call else self.change_counts[key] + 1
                 self._last_reads.replace_reads(access, UNREAD)
@@ -104,20 +114,32 @@ class DraftState:
         fingerprint = get_fingerprint(preview, access.file_id[2]) if change_count else UNREAD
         with self._read_lock:
             self._last_reads.add_read(access, change_count + 1)
+            key = access.file_id[2]
+            if self._readers.setdefault(key, access.process_caller) is not access.process_caller:
+                self._readers[key] = None
             if change_count:
                 self._uncommitted_reads[access] = change_count + 1, fingerprint
 
     def require_current_read(self, access: FileAccess) -> None:
         """Refuse to replace a change that another caller has made since the read by `access`."""
         with self._read_lock:
-            if not self._is_read_current(access):
-                raise create_conflict_error(access.file_id)
+            if not self._is_read_current(access) or self._is_stale_hand_off(access):
+                raise ConflictError(
+                    f"another thread or task has changed {access.file_id[2]!r} in this draft or "
+                    "transaction since it was read: read it again in the thread or task that "
+                    "writes it, and repeat the change"
+                )
 
     def _is_read_current(self, access: FileAccess) -> bool:
         if not (change_count := self.change_counts.get(access.file_id[2])):
             return True
-        states = self._last_reads.list_states(access)
-        return states <= {change_count + 1, _ASSIGNED} if states else not access.has_own_read()
+        if states := self._last_reads.list_states(access):
+            return states <= {change_count + 1, _ASSIGNED}
+        return not access.has_own_read()
+
+    def _is_stale_hand_off(self, access: FileAccess) -> bool:
+        writer = self._exclusive_writers.get(access.file_id[2], access.process_caller)
+        return writer is not access.process_caller and not self._last_reads.list_states(access)
 
     def commit_reads(self) -> None:
         """Add the reads of the committed changes to the read sets, unless a write ended them."""

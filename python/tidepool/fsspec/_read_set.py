@@ -6,6 +6,7 @@ Only a write or a reported conflict ends a read. journal/fsspec-conflicts.md giv
 
 import collections
 import contextlib
+import functools
 import math
 import os
 import struct
@@ -45,10 +46,15 @@ _SEVERAL_CALLERS = -1
 
 _BUCKET_COUNT = 1 << 14  # Keeps the search of a bucket short with tens of millions of files.
 _HASH_SIZE = 8
+_RECENT_READ_COUNT = 1024
 _RECORD_FORMAT = struct.Struct("4q")
 _ZARR_METADATA_NAMES = ("zarr.json", ".zarray", ".zattrs")
 
 _conflict_counts: collections.Counter[str] = collections.Counter()  # By dataset.
+# By configuration and dataset, the key, fingerprint and time of the last reads by number.
+_recent_numbered_reads: dict[tuple[Path, str], collections.deque[tuple[str, int, int]]] = (
+    collections.defaultdict(lambda: collections.deque(maxlen=_RECENT_READ_COUNT))
+)
 _lock = threading.RLock()
 os.register_at_fork(
     before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release
@@ -67,15 +73,29 @@ def get_publication_time_ms(info: VersionInfo) -> int:
     return round(info.published_at.timestamp() * 1000)
 
 
+@functools.lru_cache(_RECENT_READ_COUNT)
 def _fetch_past_fingerprint(file_id: FileId, time_ms: int) -> int:
     """Return the file's fingerprint in the last retained version until `time_ms`, or `UNREAD`."""
     config_path, dataset, key = file_id
     client = connect(config_path)
-    for info in reversed(client.list_versions(dataset)):
+    try:
+        versions = client.list_versions(dataset)
+    except NotFoundError:
+        return UNREAD
+    for info in reversed(versions):
         if get_publication_time_ms(info) <= time_ms:
-            with contextlib.suppress(NotFoundError), client.open(info.path) as version:
+            with contextlib.suppress(NotFoundError), client._open_version(info.path) as version:
                 return get_fingerprint(version, key)
     return UNREAD
+
+
+def cache_past_fingerprints(dataset_id: tuple[Path, str], preview: Version) -> None:
+    """Look up what recent reads by number expect, before a commit's retention deletes it."""
+    with _lock:
+        reads = list(_recent_numbered_reads.pop(dataset_id, ()))
+    for key, fingerprint, time_ms in reads:
+        if get_fingerprint(preview, key) != fingerprint:
+            _fetch_past_fingerprint((*dataset_id, key), time_ms)
 
 
 def create_conflict_error(file_id: FileId) -> ConflictError:
@@ -432,6 +452,9 @@ class FileAccess(NamedTuple):
     def add_numbered_read(self, fingerprint: int, time_ms: int) -> None:
         """Make a change expect `fingerprint`, or what the latest version held at `time_ms`."""
         with _lock:
+            if _process_reads.numbered_totals[self.file_id].fingerprint == UNREAD:
+                read = self.file_id[2], fingerprint, time_ms
+                _recent_numbered_reads[self.file_id[:2]].append(read)
             for read_set, caller in self._list_read_sets():
                 read_set.add_numbered_read(caller, self.file_id, fingerprint, time_ms)
 
@@ -467,6 +490,10 @@ class FileAccess(NamedTuple):
                 return bool(self.instance.chunk_reads.list_states(self))
             record = _process_reads.get_records(self.process_caller)[self.file_id]
             return record.reader != _NO_CALLER and record.fingerprint != _NOT_FOUND
+
+    def has_several_readers(self) -> bool:
+        with _lock:
+            return _process_reads.totals[self.file_id].reader == _SEVERAL_CALLERS
 
     def is_tracked(self) -> bool:
         """Return whether a write of the file has an expectation, or sets that of the next one."""

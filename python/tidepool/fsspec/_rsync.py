@@ -63,7 +63,8 @@ def add_content_comparison(file_system: Any, url: str, entries: dict[str, dict[s
     if not isinstance(url, _RsyncUrl):
         return
     generic = url.generic_file_system
-    other_system = _resolve_fs(url.other_url, generic.method, storage_options=generic.st_opts)
+    options = getattr(generic, "st_opts", None)
+    other_system = _resolve_fs(url.other_url, generic.method, storage_options=options)
     root, other_root = file_system._strip_protocol(url), other_system._strip_protocol(url.other_url)
     for path, entry in entries.items():
         entry["size"] = size = _ContentSize(entry["size"])
