@@ -7,8 +7,9 @@
   was the latest at that time, or the writer's own. A number that the program obtained from `latest` (a `Version` that it holds,
   or a listed URL) takes the version's publication time. This replaces the exemption by file suffix. Opening `latest` at each read
   was rejected: it adds a request and a pin to every read by number.
-- **Cost.** Such a write lists the versions and opens one. It is refused if retention has deleted every version that proves the
-  content. Clock skew moves the boundary between an earlier and a concurrent change, which the program cannot order against its
-  read anyway.
+- **Cost.** Such a write lists the versions and opens one. The process's first commit does so for its last 1,024 reads, before its
+  own retention deletes that version. If another writer's retention deletes it first, the write is refused. A number from any
+  other source, such as a command line, does not protect changes from before the read. Clock skew moves the boundary between an
+  earlier and a concurrent change by its own amount.
 - **Test.** `test_resume_conflicts_only_with_a_later_change` and `test_number_resolved_from_latest_hides_no_change` in
   `test_fsspec_read_tracking.py`.

@@ -5,7 +5,7 @@
 - **Cause.** A read is compared with the draft's base. The draft's own changes are checked only between `open` and `close`.
 - **Fix.** A draft records how many changes of a file each caller's last read has seen. A write or removal conflicts if there are
   more.
-- **Cost.** 80 bytes for each file read in a draft. A writer that has not read the file itself is not checked against the draft's
-  changes.
+- **Cost.** A draft keeps its reads until it ends. If several callers have read a file and one has changed it, any other writer
+  must read it first, because its value may be another reader's.
 - **Test.** `test_threads_in_one_draft_lose_no_update` and `test_retrying_threads_lose_no_increment` in
   `test_fsspec_read_tracking.py`.

@@ -172,6 +172,9 @@ The pure rule, in which nothing ends a read, would refuse every retry loop, and 
 
 One new instance for a read and its write is exact in all four. Threads that share a zarr array have [a check of their own](bug-threads-share-zarr-chunk.md).
 
+For the second row, refusing a retry that writes the same bytes as the refused attempt was considered and not built. A correct retry that stores a constant,
+such as a status, makes the same calls with the same bytes, and could then never succeed.
+
 ## The call stack
 
 | Use | Replacement |
