@@ -263,6 +263,23 @@ TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedIts
   EXPECT_THAT(report.error().message, HasSubstr("another cluster has written"));
 }
 
+TEST_F(ControlEndpointTest, BackupOfALostEndpointCanBeRestoredAfterTheRecovery) {
+  StopMetas();
+  SourceStore& store = *endpoints[1].store;
+  std::map<std::string, Buffer> backup;
+  for (const std::string& key : Require(ListSourceKeys(store, ""))) {
+    backup[key] = Require(store.Get(key));
+    if (!key.ends_with("/identity")) Require(store.Delete(key));
+  }
+  StartMetas();
+  Require(second.Recover());
+  simulator.RunFor(2s);
+  for (const auto& [key, content] : backup)
+    std::ignore = Run(store.Put(key, {content}, {.if_absent = true}));
+  EXPECT_THAT(Run(second.CollectGarbage(false)), IsOk());
+  ExpectWholeCatalog();
+}
+
 TEST_F(ControlEndpointTest, RecoveryRefusesTheSlowSourceOfARunningCluster) {
   SourceServerConfig server_config{.listen = config.source.endpoints[0], .directory = "/source"};
   server_config.limits.latency_median = 700ms;

@@ -237,11 +237,27 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
   co_return co_await SaveUsedNumbers(catalog, std::move(lost_numbers));
 }
 
+// Returns whether nothing shows the catalog to be older than the source, wherever its etcd runs.
+Task<Result<bool>> IsCatalogCurrent(const Takeover& takeover, const CatalogEntry& stored) {
+  const EpochRecord& epoch = takeover.epoch;
+  if (stored.value == EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})) {
+    const Result<Revision> unlogged_count = co_await takeover.catalog.CountUnloggedRevisions();
+    if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
+    if (*unlogged_count <= epoch.unlogged_revision_count) co_return true;
+  }
+  const Result<StampPosition> stamp = co_await ReadCatalogStamp(takeover.catalog);
+  if (!stamp) co_return std::unexpected(stamp.error());
+  if (stamp->sequence == 0) co_return false;
+  co_return (
+      co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, stamp->epoch_id))
+      .transform([&](uint64_t sequence) { return sequence < stamp->sequence; });
+}
+
 // A restored roster lacks the holders of later pins. Those of an older catalog may have ended.
-Task<Status> KeepPinHolders(const Takeover& takeover, const CatalogEntry& stored, bool is_serving,
+Task<Status> KeepPinHolders(const Takeover& takeover, const CatalogEntry& stored,
                             RosterStore& roster) {
-  const ClusterRecord cluster = DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord{});
-  if (!is_serving && cluster.epoch.number <= takeover.epoch.number) co_return {};
+  const Result<bool> is_current = co_await IsCatalogCurrent(takeover, stored);
+  if (is_current != true) co_return DiscardValue(is_current);
   const Status status = co_await AddMissingSessions(takeover.catalog, roster);
   co_return GetErrorCode(status) == ErrorCode::kMalformedData ? Status() : status;
 }
@@ -275,7 +291,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   CatalogBuilder builder(source, *old_epoch, *new_epoch);
   status = co_await PrepareRecovery(catalog, source, builder, used_numbers, *stored,
                                     request.accepts_loss);
-  if (status) status = co_await KeepPinHolders(takeover, *stored, *is_serving, roster);
+  if (status) status = co_await KeepPinHolders(takeover, *stored, roster);
   if (!status) {
     std::ignore = co_await builder.DeleteCopies();
     co_return co_await ExplainRefusal(catalog, *stored, status.error());

@@ -306,9 +306,17 @@ TEST_F(SourceIdentityTest, HolderThatACopiedRosterOmitsIsAddedAgain) {
   EXPECT_THAT(ListHostsAwaitedAfterRecovery(), ElementsAre("direct:laptop"));
 }
 
-TEST_F(SourceIdentityTest, RestoreKeepsAPinThatIsNewerThanTheBackup) {
+class RestoredRosterTest : public SourceIdentityTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasEtcdMoved, RestoredRosterTest, testing::Bool());
+
+TEST_P(RestoredRosterTest, KeepsAPinThatIsNewerThanTheBackup) {
   Publish("a");
   const SimInode::Entries backup = CopyEntries(GetDisk());
+  if (GetParam()) {
+    etcd.Restart(etcd.data);
+    config.etcd.endpoints = {"moved:2379"};
+    RestartMetas();
+  }
   Publish("b");
   Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset, 1}));
   simulator.network().Block("laptop", "*");

@@ -58,7 +58,9 @@ Task<Status> SourceStamps::CheckEndpoint(SourceIdentity identity, size_t endpoin
   RosterStore& roster = endpoint_rosters_.at(endpoint_index);
   status = co_await roster.Refresh();
   const std::string& owner_id = roster.current().header.round_epoch_id;
-  if (!status || owner_id.empty() || owner_id == catalog_.epoch().id) co_return status;
+  if (!status) co_return status;
+  if (owner_id.empty() || owner_id == catalog_.epoch().id)
+    co_return co_await CheckStampLimit(endpoint_index);
   co_return MakeError(
       ErrorCode::kConflict,
       "a recovery of another catalog has taken over source endpoint {} ({}): remove "
@@ -92,7 +94,13 @@ Task<Result<std::string>> SourceStamps::ComputeStampLimit(size_t endpoint_index)
   const Result<uint64_t> sequence =
       co_await FindLastStampSequence(source_, endpoint_index, previous->id);
   if (!sequence) co_return std::unexpected(sequence.error());
-  co_return std::format("{}/{}", previous->id, FormatSequenceNumber(*sequence + 2));
+  // No cluster writes to a replaced disk, and a backup of it may be restored later.
+  if (*sequence == 0) co_return "";
+  const Result<uint64_t> control_sequence =
+      co_await FindLastStampSequence(source_, kControlEndpointIndex, previous->id);
+  if (!control_sequence) co_return std::unexpected(control_sequence.error());
+  co_return std::format("{}/{}", previous->id,
+                        FormatSequenceNumber(std::max(*sequence, *control_sequence) + 2));
 }
 
 // The roster is read before the epoch is verified, so an ended epoch cannot replace a later owner.
@@ -160,7 +168,6 @@ Task<Status> SourceStamps::CheckState(const State& state) {
   const size_t endpoint_count = config_.CountEndpoints();
   const auto check_endpoint = [&](size_t index) -> Task<Status> {
     const Status status = co_await CheckEndpoint(state.identity, index);
-    if (status && index != kControlEndpointIndex) co_return co_await CheckStampLimit(index);
     if (index != kControlEndpointIndex || (!status && status.error().IsRetryable()))
       co_return status;
     // A stamp outlasts a recovery. A disk that is only old or foreign does not stop the opens.
@@ -311,6 +318,13 @@ Task<Status> SourceStamps::ReplaceOldStamps(size_t endpoint_index, SourceIdentit
     if (!status) co_return status;
   }
   co_return {};
+}
+
+Task<Result<StampPosition>> ReadCatalogStamp(Catalog& catalog) {
+  co_return (co_await catalog.ReadEntry(kSourceIdentityKey))
+      .transform([](const CatalogEntry& entry) {
+        return ParseStamp(ParseSourceIdentity(entry.value).value_or(SourceIdentity{}).stamp);
+      });
 }
 
 Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,

@@ -79,11 +79,10 @@ Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_in
       co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, epoch_id);
   if (!control_sequence) co_return std::unexpected(control_sequence.error());
   if (*sequence <= *control_sequence + 1) co_return false;
-  const Result<CatalogEntry> entry = co_await takeover.catalog.ReadEntry(kSourceIdentityKey);
-  if (!entry) co_return std::unexpected(entry.error());
-  const StampPosition known =
-      ParseStamp(ParseSourceIdentity(entry->value).value_or(SourceIdentity{}).stamp);
-  co_return known.epoch_id != epoch_id || *sequence > known.sequence + 1;
+  co_return (co_await ReadCatalogStamp(takeover.catalog))
+      .transform([&](const StampPosition& known) {
+        return known.epoch_id != epoch_id || *sequence > known.sequence + 1;
+      });
 }
 
 Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool allows_move) {
