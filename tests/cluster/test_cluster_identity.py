@@ -40,11 +40,15 @@ def test_metadata_of_two_clusters_is_refused(cluster, other_cluster, dataset, tm
     assert [each.list_versions(dataset) for each in clusters] == [[1], [1]]
 
 
-def test_client_never_fails_over_to_another_cluster(start_cluster, dataset, tmp_path):
-    clusters = [start_cluster(host_count=0) for _ in range(2)]
+@pytest.mark.parametrize("own_names", [["meta-0"], ["meta-0", "meta-1"]], ids="+".join)
+def test_client_never_fails_over_to_another_cluster(start_cluster, dataset, tmp_path, own_names):
+    # One of two addresses is accepted only from a cluster that knows no address.
+    roles = ",".join(["etcd", "source", *own_names])
+    clusters = [start_cluster("--only", roles, host_count=0), start_cluster(host_count=0)]
     for cluster in clusters:
         cluster.publish(dataset, {"shard": b"content"})
-    own_nodes, foreign_node = clusters[0].get_processes("meta"), clusters[1].processes["meta-0"]
+    own_nodes = [clusters[0].processes[name] for name in own_names]
+    foreign_node = clusters[1].processes["meta-0"]
     config = write_client_config(tmp_path, [*own_nodes, foreign_node], 'metadata_timeout = "3s"')
     foreign_node.stop()
     client = tidepool.Client(config)
