@@ -25,6 +25,7 @@ struct HostAgentOptions {
   std::function<std::string()> get_activity;
   // Returns the node's part of NodeInfo::problem. Optional.
   std::function<std::string()> get_source_error;
+  WallTime certificate_expiration_time = WallTime::max();
   // While the first returns true, the second receives the serialized SourceIdentity. Optional.
   std::function<bool()> needs_source_identity;
   std::function<void(const std::string&)> on_source_identity;

@@ -117,6 +117,7 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
                              .session_id = session_id_,
                              .start_time_ms = start_time_ms_};
   if (options_.get_source_error) heartbeat.source_error = options_.get_source_error();
+  heartbeat.is_certificate_expired = clock_.GetWallTime() > options_.certificate_expiration_time;
   heartbeat.needs_source_identity =
       options_.needs_source_identity && options_.needs_source_identity();
   if (options_.get_activity) heartbeat.activity = options_.get_activity();

@@ -254,6 +254,8 @@ wire::NodeStatusT Membership::GetNodeStatus(const Node& node) const {
   wire::MemberT member = EncodeMember(node.listed.member);
   member.is_available = member.is_available && IsRecent(node.evidence_time);
   std::string problem = node.claims.DescribeConflict();
+  if (member.is_available && node.heartbeat.is_certificate_expired)
+    problem = "its certificate has expired, so new connections fail";
   if (problem.empty() && member.is_available && !node.heartbeat.source_error.empty())
     problem =
         "cannot use the source: " + node.heartbeat.source_error.substr(0, kMaxSourceErrorSize);

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "control/host_agent.h"
 #include "http/monitoring.h"
+#include "io/certificate_summary.h"
 #include "io/local_address.h"
 #include "node/node_address.h"
 #include "node/shard_runner.h"
@@ -123,6 +124,8 @@ Task<Status> Node::StartAgent(const ProcessTable* processes) {
       .get_activity = [this] { return context_->activity.Serialize(runtime_.clock().Now()); },
       .get_source_error =
           [this] { return source_monitor_->last_check().error_or(Error()).message; },
+      .certificate_expiration_time =
+          context_->security.tls ? GetOwnExpirationTime(context_->security) : WallTime::max(),
       .needs_source_identity = [this] { return source_monitor_->needs_identity(); },
       .on_source_identity =
           [this](const std::string& identity) {

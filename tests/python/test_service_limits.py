@@ -43,22 +43,38 @@ def test_version_opens_while_the_source_refuses_requests(start_cluster, is_node_
     assert result.returncode == 0, result.stderr
 
 
+def restart_with_expiring_certificate(cluster, role, certificate, *commands):
+    """Restarts `role`, and runs `commands` before the expiry."""
+
+    def try_restart(lifetime_s):
+        cluster.stop("--only", role)
+        expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=lifetime_s)
+        path = cluster.credentials / f"{certificate}.crt"
+        command = f"openssl x509 -CA ca.crt -CAkey ca.key -not_after {expiration:%Y%m%d%H%M%SZ} -in"
+        path.write_bytes(subprocess.check_output([*command.split(), path], cwd=cluster.credentials))
+        steps = (["up", "--data-dir", cluster.directory, "--only", role], *commands)
+        return all(cluster.run(*step, exit_code=None).returncode == 0 for step in steps)
+
+    assert any(try_restart(lifetime_s) for lifetime_s in (6, 20, 45))
+
+
+def test_status_names_a_node_whose_certificate_has_expired(start_cluster):
+    cluster = start_cluster("--secure", host_count=1)
+    restart_with_expiring_certificate(cluster, "host", "node")
+
+    def is_reported():
+        [node] = (node for node in cluster.run_json("status")["nodes"] if node["name"] == "host-0")
+        # A node that must reconnect after the expiry is absent instead.
+        return "certificate has expired" in node["problem"] or not node["is_alive"]
+
+    wait_until(is_reported)
+
+
 def test_status_fails_after_the_source_certificate_expires(start_cluster):
     cluster = start_cluster("--secure", host_count=1)
     cluster.publish("tokens", {"key": b"value"})
-
-    def restart_source(lifetime_s):
-        """Returns whether the metadata service has reconnected before the certificate's expiry."""
-        cluster.processes["source"].stop()
-        expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=lifetime_s)
-        command = "openssl x509 -in source.crt -CA ca.crt -CAkey ca.key -out source.new -not_after"
-        arguments = [*command.split(), f"{expiration:%Y%m%d%H%M%SZ}"]
-        subprocess.run(arguments, cwd=cluster.credentials, check=True)
-        (cluster.credentials / "source.new").replace(cluster.credentials / "source.crt")
-        commands = (["up", "--data-dir", cluster.directory, "--only", "source"], ["gc"])
-        return all(cluster.run(*command, exit_code=None).returncode == 0 for command in commands)
-
-    assert any(restart_source(lifetime_s) for lifetime_s in (6, 20, 45))
+    # `gc` reconnects the metadata service.
+    restart_with_expiring_certificate(cluster, "source", "source", ["gc"])
     wait_until(lambda: "expired" in cluster.run("verify", "tokens", exit_code=None).stderr)
 
     def has_handshake_problem():
