@@ -4,7 +4,8 @@
 - **Symptom:** `recover` reported that the roster was corrupt, and named no remedy.
 - **Cause:** The remedy, to delete the object and so use the previous roster, was undocumented. Its test then lost a pinned
   version: unlike commits, a collection just after a recovery did not wait for the nodes that an older roster omits.
-- **Fix:** The error and the manual name the remedy, and collection waits as commits do.
-- **Cost:** In a recovered cluster, `gc` waits up to 10 s after a metadata node's start. A holder that only the deleted roster
-  lists is not awaited while it is paused or partitioned.
-- **Test:** `RecoveryTest.CorruptRosterNamesARemedyThatKeepsThePinsOfRunningNodes`.
+- **Fix:** `recover` supersedes it with the last intact roster and an awaited host `unknown-holders`, and collection waits as
+  commits do. A first fix advised the deletion, which lost the pin of a paused holder that only that roster listed.
+- **Cost:** In a recovered cluster, `gc` waits up to 10 s after a metadata node's start. After a repair, no earlier version is
+  collected until an operator releases `unknown-holders`.
+- **Tests:** `HolderThatOnlyACorruptRosterListsKeepsItsVersion`, `LossOfTheNewestRosterKeepsThePinsOfRunningNodes`.

@@ -32,7 +32,7 @@ class RecoveryTest : public ClusterTest {
   }
 };
 
-TEST_F(RecoveryTest, CorruptRosterNamesARemedyThatKeepsThePinsOfRunningNodes) {
+TEST_F(RecoveryTest, LossOfTheNewestRosterKeepsThePinsOfRunningNodes) {
   Publish("pinned");
   MetaClient& reader = AddReader(AddHost("host"), 100);
   simulator.RunFor(5s);
@@ -42,11 +42,6 @@ TEST_F(RecoveryTest, CorruptRosterNamesARemedyThatKeepsThePinsOfRunningNodes) {
   const std::string path = Require(ListSourceKeys(*source, "control/roster/")).back();
   Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
   RestoreCatalog({});
-  const auto refusal = Run(client.Recover());
-  ASSERT_THAT(refusal, FailsWith(ErrorCode::kMalformedData));
-  EXPECT_THAT(refusal.error().message,
-              HasSubstr(path + " is corrupt: restore that object, or delete it"));
-
   Require(source->Delete(path));
   Require(client.Recover());
   for (const Duration delay : {0s, 15s}) {
@@ -55,6 +50,26 @@ TEST_F(RecoveryTest, CorruptRosterNamesARemedyThatKeepsThePinsOfRunningNodes) {
     EXPECT_TRUE(IsIntact(plan.manifest_root));
   }
   EXPECT_EQ(ListPins().size(), 1);
+}
+
+TEST_F(RecoveryTest, HolderThatOnlyACorruptRosterListsKeepsItsVersion) {
+  Publish("pinned");
+  Delete(Publish("unused"));
+  const ReadPlan plan =
+      Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset}));
+  simulator.network().Block("laptop", "*");
+  const std::string path = Require(ListSourceKeys(*source, "control/roster/")).back();
+  Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
+  RestoreCatalog({});
+  Require(client.Recover());
+  Delete(1);
+  for (const Duration delay : {0s, 60s}) {
+    simulator.RunFor(delay);
+    EXPECT_THAT(Collect().awaited_hosts, ElementsAre("unknown-holders"));
+    EXPECT_TRUE(IsIntact(plan.manifest_root));
+  }
+  Require(client.ReleaseHost("unknown-holders"));
+  EXPECT_EQ(Collect().version_count, 2);
 }
 
 TEST_F(RecoveryTest, RebuildsEverythingAcknowledgedFromAnEmptyCatalog) {

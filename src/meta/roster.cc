@@ -31,7 +31,7 @@ Result<Roster> DecodeRoster(uint64_t number, const std::string& path, const Buff
   const ByteView content = bytes.span().first(std::max(bytes.size(), kTrailerSize) - kTrailerSize);
   if (!AsString(bytes.span()).ends_with(MakeTrailer(content))) {
     return MakeError(ErrorCode::kMalformedData,
-                     "{} is corrupt: restore that object, or delete it to use the previous roster",
+                     "{} is corrupt: restore that object, or replace it with `tidepool recover`",
                      path);
   }
   return Deserialize<wire::RosterT>(content).transform([&](wire::RosterT stored) {
@@ -135,6 +135,26 @@ Task<Status> RosterStore::ReadLatest() {
   }
   roster_ = std::move(*roster);
   co_return {};
+}
+
+Task<Status> RosterStore::RefreshOrRepair() {
+  if (Status status = co_await Refresh(); GetErrorCode(status) != ErrorCode::kMalformedData)
+    co_return status;
+  const Result<std::vector<std::string>> paths = co_await ListSourceKeys(source_, prefix_);
+  if (!paths) co_return DiscardValue(paths);
+  Roster repaired;
+  uint64_t number = 0;
+  for (const std::string& path : *paths) {
+    number = ParseDecimal(path.substr(prefix_.size())).value_or(0);
+    Result<Roster> roster = co_await ReadRoster(number);
+    if (!roster && roster.error().code != ErrorCode::kMalformedData) co_return DiscardValue(roster);
+    if (roster) repaired = *std::move(roster);
+  }
+  repaired.number = number + 1;
+  repaired.sessions[kUnknownHoldersName] = {
+      .id = kUnknownHoldersName, .host = kUnknownHoldersName, .change_number = repaired.number};
+  if (Status status = co_await WriteRoster(std::move(repaired)); !status) co_return status;
+  co_return co_await Refresh();
 }
 
 Task<Result<Roster>> RosterStore::ReadRoster(uint64_t number) {

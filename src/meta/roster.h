@@ -23,6 +23,9 @@
 
 namespace tidepool {
 
+// The awaited host that stands for the sessions of a corrupt roster.
+inline constexpr const char* kUnknownHoldersName = "unknown-holders";
+
 // Returns the name under which an operator sees a session or a pin group.
 template <typename Record>
 std::string GetHolderName(const Record& record) {
@@ -67,6 +70,9 @@ class RosterStore {
 
   // On success, current() includes every change that was written before the call.
   Task<Status> Refresh() { return reads_.Submit({}, {}); }
+  // Like Refresh(), but supersedes a corrupt roster with the last intact one and
+  // kUnknownHoldersName.
+  Task<Status> RefreshOrRepair();
   Task<Status> Update(Change change) { return updates_.Submit({}, std::move(change)); }
 
  private:
