@@ -18,6 +18,7 @@ std::optional<Record> FindCatalogCopy(const DatasetState& state, const RecordPat
   Record record = *current;
   record.state = static_cast<decltype(record.state)>(path.stage);
   if constexpr (std::is_same_v<Record, VersionRecord>) {
+    if (current->IsTombstone()) return std::nullopt;  // It has no manifest.
     if (record.IsVisible()) record.delete_request_id.clear();
   } else if (!record.IsTombstone()) {
     record.release_request_id.clear();

@@ -43,6 +43,15 @@ def wait_for_index(source, epoch_number=1):
     wait_until(lambda: list(source.glob(f"control/epochs/0-indexed-*-{epoch_number}")))
 
 
+def finish_background_writes(cluster, source, epoch_number):
+    """Afterwards, no metadata node writes a record or an index entry without a request."""
+    # A recovery leaves the retention setting pending, and its roll-forward writes the record.
+    cluster.run("retention", "model", "--keep", "6")
+    wait_for_index(source, epoch_number)
+    cluster.stop("--only", "meta")  # The other node may still be indexing.
+    cluster.start()
+
+
 def remove_index(source):
     shutil.rmtree(source / "control/index", ignore_errors=True)
     for marker in source.glob("control/epochs/0-indexed-*"):
@@ -78,6 +87,7 @@ RECORD_PATTERNS = ["versions/*3.1", "versions/*2.1", "versions/*1.3", "pins", "r
 def test_catalog_reveals_missing_records(cluster, source, is_recovered):
     if is_recovered:
         cluster.run("recover")
+    finish_background_writes(cluster, source, epoch_number=2 if is_recovered else 1)
     remove_index(source)
 
     for pattern in RECORD_PATTERNS:
@@ -115,7 +125,7 @@ def test_index_covers_a_recovered_epoch(cluster, source, pattern):
 
 def test_previous_epoch_restores_a_backup_that_was_taken_during_a_recovery(cluster, source):
     cluster.run("recover")
-    wait_for_index(source, epoch_number=2)
+    finish_background_writes(cluster, source, epoch_number=2)
     epoch_path = source / "control/epochs/000000000002"
     shutil.rmtree(source / "control" / json.loads(epoch_path.read_text())["id"])
     cluster.run("recover", exit_code=5)
@@ -168,6 +178,23 @@ def test_catalog_replaces_damaged_records_without_a_checksum(cluster, source):
     damage_record(source, "retention/*", 'count":5', 'count":1')
     damage_record(source, "pins/*", '"version":1', '"version":3')
     damage_record(source, "versions/*2.1", "manifest_root", "manifest_soot")
+
+    cluster.run("recover")
+
+    assert_model_is_intact(cluster)
+
+
+def test_tombstone_does_not_replace_a_record_without_a_checksum(cluster, source, tmp_path):
+    cluster.stop("--only", "meta")
+    shutil.copytree(source, tmp_path / "backup")
+    remove_checksums(tmp_path / "backup")
+    cluster.start()
+    cluster.run("delete", "model@2")
+    wait_until(lambda: cluster.run_json("gc")["held_version_count"] == 1)
+    cluster.stop("--only", "meta")
+    shutil.rmtree(source)
+    (tmp_path / "backup").rename(source)
+    cluster.start("--only", "meta")
 
     cluster.run("recover")
 

@@ -42,8 +42,10 @@ async def remove_deletion_record(cluster):
     client, dataset = cluster.clients[0], await _publish_dataset(cluster)
     await client.create_pin(dataset, 1, "prevents-collection")
     await client.delete_version(dataset, 1)
-    for record in cluster.get_directory(cluster.source).glob(f"*/control/*/*/{dataset}/*/*.3"):
-        record.unlink()
+    # An index entry follows its record, so a record that was never durable has none.
+    for pattern in (f"*/*/{dataset}/*/*.3", f"index/*/{dataset}+*.3"):
+        for path in cluster.get_directory(cluster.source).glob(f"*/control/{pattern}"):
+            path.unlink()
     await rebuild_catalog(cluster)
 
 
