@@ -427,3 +427,47 @@ def test_pyarrow_copy_reports_a_failed_close(file_system, path, tmp_path, source
         pyarrow.fs.copy_files(str(tmp_path / source), f"{path}/below-a-file", **options)
     pyarrow.fs.copy_files(str(tmp_path / source), f"{path}-copy", **options)
     assert list(file_system.cat(file_system.find(f"{path}-copy")).values()) == [b"new"]
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "future",
+        "task",
+        "cancellation",
+        pytest.param(
+            "call_soon",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a queue names no submitter"
+            ),
+        ),
+    ],
+)
+def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
+    def close_file(_):
+        file_system.pipe(f"{path}.report", b"failed")
+        file.close()
+
+    async def raise_error():
+        raise KeyError
+
+    async def run_task():
+        task = asyncio.create_task(raise_error())
+        if kind in ("task", "cancellation"):
+            task.add_done_callback(close_file)
+        if kind == "cancellation":
+            task.cancel()
+        try:
+            await task
+        except (KeyError, asyncio.CancelledError):
+            if kind == "call_soon":
+                asyncio.get_running_loop().call_soon(close_file, None)
+        log.close()  # The failed task has also resumed this one, which has handled the error.
+
+    file, log = file_system.open(path, "wb"), file_system.open(f"{path}.log", "wb")
+    asyncio.run(run_task())
+    if kind == "future":
+        with ThreadPoolExecutor(1) as pool:
+            future = pool.submit({}.pop, "missing")
+        future.add_done_callback(close_file)
+    assert list(file_system.cat(f"{path}*").values()) == [b"old", b"", b"failed"]

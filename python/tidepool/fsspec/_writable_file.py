@@ -1,5 +1,6 @@
 """The file that fsspec's `open` returns for writing."""
 
+import asyncio
 import contextlib
 import itertools
 import os
@@ -8,7 +9,9 @@ import threading
 import traceback
 import warnings
 import weakref
+from concurrent.futures import CancelledError, Future
 from dataclasses import dataclass
+from types import FrameType
 from typing import Any
 
 from fsspec.compression import compr
@@ -21,8 +24,28 @@ from tidepool.files import DiscardableFile, ObjectWriter
 from tidepool.fsspec._arrow_copy import report_close_error
 from tidepool.fsspec._delegation import DelegatedSet, install_thread_hooks
 
+_CANCELLATION_ATTRIBUTE = "_tidepool_cancellation"
 _file_ids = itertools.count()
 _files: weakref.WeakValueDictionary[int, "WritableFile"] = weakref.WeakValueDictionary()
+
+
+def _find_callback_error(frame: FrameType) -> object:
+    """If `frame` runs a completion callback of a failed or cancelled future, return its error."""
+    future, name = None, frame.f_code.co_qualname
+    if name in ("Future.add_done_callback", "Future._invoke_callbacks"):
+        future = frame.f_locals.get("self")
+    elif frame.f_code is asyncio.Handle._run.__code__:
+        handle = frame.f_locals.get("self")
+        # A task that the future resumes receives the error, and may have handled it.
+        if handle and handle._args and asyncio.current_task(handle._loop) is None:
+            future = handle._args[0]
+    if not isinstance(future, Future | asyncio.Future):
+        return None
+    if future.cancelled():  # One object, so that a file that the callback opens can commit.
+        error = getattr(future, _CANCELLATION_ATTRIBUTE, CancelledError())
+        setattr(future, _CANCELLATION_ATTRIBUTE, error)
+        return error
+    return getattr(future, "_exception", None)  # `exception()` would suppress asyncio's log of it.
 
 
 def _list_exceptions() -> list[BaseException]:
@@ -35,6 +58,7 @@ def _list_exceptions() -> list[BaseException]:
     for frame, _ in traceback.walk_stack(sys._getframe(1)):
         if frame.f_code.co_name in ("__exit__", "__aexit__"):
             candidates += list_arguments(frame)
+        candidates.append(_find_callback_error(frame))
     return [item for item in candidates if isinstance(item, BaseException)]
 
 

@@ -1,0 +1,10 @@
+# The callback of a failed task committed a prefix
+
+- **Found by** the model-run tester `tconflicts`.
+- **Symptom.** `add_done_callback(lambda _: file.close())` committed the truncated file of a task that had raised.
+- **Cause.** No exception is active in the callback of an asyncio task, or of a future that has already failed.
+- **Fix.** `close` finds the future on the call stack, and treats its error or cancellation as active.
+  `loop.call_soon(file.close)` in a `finally` is still open, with an expected failure: it would need a wrapper on each step of
+  the event loop.
+- **Cost.** Such a callback discards any file that it closes and has not opened, as an `except` block does.
+- **Test.** `test_callback_of_a_failed_task_discards_the_file` in `test_fsspec_failures.py`.
