@@ -4,7 +4,7 @@ import functools
 import os
 from pathlib import Path
 from typing import Any
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, finalize
 
 from tidepool import _native, records
 from tidepool._validation import require_at_least, require_not_empty
@@ -43,7 +43,7 @@ class Client:
         self._native = _native.connect(self.config_path)
         # By `id`, the versions opened as `latest`. By path, those whose number the program has.
         self._latest_versions: WeakValueDictionary[int, Version] = WeakValueDictionary()
-        self._resolved_versions: WeakValueDictionary[str, Version] = WeakValueDictionary()
+        self._resolved_versions: WeakValueDictionary[str, set[int]] = WeakValueDictionary()
 
     def open(self, path: str, *, pin: str | None = None, content_id: str | None = None) -> Version:
         """Pin and return the version at `DATASET[@VERSION]`.
@@ -60,7 +60,10 @@ class Client:
 
     def _record_resolution(self, version: Version) -> None:
         if id(version) in self._latest_versions:
-            self._resolved_versions.setdefault(version.info.path, version)
+            holders = self._resolved_versions.setdefault(version.info.path, set())
+            if id(version) not in holders:
+                holders.add(id(version))
+                finalize(version, holders.discard, id(version))  # Keeps the entry until then.
 
     def _open_version(
         self, path: str, pin: str | None = None, content_id: str | None = None

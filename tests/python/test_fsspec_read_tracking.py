@@ -6,7 +6,9 @@ import subprocess
 import sys
 import textwrap
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.reduction import ForkingPickler
 
 import fsspec
 import pytest
@@ -370,3 +372,84 @@ def test_resumed_job_saves_after_another_writers_retention(client, dataset, url,
     with suppress_refusal():
         write_url(f"{url}/a", content)
     assert read_url(f"{url}/a") == b"old"
+
+
+@pytest.mark.parametrize("has_draft", [False, True])
+@pytest.mark.parametrize("key", ["a", "absent"])
+def test_transaction_checks_lookups_and_numbered_reads(file_system, url, key, has_draft):
+    with file_system.transaction:
+        if has_draft:
+            file_system.pipe(f"{url}/b", b"")
+        assert read_url(f"{url}@1/a") if key == "a" else not file_system.exists(f"{url}/{key}")
+        run_in_new_thread(file_system.pipe, f"{url}/{key}", b"concurrent")
+        with pytest.raises(ConflictError):
+            file_system.pipe(f"{url}/{key}", b"derived")
+    assert read_url(f"{url}/{key}") == b"concurrent"
+
+
+def test_reopened_latest_version_hides_no_change(client, dataset, url, publish_objects):
+    versions = [client.open(dataset) for _ in range(2)]
+    del versions[0]
+    publish_objects({"a": b"concurrent"}).close()
+    with pytest.raises(ConflictError):
+        write_url(f"{url}/a", read_url(f"tidepool://{versions[0].info.path}/a"))
+
+
+def test_listed_url_in_worker_process_hides_no_change(file_system, url, publish_objects):
+    program = """
+        import pickle, sys, fsspec, tidepool
+        listed_url = pickle.loads(bytes.fromhex(sys.argv[1]))
+        file_system = fsspec.filesystem("tidepool")
+        try:
+            file_system.pipe(sys.argv[2], file_system.cat(listed_url))
+        except tidepool.ConflictError:
+            print("conflict")
+    """
+    listed_url = "tidepool://" + file_system.find(url)[0]
+    publish_objects({"a": b"concurrent"}).close()
+    assert run_program(program, ForkingPickler.dumps(listed_url).hex(), f"{url}/a") == b"conflict\n"
+
+
+def test_one_thread_assigns_through_two_zarr_arrays(url):
+    array = zarr.create_array(url := f"{url}/array", shape=(3,), dtype="uint8")
+    array[0] = 1
+    assert array[0] == 1
+    zarr.open_array(url)[1] = 2
+    array[2] = 3
+    assert array[:].tolist() == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read has the client's time")
+def test_fast_clock_hides_no_change(url, publish_objects, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: int((time.time() + 3600) * 1e9))
+        content = read_url(f"{url}@1/a")
+    publish_objects({"a": b"concurrent"}).close()
+    with suppress_refusal():
+        write_url(f"{url}/a", content)
+    assert read_url(f"{url}/a") == b"concurrent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the value may derive from the read")
+def test_constant_assignment_after_another_threads(url):
+    array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+    assert array[0] == 0
+    run_in_new_thread(array.__setitem__, 1, 2)
+    with suppress_refusal():
+        array[0] = 1
+    assert array[:].tolist() == [1, 2]
+
+
+def test_async_zarr_tasks_lose_no_assignment(url, monkeypatch):
+    array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+    open_file, indices = TidepoolFileSystem.open, [1]
+
+    def open_after_assignment(*arguments, **options):
+        if indices:
+            run_in_new_thread(asyncio.run, array.async_array.setitem(indices.pop(), 2))
+        return open_file(*arguments, **options)
+
+    monkeypatch.setattr(TidepoolFileSystem, "open", open_after_assignment)
+    with suppress_refusal():
+        asyncio.run(array.async_array.setitem(0, 1))
+    assert array[1] == 2

@@ -234,10 +234,31 @@ def test_simple_cache_instance_detects_changes(dataset, publish_objects, tmp_pat
     )
     for content in (b"old", b"new", b"new"):
         publish_objects({"a": gzip.compress(content) if "compression" in options else content})
+        cache.invalidate_cache()
         assert cache.cat(f"{dataset}/a") == content
     publish_objects({"b": b""})
+    cache.invalidate_cache()
     with pytest.raises(FileNotFoundError):
         cache.open(f"{dataset}/a")
+
+
+def test_each_simple_cache_request_reads_one_version(dataset, publish_objects):
+    caches = {}
+    for content in (b"1", b"2", b"3"):
+        publish_objects({"a": content, "b": content})
+        caches[content] = fsspec.filesystem("simplecache", target_protocol="tidepool")
+        assert caches[content].read_bytes(f"{dataset}/a") == content
+    for content, cache in caches.items():
+        assert cache.cat_file(f"{dataset}/b") == content
+
+
+def test_simple_cache_skips_an_outdated_read_only_copy(dataset, publish_objects, tmp_path):
+    directories = []
+    for content in (b"old", b"new"):
+        publish_objects({"a": content})
+        directories = [*directories, str(tmp_path / content.decode())]
+        url = f"simplecache::tidepool://{dataset}/a"
+        assert read_url(url, simplecache={"cache_storage": directories}) == content
 
 
 def test_simple_cache_detects_changes(dataset, publish_objects, tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import inspect
 import itertools
 import threading
 import weakref
@@ -64,9 +65,40 @@ class Submission(NamedTuple):
     id: int
 
 
+def _find_gathering_task(task: Any) -> Any:
+    """Return the task that awaits `task`, directly or through `asyncio.gather`, or None."""
+    for callback, _ in getattr(task, "_callbacks", None) or ():
+        if isinstance(parent := getattr(callback, "__self__", None), asyncio.Task):
+            return parent
+        if getattr(callback, "__qualname__", "") == "gather.<locals>._done_callback":
+            return _find_gathering_task(inspect.getclosurevars(callback).nonlocals.get("outer"))
+    return None
+
+
+def _get_module_name(coroutine: object) -> str:
+    frame = getattr(coroutine, "cr_frame", None)
+    return str(frame.f_globals.get("__name__")) if frame else ""
+
+
+def _find_zarr_submission(task: Any) -> Submission | None:
+    """If `task` is one of zarr's subtasks, return the `AsyncArray` call that it is part of."""
+    parent = task
+    while parent and _get_module_name(parent.get_coro()) == "zarr.core.common":
+        parent = _find_gathering_task(parent)
+    if parent is None or parent is task:
+        return None
+    call = parent.get_coro()
+    while call and not _get_module_name(call).startswith("zarr."):
+        call = getattr(call, "cr_await", None)
+    call_id = _task_submitters.setdefault(call, Caller()).id if call else next(_caller_ids)
+    return Submission(_task_submitters.setdefault(parent, Caller()), call_id)
+
+
 def _create_submission() -> list[Submission]:
     if threading.current_thread().name in _LIBRARY_THREAD_NAMES:
         return list(_submissions.get_items())
+    if zarr_submission := _find_zarr_submission(_find_task()):
+        return [zarr_submission]
     # `get_caller` would store a caller in the context, which the submitted task then inherits.
     if executor := _find_task() or _find_work_item():
         submitter = _task_submitters.setdefault(executor, Caller())

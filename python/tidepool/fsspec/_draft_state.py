@@ -89,6 +89,8 @@ class DraftState:
         self._readers: dict[str, Caller | None] = {}
         # By key, the last writer, if another reader's value is outdated and may be handed off.
         self._exclusive_writers: dict[str, Caller] = {}
+        self._writers: set[tuple[int, str]] = set()  # Each `Caller.id` with a key that it changed.
+        self._lookups: dict[tuple[int, str], int] = {}  # Change counts when `exists` found nothing.
         # The rest is only for a named draft.
         self.directories: DirectorySet = set()
         self._accesses: set[FileAccess] = set()
@@ -100,6 +102,8 @@ class DraftState:
             # After an append, the caller still does not know what another one has changed.
             ends_reads = not is_append or self._is_read_current(access)
             self.change_counts[key] = self.change_counts.get(key, 0) + 1
+            self._writers.add((access.process_caller.id, key))
+            self._lookups.pop((access.process_caller.id, key), None)
             has_several_readers = self._readers.pop(key, access.process_caller) is None
             is_first_change = self.change_counts[key] == 1
             if has_several_readers or (is_first_change and access.has_several_readers()):
@@ -115,15 +119,26 @@ class DraftState:
         with self._read_lock:
             self._last_reads.add_read(access, change_count + 1)
             key = access.file_id[2]
+            self._lookups.pop((access.process_caller.id, key), None)
             if self._readers.setdefault(key, access.process_caller) is not access.process_caller:
                 self._readers[key] = None
             if change_count:
                 self._uncommitted_reads[access] = change_count + 1, fingerprint
 
+    def count_lookup(self, access: FileAccess, change_count: int, *, is_found: bool) -> None:
+        lookup = access.process_caller.id, access.file_id[2]
+        if is_found:
+            self._lookups.pop(lookup, None)
+        else:
+            self._lookups[lookup] = change_count
+
     def require_current_read(self, access: FileAccess) -> None:
         """Refuse to replace a change that another caller has made since the read by `access`."""
         with self._read_lock:
-            if not self._is_read_current(access) or self._is_stale_hand_off(access):
+            is_stale = not self._is_read_current(access) or self._is_stale_hand_off(access)
+            if access.zarr_call:  # The reads of a failed assignment must not fail the next one.
+                self._last_reads.replace_reads(access, _ASSIGNED)
+            if is_stale:
                 raise ConflictError(
                     f"another thread or task has changed {access.file_id[2]!r} in this draft or "
                     "transaction since it was read: read it again in the thread or task that "
@@ -133,9 +148,13 @@ class DraftState:
     def _is_read_current(self, access: FileAccess) -> bool:
         if not (change_count := self.change_counts.get(access.file_id[2])):
             return True
+        caller_key = access.process_caller.id, access.file_id[2]
+        if self._lookups.get(caller_key, change_count) != change_count:
+            return False
         if states := self._last_reads.list_states(access):
             return states <= {change_count + 1, _ASSIGNED}
-        return not access.has_own_read()
+        has_expectation = caller_key not in self._writers and access.has_own_expectation()
+        return not (has_expectation or access.has_own_read())
 
     def _is_stale_hand_off(self, access: FileAccess) -> bool:
         writer = self._exclusive_writers.get(access.file_id[2], access.process_caller)

@@ -67,5 +67,20 @@ class PinnedPath(str):
         return codecs.encode, (_Rot13Text(str(self)), "rot13")
 
 
+def _restore_path(text: str, version: Version, is_latest: bool, is_resolved: bool) -> PinnedPath:
+    path = PinnedPath(text, version)
+    if is_latest:
+        version.client._latest_versions[id(path.version)] = path.version
+    if is_resolved:
+        version.client._record_resolution(path.version)
+    return path
+
+
+def _reduce_path(path: PinnedPath) -> tuple[Any, ...]:
+    version, client = path.version, path.version.client
+    is_resolved = version.info.path in client._resolved_versions
+    return _restore_path, (str(path), version, id(version) in client._latest_versions, is_resolved)
+
+
 # A worker process takes its own pin, even if the version has been deleted since the listing.
-ForkingPickler.register(PinnedPath, lambda path: (PinnedPath, (str(path), path.version)))
+ForkingPickler.register(PinnedPath, _reduce_path)

@@ -345,6 +345,7 @@ class _ProcessReadSet(_ReadSet):
     def __init__(self) -> None:
         super().__init__()
         self.last_writes = _RecordTable()
+        self.last_assignments = _RecordTable()  # Of zarr chunks, whose writer is the submitter.
         self._origins: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
 
     def _has_ended_reads(self, total: _Record, caller: Caller) -> bool:
@@ -443,6 +444,7 @@ class FileAccess(NamedTuple):
             # The caller's write through another instance also ends its reads through this one.
             is_first = _process_reads.add_read(self.process_caller, self.file_id, fingerprint)
             is_first &= not self._is_zarr_chunk()  # Several threads' arrays can have one creator.
+            is_first |= self._is_own_assignment(fingerprint)
             self.instance.read_set.add_read(
                 self.caller, self.file_id, fingerprint, is_first=is_first
             )
@@ -491,6 +493,13 @@ class FileAccess(NamedTuple):
             record = _process_reads.get_records(self.process_caller)[self.file_id]
             return record.reader != _NO_CALLER and record.fingerprint != _NOT_FOUND
 
+    def has_own_expectation(self) -> bool:
+        """Return whether the caller has read the file by number, or has not found it."""
+        with _lock:
+            record = _process_reads.get_records(self.process_caller)[self.file_id]
+            numbered_read = _process_reads.get_numbered_tables(self.process_caller)[0][self.file_id]
+        return record.fingerprint == _NOT_FOUND or numbered_read.fingerprint != UNREAD
+
     def has_several_readers(self) -> bool:
         with _lock:
             return _process_reads.totals[self.file_id].reader == _SEVERAL_CALLERS
@@ -519,9 +528,11 @@ class FileAccess(NamedTuple):
 
     def _require_current_reads(self, fingerprint: int, mode: ChangeMode) -> None:
         read_set, chunk_reads = self.instance.read_set, self.instance.chunk_reads
-        if self.zarr_call and chunk_reads.list_states(self) - {fingerprint}:
+        if self.zarr_call:
+            stale_reads = chunk_reads.list_states(self) - {fingerprint}
             chunk_reads.replace_reads(self, UNREAD)  # A repeated assignment may read nothing.
-            raise create_conflict_error(self.file_id)
+            if stale_reads and not self._is_own_assignment(fingerprint):
+                raise create_conflict_error(self.file_id)
         last_read = _process_reads.get_origin_records(self.process_caller)[self.file_id]
         is_in_zarr_store = self.instance.is_in_zarr_store(self.file_id)
         # A removal stores no value from an earlier read. zarr's stores the fill value.
@@ -556,6 +567,12 @@ class FileAccess(NamedTuple):
             raise
         return True
 
+    def _is_own_assignment(self, fingerprint: int) -> bool:
+        """Return whether the submitter has assigned this content, through any zarr array."""
+        last = _process_reads.last_assignments[self.file_id]
+        writer = self.zarr_call.submitter.id if self.zarr_call else None
+        return (last.fingerprint, last.writer) == (fingerprint, writer)
+
     def _is_zarr_chunk(self) -> bool:
         is_metadata = self.file_id in self.instance.zarr_metadata
         return not is_metadata and self.instance.is_in_zarr_store(self.file_id)
@@ -568,6 +585,8 @@ class FileAccess(NamedTuple):
             read_set.add_write(self.caller, self.file_id, fingerprint)
             if self.zarr_call:
                 self.instance.chunk_reads.replace_reads(self, UNREAD)
+                assignment = _Record(fingerprint, writer=self.zarr_call.submitter.id)
+                _process_reads.last_assignments[self.file_id] = assignment
             _process_reads.add_write(self.process_caller, self.file_id, fingerprint)
             _process_reads.last_writes[self.file_id] = _Record(
                 fingerprint, writer=self.process_caller.id

@@ -350,11 +350,18 @@ class ReadOnlyFileSystem(AbstractFileSystem):
 
     # The inherited `exists` and `isfile` return False after any error, including an outage.
     def exists(self, path: str, **options: Any) -> bool:
+        if not self._strip_protocol(path):
+            return True
+        draft = self._find_draft(location := self._parse_path(path))
+        change_count = get_draft_state(draft).change_counts.get(location.key, 0) if draft else 0
         try:
             is_found = bool(self.info(path, **options))
         except NotFoundError:
             is_found = False
-        if self._strip_protocol(path) and (location := self._parse_path(path)).version == "latest":
+        if draft:
+            access = self._get_access(location)
+            get_draft_state(draft).count_lookup(access, change_count, is_found=is_found)
+        if location.version == "latest":
             self._record_lookup(location, is_found=is_found)
         return is_found
 

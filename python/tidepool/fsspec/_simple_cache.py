@@ -24,8 +24,10 @@ _ETAG_ATTRIBUTE = "user.tidepool.etag"
 def _update_copy(cache: Any, path: str, local_path: Path) -> None:
     """Without extended attributes in the cache's directory, this downloads the file every time."""
     try:
-        etag = cache.fs.ukey(path).encode()
-        cache.fs._resolve_read(path)  # A hit is also a read that a later write expects.
+        # A hit is also a read that a later write expects.
+        version, key = cache.fs._resolve_read(path)
+        version.stat(key)
+        etag = cache.fs.info(path)["ETag"].encode()
     except NotFoundError:
         local_path.unlink(missing_ok=True)
         return
@@ -49,15 +51,20 @@ def _update_copy(cache: Any, path: str, local_path: Path) -> None:
 
 
 class _UpdatingMapper(AbstractCacheMapper):
-    def __init__(self, mapper: Any) -> None:
+    def __init__(self, mapper: Any, read_only_directories: list[str]) -> None:
         self._mapper = mapper
+        self._read_only_directories = read_only_directories
 
     def __call__(self, path: str) -> str:
         name: str = self._mapper(path)
+        if path.partition("/")[0].partition("@")[2].isdigit():
+            return name
+        # The layer prefers a copy in those directories, which cannot be updated.
+        while any(Path(directory, name).exists() for directory in self._read_only_directories):
+            name = f"current-{name}"
         if (frame := sys._getframe(1)).f_code.co_name == "_check_file":
             cache = frame.f_locals["self"]
-            if not cache.fs._parse_path(path).version.isdigit():
-                _update_copy(cache, path, Path(cache.storage[-1], name))
+            _update_copy(cache, path, Path(cache.storage[-1], name))
         return name
 
     def __eq__(self, other: object) -> bool:
@@ -70,6 +77,29 @@ class _UpdatingMapper(AbstractCacheMapper):
 def prepare_simple_cache(frame: FrameType) -> None:
     """If `frame` belongs to a `simplecache::` layer, make the layer detect changes."""
     if frame.f_globals.get("__name__") == SimpleCacheFileSystem.__module__:
-        cache = frame.f_locals.get("self")
-        if isinstance(cache, SimpleCacheFileSystem) and type(cache._mapper) is not _UpdatingMapper:
-            cache._mapper = _UpdatingMapper(cache._mapper)
+        _wrap_mapper(frame.f_locals.get("self"))
+
+
+def _wrap_mapper(cache: object) -> None:
+    if isinstance(cache, SimpleCacheFileSystem) and type(cache._mapper) is not _UpdatingMapper:
+        cache._mapper = _UpdatingMapper(cache._mapper, cache.storage[:-1])
+
+
+class _LayerInstances(dict[str, Any]):
+    """fsspec reuses a layer for equal arguments. Each request must resolve `latest` by itself."""
+
+    def __getitem__(self, token: str) -> Any:
+        cache = super().__getitem__(token)
+        if cache.target_protocol != "tidepool" or cache.storage_options.get("fs"):
+            return cache
+        _wrap_mapper(cache)
+        # The stored layer owns the temporary directory, which must outlive each copy.
+        copy = object.__new__(type(cache))
+        attributes = object.__getattribute__(cache, "__dict__")
+        target = type(cache.fs)(**cache.kwargs)
+        object.__getattribute__(copy, "__dict__").update(attributes, fs=target)
+        return copy
+
+
+if type(SimpleCacheFileSystem._cache) is dict:
+    SimpleCacheFileSystem._cache = _LayerInstances(SimpleCacheFileSystem._cache)
