@@ -6,6 +6,5 @@
 - **Fix.** The layer's name mapper is wrapped. Before a lookup of a path without a number, it compares the file's ETag with an
   extended attribute of the copy, and replaces the copy atomically. Names that include the ETag were rejected: they break
   `same_names=True`, and a commit between two lookups fails an `open`.
-- **Cost.** Each lookup resolves `latest`. A directory without extended attributes downloads on each lookup. Read-only directories
-  in a list of `cache_storage` are not checked.
+- **Cost.** A directory without extended attributes downloads on each lookup.
 - **Test.** The `test_simple_cache_*` tests in `test_fsspec_versions.py`.

@@ -453,3 +453,12 @@ def test_async_zarr_tasks_lose_no_assignment(url, monkeypatch):
     with suppress_refusal():
         asyncio.run(array.async_array.setitem(0, 1))
     assert array[1] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal repeated saves")
+def test_single_io_thread_loses_no_update(file_system, url, thread_pool):
+    first, second = thread_pool.map(file_system.cat, [f"{url}/a"] * 2)
+    thread_pool.submit(file_system.pipe, f"{url}/a", first + b" first").result()
+    with suppress_refusal():
+        thread_pool.submit(file_system.pipe, f"{url}/a", second + b" second").result()
+    assert b"first" in read_url(f"{url}/a")
