@@ -25,6 +25,16 @@ std::string GetEntryKey(const EpochRecord& epoch, const RecordPath& path) {
                      std::format("{}+{}+{}.{}", path.dataset, path.kind, path.id, path.stage));
 }
 
+std::vector<RecordPath> ParseEntryKeys(const std::vector<std::string>& keys) {
+  std::vector<RecordPath> paths;
+  for (const std::string& key : keys) {
+    std::string name = key.substr(key.rfind('/') + 1);
+    std::ranges::replace(name, '+', '/');
+    if (std::optional<RecordPath> path = ParseRecordPath(name)) paths.push_back(*std::move(path));
+  }
+  return paths;
+}
+
 Task<Status> PutEmptyObject(SourceStore& source, std::string key) {
   return source.Put(std::move(key), {},
                     {.urgency = {.priority = Priority::kDemand}, .needs_identity = true});
@@ -102,13 +112,12 @@ Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
   if (!keys) co_return std::unexpected(keys.error());
   if (*is_indexed && !std::ranges::contains(*keys, prefix + kCompletionName))
     co_return MakeIncompleteSourceError(prefix + kCompletionName);
-  std::vector<RecordPath> paths;
-  for (const std::string& key : *keys) {
-    std::string name = key.substr(prefix.size());
-    std::ranges::replace(name, '+', '/');
-    if (std::optional<RecordPath> path = ParseRecordPath(name)) paths.push_back(*std::move(path));
-  }
-  co_return paths;
+  co_return ParseEntryKeys(*keys);
+}
+
+Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number) {
+  co_return (co_await ListSourceKeys(source, GetIndexPrefix(epoch_number)))
+      .transform(ParseEntryKeys);
 }
 
 std::unexpected<Error> MakeIncompleteSourceError(const std::string& key) {

@@ -31,6 +31,9 @@ Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const Dat
 Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
                                                       const EpochRecord& epoch);
 
+// Returns the entries of every epoch with `epoch_number`, whether or not its index is complete.
+Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number);
+
 // Returns the kConflict with which a recovery refuses a source that lacks `key`.
 std::unexpected<Error> MakeIncompleteSourceError(const std::string& key);
 

@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "control/protocol.h"
+#include "http/syntax.h"
 #include "meta/draft_service.h"
 #include "meta/membership.h"
 #include "meta/record_index.h"
@@ -193,6 +194,21 @@ Task<Status> SaveTokensOfCopiedVersions(SourceStore& source, const CatalogBuilde
   co_return co_await SaveUsedTokens(source, copied);
 }
 
+// The index names the versions whose records are lost, also in an epoch whose record is lost.
+Task<Status> CollectIndexedNumbers(SourceStore& source, const EpochRecord& epoch,
+                                   UsedNumbers& used_numbers) {
+  for (uint64_t epoch_number = epoch.number; epoch_number <= epoch.number + 1; ++epoch_number) {
+    const auto paths = co_await ListIndexedPaths(source, epoch_number);
+    if (!paths) co_return DiscardValue(paths);
+    for (const RecordPath& path : *paths) {
+      if (path.kind != VersionRecord::kKind) continue;
+      uint64_t& number = used_numbers[path.dataset];
+      number = std::max(number, ParseDecimal(path.id).value_or(0));
+    }
+  }
+  co_return {};
+}
+
 // Runs the steps that a damaged, incomplete or full source fails, while the catalog is still
 // usable.
 Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, CatalogBuilder& builder,
@@ -227,6 +243,8 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
     if (status && is_same_epoch)
       status = co_await SaveTokensOfCopiedVersions(source, builder, *state);
   }
+  if (status && accepts_loss)
+    status = co_await CollectIndexedNumbers(source, builder.old_epoch(), used_numbers);
   if (status) status = co_await LoadUsedNumbers(catalog, used_numbers);
   if (!status) co_return status;
   CollectUsedNumbers(old_datasets, used_numbers);

@@ -137,7 +137,11 @@ def test_previous_epoch_restores_a_backup_that_was_taken_during_a_recovery(clust
     cluster.run("recover")
 
 
-def test_accept_loss_omits_only_the_missing_record(cluster, source):
+@pytest.mark.parametrize("has_catalog", [True, False])
+def test_accept_loss_omits_only_the_missing_record(cluster, source, has_catalog):
+    if not has_catalog:
+        erase_catalog(cluster)
+        cluster.start()
     (path,) = source.glob("control/*/datasets/model/versions/*3.1")
     path.unlink()
     assert "--accept-loss" in cluster.run("recover", exit_code=5).stderr

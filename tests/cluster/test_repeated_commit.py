@@ -1,0 +1,31 @@
+"""Repetitions of a commit after a recovery has erased its draft."""
+
+import pytest
+
+import tidepool
+from tests.support.trees import write_tree
+
+
+def test_repeated_commit_returns_its_number(start_cluster):
+    cluster = start_cluster(host_count=0)
+    client = tidepool.Client(cluster.client_config)
+    draft = client.publish("model", writer="0")
+    other_writer = client.join_draft(draft.handle, "1")
+    other_writer.finish()
+    draft.write("weights", b"1")
+    assert draft.commit(["0", "1"]).number == 1
+    cluster.run("recover")
+    cluster.publish("model", {"weights": b"2"})
+
+    assert other_writer.commit(["0", "1"]).number == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the writers' records are erased")
+def test_repeated_publish_command_succeeds(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=0)
+    command = ["publish", "model", write_tree(tmp_path, {"weights": b"1"}), "--draft=step"]
+    command += ["--attempt=1", "--writer=0", "--commit-writers=0"]
+    cluster.run(*command, exit_code=None).check_returncode()
+    cluster.run("recover", exit_code=None).check_returncode()
+
+    cluster.run(*command)
