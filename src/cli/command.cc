@@ -213,6 +213,22 @@ bool IsInterrupted() { return is_interrupted; }
 
 void DeferCancellation(Duration delay) { cancellation_time = TimePoint::clock::now() + delay; }
 
+CLI::Option* AddListOption(CLI::App& command, const std::string& name,
+                           std::vector<std::string>& items, std::string description) {
+  const auto split_values = [name, &items](const std::vector<std::string>& values) {
+    items.clear();
+    for (const std::string& value : values) {
+      for (const auto item : value | std::views::split(',')) {
+        if (item.empty())
+          throw CLI::ValidationError(name, std::format("{:?} has an empty item", value));
+        items.emplace_back(std::from_range, item);
+      }
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, split_values,
+                                                               std::move(description));
+}
+
 CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string description,
                            std::function<Status(const CommandContext&)> action,
                            ClientOptions options) {

@@ -55,6 +55,11 @@ CLI::App& AddClientCommand(CLI::App& parent, std::string name, std::string descr
                            std::function<Status(const CommandContext&)> action,
                            ClientOptions options = {});
 
+// Adds a repeatable option of comma-separated `items`. Unlike CLI11's delimiter, which drops an
+// empty item, it refuses one.
+CLI::Option* AddListOption(CLI::App& command, const std::string& name,
+                           std::vector<std::string>& items, std::string description);
+
 // Resolves "DATASET[@VERSION]". A key is an error, since the command applies to the whole version.
 Result<DatasetPath> ResolveVersionArgument(const Client& client, std::string_view text);
 // The same, but leaves a draft name to the request that uses the version.

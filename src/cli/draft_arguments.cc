@@ -100,11 +100,10 @@ void AddDraftArguments(CLI::App& command, DraftArguments& arguments) {
   CLI::Option* no_commit =
       command.add_flag("--no-commit", arguments.skips_commit, "Leave the commit to another writer")
           ->needs(writer);
-  CLI::Option* commit = command
-                            .add_option("--commit-writers", arguments.committed_writers,
-                                        "Commit the objects of these finished writers")
+  CLI::Option* commit = AddListOption(command, "--commit-writers", arguments.committed_writers,
+                                      "Commit the objects of these finished writers")
                             ->type_name("NAME,...")
-                            ->delimiter(',')
+
                             ->allow_extra_args(false)
                             ->needs(writer)
                             ->excludes(no_commit);

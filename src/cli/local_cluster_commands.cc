@@ -110,10 +110,9 @@ void AddClusterArguments(CLI::App& command, ClusterArguments& arguments) {
       .add_option("--data-dir", arguments.data_directory,
                   "The cluster's directory (default: ~/.local/state/tidepool)")
       ->type_name("DIR");
-  command
-      .add_option("--only", arguments.only, "Only these processes or roles, such as host-1 or meta")
-      ->type_name("NAME,...")
-      ->delimiter(',');
+  AddListOption(command, "--only", arguments.only,
+                "Only these processes or roles, such as host-1 or meta")
+      ->type_name("NAME,...");
   AddJsonFlag(command, arguments.is_json);
   command.group(kClusterGroup);
 }

@@ -18,11 +18,11 @@ Result<ObjectSelection> ObjectSelection::Resolve(const Version& version, const s
     return std::unexpected(object.error());
   if (object && !key.ends_with('/')) return ObjectSelection(version, key, *object);
 
-  const std::string prefix = key.ends_with('/') ? key : key + '/';
-  const Result<ListPage> page = version.List({.prefix = prefix, .limit = 1});
+  ObjectSelection selection = SelectPrefix(version, key);
+  const Result<ListPage> page = version.List({.prefix = selection.prefix(), .limit = 1});
   if (!page) return std::unexpected(page.error());
   if (page->objects.empty()) return std::unexpected(object.error());
-  return ObjectSelection(version, prefix);
+  return selection;
 }
 
 Status ObjectSelection::ForEachObject(const std::function<Status(const ObjectInfo&)>& visit) const {

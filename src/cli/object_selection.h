@@ -19,6 +19,10 @@ class ObjectSelection {
  public:
   // Fails with kNotFound if a non-empty `key` selects nothing.
   static Result<ObjectSelection> Resolve(const Version& version, const std::string& key);
+  // Selects the objects below `key` without reading the manifest.
+  static ObjectSelection SelectPrefix(const Version& version, const std::string& key) {
+    return {version, key.ends_with('/') ? key : key + '/'};
+  }
 
   // Set if the key names one object.
   [[nodiscard]] const std::optional<ObjectInfo>& object() const { return object_; }

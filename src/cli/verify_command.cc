@@ -7,7 +7,11 @@
 namespace tidepool {
 namespace {
 
-Status RunVerify(const VersionContext& context, const ObjectSelection& selection) {
+Status RunVerify(const VersionContext& context) {
+  const Result<ObjectSelection> resolved = ObjectSelection::Resolve(context.version, context.key);
+  if (!resolved && !IsDamage(resolved.error())) return DiscardValue(resolved);
+  const ObjectSelection selection =
+      resolved.value_or(ObjectSelection::SelectPrefix(context.version, context.key));
   const Result<Progress> totals = selection.CountTotals();
   // Unlike a listing, the verification continues after a damaged manifest page.
   if (!totals && !IsDamage(totals.error())) return std::unexpected(totals.error());
@@ -25,6 +29,8 @@ Status RunVerify(const VersionContext& context, const ObjectSelection& selection
   if (!report) return std::unexpected(report.error());
 
   const uint64_t damaged_count = report->damaged_count;
+  // The key selects nothing, or may be an object of a damaged page that precedes the prefix.
+  if (!resolved && damaged_count == 0) return DiscardValue(resolved);
   OutputJson damaged_objects = OutputJson::array();
   std::string damage_report;
   for (const auto& [key, error] : report->errors) {
@@ -42,9 +48,10 @@ Status RunVerify(const VersionContext& context, const ObjectSelection& selection
 }  // namespace
 
 void AddVerifyCommand(CLI::App& app) {
-  AddSelectionCommand(app, "verify", "Check objects in the source tier against their checksums",
-                      RunVerify, {.bypasses_caches = true})
-      .footer("Example:\n  tidepool verify tokens@3");
+  AddVersionCommand(app, "verify", "Check objects in the source tier against their checksums",
+                    RunVerify, {.bypasses_caches = true})
+      .group(kDataGroup)
+      ->footer("Example:\n  tidepool verify tokens@3");
 }
 
 }  // namespace tidepool

@@ -254,7 +254,14 @@ Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT requ
   const auto wait_for_outage = [this]() -> Task<Result<wire::VersionT>> {
     co_return std::unexpected(co_await context_.source_probe.WaitForOutage());
   };
-  co_return co_await WhenAny(CompleteCommit(request, permissions), wait_for_outage());
+  const auto commit_or_abort = [&]() -> Task<Result<wire::VersionT>> {
+    const Result<wire::VersionT> version = co_await CompleteCommit(request, permissions);
+    if (version || version.error().IsRetryable()) co_return version;
+    const Status recorded = co_await RecordAbort(request.dataset, request.attempt);
+    if (!recorded) co_return std::unexpected(recorded.error());
+    co_return version;
+  };
+  co_return co_await WhenAny(commit_or_abort(), wait_for_outage());
 }
 
 Task<Result<wire::VersionT>> DraftService::CompleteCommit(const wire::CommitRequestT& request,

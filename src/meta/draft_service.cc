@@ -363,11 +363,15 @@ Task<Status> DraftService::AbortDraft(wire::AttemptRequestT request) {
     return {};
   };
   const Status status = co_await context_.datasets.UpdateRecords(request.dataset, 1, abort_draft);
-  const DatasetStatePtr state = context_.cache.GetState(request.dataset);
-  const auto* draft = state->FindRecord<DraftRecord>(request.attempt);
-  if (!status || draft == nullptr || draft->state != DraftState::kAborted) co_return status;
-  // Without its record, a rollback of the catalog would reopen the attempt.
-  const Status recorded = co_await context_.records.WriteDraft(request.dataset, *draft);
+  if (!status) co_return status;
+  co_return co_await RecordAbort(request.dataset, request.attempt);
+}
+
+Task<Status> DraftService::RecordAbort(const std::string& dataset, const std::string& attempt) {
+  const DatasetStatePtr state = context_.cache.GetState(dataset);
+  const auto* draft = state->FindRecord<DraftRecord>(attempt);
+  if (draft == nullptr || draft->state != DraftState::kAborted) co_return {};
+  const Status recorded = co_await context_.records.WriteDraft(dataset, *draft);
   if (recorded) co_return {};
   co_return MakeError(ErrorCode::kUnavailable,
                       "cannot record the abort of draft {:?} in the source: {}", draft->name,

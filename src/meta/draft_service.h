@@ -57,6 +57,8 @@ class DraftService {
   Task<Status> CheckTokenIsUnused(const wire::DraftRequestT& request);
   Task<Result<wire::VersionT>> CompleteCommit(const wire::CommitRequestT& request,
                                               const Permissions& permissions);
+  // Writes the record of `attempt` if it is aborted, so that no rollback of the catalog reopens it.
+  Task<Status> RecordAbort(const std::string& dataset, const std::string& attempt);
   Task<Result<FinishedWriters>> ReadWriters(const std::string& attempt);
   // Runs CreateVersion after this node's earlier commits of the dataset.
   Task<Status> QueueCommit(const wire::CommitRequestT& request, const Permissions& permissions);

@@ -379,6 +379,20 @@ TEST_F(RollbackTest, CollectedDraftDoesNotCommit) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
 }
 
+TEST_F(RollbackTest, DraftThatAConflictHasAbortedDoesNotCommit) {
+  const DraftInfo winner = PrepareDraft("winner");
+  const DraftInfo draft = PrepareDraft("refused", kLatestVersion);
+  Require(second.FinishWriter(kDataset, winner.attempt, "other", WriteFragment(winner, "refused")));
+  Require(second.Commit(kDataset, winner.attempt, {"main", "other"}));
+  const CatalogData snapshot = etcd.data;
+  ASSERT_THAT(Run(second.Commit(kDataset, draft.attempt, {"main"})),
+              FailsWith(ErrorCode::kConflict));
+  RollBackWithoutEvidence(snapshot);
+  EXPECT_THAT(Run(second.JoinDraft(kDataset, draft.attempt)), FailsWith(ErrorCode::kUnavailable));
+  Require(second.Recover());
+  EXPECT_THAT(Run(second.JoinDraft(kDataset, draft.attempt)), FailsWith(ErrorCode::kConflict));
+}
+
 TEST_F(RollbackTest, AbortedDraftDoesNotCommit) {
   const DraftInfo draft = PrepareDraft("aborted");
   const CatalogData snapshot = etcd.data;

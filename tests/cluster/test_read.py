@@ -298,9 +298,8 @@ def test_verify_reads_the_whole_checksum_table(cluster, dataset):
     assert [entry["key"] for entry in report["damaged_objects"]] == ["shard"]
 
 
-@pytest.mark.parametrize("suffix", ["", "/small"])
-def test_verify_continues_after_a_damaged_manifest_page(start_cluster, dataset, suffix):
-    cluster = start_cluster(host_count=0)  # The damage would fail a shared cluster's `gc`.
+def publish_with_damaged_page(cluster, dataset, offset_fraction):
+    """Also damages the first and the last object. Returns the keys of the others."""
     keys = sorted(f"small/{make_bytes(16, seed).hex()}" for seed in range(20_000))
     with tidepool.Client(cluster.client_config).publish(dataset) as draft:
         for key in keys:
@@ -311,8 +310,27 @@ def test_verify_continues_after_a_damaged_manifest_page(start_cluster, dataset, 
     manifest_blob = [blob for blob in blobs if not blob.suffix][-1]
     for blob in (manifest_blob, *(blob for blob in blobs if blob.suffix)):
         with blob.open("r+b") as file:
-            file.seek(blob.stat().st_size // 2)
+            file.seek(int(blob.stat().st_size * offset_fraction))
             file.write(b"damage")
+    return keys
+
+
+def test_verify_of_a_prefix_continues_after_its_first_page(start_cluster, dataset):
+    cluster = start_cluster(host_count=0)
+    publish_with_damaged_page(cluster, dataset, offset_fraction=0.02)
+
+    page, last = cluster.run_json("verify", f"{dataset}/small", exit_code=6)["damaged_objects"]
+
+    assert 'from "small/-first"' in page["error"]["message"]
+    assert last["key"] == "small/last"
+    cluster.run("verify", f"{dataset}/{page['key']}", exit_code=6)
+    cluster.run("verify", f"{dataset}/small/missing", exit_code=3)
+
+
+@pytest.mark.parametrize("suffix", ["", "/small"])
+def test_verify_continues_after_a_damaged_manifest_page(start_cluster, dataset, suffix):
+    cluster = start_cluster(host_count=0)  # The damage would fail a shared cluster's `gc`.
+    keys = publish_with_damaged_page(cluster, dataset, offset_fraction=0.5)
 
     report = cluster.run_json("verify", dataset + suffix, exit_code=6)
 
