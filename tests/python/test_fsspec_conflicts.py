@@ -509,15 +509,28 @@ def test_hand_off_by_url(dataset, write_elsewhere):
         run_in_new_thread(lambda: write_url(path, content))
 
 
-@pytest.mark.parametrize("is_by_url", [False, True])
+@pytest.mark.parametrize(
+    "is_by_url",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the calls equal repeated saves"
+            ),
+        ),
+    ],
+)
 def test_work_items_of_one_thread_conflict(file_system, dataset, is_by_url):
     read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
     write(path := f"{dataset}/a", b"1")
-    with ThreadPoolExecutor(2) as pool:
-        first, second = (pool.submit(read, path).result() for _ in range(2))
+    with ThreadPoolExecutor(1) as pool:
+        first, second = pool.map(read, [path] * 2)
         pool.submit(write, path, first + b"2").result()
-        with pytest.raises(tidepool.ConflictError):
-            pool.submit(write, path, second + b"3").result()
+        error = pool.submit(write, path, second + b"3").exception()
+        assert isinstance(error, tidepool.ConflictError)
+        pool.submit(lambda: write(path, read(path) + b"3")).result()
+    assert read(path) == b"123"
 
 
 @pytest.mark.parametrize("is_by_url", [False, True])

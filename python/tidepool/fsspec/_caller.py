@@ -122,6 +122,12 @@ def _is_only_pool_thread() -> bool:
     return getattr(pool, "_max_workers", None) == 1
 
 
+def find_io_work_item() -> Caller | None:
+    """Return the current work item, if its pool has one thread."""
+    is_work_item = not _find_task() and _find_work_item()
+    return get_caller() if is_work_item and _is_only_pool_thread() else None
+
+
 def get_sequential_caller() -> Caller:
     """Return the caller that reads and writes are attributed to.
 

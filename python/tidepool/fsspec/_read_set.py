@@ -20,6 +20,7 @@ from tidepool.errors import ConflictError, InvalidArgumentError, NotFoundError
 from tidepool.fsspec._caller import (
     Caller,
     Submission,
+    find_io_work_item,
     find_submission,
     get_creator,
     get_sequential_caller,
@@ -189,6 +190,27 @@ class LastReads:
         for table, new_state in zip(self._get_tables(access), (state, UNREAD), strict=True):
             if table[access.file_id].fingerprint != UNREAD:
                 table[access.file_id] = _Record(new_state)
+
+
+class _WorkItemReads:
+    """Reads by several work items of one thread can yield several values, so only one may write."""
+
+    def __init__(self) -> None:
+        self._records = _RecordTable()
+
+    def add_read(self, item: Caller, file_id: FileId) -> None:
+        record = self._records[file_id]
+        is_only_reader = record.writer or record.reader in (_NO_CALLER, item.id)
+        self._records[file_id] = _Record(reader=item.id if is_only_reader else _SEVERAL_CALLERS)
+
+    def add_write(self, item: Caller, file_id: FileId) -> None:
+        if (record := self._records[file_id]).reader:
+            self._records[file_id] = record._replace(writer=item.id)
+
+    def require_first_writer(self, item: Caller, file_id: FileId) -> None:
+        record = self._records[file_id]
+        if record.reader == _SEVERAL_CALLERS and record.writer not in (_NO_CALLER, item.id):
+            raise create_conflict_error(file_id)
 
 
 class _ReadSet:
@@ -380,6 +402,7 @@ class InstanceReads:
     def __init__(self) -> None:
         install_thread_hooks()
         self.read_set = _ReadSet()
+        self.work_item_reads = _WorkItemReads()
         self.chunk_reads = LastReads()  # Of the threads that share a zarr array.
         # An array keeps its metadata after creating it, and in pickled copies.
         self.zarr_metadata: set[FileId] = set()
@@ -400,7 +423,8 @@ class InstanceReads:
             zarr_call = None if file_id in self.zarr_metadata else find_submission()
             return FileAccess(self, file_id, self._creator, self._creator, zarr_call)
         caller = get_sequential_caller()
-        return FileAccess(self, file_id, caller, self._creator if is_native_thread() else caller)
+        process_caller = self._creator if is_native_thread() else caller
+        return FileAccess(self, file_id, caller, process_caller, io_work_item=find_io_work_item())
 
     def is_in_zarr_store(self, file_id: FileId) -> bool:
         return bool(self.zarr_metadata) and any(
@@ -430,6 +454,7 @@ class FileAccess(NamedTuple):
     caller: Caller
     process_caller: Caller  # The caller that other instances attribute the access to.
     zarr_call: Submission | None = None  # For a chunk.
+    io_work_item: Caller | None = None
 
     @property
     def callers(self) -> set[Caller]:
@@ -448,6 +473,8 @@ class FileAccess(NamedTuple):
             self.instance.read_set.add_read(
                 self.caller, self.file_id, fingerprint, is_first=is_first
             )
+            if self.io_work_item and fingerprint != _NOT_FOUND:
+                self.instance.work_item_reads.add_read(self.io_work_item, self.file_id)
             if self.zarr_call and fingerprint != _NOT_FOUND:
                 self.instance.chunk_reads.add_read(self, fingerprint)
 
@@ -562,6 +589,9 @@ class FileAccess(NamedTuple):
             self._require_current_numbered_reads(fingerprint)
             with _lock:
                 self._require_current_reads(fingerprint, mode)
+                if self.io_work_item and mode == "derived":
+                    item_reads = self.instance.work_item_reads
+                    item_reads.require_first_writer(self.io_work_item, self.file_id)
         except (ConflictError, InvalidArgumentError):
             record_conflict(self.file_id[1], self.callers)
             raise
@@ -583,6 +613,8 @@ class FileAccess(NamedTuple):
             if self.file_id in self.instance.zarr_metadata:
                 read_set.add_read(self.caller, self.file_id, fingerprint)
             read_set.add_write(self.caller, self.file_id, fingerprint)
+            if self.io_work_item:
+                self.instance.work_item_reads.add_write(self.io_work_item, self.file_id)
             if self.zarr_call:
                 self.instance.chunk_reads.replace_reads(self, UNREAD)
                 assignment = _Record(fingerprint, writer=self.zarr_call.submitter.id)
