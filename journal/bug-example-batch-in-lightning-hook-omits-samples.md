@@ -4,8 +4,11 @@
 - **Symptom:** After `next(iter(loader))` in an epoch-start hook, the epoch had 24 of 32 samples. Lightning never reached its last
   batch index, so it also skipped the validation.
 - **Cause:** The trainer's pass continued where the hook's had stopped.
-- **Fix:** From the start of an epoch or an evaluation until its first step, each pass undoes an unfinished earlier one.
-- **Rejected:** Undoing finished passes too. Lightning cycles a loader that resumes at its end before the first step, and five
-  resume tests failed.
-- **Cost:** A hook's whole pass still ends the epoch, so the trainer reads all samples in the next epoch's order.
-- **Test:** `test_example_batches_in_a_hook_consume_nothing` in `test_framework_epochs.py`.
+- **Fix:** The call stack shows whether a hook starts a pass. The trainer's next use of that loader undoes such passes. A loader
+  that only hooks read advances as usual.
+- **Rejected:** The first fix let each pass before the first step undo an unfinished earlier one. It missed hooks that run before
+  our callback, and later evaluation loaders. It could not undo finished passes, because Lightning cycles a loader that resumes at
+  its end.
+- **Cost:** It depends on the names of three private Lightning functions, which the tests exercise.
+- **Test:** `test_example_batches_in_a_hook_consume_nothing` and `test_loader_that_only_hooks_read_advances` in
+  `test_framework_epochs.py`.

@@ -110,7 +110,6 @@ class ResumeHooks:
         self._restore: _Restore | None = None
         self._samplers: list[TrainerSampler] = []
         self._loaders: list[Any] = []  # One for each of `_samplers`.
-        self._awaiting_samplers: set[TrainerSampler] = set()  # Hooks may read these before a step.
         self._point = _ResumePoint(0)
         self._step_counts = (0, 0)  # When `_point` was recorded.
 
@@ -144,13 +143,9 @@ class ResumeHooks:
                     sampler.continue_loader(state, trainer.current_epoch)
         self._record_point(trainer, _ResumePoint(trainer.current_epoch))
 
-    def on_train_batch_start(self, *_: Any, **__: Any) -> None:
-        for sampler in self._awaiting_samplers:
+    def on_train_batch_start(self, *_: Any) -> None:
+        for sampler in self._samplers:
             sampler.record_step()
-        self._awaiting_samplers.clear()
-
-    on_validation_batch_start = on_test_batch_start = on_predict_batch_start = on_train_batch_start
-    on_validation_end = on_exception = teardown = on_train_batch_start
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
         self._record_step(trainer, trainer.current_epoch)
@@ -158,7 +153,6 @@ class ResumeHooks:
     def on_train_epoch_end(self, *_: Any) -> None:
         for sampler in self._samplers:
             sampler.is_exhausted = False
-            self._await_step(sampler)
 
     def on_save_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
         if self._restore:
@@ -211,12 +205,8 @@ class ResumeHooks:
     def _restart_loaders(self, loaders: Any) -> None:
         for sampler in map(find_sampler, self._flatten_loaders(loaders)):
             if sampler is not None:
-                self._await_step(sampler)
+                sampler.rewind_inspection()
                 sampler.restart_epoch()
-
-    def _await_step(self, sampler: TrainerSampler) -> None:
-        sampler.await_step()
-        self._awaiting_samplers.add(sampler)
 
     def _set_wrapped_epochs(self, trainer: Any) -> None:
         """Give reloaded loaders their epoch, which Lightning cannot do through a wrapper."""
@@ -259,7 +249,7 @@ class ResumeHooks:
         for loader in self._list_loaders(trainer):
             if (sampler := find_sampler(loader)) is not None:
                 sampler.has_callback = True
-                self._await_step(sampler)
+                sampler.rewind_inspection()
                 self._samplers.append(sampler)
                 self._loaders.append(loader)
 

@@ -186,8 +186,10 @@ Task<Result<wire::PinListT>> NamedPinService::ListPins(wire::PinQueryT query,
   }
   const auto states = co_await ReadStates(query.dataset);
   if (!states) co_return std::unexpected(states.error());
-  for (const DatasetStatePtr& state : *states) {
-    const Result<std::vector<wire::PinT>> pins = co_await ListDurablePins(state);
+  std::vector<Task<Result<std::vector<wire::PinT>>>> listings;
+  for (const DatasetStatePtr& state : *states) listings.push_back(ListDurablePins(state));
+  const auto results = co_await WhenAll(std::move(listings));
+  for (const Result<std::vector<wire::PinT>>& pins : results) {
     if (!pins) co_return std::unexpected(pins.error());
     list.pins.append_range(*pins);
   }

@@ -390,6 +390,20 @@ TEST_F(PinTest, PendingPinOfAnEarlierVersionIsNeitherReportedNorDenied) {
   EXPECT_THAT(ListPins(), SizeIs(1));
 }
 
+TEST_F(PinTest, PendingPinsOfManyDatasetsDoNotFailTheList) {
+  std::vector<Task<Result<PinInfo>>> creations;
+  for (int index = 0; index < 20; ++index) {
+    const std::string dataset = std::format("dataset-{}", index);
+    const DraftInfo draft = Require(client.BeginDraft({.dataset = dataset}));
+    Require(client.FinishWriter(dataset, draft.attempt, "main", WriteFragment(draft, "a")));
+    Require(client.Commit(dataset, draft.attempt, {"main"}));
+    creations.push_back(client.CreatePin(dataset, 1, "run"));
+  }
+  source_machine.file_system().conditions().latency = 1h;
+  std::ignore = Run(WhenAll(std::move(creations)));
+  EXPECT_THAT(Run(client.ListPins({})), IsOk());
+}
+
 TEST_F(PinTest, ReleaseForOneVersionSparesAPinThatHasMoved) {
   Publish("b");
   Require(client.CreatePin(kDataset, 2, "run"));

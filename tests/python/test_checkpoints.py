@@ -248,10 +248,25 @@ def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset, tmp
         dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
     elif origin == "loaded":
         assert load_steps(client, dataset) == [0]
-    client.set_retention(dataset, 2 if origin == "unread" else 1)
+    client.set_retention(dataset, 1)
     planner = DelayedDraftPlanner(commit_evaluation)
     dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset), planner=planner)
     assert load_steps(client, dataset)[-1] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier version is deleted")
+def test_commit_of_another_key_during_staging_does_not_fail_a_first_save(client, dataset, tmp_path):
+    class CommittingValue:
+        def __deepcopy__(self, _memo):
+            with client.publish(dataset, base="latest") as draft:
+                draft.write("evaluation.json", b"{}")
+            return 1
+
+    save_as_another_job(client, dataset, tmp_path, 0)
+    client.set_retention(dataset, 1)
+    future = dcp.async_save({"step": CommittingValue()}, storage_writer=CheckpointWriter(dataset))
+    assert "after this save was called" not in str(future.exception())
+    assert load_steps(client, dataset) == [1]
 
 
 def test_pending_save_does_not_replace_a_published_directory(client, dataset, tmp_path):

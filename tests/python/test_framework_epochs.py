@@ -396,3 +396,41 @@ def test_example_batches_in_a_hook_consume_nothing(
     trainer.fit(model, *create_loaders(), ckpt_path=path)
     assert model.batches == (epochs[0] + epochs[1])[3 * is_resumed :]
     assert list(map(sorted, model.validation_tokens.values())) == [list(range(SAMPLE_COUNT))] * 2
+
+
+def test_example_batch_after_set_epoch_consumes_nothing(version, epochs, tmp_path):
+    loader, model, callback = (
+        DataLoader(TokenWindowDataset(version, 1), 4),
+        RecordingModel(),
+        Callback(),
+    )
+    loader.set_epoch(5)
+    callback.on_fit_start = callback.on_train_start = lambda *_: take_batches(loader, 1)
+    create_trainer(tmp_path, max_epochs=2, callbacks=[callback]).fit(model, loader)
+    assert model.batches == epochs[5] + epochs[6]
+
+
+def test_whole_pass_in_a_hook_consumes_nothing(version, epochs, tmp_path):
+    trainer, path = create_trainer(tmp_path, max_steps=3), tmp_path / "step-3.ckpt"
+    trainer.fit(RecordingModel(), DataLoader(TokenWindowDataset(version, 1), 4))
+    trainer.save_checkpoint(path)
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    model.on_train_start = model.on_train_epoch_start = lambda: take_batches(loader)
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader, ckpt_path=path)
+    assert model.batches == epochs[0][3:] + epochs[1]
+
+
+def test_example_batch_of_a_later_prediction_loader_consumes_nothing(version, epochs, tmp_path):
+    loaders = [DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2)]
+    model = RecordingModel()
+    model.predict_step = lambda batch, *_, dataloader_idx=0: batch.flatten().tolist()
+    model.on_predict_epoch_start = lambda: take_batches(loaders[1], 1)
+    assert create_trainer(tmp_path).predict(model, loaders) == [epochs[0]] * 2
+
+
+def test_loader_that_only_hooks_read_advances(version, epochs, tmp_path):
+    training, other = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
+    model, batches = RecordingModel(), []
+    model.on_train_batch_end = lambda *_: batches.extend(take_batches(other, 1))
+    create_trainer(tmp_path, max_steps=3).fit(model, training)
+    assert batches + take_batches(other) == epochs[0]

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from torch.distributed.checkpoint.metadata import Metadata
 
 from tidepool.client import Client
-from tidepool.errors import ConflictError, NotFoundError
+from tidepool.errors import ConflictError, NotFoundError, TidepoolError
 from tidepool.records import VersionInfo
 
 _VERSION_ATTRIBUTE = "tidepool_version"
@@ -58,6 +58,7 @@ class ConflictCheck:
         self._metadata_key = metadata_key
         self._call_time = datetime.now(UTC)
         self._latest_number: int | None = None
+        self._previous_digest: bytes | None = None
         self._own_versions = _own_versions  # A checkpoint process receives a copy.
         self._loaded_versions = frozenset(_loaded_versions)
 
@@ -70,7 +71,12 @@ class ConflictCheck:
     def record_latest_version(self) -> int:
         """Return the number of the version that was the newest at the first call, or 0."""
         if self._latest_number is None:
-            self._latest_number = max((info.number for info in self._list_versions()), default=0)
+            versions = self._list_versions()
+            self._latest_number = max((info.number for info in versions), default=0)
+            # Retention may delete it before the draft begins. If it is damaged, it can be replaced.
+            if previous := self._split_versions(versions)[0]:
+                with contextlib.suppress(TidepoolError):
+                    self._previous_digest = self._read_digest(previous)
         return self._latest_number
 
     def require_no_other_commit(self) -> None:
@@ -79,10 +85,12 @@ class ConflictCheck:
             with contextlib.suppress(NotFoundError):  # A listed version was deleted meanwhile.
                 return self._check_versions(self._list_versions())
 
-    def _check_versions(self, versions: list[VersionInfo]) -> None:
+    def _split_versions(
+        self, versions: list[VersionInfo]
+    ) -> tuple[VersionInfo | None, list[VersionInfo]]:
+        """Return the last version before the call and the later ones, after the last known one."""
         known = self._own_versions | self._loaded_versions
         known_ids = {(item.number, item.content_id) for item in known}
-        digests = {None, *(item.metadata_digest for item in known)}
         previous: VersionInfo | None = None
         later_versions: list[VersionInfo] = []
         for info in versions:
@@ -92,9 +100,12 @@ class ConflictCheck:
                 previous = info
             elif not info.is_partial:  # It is no checkpoint, and its retention deletes none.
                 later_versions.append(info)
-        if previous and later_versions:
-            digests.add(self._read_digest(previous))
-        for info in later_versions:
+        return previous, later_versions
+
+    def _check_versions(self, versions: list[VersionInfo]) -> None:
+        known = self._own_versions | self._loaded_versions
+        digests = {None, self._previous_digest, *(item.metadata_digest for item in known)}
+        for info in self._split_versions(versions)[1]:
             if self._read_digest(info) not in digests:
                 raise ConflictError(
                     f"another process published {info.path} after this save was called: stop the "

@@ -2,6 +2,8 @@
 
 import copy
 import sys
+import traceback
+import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -14,13 +16,22 @@ from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
 from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
 
+_HOOK_CALLERS = (
+    "_call_callback_hooks",
+    "_call_lightning_module_hook",
+    "_call_lightning_datamodule_hook",
+)
+
 
 class _Snapshot(NamedTuple):
-    """The state of a `TrainerSampler` before a pass."""
+    """The state of a `TrainerSampler` before the passes of Lightning's hooks."""
 
     progress: Progress
     is_evaluating: bool
-    pass_epoch: int
+
+
+# By position, which a loader that Lightning has rebuilt shares with the user's loader.
+_snapshots: weakref.WeakKeyDictionary[Progress, _Snapshot] = weakref.WeakKeyDictionary()
 
 
 class TrainerSampler(torch.utils.data.Sampler[int]):
@@ -34,8 +45,6 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def __init__(self, sampler: Sampler) -> None:
         self.has_callback = self.is_exhausted = False
         self._sampler = sampler
-        self._is_awaiting_step = False
-        self._snapshot: _Snapshot | None = None
         self._is_resuming_epoch = self._is_evaluating = False
         self._requires_callback = False
 
@@ -53,7 +62,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         passes of each wrapper from 0, so its new counter continues the previous one, unless that
         one only inspected a batch, which one rank alone may do.
         """
-        self._rewind_inspection()
+        self.rewind_inspection()
         is_new = not self._sampler.has_progress()
         progress = self._sampler.acquire_progress(is_replaced=True)
         progress.has_trainer, progress.successor = True, None
@@ -80,19 +89,13 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
 
-    def await_step(self) -> None:
-        """Until `record_step`, let each pass undo the previous one, which a hook has inspected."""
-        self._rewind_inspection()
-        self._is_awaiting_step = True
-
     def record_step(self) -> None:
-        self._is_awaiting_step, self._snapshot = False, None
+        _snapshots.pop(self._sampler.get_progress(), None)
 
-    def _rewind_inspection(self) -> None:
-        snapshot, self._snapshot = self._snapshot, None
-        progress = self._sampler.get_progress()
-        # A finished pass is kept, because Lightning may cycle a resumed loader before a step.
-        if snapshot and not progress.is_explicit and progress.cursor.epoch == snapshot.pass_epoch:
+    def rewind_inspection(self) -> None:
+        """Undo the passes that hooks have started since the trainer's last step."""
+        snapshot = _snapshots.pop(self._sampler.get_progress(), None)
+        if snapshot and not self._sampler.get_progress().is_explicit:
             self._is_evaluating = snapshot.is_evaluating
             vars(self._sampler.acquire_progress()).update(vars(snapshot.progress))
 
@@ -102,14 +105,18 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def start_pass(self) -> Pass | None:
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
-        self._rewind_inspection()
+        is_inspection = _is_called_by_hook()
+        if self.has_callback and not is_inspection:
+            self.rewind_inspection()
         previous = copy.copy(self._sampler.get_progress())
         is_restored = previous.is_restored
         if self.is_exhausted or not (current := self._sampler.start_pass()):
             return None
         progress, start = self._sampler.get_progress(), current.cursor
-        if self._is_awaiting_step and not is_tuning():
-            self._snapshot = _Snapshot(previous, self._is_evaluating, start.epoch)
+        if not is_inspection:
+            _snapshots.pop(progress, None)
+        elif progress not in _snapshots or previous.is_explicit:
+            _snapshots[progress] = _Snapshot(previous, self._is_evaluating)
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if not (self._is_evaluating or progress.tuning_start):
             progress.training_epoch = start.epoch
@@ -239,6 +246,16 @@ def _find_fabric_wrapper_id() -> int | None:
         fabric_wrappers[id(wrapper)] = wrapper
         return id(wrapper)
     return None
+
+
+def _is_called_by_hook() -> bool:
+    """Return whether the innermost caller in Lightning's trainer or loops runs a user's hook."""
+    for frame, _ in traceback.walk_stack(None):
+        if ".loops." in frame.f_globals.get("__name__", ""):
+            return False  # A tuner runs loops within a hook.
+        if frame.f_code.co_name in _HOOK_CALLERS:
+            return True
+    return False
 
 
 def _restart_copied_epoch(progress: Progress) -> None:
