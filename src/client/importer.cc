@@ -124,22 +124,44 @@ class Importer {
     co_return co_await ScanDirectory(draft_.context().runtime, GetDirectory(listing), {}, visitor);
   }
 
-  Task<Status> SubmitBucketPrefix(TaskPool& pool, SourceListing& listing) {
-    bool is_empty = true;
-    while (!listing.is_finished) {
+  // A MinIO that restarts between two pages can end a listing early without an error. One of
+  // several pages is therefore repeated until it shows no later key.
+  Task<Status> SubmitBucketPrefix(TaskPool& pool, const SourceListing& listing) {
+    constexpr int kMaxListingCount = 5;
+    const std::string location = listing.store + "/" + listing.prefix;
+    std::string last_key;
+    for (int listing_count = 0; listing_count < kMaxListingCount; ++listing_count) {
+      const std::string previous_key = last_key;
+      const Result<size_t> page_count = co_await SubmitLaterObjects(pool, listing, last_key);
+      if (!page_count) co_return DiscardValue(page_count);
+      if (last_key.empty())
+        co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}", location);
+      if (*page_count == 1 || last_key == previous_key) co_return {};
+    }
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "each of {} listings of {:?} had further objects: let its writer finish first",
+        kMaxListingCount, location);
+  }
+
+  // Submits the objects after `last_key`, and advances it. Returns the listing's page count.
+  Task<Result<size_t>> SubmitLaterObjects(TaskPool& pool, SourceListing listing,
+                                          std::string& last_key) {
+    size_t page_count = 0;
+    for (; !listing.is_finished; ++page_count) {
       Result<std::vector<SourceObject>> page = co_await source_.List(listing);
       if (!page) co_return std::unexpected(page.error());
-      std::erase_if(*page, IsDirectoryMarker);
-      is_empty = is_empty && page->empty();
+      std::erase_if(*page, [&](const SourceObject& object) {
+        return IsDirectoryMarker(object) || object.key <= last_key;
+      });
+      if (!page->empty()) last_key = page->back().key;
       for (const SourceObject& object : *page) CountObject(object.key, object.size);
       for (const SourceObject& object : *page) {
         if (Status status = co_await SubmitObject(pool, listing, object.key); !status)
-          co_return status;
+          co_return std::unexpected(status.error());
       }
     }
-    if (!is_empty) co_return {};
-    co_return MakeError(ErrorCode::kNotFound, "no object exists below {:?}",
-                        listing.store + "/" + listing.prefix);
+    co_return page_count;
   }
 
   [[nodiscard]] bool IsInShard(const std::string& key) const {

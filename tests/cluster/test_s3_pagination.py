@@ -2,9 +2,11 @@
 
 import concurrent.futures
 import json
+import re
 import shutil
 
 import tidepool
+from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 
 KEY_COUNTS = {"model-ema": 950, "model": 200, "tokens": 1}
 
@@ -52,5 +54,28 @@ def test_import_lists_every_object(start_cluster, minio):
 
     cluster.run("import", "corpus", f"s3://{bucket}/input", "--copy")
 
+    with tidepool.Client(cluster.client_config).open("corpus") as version:
+        assert list(version.list_keys()) == keys
+
+
+def test_import_completes_a_listing_that_ends_early(start_cluster, minio):
+    bucket = create_public_bucket(minio)
+    keys = [f"{name}/{index:04}" for name, count in KEY_COUNTS.items() for index in range(count)]
+    put_objects(minio, bucket, {f"input/{key}": b"1" for key in keys})
+    changed_paths = []
+
+    def remove_first_token(request):
+        """MinIO then answers as it does for a token from before its restart."""
+        if "continuation-token=" in request.path and not changed_paths:
+            request.path = re.sub("continuation-token=[^&]*&?", "", request.path)
+            changed_paths.append(request.path)
+
+    with run_s3_proxy(minio, remove_first_token) as environment:
+        cluster = start_cluster(
+            f"--import-root=s3://{bucket}", host_count=0, environment=environment
+        )
+        cluster.run("import", "corpus", f"s3://{bucket}/input", "--copy")
+
+    assert changed_paths
     with tidepool.Client(cluster.client_config).open("corpus") as version:
         assert list(version.list_keys()) == keys
