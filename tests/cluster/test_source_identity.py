@@ -176,6 +176,26 @@ def replace_in_configs(cluster, old_text, new_text, *roles):
         process.config_file.write_text(process.config_file.read_text().replace(old_text, new_text))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later stamps look foreign")
+def test_backup_of_two_endpoints_that_overlaps_pins_is_recovered(start_cluster, tmp_path):
+    cluster, store = (start_cluster("--only", "source", host_count=0) for _ in range(2))
+    first, second = (f"'{each.processes['source'].address}'" for each in (cluster, store))
+    replace_in_configs(cluster, first, f"{first}, {second}")
+    cluster.start()
+    cluster.publish("model", {"weights": b"1"})
+    cluster.stop()
+    first_disk = cluster.processes["source"].directory / "data"
+    shutil.copytree(first_disk, tmp_path / "backup")
+    cluster.start()
+    for index in range(3):
+        cluster.run("pin", "create", "model@1", f"job-{index}")
+
+    # The second endpoint's current disk stands for its later backup.
+    restore_without_catalog(cluster, tmp_path / "backup", first_disk)
+
+    assert cluster.list_versions("model") == [1]
+
+
 def test_copy_spares_an_endpoint_of_a_stopped_cluster(start_cluster):
     original, copy, store = (start_cluster("--only", "source", host_count=0) for _ in range(3))
     for cluster in (original, copy):
