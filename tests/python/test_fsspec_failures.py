@@ -471,3 +471,51 @@ def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
             future = pool.submit({}.pop, "missing")
         future.add_done_callback(close_file)
     assert list(file_system.cat(f"{path}*").values()) == [b"old", b"", b"failed"]
+
+
+def submit_after_failed_job(function):
+    """Run `function` in a task that the callback of a failed job submits, and return its error."""
+    futures = []
+    with ThreadPoolExecutor(1) as pool:
+        failed_job = pool.submit({}.pop, "missing")
+        failed_job.exception()
+        failed_job.add_done_callback(lambda _: futures.append(pool.submit(function)))
+    return futures[0].exception()
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "wb",
+        pytest.param(
+            "w",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a wrapper can buffer a failed job's prefix",
+            ),
+        ),
+    ],
+)
+def test_job_after_a_failed_job_commits_its_file(file_system, path, mode):
+    def write_file():
+        with file:
+            file.write(b"new" if mode == "wb" else "new")
+
+    file = file_system.open(path, mode)
+    assert submit_after_failed_job(write_file) is None
+    assert file_system.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("has_prefix", [False, True])
+def test_cleanup_after_a_failed_job_discards_the_file(file_system, path, has_prefix):
+    def finish_file():
+        with file:
+            if has_prefix:
+                file.write(b"footer")
+
+    file = file_system.open(path, "wb")
+    if has_prefix:
+        file.write(b"prefix")
+    assert isinstance(submit_after_failed_job(finish_file), KeyError)
+    assert file_system.cat(path) == b"old"

@@ -453,3 +453,43 @@ def test_async_zarr_tasks_lose_no_assignment(url, monkeypatch):
     with suppress_refusal():
         asyncio.run(array.async_array.setitem(0, 1))
     assert array[1] == 2
+
+
+SECOND_SAVE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the second value may derive from the second read"
+)
+
+
+@pytest.mark.parametrize("reads_again", [True, pytest.param(False, marks=SECOND_SAVE_XFAIL)])
+@pytest.mark.parametrize("suffix", ["", "@next"], ids=["single_thread", "named_draft"])
+def test_pool_saves_repeatedly_after_two_reads(
+    file_system, client, dataset, url, suffix, reads_again
+):
+    def save_state(content):
+        if reads_again and content != b"step 1":
+            file_system.cat(f"{url}{suffix}/a")
+        with suppress_refusal():
+            file_system.pipe(f"{url}{suffix}/a", content)
+
+    with ThreadPoolExecutor(2 if suffix else 1) as pool:
+        list(pool.map(file_system.cat, [f"{url}/a"] * 2))
+        with client.publish(dataset, draft="next") if suffix else contextlib.nullcontext():
+            for content in (b"step 1", b"step 2"):
+                pool.submit(save_state, content).result()
+    assert read_url(f"{url}/a") == b"step 2"
+
+
+def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monkeypatch):
+    file_system.pipe({f"{url}/input/{index}": b"row" for index in range(10)})
+    for index in range(10):
+        file_system.cat(f"{url}@2/input/{index}")
+    client_type, listed_datasets = type(file_system.client), []
+    list_versions = client_type.list_versions
+
+    def record_listing(client, dataset):
+        listed_datasets.append(dataset)
+        return list_versions(client, dataset)
+
+    monkeypatch.setattr(client_type, "list_versions", record_listing)
+    file_system.rm(f"{url}/input", recursive=True)
+    assert len(listed_datasets) == 1

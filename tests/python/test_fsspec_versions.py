@@ -1,11 +1,14 @@
 """Which version a listing, a glob and a caching layer read while `latest` changes."""
 
+import contextlib
 import copy
 import gc
 import gzip
 import itertools
 import multiprocessing
+import os
 import pickle
+from pathlib import Path
 
 import fsspec
 import pyarrow as pa
@@ -266,3 +269,68 @@ def test_simple_cache_detects_changes(dataset, publish_objects, tmp_path):
     for content in (b"old", b"new"):
         publish_objects({"a": content})
         assert read_url(f"simplecache::tidepool://{dataset}/a", **options) == content
+
+
+def test_pickled_simple_cache_keeps_its_version(dataset, publish_objects):
+    publish_objects({"a": b"old", "b": b"old"})
+    open_files = fsspec.open_files(f"simplecache::tidepool://{dataset}/*")
+    contents = []
+    for open_file in open_files:
+        with pickle.loads(pickle.dumps(open_file)) as file:
+            contents.append(file.read())
+        publish_objects({"a": b"new", "b": b"new"})
+    assert contents == [b"old", b"old"]
+
+
+@pytest.mark.parametrize(
+    "is_deleted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a deleted version has no fingerprint"
+            ),
+        ),
+    ],
+)
+def test_numbered_simple_cache_hit_counts_as_a_read(
+    client, dataset, publish_objects, tmp_path, is_deleted
+):
+    for _ in range(2):
+        publish_objects({"a": b"old"}).close()
+    if is_deleted:
+        client.delete_version(f"{dataset}@1")
+    (tmp_path / "a").write_bytes(b"old")
+    options = {"cache_storage": str(tmp_path), "same_names": True}
+    content = read_url(f"simplecache::tidepool://{dataset}@1/a", simplecache=options)
+    publish_objects({"a": b"concurrent"})
+    with contextlib.suppress(tidepool.ConflictError):
+        fsspec.filesystem("tidepool").pipe(f"{dataset}/a", content + b" derived")
+    assert read_url(f"tidepool://{dataset}/a") == b"concurrent"
+
+
+@pytest.mark.parametrize(
+    "same_names",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="both versions have one local name"
+            ),
+        ),
+    ],
+)
+def test_simple_cache_instances_keep_separate_copies(
+    dataset, publish_objects, tmp_path, same_names
+):
+    url, local_paths = f"simplecache::tidepool://{dataset}/a", []
+    options = {"cache_storage": str(tmp_path), "same_names": same_names}
+    for content in (b"old", b"new"):
+        publish_objects({"a": content})
+        local_paths.append(Path(fsspec.open_local(url, simplecache=options)))
+    assert [path.read_bytes() for path in local_paths] == [b"old", b"new"]
+    os.utime(local_paths[0], (0, 0))
+    assert read_url(url, simplecache=options) == b"new"
+    assert [path.exists() for path in local_paths] == [False, True]

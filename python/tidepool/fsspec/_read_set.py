@@ -6,7 +6,6 @@ Only a write or a reported conflict ends a read. journal/fsspec-conflicts.md giv
 
 import collections
 import contextlib
-import functools
 import math
 import os
 import struct
@@ -56,6 +55,8 @@ _conflict_counts: collections.Counter[str] = collections.Counter()  # By dataset
 _recent_numbered_reads: dict[tuple[Path, str], collections.deque[tuple[str, int, int]]] = (
     collections.defaultdict(lambda: collections.deque(maxlen=_RECENT_READ_COUNT))
 )
+# By file and time, the last results of `_fetch_past_fingerprints`.
+_past_fingerprints: collections.OrderedDict[tuple[FileId, int], int] = collections.OrderedDict()
 _lock = threading.RLock()
 os.register_at_fork(
     before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release
@@ -74,29 +75,47 @@ def get_publication_time_ms(info: VersionInfo) -> int:
     return round(info.published_at.timestamp() * 1000)
 
 
-@functools.lru_cache(_RECENT_READ_COUNT)
-def _fetch_past_fingerprint(file_id: FileId, time_ms: int) -> int:
-    """Return the file's fingerprint in the last retained version until `time_ms`, or `UNREAD`."""
-    config_path, dataset, key = file_id
-    client = connect(config_path)
-    try:
-        versions = client.list_versions(dataset)
-    except NotFoundError:
-        return UNREAD
-    for info in reversed(versions):
-        if get_publication_time_ms(info) <= time_ms:
-            with contextlib.suppress(NotFoundError), client._open_version(info.path) as version:
-                return get_fingerprint(version, key)
-    return UNREAD
+def _fetch_past_fingerprints(
+    dataset_id: tuple[Path, str], reads: list[tuple[str, int]]
+) -> list[int]:
+    """For each key and time, return the fingerprint in the last retained version until then.
+
+    It is `UNREAD` without such a version. Each version is opened once.
+    """
+    lookups = [((*dataset_id, key), time_ms) for key, time_ms in reads]
+    with _lock:
+        results = {item: _past_fingerprints[item] for item in lookups if item in _past_fingerprints}
+    if misses := [item for item in lookups if item not in results]:
+        client = connect(dataset_id[0])
+        versions: list[tuple[int, str]] = []  # The newest first.
+        with contextlib.suppress(NotFoundError):
+            infos = reversed(client.list_versions(dataset_id[1]))
+            versions = [(get_publication_time_ms(info), info.path) for info in infos]
+        misses_by_version = collections.defaultdict(list)
+        for file_id, time_ms in misses:
+            if path := next((path for start_ms, path in versions if start_ms <= time_ms), None):
+                misses_by_version[path].append((file_id, time_ms))
+        for path, version_misses in misses_by_version.items():
+            with contextlib.suppress(NotFoundError), client._open_version(path) as version:
+                for file_id, time_ms in version_misses:
+                    results[file_id, time_ms] = get_fingerprint(version, file_id[2])
+        with _lock:
+            _past_fingerprints.update({item: results.get(item, UNREAD) for item in misses})
+            while len(_past_fingerprints) > _RECENT_READ_COUNT:
+                _past_fingerprints.popitem(last=False)
+    return [results.get(item, UNREAD) for item in lookups]
 
 
 def cache_past_fingerprints(dataset_id: tuple[Path, str], preview: Version) -> None:
     """Look up what recent reads by number expect, before a commit's retention deletes it."""
     with _lock:
         reads = list(_recent_numbered_reads.pop(dataset_id, ()))
-    for key, fingerprint, time_ms in reads:
-        if get_fingerprint(preview, key) != fingerprint:
-            _fetch_past_fingerprint((*dataset_id, key), time_ms)
+    changed_reads = [
+        (key, time_ms)
+        for key, fingerprint, time_ms in reads
+        if get_fingerprint(preview, key) != fingerprint
+    ]
+    _fetch_past_fingerprints(dataset_id, changed_reads)
 
 
 def create_conflict_error(file_id: FileId) -> ConflictError:
@@ -549,7 +568,8 @@ class FileAccess(NamedTuple):
             reads = {_NumberedRead(*records[self.file_id]) for records in tables}
         for read in reads:
             if read.fingerprint not in (UNREAD, fingerprint) and (
-                _fetch_past_fingerprint(self.file_id, read.time_ms) != fingerprint
+                _fetch_past_fingerprints(self.file_id[:2], [(self.file_id[2], read.time_ms)])
+                != [fingerprint]
             ):
                 raise create_conflict_error(self.file_id)
 

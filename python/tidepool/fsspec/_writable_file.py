@@ -12,7 +12,7 @@ import weakref
 from concurrent.futures import CancelledError, Future
 from dataclasses import dataclass
 from types import FrameType
-from typing import Any
+from typing import Any, Self
 
 from fsspec.compression import compr
 
@@ -66,6 +66,7 @@ def _list_exceptions() -> list[BaseException]:
 class _WriteFailure:
     file_id: int
     error: BaseException
+    is_from_callback: bool  # `error` is that of a future, whose callback has submitted a task.
 
 
 def _list_write_failures() -> list[_WriteFailure]:
@@ -75,7 +76,17 @@ def _list_write_failures() -> list[_WriteFailure]:
         return []
     exceptions = _list_exceptions()
     errors = {file._id: file._find_exception(exceptions) for file in files}
-    return [_WriteFailure(file_id, error) for file_id, error in errors.items() if error is not None]
+    callback_error_ids = {
+        id(_find_callback_error(frame)) for frame, _ in traceback.walk_stack(sys._getframe())
+    }
+    callback_error_ids.update(
+        id(item.error) for item in _write_failures.get_items() if item.is_from_callback
+    )
+    return [
+        _WriteFailure(file_id, error, id(error) in callback_error_ids)
+        for file_id, error in errors.items()
+        if error is not None
+    ]
 
 
 _write_failures = DelegatedSet(_list_write_failures)
@@ -105,6 +116,8 @@ class WritableFile(DiscardableFile):
         self._commit_scope = commit_scope
         self._close_scope = close_scope
         self._exceptions_at_open = _list_exceptions()
+        self._earlier_job_errors: list[BaseException] = []
+        self._has_writes = False
         self._has_ended = False
         self._process_id = os.getpid()
         self._stream = compr[compression](writer, mode="w")
@@ -113,12 +126,24 @@ class WritableFile(DiscardableFile):
         _files[self._id] = self
         install_thread_hooks()
 
+    def __enter__(self) -> Self:
+        """A job that writes the whole file in `with` is independent of the jobs before it."""
+        if not self._has_writes:
+            failures = _write_failures.get_items()
+            self._earlier_job_errors = [
+                item.error
+                for item in failures
+                if item.file_id == self._id and item.is_from_callback
+            ]
+        return super().__enter__()
+
     def tell(self) -> int:
         return self._position
 
     def write(self, data: BufferLike) -> int:
         view = memoryview(get_buffer(data))
         self._require_not_discarded()
+        self._has_writes = True
         try:
             self._stream.write(view)
         except BaseException:
@@ -137,7 +162,12 @@ class WritableFile(DiscardableFile):
         """Return an exception since the `open`, among `exceptions` or of the caller's submitter."""
         earlier_ids = set(map(id, self._exceptions_at_open))
         errors = [error for error in exceptions if id(error) not in earlier_ids]
-        errors += [item.error for item in _write_failures.get_items() if item.file_id == self._id]
+        ignored_ids = set(map(id, self._earlier_job_errors if self._has_writes else ()))
+        errors += [
+            item.error
+            for item in _write_failures.get_items()
+            if item.file_id == self._id and id(item.error) not in ignored_ids
+        ]
         return errors[0] if errors else None
 
     @call_natively
