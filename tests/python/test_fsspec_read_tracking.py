@@ -493,3 +493,30 @@ def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monke
     monkeypatch.setattr(client_type, "list_versions", record_listing)
     file_system.rm(f"{url}/input", recursive=True)
     assert len(listed_datasets) == 1
+
+
+@pytest.mark.parametrize(
+    "attempt_count",
+    [
+        2,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the value may derive from the read"
+            ),
+        ),
+    ],
+)
+def test_constant_assignment_after_gathered_assignments(url, attempt_count):
+    array = zarr.create_array(f"{url}/array", shape=(4,), chunks=(2,), dtype="uint8")
+
+    async def assign_elements(async_array):
+        await async_array.setitem(slice(None), 1)
+        await async_array.getitem(slice(None))
+        await asyncio.gather(async_array.setitem(0, 2), async_array.setitem(2, 2))
+        for _ in range(attempt_count):
+            with suppress_refusal():
+                await async_array.setitem(1, 3)
+
+    asyncio.run(assign_elements(array.async_array))
+    assert array[:].tolist() == [2, 3, 2, 1]

@@ -4,10 +4,12 @@ import contextlib
 import copy
 import gc
 import gzip
+import io
 import itertools
 import multiprocessing
 import os
 import pickle
+import zipfile
 from pathlib import Path
 
 import fsspec
@@ -334,3 +336,26 @@ def test_simple_cache_instances_keep_separate_copies(
     os.utime(local_paths[0], (0, 0))
     assert read_url(url, simplecache=options) == b"new"
     assert [path.exists() for path in local_paths] == [False, True]
+
+
+@pytest.mark.parametrize(
+    "layers",
+    [
+        "zip://member::simplecache",
+        pytest.param(
+            "simplecache::zip://member",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the cache's target is not Tidepool"
+            ),
+        ),
+    ],
+)
+def test_simple_cache_detects_a_changed_archive(dataset, publish_objects, tmp_path, layers):
+    url, options = f"{layers}::tidepool://{dataset}/a.zip", {"cache_storage": str(tmp_path)}
+    contents = []
+    for content in (b"old", b"new"):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+            archive.writestr("member", content)
+        publish_objects({"a.zip": buffer.getvalue()})
+        contents.append(read_url(url, simplecache=options))
+    assert contents == [b"old", b"new"]
