@@ -1,0 +1,10 @@
+# A `simplecache::` layer returned another layer's version
+
+- **Found by** the model-run tester `thooks`.
+- **Symptom.** Two layers with different versions and one directory returned each other's bytes in about 6% of concurrent
+  reads.
+- **Cause.** The local name depended only on the path, so one layer replaced the copy between the other's check and `open`.
+- **Fix.** With the default mapper, each path has a directory with one copy for each ETag. A read removes the other copies
+  that have been unused for 60 s. `same_names=True` and custom mappers prescribe the name, and are still open.
+- **Cost.** Disk space for the contents that were in use during the minute before a file's last read.
+- **Test.** `test_simple_cache_instances_keep_separate_copies` in `test_fsspec_versions.py`.
