@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -434,3 +435,43 @@ def test_loader_that_only_hooks_read_advances(version, epochs, tmp_path):
     model.on_train_batch_end = lambda *_: batches.extend(take_batches(other, 1))
     create_trainer(tmp_path, max_steps=3).fit(model, training)
     assert batches + take_batches(other) == epochs[0]
+
+
+def read_example_in_thread(loader):
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(take_batches, loader, 1).result()
+
+
+def read_example_in_loops_package(loader):
+    eval("next(iter(loader))", {"__name__": "project.loops.examples", "loader": loader})
+
+
+def read_example_through_new_loader(loader):
+    take_batches(DataLoader(loader.dataset, 2), 1)
+
+
+def read_example_and_whole_pass(loader):
+    take_batches(loader, 1)
+    assert len(take_batches(loader)) == len(loader)
+
+
+@pytest.mark.parametrize(
+    ("hook", "read_example"),
+    [
+        ("on_train_epoch_start", read_example_in_loops_package),
+        ("on_train_start", read_example_through_new_loader),
+        ("on_train_epoch_start", read_example_and_whole_pass),
+        pytest.param(
+            "on_train_epoch_start",
+            read_example_in_thread,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the thread's stack shows no hook"
+            ),
+        ),
+    ],
+)
+def test_indirect_example_batch_consumes_nothing(version, epochs, tmp_path, hook, read_example):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    setattr(model, hook, lambda: read_example(loader))
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]

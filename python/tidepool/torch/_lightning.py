@@ -16,6 +16,7 @@ from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
 from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
 
+_LOOP_PACKAGES = ("lightning.pytorch.loops.", "pytorch_lightning.loops.")
 _HOOK_CALLERS = (
     "_call_callback_hooks",
     "_call_lightning_module_hook",
@@ -97,7 +98,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         snapshot = _snapshots.pop(self._sampler.get_progress(), None)
         if snapshot and not self._sampler.get_progress().is_explicit:
             self._is_evaluating = snapshot.is_evaluating
-            vars(self._sampler.acquire_progress()).update(vars(snapshot.progress))
+            vars(self._sampler.acquire_progress(is_replaced=True)).update(vars(snapshot.progress))
 
     def prepare_pass(self) -> None:
         self._requires_callback = False
@@ -106,7 +107,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
         is_inspection = _is_called_by_hook()
-        if self.has_callback and not is_inspection:
+        if self.has_callback:
             self.rewind_inspection()
         previous = copy.copy(self._sampler.get_progress())
         is_restored = previous.is_restored
@@ -251,7 +252,7 @@ def _find_fabric_wrapper_id() -> int | None:
 def _is_called_by_hook() -> bool:
     """Return whether the innermost caller in Lightning's trainer or loops runs a user's hook."""
     for frame, _ in traceback.walk_stack(None):
-        if ".loops." in frame.f_globals.get("__name__", ""):
+        if frame.f_globals.get("__name__", "").startswith(_LOOP_PACKAGES):
             return False  # A tuner runs loops within a hook.
         if frame.f_code.co_name in _HOOK_CALLERS:
             return True
