@@ -10,4 +10,4 @@
 - **Cost:** Up to 10 s for a recovery into another etcd, and writes to etcd during an outage. A staging copy's recovery costs
   its original one read of the roster for each metadata node.
 - **Tests:** test_recover_refuses_a_source_that_its_running_cluster_cannot_reach,
-  test_isolated_cluster_lists_no_stale_versions_after_a_takeover.
+  test_isolated_cluster_lists_no_stale_versions_after_a_takeover, and the expected failure IsolatedClusterListsNoStaleVersionAfterATakeover.

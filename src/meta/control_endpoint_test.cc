@@ -263,7 +263,20 @@ TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedIts
   EXPECT_THAT(report.error().message, HasSubstr("another cluster has written"));
 }
 
-TEST_F(ControlEndpointTest, BackupOfALostEndpointCanBeRestoredAfterTheRecovery) {
+TEST_F(ControlEndpointTest, RecoveryReplacesTheCorruptRosterOfAnyEndpoint) {
+  StopMetas();
+  const std::string path = Require(ListSourceKeys(*source, GetEndpointKey(1, "roster/"))).back();
+  Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
+  StartMetas();
+  Require(second.Recover());
+  EXPECT_EQ(Publish("e"), 5);
+}
+
+class LostEndpointTest : public ControlEndpointTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(EarlierRecoveryCount, LostEndpointTest, testing::Values(0, 2));
+
+TEST_P(LostEndpointTest, BackupOfALostEndpointCanBeRestoredAfterTheRecovery) {
+  for (int count = 0; count < GetParam(); ++count) Require(second.Recover());
   StopMetas();
   SourceStore& store = *endpoints[1].store;
   std::map<std::string, Buffer> backup;
@@ -278,6 +291,7 @@ TEST_F(ControlEndpointTest, BackupOfALostEndpointCanBeRestoredAfterTheRecovery) 
     std::ignore = Run(store.Put(key, {content}, {.if_absent = true}));
   EXPECT_THAT(Run(second.CollectGarbage(false)), IsOk());
   ExpectWholeCatalog();
+  EXPECT_EQ(Publish("e"), 5);
 }
 
 TEST_F(ControlEndpointTest, RecoveryRefusesTheSlowSourceOfARunningCluster) {

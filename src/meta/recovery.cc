@@ -263,12 +263,17 @@ Task<Result<bool>> IsCatalogCurrent(const Takeover& takeover, const CatalogEntry
     if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
     if (*unlogged_count <= epoch.unlogged_revision_count) co_return true;
   }
-  const Result<StampPosition> stamp = co_await ReadCatalogStamp(takeover.catalog);
+  if (DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord{}).epoch.number >
+      epoch.number)
+    co_return true;
+  const Result<std::string> stamp = co_await ReadCatalogStamp(takeover.catalog);
   if (!stamp) co_return std::unexpected(stamp.error());
-  if (stamp->sequence == 0) co_return false;
-  co_return (
-      co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, stamp->epoch_id))
-      .transform([&](uint64_t sequence) { return sequence < stamp->sequence; });
+  if (stamp->empty()) co_return false;
+  // A refused change leaves a later stamp on an old disk, so only this exact one counts.
+  const Status found =
+      co_await FindStampOrSuccessor(takeover.source, kControlEndpointIndex, *stamp);
+  if (GetErrorCode(found) == ErrorCode::kNotFound) co_return true;
+  co_return found.transform([] { return false; });
 }
 
 // A restored roster lacks the holders of later pins. Those of an older catalog may have ended.

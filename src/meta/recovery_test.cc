@@ -260,6 +260,17 @@ TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
   EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
 }
 
+// Expected to fail: see "Known issues" in README.md. No recovery reaches another simulated etcd.
+TEST_F(TwoClusterTest, IsolatedClusterListsNoStaleVersionAfterATakeover) {
+  ASSERT_THAT(ListVersionNumbers(), ElementsAre(1));
+  for (MetaNode& node : metas) node.breakpoint.is_source_silent = true;
+  Require(other_client.Recover());
+  Require(other_client.DeleteVersion(kDataset, 1));
+  const auto versions = Run(second.ListVersions(kDataset));
+  const bool is_stale = versions && !versions->empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
 TEST_F(TwoClusterTest, CopyOfARunningCatalogAtOtherEndpointsNeverServes) {
   config.etcd.endpoints = {"other:2379"};
   other_etcd.Restart(etcd.data);

@@ -151,8 +151,10 @@ Task<Status> RosterStore::RefreshOrRepair() {
     if (roster) repaired = *std::move(roster);
   }
   repaired.number = number + 1;
-  repaired.sessions[kUnknownHoldersName] = {
-      .id = kUnknownHoldersName, .host = kUnknownHoldersName, .change_number = repaired.number};
+  if (prefix_ == kRosterPrefix) {
+    repaired.sessions[kUnknownHoldersName] = {
+        .id = kUnknownHoldersName, .host = kUnknownHoldersName, .change_number = repaired.number};
+  }
   if (Status status = co_await WriteRoster(std::move(repaired)); !status) co_return status;
   co_return co_await Refresh();
 }

@@ -328,6 +328,22 @@ TEST_P(RestoredRosterTest, KeepsAPinThatIsNewerThanTheBackup) {
   EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
 }
 
+TEST_F(SourceIdentityTest, RestoreOfAnEarlierEpochKeepsPinsAfterARefusedCommit) {
+  Publish("a");
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Require(second.Recover());
+  Publish("b");
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset, 1}));
+  simulator.network().Block("laptop", "*");
+  const DraftInfo draft = PrepareDraft("c");
+  GetDisk() = backup;
+  const Result<VersionInfo> refused = Commit(draft);
+  ASSERT_TRUE(!refused && refused.error().IsRetryable());
+  Require(second.Recover());
+  Delete(1);
+  EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
+}
+
 TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {
   Publish("a");
   SimInode::Entries disk = CopyEntries(GetDisk());

@@ -11,6 +11,19 @@
 #include "source/source_identity.h"
 
 namespace tidepool {
+namespace {
+
+// Returns true only if the source shows `epoch_id` to be that of a predecessor of `epoch`.
+Task<bool> IsEarlierEpoch(SourceStore& source, std::string epoch_id, EpochRecord epoch) {
+  if (epoch_id.empty() || epoch_id == epoch.id) co_return false;
+  for (uint64_t number = epoch.number - 1; number > 0; --number) {
+    const auto earlier = co_await ReadSourceRecord<EpochRecord>(source, GetEpochPath(number));
+    if (earlier && earlier->id == epoch_id) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace
 
 SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCatalog& catalog,
                            DatasetCache& cache, SourceStore& source)
@@ -121,8 +134,14 @@ Task<Status> SourceStamps::PollEndpointRoster(size_t endpoint_index, const EtcdC
   Status status;
   if (roster.current().number == 0) status = co_await CheckEndpointStamp(endpoint_index);
   if (status) status = co_await roster.Refresh();
-  if (status && roster.current().header.round_epoch_id.empty())
+  if (!status) co_return status;
+  // The restore of a lost disk's backup brings back the roster of an earlier epoch.
+  const std::string owner_id = roster.current().header.round_epoch_id;
+  const bool is_restored = co_await IsEarlierEpoch(source_, owner_id, catalog_.epoch());
+  if ((owner_id.empty() || is_restored) && roster.current().header.round_epoch_id == owner_id) {
+    described_indexes_.erase(endpoint_index);
     status = co_await ClaimEndpoint(roster);
+  }
   if (status) status = co_await RefuseTakeover(runtime_.random(), catalog_, roster, etcd);
   // Only once, because the metadata nodes may spell the addresses differently.
   if (!status || described_indexes_.contains(endpoint_index)) co_return status;
@@ -320,10 +339,10 @@ Task<Status> SourceStamps::ReplaceOldStamps(size_t endpoint_index, SourceIdentit
   co_return {};
 }
 
-Task<Result<StampPosition>> ReadCatalogStamp(Catalog& catalog) {
+Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog) {
   co_return (co_await catalog.ReadEntry(kSourceIdentityKey))
       .transform([](const CatalogEntry& entry) {
-        return ParseStamp(ParseSourceIdentity(entry.value).value_or(SourceIdentity{}).stamp);
+        return ParseSourceIdentity(entry.value).value_or(SourceIdentity{}).stamp;
       });
 }
 

@@ -82,8 +82,8 @@ class SourceStamps {
   Batcher<std::monostate, void> batcher_;
 };
 
-// The sequence is 0 if the catalog names no stamp.
-Task<Result<StampPosition>> ReadCatalogStamp(Catalog& catalog);
+// Returns an empty string if the catalog names no stamp.
+Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog);
 // Returns 0 if the endpoint has no stamp of `epoch_id`.
 Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
                                              std::string epoch_id);

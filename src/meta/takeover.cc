@@ -79,10 +79,10 @@ Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_in
       co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, epoch_id);
   if (!control_sequence) co_return std::unexpected(control_sequence.error());
   if (*sequence <= *control_sequence + 1) co_return false;
-  co_return (co_await ReadCatalogStamp(takeover.catalog))
-      .transform([&](const StampPosition& known) {
-        return known.epoch_id != epoch_id || *sequence > known.sequence + 1;
-      });
+  co_return (co_await ReadCatalogStamp(takeover.catalog)).transform([&](const std::string& stamp) {
+    const StampPosition known = ParseStamp(stamp);
+    return known.epoch_id != epoch_id || *sequence > known.sequence + 1;
+  });
 }
 
 Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool allows_move) {
@@ -122,7 +122,7 @@ Task<Status> Takeover::RequestEndpoints(bool is_serving) const {
   const size_t endpoint_count = config.source.CountEndpoints();
   const auto request_endpoint = [&](size_t index) -> Task<Status> {
     RosterStore roster(source, {}, index);
-    Status status = co_await roster.Refresh();
+    Status status = co_await roster.RefreshOrRepair();
     const std::string owner_id =
         index == kControlEndpointIndex ? epoch.id : roster.current().header.round_epoch_id;
     if (!status || owner_id.empty() || (is_serving && owner_id == epoch.id)) co_return status;

@@ -156,30 +156,15 @@ def test_recover_refuses_a_source_that_its_running_cluster_cannot_reach(clusters
     assert new.list_versions("tokens") == [1]
 
 
-@pytest.mark.parametrize(
-    "paused_roles",
-    [
-        ["meta"],
-        pytest.param(
-            ["meta", "etcd"],
-            marks=pytest.mark.xfail(
-                strict=False,  # An election makes the old metadata nodes wait for the source.
-                raises=AssertionError,
-                reason="nothing informs a cluster whose etcd and source are both unreachable",
-            ),
-        ),
-    ],
-    ids="+".join,
-)
 def test_isolated_cluster_lists_no_stale_versions_after_a_takeover(
-    clusters_of_one_source, paused_roles, tmp_path
+    clusters_of_one_source, tmp_path
 ):
     old, new = clusters_of_one_source
-    for process in old.get_processes(*paused_roles):
+    for process in old.get_processes("meta"):
         process.pause()
     new.run("recover")
     new.publish("tokens", {"shard": b"2"})
-    for process in old.get_processes(*paused_roles):
+    for process in old.get_processes("meta"):
         process.resume()
     config = write_client_config(tmp_path, old.get_processes("meta"), 'metadata_timeout = "5s"')
 
