@@ -62,6 +62,20 @@ TEST_P(OverloadTest, ClientReadsHitsPastItsJobsFullWindowWhileTheSourceIsStopped
   faults_.CancelAll();
 }
 
+TEST_P(OverloadTest, ClientReadsHitsPastItsOwnFullWindowWhileTheSourceIsStopped) {
+  StartCluster(8 * kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  const std::vector<ChunkPtr> uncached = cluster_->AddDataset(64 * kMiB);
+  network().Block("source", "*");
+  StartReads(GetReader(), uncached);
+  RunFor(5s);
+  for (const ChunkPtr& chunk : chunks_) {
+    EXPECT_TRUE(RunTask(
+        WithTimeout(cluster_->clock(), 500ms, cluster_->Read(GetReader(), chunk, 0, kChunkSize))));
+  }
+  faults_.CancelAll();
+}
+
 TEST_P(OverloadTest, NodeStopsFetchingForAPausedClient) {
   StartCluster(96 * kMiB, {.host_count = 1,
                            .link_rates = {kGiB},

@@ -56,6 +56,11 @@ class FairQueue::Request {
     waiter_.Wake();
   }
 
+  Task<> WithdrawAfter(Task<> task) {
+    co_await task;
+    if (!is_granted_) waiter_.Wake();
+  }
+
   Task<Permit> WaitForGrant() {
     if (!is_granted_) co_await waiter_;
     co_return std::move(permit_);
@@ -100,7 +105,8 @@ void FairQueue::Releaser::operator()(FairQueue* queue) const {
   queue->GrantRequests();
 }
 
-Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand* demanded) {
+Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand* demanded,
+                                           std::function<Task<>()> wait_for_withdrawal) {
   const bool is_early = urgency.IsEarly(clock_.Now());
   if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id, is_early)) {
     co_return Grant(urgency.job_id, cost, urgency.batch_id, is_early);
@@ -108,10 +114,11 @@ Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand*
   if (demanded != nullptr && demanded->is_set()) urgency.RaiseToDemand(demanded->deadline());
   Request request(*this, urgency, cost);
   GrantRequests();
-  TaskGroup promotion;
+  TaskGroup tasks;
   if (demanded != nullptr) {
-    promotion.Spawn(demanded->ForwardAdvances(std::bind_front(&Request::RaiseToDemand, &request)));
+    tasks.Spawn(demanded->ForwardAdvances(std::bind_front(&Request::RaiseToDemand, &request)));
   }
+  if (wait_for_withdrawal) tasks.Spawn(request.WithdrawAfter(wait_for_withdrawal()));
   co_return co_await request.WaitForGrant();
 }
 

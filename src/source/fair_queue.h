@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -43,8 +44,10 @@ class FairQueue {
 
   // A `cost` above the capacity is granted when no permit exists, and the rest of a batch up to
   // twice the capacity. Setting the optional `demanded`
-  // raises the waiting request to a demand read.
-  Task<Permit> Acquire(Urgency urgency, size_t cost = 1, Demand* demanded = nullptr);
+  // raises the waiting request to a demand read. The optional `wait_for_withdrawal` runs while the
+  // request waits. If it ends first, the result is null.
+  Task<Permit> Acquire(Urgency urgency, size_t cost = 1, Demand* demanded = nullptr,
+                       std::function<Task<>()> wait_for_withdrawal = {});
   void SetCapacity(size_t capacity);
 
   [[nodiscard]] size_t used_cost() const { return used_cost_; }

@@ -5,6 +5,7 @@ import socket
 
 import pytest
 
+import tidepool
 from tests.support.cluster import wait_until
 from tests.support.minio import ACCESS_KEY, SECRET_KEY
 from tests.support.trees import MIB, make_bytes, write_tree
@@ -37,6 +38,27 @@ def test_a_read_waits_for_a_stopped_source(start_cluster, interrupt, restore):
     assert any(b"retrying source requests" in line for line in reader.stderr)
     getattr(source, restore)()
     assert reader.communicate()[0] == CONTENT
+
+
+@pytest.mark.parametrize(("interrupt", "restore"), [("kill", "start"), ("pause", "resume")])
+def test_reads_that_wait_for_a_stopped_source_do_not_block_cached_reads_of_their_version(
+    start_cluster, interrupt, restore
+):
+    cluster = start_cluster()
+    uncached_content = make_bytes(48 * MIB)[::-1]  # Exceeds the job's initial read window.
+    cluster.publish("tokens", {"cached": CONTENT, "uncached": uncached_content})
+    source = cluster.processes["source"]
+    with tidepool.Client(cluster.get_client_config(0)).open("tokens") as version:
+        version.warm("cached")
+        assert version.count_cached_bytes("cached") == len(CONTENT)
+        assert version.count_cached_bytes("uncached") == 0  # Also loads the checksum tables.
+        getattr(source, interrupt)()
+        waiting_read = version.start_read("uncached")
+        cached_content = version.read("cached", timeout=30)
+        assert not waiting_read.is_done()
+        getattr(source, restore)()
+        assert cached_content == CONTENT
+        assert waiting_read.wait() == uncached_content
 
 
 def test_a_reader_keeps_its_handshake_with_a_paused_source(start_cluster):

@@ -11,21 +11,40 @@ namespace {
 constexpr Duration kGrowthLatency = 200ms;
 constexpr Duration kShrinkLatency = 400ms;
 constexpr uint64_t kMinJobSize = uint64_t{2} * kMaxStripeSize;
+constexpr Duration kStallCheckInterval = 250ms;
+// A query is repeated because a cache may have been unreachable.
+constexpr Duration kMinQueryInterval = 2s;
+constexpr Duration kMaxQueryInterval = 1min;
 }  // namespace
 
 ReadWindow::ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size)
     : clock_(clock),
       max_job_size_(std::min(max_job_size, total_size / 2)),
       min_job_size_(std::min({max_job_size / 4, max_job_size_, kMinJobSize})),
-      total_(clock, total_size, FairQueue::Sharing::kReserveShares) {}
+      total_(clock, total_size, FairQueue::Sharing::kReserveShares),
+      hits_(clock, min_job_size_ / 2, FairQueue::Sharing::kReserveShares) {}
 
 Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_count,
-                                               Demand& demanded) {
+                                               Demand& demanded, const HitCheck& hit_check) {
   byte_count = std::max(byte_count, kMinRequestCost);
   Slot slot{.job = GetJobWindow(urgency.job_id), .byte_count = byte_count};
-  FairQueue& queue = urgency.priority == Priority::kDemand ? slot.job->reads : slot.job->prefetches;
-  slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded);
-  slot.total_permit = co_await total_.Acquire(urgency, byte_count, &demanded);
+  const bool is_demand = urgency.priority == Priority::kDemand;
+  const auto wait_for_hit = [&] { return WaitForBlockedHit(*slot.job, urgency, hit_check); };
+  std::function<Task<>()> wait_for_withdrawal;
+  if (is_demand) wait_for_withdrawal = std::cref(wait_for_hit);
+  FairQueue& queue = is_demand ? slot.job->reads : slot.job->prefetches;
+  slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
+  if (slot.job_permit) {
+    slot.total_permit =
+        co_await total_.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
+  }
+  if (!slot.total_permit) {
+    slot.job_permit.reset();
+    slot.job.reset();
+    slot.total_permit = co_await hits_.Acquire(urgency, byte_count, &demanded);
+    co_return slot;
+  }
+  if (is_demand) slot.job->grant_time = clock_.Now();
   slot.ticket = slot.job->pacer.RecordStart();
   co_return slot;
 }
@@ -38,6 +57,21 @@ void ReadWindow::RecordCompletion(const Slot& slot) {
   if (latency > kShrinkLatency) job.size -= std::min(slot.byte_count, job.size - min_job_size_);
   job.reads.SetCapacity(job.size);
   job.prefetches.SetCapacity(job.size / 2);
+}
+
+Task<> ReadWindow::WaitForBlockedHit(JobWindow& job, Urgency urgency, const HitCheck& hit_check) {
+  co_await clock_.SleepUntil(job.grant_time + kWindowStallTimeout);
+  for (Duration interval = kMinQueryInterval;;
+       interval = std::min(2 * interval, kMaxQueryInterval)) {
+    // Only the holders of a permit poll, however long the backlog is.
+    FairQueue::Permit permit = co_await job.queries.Acquire(urgency);
+    while (clock_.Now() < job.grant_time + kWindowStallTimeout || !hit_check.is_source_silent()) {
+      co_await clock_.Sleep(kStallCheckInterval);
+    }
+    if (co_await hit_check.query_caches()) co_return;
+    permit.reset();
+    co_await clock_.Sleep(interval);
+  }
 }
 
 std::shared_ptr<ReadWindow::JobWindow> ReadWindow::GetJobWindow(uint64_t job_id) {

@@ -1,8 +1,14 @@
 #include "read/serve/local_reader.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/scope/scope_exit.hpp>
 #include <utility>
+
+#include "base/serialization.h"
+#include "read/fetch/source_reader.h"
+#include "read/stall/stall_detector.h"
+#include "rpc/rpc_client.h"
 
 namespace tidepool {
 
@@ -110,10 +116,14 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchWithinWindow(Subscription& subs
   ReadWindow::Slot slot;
   TaskGroup pacing;
   if (missing_bytes > 0) {
+    const ReadWindow::HitCheck hit_check{
+        .is_source_silent = [&] { return IsSourceSilent(subscription.chunk()); },
+        .query_caches = [&] { return QueryCaches(subscription); }};
     slot = co_await dependencies_.flow.read_window.AcquireSlot(
-        subscription.urgency(), missing_bytes, subscription.demanded());
+        subscription.urgency(), missing_bytes, subscription.demanded(), hit_check);
     // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
-    if (dependencies_.cache != nullptr && subscription.urgency().priority == Priority::kDemand &&
+    if (slot.job && dependencies_.cache != nullptr &&
+        subscription.urgency().priority == Priority::kDemand &&
         !dependencies_.routing.IsHerd(subscription.chunk())) {
       co_await PaceFetch(subscription, slot, pacing);
     }
@@ -127,6 +137,34 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchWithinWindow(Subscription& subs
   if (slot.job) dependencies_.flow.read_window.RecordCompletion(slot);
   pacing.CancelAll();  // Its permit must not outlive the job's window.
   co_return slot;
+}
+
+bool LocalReader::IsSourceSilent(const Chunk& chunk) const {
+  return dependencies_.flow.source_reads.used_cost() > 0 &&
+         dependencies_.source.GetLastResponseTime(chunk) < clock_.Now() - kWindowStallTimeout;
+}
+
+Task<bool> LocalReader::QueryCaches(const Subscription& subscription) {
+  const Chunk& chunk = subscription.chunk();
+  const Router& router = dependencies_.routing.router();
+  const std::array hops{router.FindHostNodeHop(chunk), router.FindOwnerHop(chunk, NodeRole::kHost),
+                        router.FindOwnerHop(chunk, NodeRole::kRegional)};
+  BlockMask uncached = subscription.GetMissingBlocks() & ~subscription.transfer()->GetFlashBlocks();
+  for (const std::optional<Hop>& hop : hops) {
+    if (uncached == 0) break;
+    if (!hop || dependencies_.stalls.health().IsSuspected(hop->address)) continue;
+    ClientCall call = dependencies_.rpc.StartCall(hop->address, kGetResidencyMethod,
+                                                  {Serialize(EncodeChunk(chunk))});
+    const auto reply = co_await WithTimeout(clock_, kWindowStallTimeout, call.Receive());
+    // Otherwise, each query of a backlog would wait for the timeout of a silent node.
+    if (!reply && reply.error().IsRetryable()) dependencies_.stalls.health().Suspect(hop->address);
+    const std::optional<Message> message = reply.value_or(std::nullopt);
+    if (!message) continue;
+    if (const auto fields = Deserialize<wire::ResidencyReplyT>(message->header.span())) {
+      uncached &= ~fields->blocks;
+    }
+  }
+  co_return uncached == 0;
 }
 
 Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot,

@@ -36,6 +36,10 @@ class LocalReader {
   Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
                                      Urgency urgency, bool is_early);
   Task<Result<ReadWindow::Slot>> FetchWithinWindow(Subscription& subscription);
+  // Returns whether this engine has source reads, and the source of `chunk` has stalled.
+  [[nodiscard]] bool IsSourceSilent(const Chunk& chunk) const;
+  // Returns whether the caches on the route of `subscription` have all of its missing blocks.
+  Task<bool> QueryCaches(const Subscription& subscription);
   // Waits for the turn of `slot`, and spawns in `tasks` the release of its permit.
   Task<> PaceFetch(const Subscription& subscription, ReadWindow::Slot& slot, TaskGroup& tasks);
   [[nodiscard]] bool ShouldRecordActivity(const Subscription& subscription) const;
