@@ -252,6 +252,30 @@ TEST_P(FailoverTest, AbandonsNoNodeInBulkWhenTheSourcesOwnLinkIsSlow) {
   EXPECT_LT(ExpectSuccess(RunRestore(*cluster_, chunks_, {.slice_count = 8})), 32s * 5 / 4);
 }
 
+TEST_P(FailoverTest, DuplicatesNoReadOnceACongestedS3LinkHasBeenMeasured) {
+  StartCluster(32 * kMiB, {.host_count = 1,
+                           .memory_size = 128 * kMiB,
+                           .nodes_use_s3 = true,
+                           .source_limits = {},
+                           .network = {.segment_size = 4 * kKiB}});
+  const auto read_chunk = [&](size_t index) {
+    ExpectSuccess(cluster_->Read(GetReader(), chunks_[index]));
+  };
+  // The host's node measures the idle link, and then the slow one.
+  network().Block("regional-0", "*");
+  read_chunk(0);
+  cluster_->source_machine().link().uplink.set_rate(256 * kKiB);
+  read_chunk(1);
+  network().Unblock("regional-0", "*");
+  cluster_->simulator().RunFor(5s);
+
+  const Counter& request_count = cluster_->source_limiter().counters().read_request_count;
+  const uint64_t initial_count = request_count.value();
+  read_chunk(2);
+  EXPECT_GE(cluster_->regional().node_stats.source_received_bytes.value(), kChunkSize);
+  EXPECT_EQ(request_count.value() - initial_count, 1);
+}
+
 // The connection never stalls, because it delivers the blocks of one request after another.
 TEST_P(FailoverTest, AbandonsASlowRegionalNodeWithManyQueuedRequests) {
   for (const double rate : {0.5 * kMiB, 1.0 * kMiB, 2.0 * kMiB}) {

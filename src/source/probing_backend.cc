@@ -37,6 +37,7 @@ class ProbingBackend final : public SourceBackend {
     return backend_->Delete(std::move(key));
   }
   [[nodiscard]] bool IsLinkSlow() const override { return backend_->IsLinkSlow(); }
+  [[nodiscard]] bool IsLinkCongested() const override { return backend_->IsLinkCongested(); }
 
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return backend_->GetLastResponseTime();

@@ -178,6 +178,8 @@ class S3Backend final : public SourceBackend {
     return slow_link_.IsLinkSlow(GetBaseLatency(), runtime_.clock().Now());
   }
 
+  [[nodiscard]] bool IsLinkCongested() const override { return IsLinkSlow() && IsCongested(); }
+
   [[nodiscard]] TimePoint GetLastResponseTime() const override {
     return std::min(runtime_.clock().Now(),
                     std::max(client_.last_receive_time(), window_.congestion_end_time()));

@@ -64,6 +64,8 @@ class SourceBackend {
   virtual void SetAddress(const Address& /*address*/) {}
   // Returns whether responses arrive slowly once they have started.
   [[nodiscard]] virtual bool IsLinkSlow() const { return false; }
+  // See SourceStore::IsLinkCongested.
+  [[nodiscard]] virtual bool IsLinkCongested() const { return false; }
 };
 
 }  // namespace tidepool

@@ -165,6 +165,11 @@ class RetryingSourceStore final : public SourceStore {
     return target && (target->backend().IsLinkSlow() || target->endpoint->reads.is_failing());
   }
 
+  [[nodiscard]] bool IsLinkCongested(const BlobLocation& blob) const override {
+    const auto target = FindTarget(blob);
+    return target && target->backend().IsLinkCongested();
+  }
+
   [[nodiscard]] TimePoint GetLastResponseTime(const BlobLocation& blob) const override {
     const auto target = FindTarget(blob);
     return target ? target->backend().GetLastResponseTime() : TimePoint();

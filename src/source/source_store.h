@@ -156,6 +156,10 @@ class SourceStore {
   // it failed with a retryable error. Another host may then read it faster.
   [[nodiscard]] virtual bool IsDegraded(const BlobLocation& /*blob*/) const { return false; }
 
+  // Returns whether `blob` is in an S3 store whose bodies arrive slowly and exceed their
+  // DelayTarget.
+  [[nodiscard]] virtual bool IsLinkCongested(const BlobLocation& /*blob*/) const { return false; }
+
   // Any thread may read the values.
   [[nodiscard]] virtual const SourceStatistics& statistics() const = 0;
 };

@@ -37,6 +37,9 @@ class SourceReader {
     return store_.GetLastResponseTime(chunk.blob);
   }
   [[nodiscard]] bool IsDegraded(const Chunk& chunk) const { return store_.IsDegraded(chunk.blob); }
+  [[nodiscard]] bool IsLinkCongested(const Chunk& chunk) const {
+    return store_.IsLinkCongested(chunk.blob);
+  }
 
   // Returns whether a fetch that has timed out may read a block now. One fetch of an engine may in
   // each interval at which its waiters expect progress.

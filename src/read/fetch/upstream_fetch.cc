@@ -417,6 +417,8 @@ TimePoint UpstreamFetch::CheckDegradedNode(TimePoint now) {
   const TimePoint failover_time =
       attempt.start_time + (IsRestore() ? kDegradedNodeRestoreTimeout : kDegradedNodeTimeout);
   if (now < failover_time) return failover_time;
+  // If this engine's own source reads are slow too, a duplicate would only take capacity from them.
+  if (dependencies_.source.IsLinkCongested(transfer_->chunk())) return now + kPollInterval;
   FailoverWindow& window = dependencies_.stalls.failover_window();
   if (!window.CanStart(now)) return now + kPollInterval;
   attempt.failover.emplace(window, now, now - attempt.start_time);

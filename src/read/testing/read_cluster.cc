@@ -27,6 +27,17 @@ std::unique_ptr<SourceStore> OpenSource(Runtime& runtime, const Address& address
       .value();
 }
 
+std::unique_ptr<SourceStore> OpenNodeSource(Runtime& runtime, const ReadClusterOptions& options,
+                                            NodeRole role) {
+  if (!options.nodes_use_s3) {
+    return OpenSource(runtime, role == NodeRole::kRegional ? options.regional_source_address : "");
+  }
+  const S3Config s3{.endpoint = std::format("http://{}", kSourceAddress),
+                    .access_key_id = "key",
+                    .secret_access_key = "secret"};
+  return OpenSourceStore(runtime, {.url = "s3://tidepool", .s3 = s3}, GetSecurity()).value();
+}
+
 Task<bool> ReadSharedMemory(ArenaView arena, ChunkPtr chunk, uint32_t offset,
                             MutableByteView output) {
   co_return arena.Read(*chunk, offset, output) == output.size();
@@ -52,8 +63,7 @@ EngineProcess::EngineProcess(SimProcess& process, const ReadClusterOptions& opti
                              const Member& member, ReadStats& stats, std::shared_ptr<Arena> arena)
     : process(process),
       rpc(process, GetSecurity()),
-      source(OpenSource(process,
-                        member.role == NodeRole::kRegional ? options.regional_source_address : "")),
+      source(OpenNodeSource(process, options, member.role)),
       cache(CreateCache(process, options, member.role, std::move(arena))),
       engine(process, options.engine,
              {.rpc = rpc,

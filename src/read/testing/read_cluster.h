@@ -29,6 +29,7 @@ struct ReadClusterOptions {
   uint64_t regional_size = 64 * kMiB;
   double regional_rate = 600 * kMiB;
   Address regional_source_address;  // If set, regional nodes read this server instead.
+  bool nodes_use_s3 = false;        // Nodes then read the source through its S3 interface.
   SourceLimits source_limits = {
       .read_rate = 200 * kMiB, .latency_median = 10ms, .latency_p99 = 40ms};
   ReadEngineConfig engine;
