@@ -78,6 +78,4 @@ Each seed ran once.
 
 ## What remains
 
-- The two failures on the link that were examined were reads of 1.3 and 1.5 MB through the mount. The background job nearly fills the
-  link by itself, so such a read probably gets only one connection's share. That was not traced.
-- Nothing divides a job's rate between nodes, so hosts' shares still depend on which nodes own their chunks.
+[Later traces](bug-s3-overload-duplicates-reads.md#what-remains) show the causes of both failures.

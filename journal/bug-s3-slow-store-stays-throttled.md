@@ -10,8 +10,10 @@
   full rate 2 to 3 minutes after the step. A target that leads to no large window expires, and the next measurement is longer.
 - **Rejected:** The second rule without a check of the intervals between completions. With 16 hosts at a store that serves one
   request at a time, factors from 1.02 to 1.1 raised the low-rate job's worst latency from 3.0 s to between 3.2 and 4.1 s.
-- **Cost:** A shared queue can be about 5% longer after its first minute.
+- **Cost:** With 16 simulated hosts, a shared queue settles at a mean of 24.5 requests within 10 minutes. Without the estimator, it
+  has 12 for 50 minutes, and then 21.
 - **Test:** `S3ConcurrencyTest.RecoversFromAConstantLatencyOfSeconds` and `RecoversFromAVariableLatencyOfSeconds`.
-  `CongestionWindowTest.ASharedQueueStaysShortForAnHour` guards against targets that raise each other.
+  `CongestionWindowTest.ASharedQueueStaysShortForAnHour` guards against targets that raise each other. Its first limit, 25 for
+  single samples, fails without the estimator too, because the queue oscillates. That limit applies to the mean, and 32 to one sample a minute.
 
 With MinIO behind a proxy that added 2.5 s, 600 reads of 64 KiB took 34 s. With e71df29, 276 of them ended within 45 s (one run each).

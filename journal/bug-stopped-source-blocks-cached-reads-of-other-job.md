@@ -9,8 +9,8 @@
   first request, because seven jobs' shares could otherwise use it up. A client whose source is silent also asks the hop after its
   node.
 - **Cost:** A node's local reads can hold twice as many bytes when many jobs are active. In a source outage, each waiting client
-  fetch has one more request, within the owner's bound on requests. A process whose own reads of a version fill its window still
-  waits for them.
+  fetch has one more request, within the owner's bound on requests. A process's own full window has
+  [a separate fix](bug-stopped-source-blocks-own-cached-reads.md).
 - **Test:** `OverloadTest.JobsThatWaitForAStoppedSourceDoNotDelayAnotherJobsHits` and
   `ClientReadsHitsPastItsJobsFullWindowWhileTheSourceIsStopped`.
 

@@ -180,10 +180,16 @@ TEST_F(CongestionWindowTest, ASharedQueueStaysShortForAnHour) {
   workers_.SetCapacity(2);  // Reads then end together, as they do without a queue.
   service_time_ = 200ms;
   for (CongestionWindow& window : windows_) StartReaders(window, 16, {});
+  int pending_sum = 0;  // Of one sample for each second.
   for (int minute = 0; minute < 60; ++minute) {
-    simulator_.RunFor(1min);
+    for (int second = 0; second < 60; ++second) {
+      simulator_.RunFor(1s);
+      pending_sum += pending_count_;
+    }
     EXPECT_LT(pending_count_, 2 * std::ssize(windows_)) << minute;
   }
+  // The queue oscillates. DelayTarget::kMinRelaxedTarget corresponds to a length of 20.
+  EXPECT_LT(pending_sum / ToSeconds(1h), 25);
 }
 
 TEST_F(CongestionWindowTest, OneReadWithinTheOrdinaryTargetRestoresIt) {
