@@ -6,7 +6,8 @@
 - **Cause:** The [failover past a degraded node](bug-regional-trickling-source-link-holds-reads.md), which e71df29 lacks. When the
   store's own link is saturated, every node is degraded.
 - **Fix:** An engine starts no such failover while its own S3 bodies arrive slowly and exceed the delay target. The same three seeds
-  then had 0.0 to 0.3 duplicates. **Three runs do not show that the limit holds:** with this fix and smaller segments, 3 of 12 failed.
+  then had 0.0 to 0.3 duplicates. **The limits still do not hold:** in one of the three, a host of the flood waited 32.0 s, which was not
+  examined. With this fix and smaller segments, 3 of 12 runs failed.
 - **Cost:** A host with a slow S3 link does not pass a node whose link is slower still.
 - **Test:** `FailoverTest.DuplicatesNoReadOnceACongestedS3LinkHasBeenMeasured`.
 
