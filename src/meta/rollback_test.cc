@@ -1,5 +1,7 @@
 // etcd restarts on old disks, which nobody tells the metadata nodes.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/protocol.h"
 #include "meta/meta_testing.h"
 
@@ -50,6 +52,24 @@ TEST(RollbackRaceTest, OpenNeverMissesAnAcknowledgedCommit) {
       [](TestCluster& cluster) {
         EXPECT_EQ(OpenOrRecover(cluster, kLatestVersion).value().version.number, 2);
       });
+}
+
+// An expected failure: see journal/bug-deletion-during-rollback-is-acknowledged.md.
+TEST(RollbackRaceTest, DeletionThatTheCatalogLosesIsNotAcknowledged) {
+  size_t lost_deletion_count = 0;
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Publish("a");
+    CatalogData snapshot = cluster.etcd.data;
+    const auto status =
+        cluster.InterleaveAtStep(step, cluster.first.DeleteVersion(kDataset, 1), [&] {
+          snapshot.revision = cluster.etcd.data.revision;  // Unrelated writes have the same effect.
+          cluster.etcd.Restart(snapshot);
+        });
+    if (!status) break;
+    if (*status && OpenOrRecover(cluster, 1)) ++lost_deletion_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_deletion_count, 0), "lost_deletion_count");
 }
 
 TEST(RollbackRaceTest, ListNeverMissesAnAcknowledgedCommit) {
