@@ -1,30 +1,41 @@
 # Cost of the correctness fixes
 
-This compares the release e71df29 with 9215e7e, 63 commits later. Later fixes, including those of recovery and fsspec, were not
-measured.
+This compares the release e71df29 with 1c33f64, 171 commits later. Later commits were not measured, and no fix was timed by itself.
 
-- **Repeating a publish with `--base latest` takes 4.4 times as long.** It
+- **`tidepool get` of 3,000 files of 4 KiB takes 8.5 times as long:** 2.7 s instead of 0.32 s, and 3.1 s in the worst run. The likely
+  cause is [one serial `fsync` for each file](bug-get-names-file-before-sync.md), so the cost depends on the disk.
+- **Repeating a publish with `--base latest` takes 4.6 times as long.** It
   [reads every reused byte from the source](bug-publish-base-reuses-damaged-blob.md). Here the source was local and unthrottled,
   and had just written those bytes, so a remote source will cost more.
-- **Publishing fresh files takes 10% longer**, and 29% more CPU time in the command. The likely cause is that they are
-  [read twice](bug-publish-accepts-file-changed-through-mmap.md). No fix was timed by itself.
+- **Publishing fresh files takes 16% more CPU time in the command**, or 11% for small files, which is one tick of the CPU clock. The
+  likely cause is that they are [read twice](bug-publish-accepts-file-changed-through-mmap.md). The wall time of e71df29 varied from
+  2.5 to 6.4 s, so its ratio of 0.97 neither confirms nor refutes the 1.10 of the [earlier measurement](#earlier-measurement-of-9215e7e).
+- **A checkpoint publish in `training_job` took 2% longer.** The ranges are only 0.03 s apart, with two checkpoints in each run.
 - **In every other figure, the ranges of the two commits overlap.** Three runs neither establish nor exclude these increases of
-  the median: 9% in the first step of `training_job`, 7% in small commits, and 2% in the CPU time of a small read.
+  the median: 4% in 200 small commits, although 100 took 6% less, and in `training_job`, 4% in CPU time, 2% in the first step and a
+  stall of 0.13% instead of 0.09%.
 
-No figure of [the manual](../docs/performance.md) was changed. Its `training_job` has 44 steps, so only the first step is comparable.
+No figure of [the manual](../docs/performance.md) or the README was changed. They give no time for these commands or for small
+commits, and their figures for these scenarios have link limits, which this measurement lacks.
 
 ## Method
 
 One AMD EPYC virtual machine with 32 cores, no AVX-512, 126 GiB of memory and Linux 6.18 ran nothing else, but its physical host had
-other tenants. Release builds of the two commits ran alternately, e71df29 first, three times each and without a warm-up.
+other tenants. Release builds of the two commits ran alternately, e71df29 first, three times each and without a warm-up. All clusters
+used loopback addresses and `AWS_EC2_METADATA_DISABLED=true`. The builds and runs took 20 minutes, or about 11 core-hours.
 
-Each run started a new cluster with the defaults of `tidepool up`, on ext4 and without TLS. It wrote and synchronized 32 random
-files of 64 MiB, and timed `tidepool publish` of their directory, then the same command with `--base latest`. One Python process
-then made 100 sequential commits to another dataset with `base="latest"`, each of one new 1 KiB object. After `tidepool down`, the
-scenarios ran:
+Each run started a new cluster with the defaults of `tidepool up`, on ext4 and without TLS, and timed these steps in order:
+
+1. `tidepool publish` of 32 random files of 64 MiB, which had been written and synchronized, then the same command with `--base latest`.
+2. 100 sequential commits from one Python process with `base="latest"`, each of one new 1 KiB object, then 200 to another dataset.
+   An untimed commit created each dataset.
+3. `tidepool publish` of 3,000 random, synchronized files of 4 KiB. After another untimed `sync`, `tidepool get` read that version for
+   the first time, into a new directory. The copies were compared with the originals afterwards.
+
+After `tidepool down`, the scenarios ran. The directory `bench/` is identical in both commits.
 
 ```sh
-options="--tls --scratch-directory /dev/shm/bench"
+options="--tls --loopback --ignore-link-limits --scratch-directory /dev/shm/bench"
 ./dev exec python -m bench bench/scenarios/small_reads.toml $options
 ./dev exec python -m bench bench/scenarios/restart_herd.toml $options
 ./dev exec python -m bench bench/scenarios/training_job.toml $options \
@@ -33,12 +44,52 @@ options="--tls --scratch-directory /dev/shm/bench"
 ```
 
 To save time, the overrides shorten `training_job` from 64 steps to 18, which keep two checkpoints and every kind of fault but
-do not finish an epoch.
+do not finish an epoch. On loopback the source keeps its limits, but the hosts' link rates and the regional tier's bandwidth and
+latency do not apply.
 
 ## Results
 
-Cells list every run in order. No scenario had a failed read, a wrong byte or a timeout, and no publish failed. Bold ranges do not
-overlap those of e71df29.
+Cells list every run in order. No scenario had a failed read, a wrong byte or a timeout, no publish failed, and every downloaded file
+equaled its original. Bold ranges do not overlap those of e71df29.
+
+| Measurement | e71df29 | 1c33f64 | Ratio of medians |
+|---|---|---|--:|
+| `training_job`: stall, % | 0.079, 0.742, 0.088 | 0.273, 0.090, 0.129 | 1.46 |
+| First step, s | 5.68, 9.16, 5.69 | 6.45, 5.78, 5.77 | 1.02 |
+| Wall, s | 43.6, 47.4, 43.7 | 44.6, 43.9, 43.9 | 1.01 |
+| Source, MiB | 4,478, 4,605, 4,463 | 4,596, 4,411, 4,413 | 0.99 |
+| CPU, s/GiB | 4.535, 5.670, 4.428 | 5.174, 4.381, 4.711 | 1.04 |
+| Median checkpoint publish, s | 5.67, 5.71, 5.67 | **5.74, 5.87, 5.79** | 1.02 |
+| `restart_herd`: first step and wall, s | 9.33, 12.56, 8.89 | 10.15, 8.27, 9.27 | 0.99 |
+| Source, MiB | 512, 512, 512 | 512, 512, 512 | 1.00 |
+| CPU, s/GiB | 4.199, 4.515, 3.922 | 4.042, 3.703, 4.027 | 0.96 |
+| `small_reads`: CPU, ms/read | 2.062, 2.113, 1.949 | 2.222, 2.031, 2.055 | 1.00 |
+| Stall, % | 36.9, 37.2, 36.3 | 37.3, 36.9, 37.1 | 1.01 |
+| Median read, ms | 18.6, 18.7, 18.3 | 19.4, 18.6, 18.7 | 1.01 |
+| `publish` of fresh 2 GiB, s | 6.37, 3.27, 2.49 | 3.07, 3.36, 3.16 | 0.97 |
+| CPU of the command, s | 2.99, 3.30, 2.43 | **3.39, 3.66, 3.48** | 1.16 |
+| The same with `--base latest`, s | 0.387, 0.505, 0.314 | **1.739, 2.019, 1.764** | 4.56 |
+| CPU of the command, s | 0.95, 1.16, 0.86 | **2.43, 2.73, 2.51** | 2.64 |
+| 100 small commits, s | 5.604, 5.815, 4.406 | 5.295, 6.719, 4.966 | 0.94 |
+| 200 small commits, s | 11.55, 11.96, 9.12 | 12.01, 12.92, 10.76 | 1.04 |
+| `publish` of 3,000 files of 4 KiB, s | 0.152, 0.130, 0.093 | 0.139, 0.119, 0.121 | 0.93 |
+| CPU of the command, s | 0.09, 0.09, 0.07 | **0.12, 0.10, 0.10** | 1.11 |
+| `get` of those files, s | 0.357, 0.323, 0.299 | **2.748, 1.564, 3.078** | 8.51 |
+| CPU of the command, s | 0.32, 0.28, 0.26 | **2.07, 0.89, 2.34** | 7.39 |
+| Whole run: wait of the virtual CPUs for the host, s | 21, 498, 55 | 170, 13, 66 | |
+
+The last row shows contention from other tenants. The run of each commit with the longest wait also had its worst stall and first
+step in `training_job`, and its slowest `restart_herd`. The cause of the first publish's 6.37 s is unknown.
+
+## Earlier measurement of 9215e7e
+
+9215e7e is 63 commits after e71df29, before later fixes such as those of recovery and fsspec. The method and the type of machine were
+the same, without the 200 commits and the small files. However, the scenarios ran without `--loopback --ignore-link-limits`, in network
+namespaces with link limits, so their times are not comparable with those above.
+
+No scenario had a failed read, a wrong byte or a timeout, and no publish failed. Only the ranges of `publish` did not overlap. The
+increases of 9% in the first step of `training_job`, 7% in small commits and 2% in the CPU time of a small read were neither
+established nor excluded.
 
 | Measurement | e71df29 | 9215e7e | Ratio of medians |
 |---|---|---|--:|
