@@ -51,13 +51,11 @@ void AddInitCommand(CLI::App& app) {
       *app.add_subcommand("init", "Create certificate authorities and role certificates");
   command.add_option("DIRECTORY", arguments->directory, "Where the credentials are kept")
       ->capture_default_str();
-  command
-      .add_option("--host", arguments->server_names,
-                  "A DNS name or IP address for the server certificates; list every etcd member")
-      ->delimiter(',')
+  AddListOption(command, "--host", arguments->server_names,
+                "A DNS name or IP address for the server certificates; list every etcd member")
       ->allow_extra_args(false)
       ->type_name("HOST,...")
-      ->check(MakeNameValidator(".-:*"));
+      ->check(MakeNameValidator(".-:*,"));
   command.add_option("--days", arguments->lifetime_days, "The lifetime of new certificates")
       ->capture_default_str()
       ->check(CLI::Range(1, 3650));

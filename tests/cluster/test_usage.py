@@ -86,9 +86,15 @@ def test_empty_argument_selects_no_default(tmp_path, monkeypatch, arguments):
 
 @pytest.mark.parametrize("items", ["0,", ",0", "0,,1", ","])
 @pytest.mark.parametrize(
-    "command", ["down --only", "publish tokens . --draft=a --attempt=a --writer=0 --commit-writers"]
+    "command",
+    [
+        "down --only",
+        "publish tokens . --draft=a --attempt=a --writer=0 --commit-writers",
+        "init credentials --host",
+    ],
 )
 def test_empty_list_item_is_refused(tmp_path, monkeypatch, command, items):
+    monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     monkeypatch.delenv("TIDEPOOL_CONFIG", raising=False)
     assert "has an empty item" in run_tidepool(*command.split(), items, exit_code=2).stderr
