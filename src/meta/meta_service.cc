@@ -79,13 +79,25 @@ void MetaService::RegisterClusterMethod(ControlMethod<Request, Reply> method, Ha
 
 template <typename Request, typename Reply, typename Component, typename Function>
 void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
-                                      Function function) {
-  const auto invoke = [=](EpochServices& services, Request request, const PeerIdentity& peer) {
+                                      Function function, Durability durability) {
+  const auto invoke_once = [=](EpochServices& services, Request request, const PeerIdentity& peer) {
     auto& target = std::invoke(component, services);
     if constexpr (std::is_invocable_v<Function, decltype(target), Request>) {
       return std::invoke(function, target, std::move(request));
     } else {
       return std::invoke(function, target, std::move(request), peer);
+    }
+  };
+  const auto invoke = [=](EpochServices& services, Request request,
+                          const PeerIdentity& peer) -> Task<Result<Reply>> {
+    if (durability == Durability::kCatalog)
+      co_return ToReply(co_await invoke_once(services, std::move(request), peer));
+    while (true) {
+      const Generation generation = services.context.catalog.latest_generation();
+      Result<Reply> reply = ToReply(co_await invoke_once(services, request, peer));
+      if (services.context.catalog.latest_generation() == generation ||
+          (!reply && reply.error().IsRetryable()))
+        co_return reply;
     }
   };
   RegisterClusterMethod(
@@ -96,7 +108,7 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
         if (const std::shared_ptr<EpochServices> services = services_) {
           RequestGuard guard(config_.grants, method, request, peer);
           if (const Status allowed = co_await guard.Authorize(services->context.datasets)) {
-            reply = ToReply(co_await invoke(*services, std::move(request), peer));
+            reply = co_await invoke(*services, std::move(request), peer);
           } else {
             reply = std::unexpected(allowed.error());
           }
@@ -142,26 +154,34 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kPrepareHostRelease, &Services::host_pins,
                       &HostPinService::PrepareHostRelease);
   RegisterEpochMethod(kReleaseHost, &Services::host_pins, &HostPinService::ReleaseHost);
-  RegisterEpochMethod(kCreateNamedPin, &Services::named_pins, &NamedPinService::CreatePin);
-  RegisterEpochMethod(kReleaseNamedPin, &Services::named_pins, &NamedPinService::ReleasePin);
-  RegisterEpochMethod(kListPins, &Services::named_pins, &NamedPinService::ListPins);
-  RegisterEpochMethod(kBeginDraft, &Services::drafts, &DraftService::BeginDraft);
+  RegisterEpochMethod(kCreateNamedPin, &Services::named_pins, &NamedPinService::CreatePin,
+                      Durability::kSource);
+  RegisterEpochMethod(kReleaseNamedPin, &Services::named_pins, &NamedPinService::ReleasePin,
+                      Durability::kSource);
+  RegisterEpochMethod(kListPins, &Services::named_pins, &NamedPinService::ListPins,
+                      Durability::kSource);
+  RegisterEpochMethod(kBeginDraft, &Services::drafts, &DraftService::BeginDraft,
+                      Durability::kSource);
   RegisterEpochMethod(kJoinDraft, &Services::drafts, &DraftService::JoinDraft);
   RegisterEpochMethod(kFinishWriter, &Services::drafts, &DraftService::FinishWriter);
-  RegisterEpochMethod(kCommitDraft, std::identity(), &Services::CommitDraft);
+  RegisterEpochMethod(kCommitDraft, std::identity(), &Services::CommitDraft, Durability::kSource);
   RegisterEpochMethod(
       kCommitDraftWithOptions, std::identity(),
       [](Services& services, wire::CommitRequestT request, const PeerIdentity& peer) {
         request.is_partial = request.is_partial.value_or(false);
         return services.CommitDraft(std::move(request), peer);
-      });
-  RegisterEpochMethod(kAbortDraft, &Services::drafts, &DraftService::AbortDraft);
+      },
+      Durability::kSource);
+  RegisterEpochMethod(kAbortDraft, &Services::drafts, &DraftService::AbortDraft,
+                      Durability::kSource);
   RegisterEpochMethod(
       kListDatasets, &Services::versions,
       [](VersionService& versions, const wire::EmptyT&) { return versions.ListDatasets(); });
   RegisterEpochMethod(kListVersions, &Services::versions, &VersionService::ListVersions);
-  RegisterEpochMethod(kDeleteVersion, &Services::versions, &VersionService::DeleteVersion);
-  RegisterEpochMethod(kSetRetention, &Services::versions, &VersionService::SetRetention);
+  RegisterEpochMethod(kDeleteVersion, &Services::versions, &VersionService::DeleteVersion,
+                      Durability::kSource);
+  RegisterEpochMethod(kSetRetention, &Services::versions, &VersionService::SetRetention,
+                      Durability::kSource);
   RegisterEpochMethod(kCollectGarbage, std::identity(), &Services::CollectGarbage);
   RegisterClusterMethod(kGetClusterStatus, [this](const wire::EmptyT&, const PeerIdentity&) {
     return GetClusterStatus();

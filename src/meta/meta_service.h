@@ -43,15 +43,20 @@ class MetaService {
   Task<> PrepareToStop();
 
  private:
+  // Whether a reply reports a change that is final only with its record in the source.
+  enum class Durability : uint8_t { kCatalog, kSource };
+
   Status OpenAndListen();
   void RegisterMethods();
   // Like RegisterControlMethod, but refuses the callers that use another cluster.
   template <typename Request, typename Reply, typename Handler>
   void RegisterClusterMethod(ControlMethod<Request, Reply> method, Handler handler);
   // Serves `method` with `(services.*component).*function`, which may omit the peer parameter.
+  // With Durability::kSource, it repeats `function`, which must be idempotent, until a call runs in
+  // one Generation. Otherwise a change that a rollback has erased would look like a completed one.
   template <typename Request, typename Reply, typename Component, typename Function>
   void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
-                           Function function);
+                           Function function, Durability durability = Durability::kCatalog);
   Task<Result<wire::ClusterIdentityT>> IdentifyCluster(wire::ClusterIdentityT request);
   Task<Result<wire::ClusterStatusT>> GetClusterStatus();
   // Returns once this node serves the new epoch, and the running hosts have reported.

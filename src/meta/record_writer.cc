@@ -42,11 +42,31 @@ std::vector<Record> GetFinalRecords(const DatasetState& state) {
   return records;
 }
 
+// After a rollback of the catalog, another request can get the id and the state of a lost change.
+bool IsSameChange(const VersionRecord& first, const VersionRecord& second) {
+  return first.attempt == second.attempt && first.delete_request_id == second.delete_request_id;
+}
+
+bool IsSameChange(const NamedPinRecord& first, const NamedPinRecord& second) {
+  return first.version == second.version && first.release_request_id == second.release_request_id;
+}
+
+bool IsSameChange(const RetentionRecord& first, const RetentionRecord& second) {
+  return first.sequence == second.sequence && first.request_id == second.request_id;
+}
+
+bool IsSameChange(const DraftRecord& first, const DraftRecord& second) {
+  return first.attempt == second.attempt;
+}
+
 template <typename Record>
 bool FinalizeRecord(DatasetTransaction& transaction, const Record& record,
                     const std::string& stamp = {}) {
   const auto* current = transaction.state().FindRecord<Record>(record.GetId());
-  if (current == nullptr || current->state >= record.state) return false;
+  if (current == nullptr ||
+      std::to_underlying(current->state) + 1 != std::to_underlying(record.state) ||
+      !IsSameChange(*current, record))
+    return false;
   Record finalized = *current;
   if constexpr (requires { finalized.stamp; }) finalized.stamp = stamp;
   transaction.SetRecordState(std::move(finalized), record.state);
@@ -70,11 +90,15 @@ void ApplyRetention(DatasetTransaction& transaction) {
     transaction.SetRecordState(version, VersionState::kDeleting);
 }
 
+// Marks the catalog as outdated if the path of `record` holds another change.
 template <typename Record>
-Task<Status> CreateDatasetRecord(SourceStore& source, const EpochRecord& epoch, std::string dataset,
+Task<Status> CreateDatasetRecord(SourceStore& source, EpochCatalog& catalog, std::string dataset,
                                  Record record) {
-  co_return DiscardValue(co_await CreateSourceRecord(
-      source, GetRecordPath(dataset, record).Format(epoch), record, /*needs_identity=*/true));
+  const std::string path = GetRecordPath(dataset, record).Format(catalog.epoch());
+  const Result<Record> stored =
+      co_await CreateSourceRecord(source, path, record, /*needs_identity=*/true);
+  if (!stored || IsSameChange(*stored, record)) co_return DiscardValue(stored);
+  co_return co_await catalog.MarkOutdated(std::format("{} is from another request", path));
 }
 
 // The index must not prevent the deletions that empty a full source.
@@ -136,8 +160,7 @@ void RecordWriter::FinalizeChanges(DatasetTransaction& transaction, const Change
     if (FinalizeRecord(transaction, pin) && pin.IsTombstone())
       ++transaction.MutateHead().release_count;
   }
-  if (changes.retention &&
-      changes.retention->sequence == transaction.state().head.retention.sequence) {
+  if (changes.retention && IsSameChange(*changes.retention, transaction.state().head.retention)) {
     transaction.MutateHead().retention = *changes.retention;
   }
   ApplyRetention(transaction);
@@ -197,7 +220,7 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
     paths.push_back(GetRecordPath(dataset, version));
   }
   const auto add_record = [&](const auto& record) {
-    writes.push_back(CreateDatasetRecord(source_, catalog_.epoch(), dataset, record));
+    writes.push_back(CreateDatasetRecord(source_, catalog_, dataset, record));
     paths.push_back(GetRecordPath(dataset, record));
   };
   std::ranges::for_each(changes.pins, add_record);
@@ -222,24 +245,18 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
 }
 
 Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord version) {
-  const std::string path = GetRecordPath(dataset, version).Format(catalog_.epoch());
-  const Result<VersionRecord> stored =
-      co_await CreateSourceRecord(source_, path, version, /*needs_identity=*/true);
-  if (stored && (stored->attempt != version.attempt ||
-                 stored->delete_request_id != version.delete_request_id)) {
-    co_return co_await catalog_.MarkOutdated(std::format("{} is from another request", path));
-  }
+  const Status stored = co_await CreateDatasetRecord(source_, catalog_, dataset, version);
   if (stored && version.state == VersionState::kDeleted && version.delete_request_id.empty()) {
     LogAuditOutcome({.action = "apply_retention",
                      .dataset = std::move(dataset),
                      .target = std::format("version {}", version.number)},
                     {});
   }
-  co_return DiscardValue(stored);
+  co_return stored;
 }
 
 Task<Status> RecordWriter::WriteDraft(std::string dataset, DraftRecord draft) {
-  return CreateDatasetRecord(source_, catalog_.epoch(), std::move(dataset), std::move(draft));
+  return CreateDatasetRecord(source_, catalog_, std::move(dataset), std::move(draft));
 }
 
 }  // namespace tidepool

@@ -1,7 +1,5 @@
 // etcd restarts on old disks, which nobody tells the metadata nodes.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/protocol.h"
 #include "meta/meta_testing.h"
 
@@ -54,22 +52,96 @@ TEST(RollbackRaceTest, OpenNeverMissesAnAcknowledgedCommit) {
       });
 }
 
-// An expected failure: see journal/bug-deletion-during-rollback-is-acknowledged.md.
-TEST(RollbackRaceTest, DeletionThatTheCatalogLosesIsNotAcknowledged) {
-  size_t lost_deletion_count = 0;
+// Rolls the catalog back to before a change, at each of its steps on metadata node 0. `prepare`
+// returns the change. If that succeeds, `check` runs before and after the loss of the catalog.
+void LoseChangeAtEveryStep(const std::function<Task<Status>(TestCluster&)>& prepare,
+                           const std::function<void(TestCluster&)>& check) {
   for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
     TestCluster cluster;
     cluster.Publish("a");
+    Task<Status> change = prepare(cluster);
     CatalogData snapshot = cluster.etcd.data;
-    const auto status =
-        cluster.InterleaveAtStep(step, cluster.first.DeleteVersion(kDataset, 1), [&] {
-          snapshot.revision = cluster.etcd.data.revision;  // Unrelated writes have the same effect.
-          cluster.etcd.Restart(snapshot);
-        });
+    const auto status = cluster.InterleaveAtStep(step, std::move(change), [&] {
+      snapshot.revision = cluster.etcd.data.revision;  // Unrelated writes have the same effect.
+      cluster.etcd.Restart(snapshot);
+    });
     if (!status) break;
-    if (*status && OpenOrRecover(cluster, 1)) ++lost_deletion_count;
+    if (!*status) {
+      EXPECT_THAT(*status, FailsWith(ErrorCode::kUnavailable));
+      continue;
+    }
+    if (cluster.Run(cluster.second.ListDatasets())) check(cluster);
+    cluster.etcd.Restart({});
+    cluster.Require(cluster.second.Recover());
+    check(cluster);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_deletion_count, 0), "lost_deletion_count");
+}
+
+Task<Status> CreateNamedPin(MetaClient& client, uint64_t version) {
+  co_return DiscardValue(co_await client.CreatePin(kDataset, version, "job"));
+}
+
+TEST(RollbackRaceTest, DeletionThatTheCatalogLosesIsNotAcknowledged) {
+  LoseChangeAtEveryStep(
+      [](TestCluster& cluster) { return cluster.first.DeleteVersion(kDataset, 1); },
+      [](TestCluster& cluster) { EXPECT_THAT(cluster.ListVersionNumbers(), IsEmpty()); });
+}
+
+TEST(RollbackRaceTest, PinCreationThatTheCatalogLosesIsNotAcknowledged) {
+  LoseChangeAtEveryStep([](TestCluster& cluster) { return CreateNamedPin(cluster.first, 1); },
+                        [](TestCluster& cluster) {
+                          EXPECT_THAT(cluster.ListPins(),
+                                      ElementsAre(Field(&PinInfo::name, "job")));
+                        });
+}
+
+TEST(RollbackRaceTest, PinReleaseThatTheCatalogLosesIsNotAcknowledged) {
+  LoseChangeAtEveryStep(
+      [](TestCluster& cluster) {
+        cluster.Require(CreateNamedPin(cluster.second, 1));
+        return cluster.first.ReleasePin(kDataset, "job");
+      },
+      [](TestCluster& cluster) { EXPECT_THAT(cluster.ListPins(), IsEmpty()); });
+}
+
+TEST(RollbackRaceTest, RetentionThatTheCatalogLosesIsNotAcknowledged) {
+  LoseChangeAtEveryStep(
+      [](TestCluster& cluster) {
+        cluster.Publish("b");
+        return cluster.first.SetRetention(kDataset, 1);
+      },
+      [](TestCluster& cluster) { EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(2)); });
+}
+
+TEST(RollbackRaceTest, AbortThatTheCatalogLosesIsNotAcknowledged) {
+  DraftInfo draft;
+  LoseChangeAtEveryStep(
+      [&](TestCluster& cluster) {
+        draft = cluster.PrepareDraft("b");
+        return cluster.first.AbortDraft(kDataset, draft.attempt);
+      },
+      [&](TestCluster& cluster) { EXPECT_FALSE(cluster.Run(CommitDraft(cluster.second, draft))); });
+}
+
+// Node 0 writes its record after the catalog has lost its setting and given the number to another.
+TEST(RollbackRaceTest, RecordOfALostRetentionIsNotTakenForAnotherSetting) {
+  TestCluster cluster;
+  cluster.Publish("a");
+  CatalogData snapshot = cluster.etcd.data;
+  for (TestCluster::MetaNode& node : cluster.metas) node.breakpoint.held_key_part = "/retention/";
+  cluster.Start(cluster.first.SetRetention(kDataset, 1));
+  cluster.simulator.RunFor(300ms);
+  snapshot.revision = cluster.etcd.data.revision;
+  cluster.etcd.Restart(snapshot);
+  const auto result = cluster.Start(cluster.second.SetRetention(kDataset, 5));
+  for (TestCluster::MetaNode& node : cluster.metas) {
+    cluster.simulator.RunFor(300ms);
+    node.breakpoint.held_key_part.clear();
+    node.breakpoint.Resume();
+  }
+  EXPECT_THAT(cluster.Await(result), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_TRUE(cluster.Require(cluster.second.GetClusterStatus()).needs_recovery);
 }
 
 TEST(RollbackRaceTest, ListNeverMissesAnAcknowledgedCommit) {

@@ -18,6 +18,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SimulationTest, ::testing::Range(0, 48));
 // These replace the source's disk within 20 ms of a commit's acknowledgement.
 INSTANTIATE_TEST_SUITE_P(DiskReplacements, SimulationTest,
                          ::testing::Values(1026, 1108, 4903, 7739));
+// This restarts etcd on an older disk between the two transactions of a deletion.
+INSTANTIATE_TEST_SUITE_P(CatalogRollbacks, SimulationTest, ::testing::Values(4465));
 
 TEST(SimulationReplayTest, EqualSeedsGiveEqualRuns) {
   const SimulationReport first = RunSimulation(100);
