@@ -9,4 +9,10 @@
   instruction shows. The same holds for every other finalizer, so the file's owner can still commit it with an explicit `close`.
 - **Cost.** A program that relies on the destructor must call `close`. A destructor inside a native call, such as `list.clear`, still
   resembles an explicit `close`.
-- **Test.** `test_unclosed_arrow_stream_is_discarded` in `test_fsspec_failures.py`.
+- **No exact rule exists for that case.** The native stack would show the destructor, but not whether the file is complete.
+  `pyarrow.csv.write_csv(table, CompressedOutputStream(file, "gzip"))` is complete, and also closed only by the destructor inside
+  a native call. `streams.clear()` after a handled exception makes the same calls of `write` and `close`. A destructor drops every
+  error, so the two cannot be refused either: ignoring the `close` would lose the first file while its program reports success.
+- **Test.** `test_unclosed_arrow_stream_is_discarded` in `test_fsspec_failures.py`. The two programs are
+  `test_arrow_stream_passed_to_a_native_writer_is_committed` and `test_arrow_stream_destroyed_by_a_native_call_is_discarded`, which
+  is expected to fail.

@@ -12,10 +12,11 @@ depended on the requester: whether that was in a transaction, in a signal handle
 | Wrap the signal handlers during a transaction | Not built. It replaces native handlers, and misses one that is installed meanwhile |
 | **Wrap the functions that hand work over** | Chosen. The submitter's state is captured in the submitter, so it is exact |
 
-The wrapped functions are `Thread.start`, `Process.start`, `Future.add_done_callback`, the event loop's `create_task`,
+The wrapped functions are `Thread.start`, `Process.start`, `Future.add_done_callback`, the event loop's `create_task`, `call_soon` and `call_at`,
 `asyncio.run_coroutine_threadsafe`, `submit` of both executors, and the submitting methods of
 the pools of `multiprocessing` and `multiprocess`. A process that only reads wraps nothing. A pool's task is passed on unchanged
 unless its submitter has such state.
 
 The price is a change to the standard library's classes. Work that passes through a program's own queue still has no submitter, so
-the first option remains for it. pyarrow's threads have none either: they count as a handler's while that is blocked in pyarrow.
+the first option remains for it, which leaves [a `close`](bug-queue-consumer-commits-truncated-file.md) and
+[a rollback](bug-queue-consumer-escapes-rollback.md) open. pyarrow's threads have none either: they count as a handler's while that is blocked in pyarrow.

@@ -12,5 +12,6 @@ namespace nb = nanobind;
 void BindVersion(nb::module_& module);
 void BindDraft(nb::module_& module);
 void BindClient(nb::module_& module);
+void BindExitMonitor(nb::module_& module);
 
 }  // namespace tidepool

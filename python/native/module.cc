@@ -6,4 +6,5 @@ NB_MODULE(_native, module) {
   tidepool::BindVersion(module);
   tidepool::BindDraft(module);
   tidepool::BindClient(module);
+  tidepool::BindExitMonitor(module);
 }

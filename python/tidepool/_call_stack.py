@@ -1,12 +1,28 @@
 """Access to library code that passes its callee nothing that identifies it."""
 
+import contextlib
 import dis
 import functools
 import inspect
 import signal
+import sys
 import traceback
+from collections.abc import Callable
 from types import CodeType, FrameType
 from typing import Any
+
+_UNRESERVED_TOOL_IDS = (4, 3)
+
+
+def register_monitor(event: int, callback: Callable[..., object]) -> int | None:
+    """Set a `sys.monitoring` callback. Return the tool id, or None if other tools have them all."""
+    for tool_id in _UNRESERVED_TOOL_IDS:
+        with contextlib.suppress(ValueError):  # The id is in use.
+            sys.monitoring.use_tool_id(tool_id, __name__)
+        if sys.monitoring.get_tool(tool_id) == __name__:
+            sys.monitoring.register_callback(tool_id, event, callback)
+            return tool_id
+    return None
 
 
 def find_caller_variables(qualified_name: str) -> dict[str, Any] | None:

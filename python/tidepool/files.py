@@ -7,7 +7,7 @@ import io
 import sys
 from collections.abc import Buffer, Callable
 from types import FrameType
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Self
 
 from tidepool import _native
 from tidepool._buffers import BufferLike, get_buffer
@@ -17,6 +17,7 @@ from tidepool._finalizers import (
     is_releasing_reference,
     monitor_garbage_collection,
 )
+from tidepool._write_failures import FailureDetector
 from tidepool.errors import InvalidArgumentError
 
 if TYPE_CHECKING:
@@ -133,12 +134,17 @@ class DiscardableFile(io.RawIOBase):
         monitor_garbage_collection()
         self._is_opened_by_finalizer = is_in_finalizer()
         self._is_wrapper_finalized = False
+        self._failures = FailureDetector()
 
     def writable(self) -> bool:
         return True
 
     def discard(self) -> None:
         raise NotImplementedError
+
+    def _mark_closed(self) -> None:
+        self._failures.stop_tracking()
+        super().close()
 
     def _dealloc_warn(self, _source: object) -> None:
         """The finalizer of an `io` wrapper calls this method, and then `close`."""
@@ -155,6 +161,10 @@ class DiscardableFile(io.RawIOBase):
             or (is_in_finalizer() and not self._is_opened_by_finalizer)
             or (caller is not None and is_releasing_reference(caller))
         )
+
+    def __enter__(self) -> Self:
+        self._failures.enter_block()
+        return super().__enter__()
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if exception_type is None:
@@ -177,8 +187,7 @@ class ObjectWriter(DiscardableFile):
         super().__init__()
         self._native = native
         self._on_close = on_close
-        self._exception_at_open = sys.exception()
-        self._is_complete = False  # `close` was called, and may be repeated after an error.
+        self._detects_failures = True
         self._position = 0
 
     def tell(self) -> int:
@@ -187,26 +196,31 @@ class ObjectWriter(DiscardableFile):
     def write(self, data: BufferLike) -> int:
         _require_open(self)
         view = memoryview(get_buffer(data))
+        self._failures.has_writes = True
         self._native.append(view)
         self._position += view.nbytes
         return view.nbytes
+
+    def _disable_failure_detection(self) -> None:
+        """Make `close` add the object even during an exception."""
+        self._detects_failures = False
+        self._failures.stop_tracking()
 
     @call_natively
     def close(self) -> None:
         if not (self.closed or self._is_closed_by_finalizer(sys._getframe().f_back)):
             # A wrapper, such as `io.TextIOWrapper`, calls `close` after an exception in its block.
-            error = sys.exception()
-            if error is not None and error is not self._exception_at_open and not self._is_complete:
+            if self._detects_failures and (error := self._failures.find_exception()) is not None:
                 error.add_note("an object's file was closed during this exception, and stays open")
                 raise error
-            self._is_complete = True
+            self._disable_failure_detection()  # A handler may repeat a `close` that has failed.
             self._native.close()
             self.discard()
 
     def discard(self) -> None:
         """Release the file. The object is in the draft only if `close` was called before."""
         if not self.closed:
-            super().close()
+            self._mark_closed()
             self._on_close(self)
             del self._native
 

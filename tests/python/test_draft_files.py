@@ -2,7 +2,10 @@
 
 import contextlib
 import io
-from concurrent.futures import ThreadPoolExecutor
+import os
+import subprocess
+import sys
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
@@ -46,6 +49,21 @@ def write_and_close_in_handler(file):
         file.close()
 
 
+def write_and_close_in_another_thread(file):
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            file.write(b"new")
+            raise EOFError
+        finally:
+            pool.submit(file.close).result()
+
+
+def write_and_close_in_callback(file):
+    file.write(b"new")
+    (future := Future()).set_exception(EOFError())
+    future.add_done_callback(lambda _: file.close())
+
+
 @pytest.mark.parametrize(("remedy", "expected"), [("close", b"new"), ("discard", b"old")])
 @pytest.mark.parametrize(
     "write_file",
@@ -55,6 +73,8 @@ def write_and_close_in_handler(file):
         write_without_closing_arrow_stream,
         write_and_close_in_finalizer,
         write_and_close_in_handler,
+        write_and_close_in_another_thread,
+        write_and_close_in_callback,
     ],
 )
 def test_file_that_ends_by_an_exception_blocks_the_commit(
@@ -72,14 +92,23 @@ def test_file_that_ends_by_an_exception_blocks_the_commit(
     assert cluster.run("cat", f"{dataset}@2/key").stdout == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exception is another thread's")
-def test_close_in_another_thread_during_an_exception(client, cluster, dataset):
-    cluster.publish(dataset, {"key": b"old"})
-    with contextlib.suppress(tidepool.ConflictError), client.publish(dataset) as draft:
-        file = draft.open("key")
-        with ThreadPoolExecutor(1) as pool, contextlib.suppress(EOFError):
-            try:
-                raise EOFError
-            finally:
-                pool.submit(file.close).result()
-    assert cluster.run("cat", f"{dataset}/key").stdout == b"old"
+def test_close_in_another_thread_needs_no_fsspec(cluster, dataset):
+    program = """
+import contextlib, sys
+from concurrent.futures import ThreadPoolExecutor
+sys.modules["fsspec"] = None
+import tidepool
+with tidepool.publish(sys.argv[1]) as draft, ThreadPoolExecutor(1) as pool:
+    file = draft.open("key")
+    with contextlib.suppress(EOFError):
+        try:
+            raise EOFError
+        finally:
+            pool.submit(file.close).result()
+    assert not file.closed
+    file.write(b"new")
+    pool.submit(file.close).result()
+"""
+    environment = os.environ | cluster.environment
+    subprocess.check_call([sys.executable, "-c", program, dataset], env=environment)
+    assert cluster.run("cat", f"{dataset}/key").stdout == b"new"

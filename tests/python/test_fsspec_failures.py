@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import gc
+import gzip
 import io
 import multiprocessing
 import queue
@@ -16,12 +17,15 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 import zarr
 
 import tidepool
+
+REFUSAL_EXIT_CODE = 3  # Any uncaught exception gives 1.
 
 
 @pytest.fixture
@@ -37,7 +41,12 @@ def write_url(path, content):
 
 def write_after_event(event, path):
     event.wait()
-    write_url(path, b"late")
+    try:
+        write_url(path, b"late")
+    except tidepool.InvalidArgumentError as error:
+        if "for a transaction of process" not in str(error):
+            raise
+        sys.exit(REFUSAL_EXIT_CODE)
 
 
 @pytest.mark.parametrize(("mode", "data"), [("wb", b"new"), ("wt", "new")])
@@ -87,19 +96,21 @@ def test_crash_discards_a_native_stream(file_system, path):
     [
         ("raise KeyError", b"old"),
         ("pass", b"new"),
-        pytest.param(
-            "sys.exit(1)",
-            b"old",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the exit status is not accessible"
-            ),
-        ),
+        ("sys.exit(1)", b"old"),
+        ("raise SystemExit('message')", b"old"),
+        ("signal.signal(15, lambda *_: sys.exit(143)); signal.raise_signal(15)", b"old"),
+        ("sys.exit(0)", b"new"),
+        ("sys.exit()", b"new"),
+        ("with contextlib.suppress(SystemExit): exec('sys.exit(1)')", b"new"),
+        ("threading.Thread(target=sys.exit, args=[1]).start()", b"new"),
+        ("atexit.register(lambda: sys.exit(1))", b"new"),
+        ("atexit.register(lambda: fs.pipe(sys.argv[1], b'report')); sys.exit(1)", b"report"),
     ],
 )
 def test_exit_handler_commits_only_without_a_crash(file_system, path, statement, expected):
     program = (
-        "import atexit, sys, fsspec\n"
-        "file = fsspec.filesystem('tidepool').open(sys.argv[1], 'wb')\n"
+        "import atexit, contextlib, signal, sys, threading, fsspec\n"
+        "file = (fs := fsspec.filesystem('tidepool')).open(sys.argv[1], 'wb')\n"
         "atexit.register(file.close)\n"
         "file.write(b'new')\n"
     )
@@ -163,7 +174,7 @@ def test_worker_process_writes_only_after_the_commit(file_system, path, start_me
     end_event.set()
     worker.join()
     assert (worker.exitcode, file_system.cat(path)) == (
-        (0, b"late") if is_committed else (1, b"old")
+        (0, b"late") if is_committed else (REFUSAL_EXIT_CODE, b"old")
     )
 
 
@@ -344,6 +355,29 @@ def test_arrow_stream_destroyed_by_a_native_call_is_discarded(file_system, path)
     assert file_system.cat(path) == b"old"
 
 
+def test_arrow_stream_passed_to_a_native_writer_is_committed(file_system, path):
+    """Only the stream's destructor closes it, inside a native call."""
+    pyarrow.csv.write_csv(
+        pa.table({"value": [1]}), pa.CompressedOutputStream(file_system.open(path, "wb"), "gzip")
+    )
+    assert gzip.decompress(file_system.cat(path)) == b'"value"\n1\n'
+
+
+def test_queue_consumer_commits_during_a_later_exception_of_the_writer(file_system, path):
+    file, files = file_system.open(path, "wb"), queue.SimpleQueue()
+    handler_event = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        consumer = pool.submit(lambda: handler_event.wait() and files.get().close())
+        file.write(b"new")
+        files.put(file)
+        try:
+            queue.SimpleQueue().get_nowait()
+        except queue.Empty:  # The writer has no further input.
+            handler_event.set()
+            consumer.result()
+    assert file_system.cat(path) == b"new"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue names no submitter")
 def test_close_by_a_queue_consumer_during_an_exception(file_system, path):
     file, files = file_system.open(path, "wb"), queue.SimpleQueue()
@@ -430,22 +464,12 @@ def test_pyarrow_copy_reports_a_failed_close(file_system, path, tmp_path, source
 
 
 @pytest.mark.parametrize(
-    "kind",
-    [
-        "future",
-        "task",
-        "cancellation",
-        pytest.param(
-            "call_soon",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a queue names no submitter"
-            ),
-        ),
-    ],
+    "kind", ["future", "task", "cancellation", "call_soon", "call_soon_threadsafe", "call_later"]
 )
 def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
     def close_file(_):
         file_system.pipe(f"{path}.report", b"failed")
+        callback_event.set()
         file.close()
 
     async def raise_error():
@@ -460,10 +484,14 @@ def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
         try:
             await task
         except (KeyError, asyncio.CancelledError):
-            if kind == "call_soon":
-                asyncio.get_running_loop().call_soon(close_file, None)
+            if kind.startswith("call_"):
+                delay = [0] if kind == "call_later" else []
+                getattr(asyncio.get_running_loop(), kind)(*delay, close_file, None)
+        if kind != "future":
+            await callback_event.wait()
         log.close()  # The failed task has also resumed this one, which has handled the error.
 
+    callback_event = asyncio.Event()
     file, log = file_system.open(path, "wb"), file_system.open(f"{path}.log", "wb")
     asyncio.run(run_task())
     if kind == "future":
@@ -483,20 +511,7 @@ def submit_after_failed_job(function):
     return futures[0].exception()
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [
-        "wb",
-        pytest.param(
-            "w",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a wrapper can buffer a failed job's prefix",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("mode", ["wb", "w"])
 def test_job_after_a_failed_job_commits_its_file(file_system, path, mode):
     def write_file():
         with file:
@@ -508,14 +523,32 @@ def test_job_after_a_failed_job_commits_its_file(file_system, path, mode):
 
 
 @pytest.mark.parametrize("has_prefix", [False, True])
-def test_cleanup_after_a_failed_job_discards_the_file(file_system, path, has_prefix):
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"part"), ("w", "part")])
+def test_cleanup_after_a_failed_job_discards_the_file(file_system, path, has_prefix, mode, data):
     def finish_file():
         with file:
             if has_prefix:
-                file.write(b"footer")
+                file.write(data)
+
+    file = file_system.open(path, mode)
+    if has_prefix:
+        file.write(data)
+    assert isinstance(submit_after_failed_job(finish_file), KeyError)
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrapper's close has these calls")
+def test_job_after_a_failed_job_commits_without_a_block(file_system, path):
+    def write_file():
+        file.write(b"new")
+        file.close()
 
     file = file_system.open(path, "wb")
-    if has_prefix:
-        file.write(b"prefix")
-    assert isinstance(submit_after_failed_job(finish_file), KeyError)
+    assert submit_after_failed_job(write_file) is None
+
+
+def test_wrapper_with_the_prefix_of_a_failed_job_is_discarded(file_system, path):
+    wrapper = io.BufferedWriter(file_system.open(path, "wb"))
+    wrapper.write(b"prefix")
+    assert isinstance(submit_after_failed_job(wrapper.close), KeyError)
     assert file_system.cat(path) == b"old"

@@ -85,6 +85,17 @@ def test_queued_task_cannot_write_after_rollback(file_system, url, kind):
     assert read_files(url) == [b"later", b"old"]
 
 
+def test_queue_consumer_writes_a_path_from_after_the_rollback(file_system, url):
+    paths = queue.SimpleQueue()
+    with open_pool("executor") as submit_task:
+        get_result = submit_task(lambda: file_system.pipe(paths.get(), b"new"))
+        with roll_back(file_system):
+            pass
+        paths.put(f"{url}/a")
+        get_result()
+    assert read_files(url) == [b"new", b"old"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue names no submitter")
 def test_queue_consumer_cannot_write_after_rollback(file_system, url):
     paths, rollback_event = queue.SimpleQueue(), threading.Event()

@@ -7,7 +7,7 @@ from types import CodeType, FrameType
 
 from fsspec.core import split_protocol
 
-_UNRESERVED_TOOL_IDS = (4, 3)
+from tidepool._call_stack import register_monitor
 
 _errors: dict[FrameType, Exception] = {}  # By the running call that has to raise it.
 
@@ -20,14 +20,9 @@ def _raise_dropped_error(*_: object) -> None:
 @functools.cache
 def _monitor_returns(code: CodeType) -> None:
     """Unlike a wrapper of the function, this also affects the calls that are already running."""
-    for tool_id in _UNRESERVED_TOOL_IDS:
-        if sys.monitoring.get_tool(tool_id) in (None, __name__):
-            if sys.monitoring.get_tool(tool_id) is None:
-                sys.monitoring.use_tool_id(tool_id, __name__)
-            event = sys.monitoring.events.PY_RETURN
-            sys.monitoring.register_callback(tool_id, event, _raise_dropped_error)
-            sys.monitoring.set_local_events(tool_id, code, event)
-            return
+    event = sys.monitoring.events.PY_RETURN
+    if tool_id := register_monitor(event, _raise_dropped_error):
+        sys.monitoring.set_local_events(tool_id, code, event)
 
 
 def report_close_error(path: str, error: Exception) -> None:

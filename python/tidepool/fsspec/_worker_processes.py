@@ -16,9 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from tidepool.client import Client
-from tidepool.errors import InvalidArgumentError, NotFoundError
-from tidepool.fsspec._delegation import (
+from tidepool._delegation import (
     Function,
     get_target_module,
     install_thread_hooks,
@@ -26,6 +24,8 @@ from tidepool.fsspec._delegation import (
     wrap_executor_tasks,
     wrap_pool_tasks,
 )
+from tidepool.client import Client
+from tidepool.errors import InvalidArgumentError, NotFoundError
 
 _TOKENS_ATTRIBUTE = "_tidepool_tokens"  # Of a process object, which every start method copies.
 _NONCE_SIZE = 8

@@ -47,10 +47,11 @@ from tidepool.fsspec._read_set import ChangeMode, FileAccess, get_fingerprint
 from tidepool.fsspec._reader import ReadOnlyFileSystem, is_normalized_path
 from tidepool.fsspec._unsafe_callers import refuse_cache_upload
 from tidepool.fsspec._worker_processes import TransactionToken, refuse_worker_write
-from tidepool.fsspec._writable_file import WritableFile
+from tidepool.fsspec._writable_file import WritableFile, WritableTextFile
 from tidepool.version import Version
 
 _COPY_BUFFER_SIZE = 8 << 20
+_TEXT_OPTIONS = ("encoding", "errors", "newline")
 _CHANGE_MODES: dict[str, ChangeMode] = {"wb": "derived", "xb": "independent", "ab": "append"}
 
 type Paths = str | list[str]
@@ -254,8 +255,12 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
     ) -> Any:
         if "r" not in mode and str(path).endswith("/") and self._parse_path(path).key:
             raise IsADirectoryError(errno.EISDIR, "a file's path cannot end in '/'", path)
-        if mode == "rb" or "b" not in mode:  # Text mode calls this method again.
+        if mode in ("r", "rb", "rt", "tr"):
             return super().open(path, mode, block_size, cache_options, compression, **options)
+        if "b" not in mode:
+            text_options = {name: options.pop(name) for name in options.keys() & _TEXT_OPTIONS}
+            file = self.open(path, mode.replace("t", "") + "b", compression=compression, **options)
+            return WritableTextFile(file, **text_options)
         # fsspec would wrap the file in a compressor whose `close` does not close the file.
         path = self._strip_protocol(path)
         return self._open(path, mode, compression=get_compression(path, compression), **options)

@@ -1,0 +1,142 @@
+"""Finds the exception that may have truncated a file, for the caller of its `close`."""
+
+import asyncio
+import functools
+import itertools
+import sys
+import threading
+import traceback
+import weakref
+from concurrent.futures import CancelledError, Future
+from dataclasses import dataclass
+from types import FrameType
+
+from tidepool import _native
+from tidepool._call_stack import list_arguments, register_monitor
+from tidepool._delegation import DelegatedSet, install_thread_hooks
+
+_CANCELLATION_ATTRIBUTE = "_tidepool_cancellation"
+_file_ids = itertools.count()
+_detectors: weakref.WeakValueDictionary[int, "FailureDetector"] = weakref.WeakValueDictionary()
+_exit_errors: list[SystemExit] = []
+
+
+def _record_exit(error: SystemExit) -> None:
+    """Store `error` if it ends the program with a nonzero status."""
+    thread = threading.current_thread()
+    is_main_program = thread is threading.main_thread() and thread.is_alive()
+    is_failure = error.code is not None and (not isinstance(error.code, int) or error.code != 0)
+    if is_failure and is_main_program and sys._getframe(1).f_back is None:
+        _exit_errors.append(SystemExit(error.code))  # A traceback would retain local variables.
+
+
+@functools.cache
+def _monitor_exit() -> None:
+    """Python gives an exit handler neither the exit status nor the `SystemExit`."""
+    event = sys.monitoring.events.PY_UNWIND
+    if tool_id := register_monitor(event, _native.create_exit_monitor(_record_exit)):  # type: ignore[attr-defined]
+        sys.monitoring.set_events(tool_id, event)
+
+
+def _find_callback_error(frame: FrameType) -> object:
+    """If `frame` runs a completion callback of a failed or cancelled future, return its error."""
+    future, name = None, frame.f_code.co_qualname
+    if name in ("Future.add_done_callback", "Future._invoke_callbacks"):
+        future = frame.f_locals.get("self")
+    elif frame.f_code is asyncio.Handle._run.__code__:
+        handle = frame.f_locals.get("self")
+        # A task that the future resumes receives the error, and may have handled it.
+        if handle and handle._args and asyncio.current_task(handle._loop) is None:
+            future = handle._args[0]
+    if not isinstance(future, Future | asyncio.Future):
+        return None
+    if future.cancelled():  # One object, so that a file that the callback opens can commit.
+        error = getattr(future, _CANCELLATION_ATTRIBUTE, CancelledError())
+        setattr(future, _CANCELLATION_ATTRIBUTE, error)
+        return error
+    return getattr(future, "_exception", None)  # `exception()` would suppress asyncio's log of it.
+
+
+def _list_exceptions() -> list[BaseException]:
+    """Return the exceptions that are being handled, or are passed to an `__exit__`."""
+    candidates: list[object] = [sys.exception()]
+    main_thread = threading.main_thread()
+    is_exit_handler = threading.current_thread() is main_thread and not main_thread.is_alive()
+    if is_exit_handler and not hasattr(sys, "ps1"):  # An interactive session survives exceptions.
+        candidates += [getattr(sys, "last_exc", None), *_exit_errors[:1]]
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        if frame.f_code.co_name in ("__exit__", "__aexit__"):
+            candidates += list_arguments(frame)
+        candidates.append(_find_callback_error(frame))
+    return [item for item in candidates if isinstance(item, BaseException)]
+
+
+@dataclass(eq=False)
+class _WriteFailure:
+    file_id: int
+    error: BaseException
+    is_from_callback: bool  # `error` is that of a future, whose callback has submitted a task.
+
+
+def _list_write_failures() -> list[_WriteFailure]:
+    """Return the open files that a `close` by the caller would discard, with the reasons."""
+    detectors = [detector for item in _detectors.valuerefs() if (detector := item())]
+    if not detectors:
+        return []
+    exceptions = _list_exceptions()
+    errors = {item.file_id: item.select_exception(exceptions) for item in detectors}
+    callback_error_ids = {
+        id(_find_callback_error(frame)) for frame, _ in traceback.walk_stack(sys._getframe())
+    }
+    callback_error_ids.update(
+        id(item.error) for item in _write_failures.get_items() if item.is_from_callback
+    )
+    return [
+        _WriteFailure(file_id, error, id(error) in callback_error_ids)
+        for file_id, error in errors.items()
+        if error is not None
+    ]
+
+
+_write_failures = DelegatedSet(_list_write_failures)
+
+
+class FailureDetector:
+    """Tracks one file from its `open` until `stop_tracking`."""
+
+    def __init__(self) -> None:
+        install_thread_hooks()
+        _monitor_exit()
+        self.file_id = next(_file_ids)
+        self.has_writes = False
+        self._exceptions_at_open = _list_exceptions()
+        self._earlier_job_errors: list[BaseException] = []
+        _detectors[self.file_id] = self
+
+    def enter_block(self) -> None:
+        """A job that writes the whole file in `with` is independent of the jobs before it."""
+        if not self.has_writes:
+            self._earlier_job_errors = [
+                item.error
+                for item in _write_failures.get_items()
+                if item.file_id == self.file_id and item.is_from_callback
+            ]
+
+    def select_exception(self, exceptions: list[BaseException]) -> BaseException | None:
+        """Return an exception since the `open`, among `exceptions` or of the caller's submitter."""
+        earlier_ids = set(map(id, self._exceptions_at_open))
+        errors = [error for error in exceptions if id(error) not in earlier_ids]
+        ignored_ids = set(map(id, self._earlier_job_errors if self.has_writes else ()))
+        errors += [
+            item.error
+            for item in _write_failures.get_items()
+            if item.file_id == self.file_id and id(item.error) not in ignored_ids
+        ]
+        return errors[0] if errors else None
+
+    def find_exception(self) -> BaseException | None:
+        """Return the exception, if any, because of which the caller's `close` must not commit."""
+        return self.select_exception(_list_exceptions())
+
+    def stop_tracking(self) -> None:
+        _detectors.pop(self.file_id, None)
