@@ -56,6 +56,7 @@ struct CommitOptions {
 struct VersionHistory {
   std::vector<VersionInfo> visible_versions;  // Oldest first.
   uint64_t highest_number = 0;  // No version that has been visible has a higher number.
+  Timestamp listed_at;          // On a metadata node's clock, like VersionInfo::published_at.
 };
 
 struct PinInfo {

@@ -36,6 +36,9 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
   binding.def("list_versions", [](const Client& client, std::string_view dataset) {
     return ConvertRecords(CallBlocking([&] { return client.ListVersions(dataset); }));
   });
+  binding.def("get_version_history", [](const Client& client, std::string_view dataset) {
+    return ConvertRecord(CallBlocking([&] { return client.GetVersionHistory(dataset); }));
+  });
   binding.def("create_pin", [](const Client& client, std::string_view dataset, uint64_t version,
                                const std::string& draft, std::string_view name) {
     const DatasetPath path{.dataset = std::string(dataset), .version = version, .draft = draft};

@@ -43,6 +43,11 @@ nb::object ConvertRecord(const VersionInfo& version) {
       "is_partial"_a = version.is_partial);
 }
 
+nb::object ConvertRecord(const VersionHistory& history) {
+  return nb::make_tuple(ConvertRecords(history.visible_versions),
+                        ConvertTimestamp(history.listed_at));
+}
+
 nb::object ConvertRecord(const VersionUsage& usage) {
   return GetRecordClass("VersionUsage")(
       "version"_a = ConvertRecord(usage.version), "unique_bytes"_a = usage.unique_bytes,

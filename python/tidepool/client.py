@@ -2,6 +2,7 @@
 
 import functools
 import os
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 from weakref import WeakValueDictionary, finalize
@@ -131,6 +132,10 @@ class Client:
     def list_versions(self, dataset: str) -> list[records.VersionInfo]:
         """Return the visible versions, oldest first."""
         return self._native.list_versions(dataset)
+
+    def _get_version_history(self, dataset: str) -> tuple[list[records.VersionInfo], datetime]:
+        """Return the visible versions, and the time of the listing on a metadata node's clock."""
+        return self._native.get_version_history(dataset)
 
     def create_pin(self, path: str, name: str) -> records.PinInfo:
         """Create the named pin on `DATASET[@VERSION]`, or return it if it exists."""

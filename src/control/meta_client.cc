@@ -549,7 +549,8 @@ Task<Result<std::vector<VersionInfo>>> MetaClient::ListVersions(std::string data
 Task<Result<VersionHistory>> MetaClient::GetVersionHistory(std::string dataset) {
   const auto list = co_await service_->Call(kListVersions, {.dataset = std::move(dataset)});
   if (!list) co_return std::unexpected(list.error());
-  co_return VersionHistory{DecodeAll(list->versions, DecodeVersion), list->highest_number};
+  co_return VersionHistory{DecodeAll(list->versions, DecodeVersion), list->highest_number,
+                           DecodeTimestamp(list->listed_at_ms)};
 }
 
 Task<Result<uint64_t>> MetaClient::FindUniqueVersion(std::string dataset, std::string draft) {

@@ -67,8 +67,10 @@ Task<Result<wire::VersionListT>> VersionService::ListVersions(wire::DatasetReque
     if (const auto version = (*state)->ResolveVersion(kLatestVersion, request.draft); !version)
       co_return std::unexpected(version.error());
   }
-  wire::VersionListT list{.highest_number = (*state)->head.last_version,
-                          .retention_sequence = (*state)->head.retention.sequence};
+  wire::VersionListT list{
+      .highest_number = (*state)->head.last_version,
+      .retention_sequence = (*state)->head.retention.sequence,
+      .listed_at_ms = ToUnixMilliseconds(context_.runtime.clock().GetWallTime())};
   for (const VersionRecord& version : (*state)->GetRecords<VersionRecord>()) {
     // The number of a commit in progress has never been visible.
     if (version.state == VersionState::kCommitting)

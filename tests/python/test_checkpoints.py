@@ -5,7 +5,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -19,7 +19,7 @@ from torch.utils._pytree import tree_map_only
 import tidepool
 from tests.python.format_1_checkpoint_job import create_state as create_format_1_state
 from tests.support.cluster import wait_until
-from tidepool.torch import CheckpointReader, CheckpointWriter
+from tidepool.torch import CheckpointReader, CheckpointWriter, _checkpoint_conflicts
 
 SHARDED_JOB = Path(__file__).with_name("sharded_checkpoint_job.py")
 CONSISTENCY_JOB = Path(__file__).with_name("checkpoint_consistency_job.py")
@@ -149,8 +149,25 @@ def test_delayed_save_does_not_replace_a_later_one(client, dataset):
     assert load_steps(client, dataset) == [2]
 
 
-def shift_publish_times(versions, offset):
-    return [dataclasses.replace(info, published_at=info.published_at + offset) for info in versions]
+def patch_listings(monkeypatch, clock_offset=timedelta(), before=lambda: None, after=lambda: None):
+    """Shifts the service's clock for the first listings of saves, and surrounds each with calls."""
+    get_history = tidepool.Client._get_version_history
+
+    def get_shifted_history(*arguments):
+        before()
+        versions, listed_at = get_history(*arguments)
+        after()
+        return [
+            dataclasses.replace(info, published_at=info.published_at + clock_offset)
+            for info in versions
+        ], listed_at + clock_offset
+
+    monkeypatch.setattr(tidepool.Client, "_get_version_history", get_shifted_history)
+
+
+def commit_evaluation(client, dataset):
+    with client.publish(dataset, base="latest") as draft:
+        draft.write("evaluation.json", b"{}")
 
 
 def save_as_another_job(client, dataset, directory, step):
@@ -164,12 +181,7 @@ def save_as_another_job(client, dataset, directory, step):
 def test_queued_save_does_not_replace_another_jobs(
     client, dataset, tmp_path, monkeypatch, clock_offset
 ):
-    list_versions, listings = tidepool.Client.list_versions, threading.Semaphore(0)
-
-    def list_with_wrong_clock(*arguments):
-        versions = list_versions(*arguments)
-        listings.release()
-        return shift_publish_times(versions, clock_offset)
+    listings = threading.Semaphore(0)
 
     def start_save(step, planner=None):
         return dcp.async_save(
@@ -185,7 +197,7 @@ def test_queued_save_does_not_replace_another_jobs(
     has_draft, is_replaced = threading.Event(), threading.Event()
     futures = [start_save(2, BlockingSavePlanner(wait_for_successor))]
     assert has_draft.wait(120)
-    monkeypatch.setattr(tidepool.Client, "list_versions", list_with_wrong_clock)
+    patch_listings(monkeypatch, clock_offset, after=listings.release)
     futures.append(start_save(3))
     listings.acquire(timeout=60)
     save_as_another_job(client, dataset, tmp_path / "successor", 100)
@@ -195,34 +207,95 @@ def test_queued_save_does_not_replace_another_jobs(
     start_save(101).result()  # This call overlaps no other save.
 
 
+def save_after_successor(client, dataset, directory, monkeypatch, clock_offset, age=timedelta()):
+    """Returns the error of a save whose first request follows step 100, by `age` on the service."""
+    get_history, successor_steps = tidepool.Client._get_version_history, [100]
+
+    def list_after_successor(*arguments):
+        if successor_steps:
+            save_as_another_job(client, dataset, directory, successor_steps.pop())
+        versions, listed_at = get_history(*arguments)
+        return versions, listed_at + age
+
+    monkeypatch.setattr(tidepool.Client, "_get_version_history", list_after_successor)
+    patch_listings(monkeypatch, clock_offset)
+    return dcp.async_save({"step": 1}, storage_writer=CheckpointWriter(dataset)).exception()
+
+
+@pytest.mark.parametrize("days", [-1, 0, 1])
+def test_save_whose_first_request_is_delayed_conflicts(
+    client, dataset, tmp_path, monkeypatch, days
+):
+    error = save_after_successor(client, dataset, tmp_path, monkeypatch, timedelta(days))
+    assert load_steps(client, dataset) == [100]
+    assert "after this save was called" in str(error)
+
+
 @pytest.mark.parametrize(
-    "clock_offset",
+    "has_saved",
     [
-        timedelta(),
+        True,
         pytest.param(
-            timedelta(days=-1),
+            False,
             marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only clocks order a call that has sent no request",
+                strict=True, raises=AssertionError, reason="it equals a call after the commit"
             ),
         ),
     ],
 )
-def test_save_whose_first_request_is_delayed_conflicts(
-    client, dataset, tmp_path, monkeypatch, clock_offset
+def test_late_save_conflicts_although_the_service_clock_jumps(
+    client, dataset, tmp_path, monkeypatch, has_saved
 ):
-    list_versions, successor_steps = tidepool.Client.list_versions, [100]
+    if has_saved:
+        dcp.save({"step": 0}, storage_writer=CheckpointWriter(dataset))
+    monkeypatch.setattr(_checkpoint_conflicts, "_MAX_LISTING_DELAY", timedelta())
+    save_after_successor(client, dataset, tmp_path, monkeypatch, timedelta(), timedelta(days=1))
+    assert load_steps(client, dataset)[-1] == 100
+    dcp.save({"step": 101}, storage_writer=CheckpointWriter(dataset))
 
-    def list_after_successor(*arguments):
-        if successor_steps:
-            save_as_another_job(client, dataset, tmp_path, successor_steps.pop())
-        return shift_publish_times(list_versions(*arguments), clock_offset)
 
-    monkeypatch.setattr(tidepool.Client, "list_versions", list_after_successor)
-    error = dcp.async_save({"step": 1}, storage_writer=CheckpointWriter(dataset)).exception()
-    assert load_steps(client, dataset) == [100]
-    assert "after this save was called" in str(error)
+@pytest.mark.parametrize("seconds", [-5, 5])
+def test_wrong_clock_does_not_fail_a_first_save(client, dataset, tmp_path, monkeypatch, seconds):
+    save_as_another_job(client, dataset, tmp_path, 1)
+    patch_listings(monkeypatch, timedelta(seconds=seconds))
+    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
+    assert load_steps(client, dataset) == [1, 2]
+
+
+def test_slow_reply_does_not_fail_a_first_save(client, dataset, tmp_path, monkeypatch):
+    save_as_another_job(client, dataset, tmp_path, 1)
+    delays, read_time = [timedelta()], _checkpoint_conflicts._read_boot_time
+    monkeypatch.setattr(_checkpoint_conflicts, "_read_boot_time", lambda: read_time() + delays[-1])
+    get_history = tidepool.Client._get_version_history
+
+    def delay_first_reply(*arguments):
+        versions, listed_at = get_history(*arguments)
+        delays.append(timedelta(hours=1))
+        return versions, listed_at + delays[-2]
+
+    monkeypatch.setattr(tidepool.Client, "_get_version_history", delay_first_reply)
+    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
+    assert load_steps(client, dataset) == [1, 2]
+
+
+def test_commit_without_a_reply_does_not_fail_the_queued_save(client, dataset, monkeypatch):
+    commit, errors = tidepool.Draft.commit, [tidepool.TidepoolError("the reply was lost")]
+
+    def lose_first_reply(*arguments):
+        published = commit(*arguments)
+        if errors:
+            raise errors.pop()
+        return published
+
+    monkeypatch.setattr(tidepool.Draft, "commit", lose_first_reply)
+    is_queued, writer = threading.Event(), CheckpointWriter(dataset)
+    planner = BlockingSavePlanner(is_queued.wait)
+    first = dcp.async_save({"step": 1}, storage_writer=writer, planner=planner)
+    second = dcp.async_save({"step": 2}, storage_writer=writer)
+    is_queued.set()
+    assert "the reply was lost" in str(first.exception())
+    second.result()
+    assert load_steps(client, dataset) == [1, 2]
 
 
 class DelayedDraftPlanner(dcp.DefaultSavePlanner):
@@ -239,33 +312,60 @@ class DelayedDraftPlanner(dcp.DefaultSavePlanner):
 
 @pytest.mark.parametrize("origin", ["saved", "loaded", "unread"])
 def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset, tmp_path, origin):
-    def commit_evaluation():
-        with client.publish(dataset, base="latest") as draft:
-            draft.write("evaluation.json", b"{}")
-
     save_as_another_job(client, dataset, tmp_path, 0)
     if origin == "saved":
         dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
     elif origin == "loaded":
         assert load_steps(client, dataset) == [0]
     client.set_retention(dataset, 1)
-    planner = DelayedDraftPlanner(commit_evaluation)
+    planner = DelayedDraftPlanner(lambda: commit_evaluation(client, dataset))
     dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset), planner=planner)
     assert load_steps(client, dataset)[-1] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier version is deleted")
-def test_commit_of_another_key_during_staging_does_not_fail_a_first_save(client, dataset, tmp_path):
+@pytest.mark.parametrize(
+    "phase",
+    [
+        "staging",
+        pytest.param(
+            "first_request",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the earlier version is deleted"
+            ),
+        ),
+    ],
+)
+def test_commit_of_another_key_does_not_fail_a_first_save(
+    client, dataset, tmp_path, monkeypatch, phase
+):
+    pending_phases = {phase}
+
+    def commit_once(current_phase):
+        if current_phase in pending_phases:
+            pending_phases.clear()
+            commit_evaluation(client, dataset)
+
     class CommittingValue:
         def __deepcopy__(self, _memo):
-            with client.publish(dataset, base="latest") as draft:
-                draft.write("evaluation.json", b"{}")
+            commit_once("staging")
             return 1
 
     save_as_another_job(client, dataset, tmp_path, 0)
     client.set_retention(dataset, 1)
+    monkeypatch.setattr(_checkpoint_conflicts, "_FIRST_SAVE_TIMEOUT_SECONDS", 120)
+    patch_listings(monkeypatch, before=lambda: commit_once("first_request"))
     future = dcp.async_save({"step": CommittingValue()}, storage_writer=CheckpointWriter(dataset))
     assert "after this save was called" not in str(future.exception())
+    assert load_steps(client, dataset) == [1]
+
+
+def test_async_save_returns_while_its_first_request_is_pending(client, dataset, monkeypatch):
+    has_returned, outcomes = threading.Event(), []
+    patch_listings(monkeypatch, before=lambda: outcomes.append(has_returned.wait(120)))
+    future = dcp.async_save({"step": 1}, storage_writer=CheckpointWriter(dataset))
+    has_returned.set()
+    future.result()
+    assert outcomes == [True]
     assert load_steps(client, dataset) == [1]
 
 
@@ -282,16 +382,17 @@ def test_pending_save_does_not_replace_a_published_directory(client, dataset, tm
 
 
 def test_slow_clock_does_not_fail_the_saves_after_a_load(client, dataset, tmp_path, monkeypatch):
-    list_versions = tidepool.Client.list_versions
+    get_history = tidepool.Client._get_version_history
 
-    def list_with_slow_clock(*arguments):
-        time = datetime.now(UTC) + timedelta(seconds=5)
-        return [dataclasses.replace(info, published_at=time) for info in list_versions(*arguments)]
+    def list_on_slow_node(*arguments):
+        versions, listed_at = get_history(*arguments)
+        time = listed_at + timedelta(seconds=5)
+        return [dataclasses.replace(info, published_at=time) for info in versions], listed_at
 
     for step in (1, 2):
         save_as_another_job(client, dataset, tmp_path / str(step), step)
     dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset))
-    monkeypatch.setattr(tidepool.Client, "list_versions", list_with_slow_clock)
+    monkeypatch.setattr(tidepool.Client, "_get_version_history", list_on_slow_node)
     dcp.save({"step": 3}, storage_writer=CheckpointWriter(dataset))
     assert load_steps(client, dataset) == [1, 2, 3]
 

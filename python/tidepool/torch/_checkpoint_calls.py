@@ -75,7 +75,7 @@ class SaveCall:
             raise TidepoolError(f"the save failed before it wrote any data: {self.failure}")
 
     def record_latest_version(self) -> None:
-        """Start the conflict check. This must precede every wait of the save."""
+        """Complete the first listing. This must precede every wait of the save."""
         if self.is_coordinator and not self.failure:
             with self.defer_errors():
                 self.conflict_check.record_latest_version()
@@ -158,6 +158,11 @@ def _begin_call(writer: OrderedWriter, arguments: dict[str, Any]) -> SaveCall:
         call_number = _call_counts[group] = _call_counts.get(group, 0) + 1
         rank = dist.get_rank(group)
     call = writer.create_call(arguments["checkpoint_id"], call_number, rank == 0)
+    if "async_stager" not in arguments:
+        call.record_latest_version()
+    elif call.is_coordinator:
+        with call.defer_errors():
+            call.conflict_check.start_listing()
     _wait_for_process_saves(call)
     # Another stager may reuse the buffers from which an earlier save still writes.
     if (

@@ -7,7 +7,6 @@ import io
 import os
 import pickle
 import threading
-import uuid
 from collections.abc import Buffer
 from typing import Any
 
@@ -24,7 +23,7 @@ from tidepool import _native
 from tidepool._buffers import get_buffer, has_custom_dispatch, require_elements, wait_for_collective
 from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.client import Client, ConfigPath, connect
-from tidepool.errors import ConflictError, InvalidArgumentError, TidepoolError
+from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.records import VersionInfo
 from tidepool.torch._checkpoint_calls import (
     OrderedWriter,
@@ -128,7 +127,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         self._draft_name = draft
         # By thread, since an application's own threads may share a writer.
         self._calls: dict[int, SaveCall] = {}
-        self._draft_handles: dict[int, str] = {}
+        self._drafts: dict[int, tuple[str, StorageMeta]] = {}  # With the handle of each.
 
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
@@ -161,10 +160,11 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         self.published = None
         call.raise_deferred_error()
         self._calls[threading.get_ident()] = call
-        return self._create_storage_meta(call.identity.dataset)
+        return self._create_storage_meta(call)
 
-    def _create_storage_meta(self, dataset: str) -> StorageMeta:
-        return StorageMeta(checkpoint_id=f"tidepool://{dataset}", save_id=str(uuid.uuid4()))
+    def _create_storage_meta(self, call: SaveCall) -> StorageMeta:
+        save_id = call.conflict_check.create_save_id()
+        return StorageMeta(checkpoint_id=f"tidepool://{call.identity.dataset}", save_id=save_id)
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         if not kwargs.get("use_collectives", True):
@@ -186,10 +186,9 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         try:
             call.conflict_check.require_no_other_commit()
         except ConflictError:
-            with contextlib.suppress(TidepoolError):  # The collector removes an abandoned draft.
-                draft.abort()
+            draft._abort_after_failure()
             raise
-        self._draft_handles[threading.get_ident()] = draft.handle
+        self._drafts[threading.get_ident()] = draft.handle, self._create_storage_meta(call)
         return [
             dataclasses.replace(plan, storage_data=(draft.handle, rank, call.identity))
             for rank, plan in enumerate(plans)
@@ -227,10 +226,9 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         metadata.storage_data = {
             result.index: result.storage_data for rank_results in results for result in rank_results
         }
-        draft_handle = self._draft_handles.pop(threading.get_ident())
+        draft_handle, metadata.storage_meta = self._drafts.pop(threading.get_ident())
         require_planned_items(metadata)
         draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
-        metadata.storage_meta = self._create_storage_meta(draft.dataset)
         draft.write(METADATA_KEY, content := pickle.dumps(metadata))
         # The delayed commit of a dead job must not become `latest` after its successor's save.
         draft.expect_unchanged([METADATA_KEY])
