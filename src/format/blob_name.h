@@ -3,7 +3,8 @@
 // and a writer's blobs in a shared directory, have no "SHARD/".
 //
 // A writer's next names are predictable. OWNER reserves them at a source server for the name in the
-// writer's certificate.
+// writer's certificate. In a shared directory, where any member of the group can create a name,
+// SEQUENCE is random and PART is 0.
 //
 // S3 limits the request rate of each key range that it has learned to be busy. SHARD spreads one
 // version over many ranges, and precedes ATTEMPT so that the next version uses the same ranges.

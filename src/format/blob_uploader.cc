@@ -1,5 +1,6 @@
 #include "format/blob_uploader.h"
 
+#include <random>
 #include <utility>
 
 #include "format/blob_name.h"
@@ -18,8 +19,9 @@ BlobUploader::BlobUploader(BlobSink sink, std::string prefix, size_t capacity, b
       is_sharded_(is_sharded) {}
 
 std::string BlobUploader::GenerateName() {
-  const uint64_t sequence = next_sequence_++;
-  return is_sharded_ ? FormatBlobName(prefix_, sequence) : prefix_ + std::to_string(sequence);
+  if (is_sharded_) return FormatBlobName(prefix_, next_sequence_++);
+  std::random_device device;  // The names of temporary files reveal the state of a Random.
+  return prefix_ + std::to_string(std::uniform_int_distribution<uint64_t>()(device));
 }
 
 void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {

@@ -27,8 +27,11 @@ struct BlobPosition {
 class BlobUploader {
  public:
   // `prefix` comes from GenerateBlobPrefix. `capacity` is the bytes being uploaded at a time.
+  // `is_sharded` is false in a shared directory, whose names are unpredictable.
   BlobUploader(BlobSink sink, std::string prefix, size_t capacity = size_t{32} << 20,
                bool is_sharded = true);
+
+  [[nodiscard]] bool is_sharded() const { return is_sharded_; }
 
   std::string GenerateName();
   void StartUpload(std::string name, Buffer bytes, ChunkKind kind);

@@ -43,6 +43,8 @@ void StoreChecksums(Segment& segment, std::span<const uint64_t> sector_checksums
 
 SegmentWriter::SegmentWriter(BlobUploader& uploader)
     : uploader_(uploader),
+      // In a shared directory, the first part would reveal the names of the others.
+      max_size_(uploader.is_sharded() ? kMaxSegmentSize : kPartSize),
       segment_(std::make_shared<Segment>(
           Segment{.blob = {.key = uploader.GenerateName()}, .part_size = kPartSize})) {}
 

@@ -28,13 +28,14 @@ class SegmentWriter {
   void Seal();
 
   [[nodiscard]] uint32_t size() const { return segment_->length; }
-  [[nodiscard]] uint32_t free_size() const { return kMaxSegmentSize - size(); }
+  [[nodiscard]] uint32_t free_size() const { return max_size_ - size(); }
   [[nodiscard]] SegmentPtr segment() const { return segment_; }
 
  private:
   void UploadPart();
 
   BlobUploader& uploader_;
+  uint32_t max_size_;
   std::shared_ptr<Segment> segment_;
   std::vector<uint64_t> sector_checksums_;
   Buffer part_;

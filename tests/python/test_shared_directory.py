@@ -1,5 +1,6 @@
 """A source directory to which several Unix users publish."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -131,23 +132,31 @@ draft.finish()
         assert "ConflictError" in writer.communicate()[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the group may create any new name")
 def test_other_user_cannot_occupy_the_blob_names_of_a_draft(source, cluster):
     program = """
-with client.publish("model") as draft:
-    draft.write("first", bytes(5 << 20))
+with client.publish("model") as draft, draft.open("large") as file:
+    file.write(bytes(17 << 20))
+    draft.write("first", b"1")
     draft.preview()
     wait_for_test()
-    draft.write("second", bytes(5 << 20))
+    file.write(b"1" * (60 << 20))
+    draft.write("second", b"2")
+version = client.open("model")
+assert version.read("large") == bytes(17 << 20) + b"1" * (60 << 20)
+assert version.read("second") == b"2"
 """
     with spawn_as(cluster, OWNER_ID, program) as writer:
         writer.stdout.readline()
-        prefix = str(next(source.glob("datasets/model/*/*.0"))).rpartition("-")[0]
-        run_as(
-            cluster, OTHER_USER_ID, f"for index in (1, 2, 3): open(f'{prefix}-{{index}}.0', 'x')"
-        )
-        writer.communicate()
-    assert writer.returncode == 0
+        existing_paths, successor_paths = set(source.glob("datasets/model/*/*")), set()
+        for path in existing_paths:
+            prefix, _, sequence = path.stem.rpartition("-")
+            for offset, suffix in itertools.product(range(4), ["", ".0", ".1"]):
+                successor_paths.add(path.with_name(f"{prefix}-{int(sequence) + offset}{suffix}"))
+        names = list(map(str, successor_paths - existing_paths))
+        assert names
+        assert run_as(cluster, OTHER_USER_ID, f"for name in {names}: open(name, 'x')") is None
+        error = writer.communicate()[1]
+    assert writer.returncode == 0, error
 
 
 def test_doctor_names_each_unprotected_path(source, cluster):
