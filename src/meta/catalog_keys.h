@@ -34,6 +34,11 @@ inline std::string GetReleasedGroupKey(std::string_view group_id = {}) {
   return std::format("tidepool/released-pins/{}", group_id);
 }
 
+// See SessionFreezer::SaveAwaitedSessions. A recovery keeps these keys.
+inline std::string GetAwaitedSessionKey(std::string_view session_id = {}) {
+  return std::format("tidepool/awaited-sessions/{}", session_id);
+}
+
 inline std::string GetUsedNumberKey(std::string_view dataset = {}) {
   return std::format("tidepool/used-numbers/{}", dataset);
 }

@@ -47,12 +47,17 @@ class ControlEndpointTest : public ClusterTest {
     return server_config.listen;
   }
 
+  Address CopyEndpoint(size_t index) {
+    const Address address = AddEndpoint();
+    for (const std::string& key : Require(ListSourceKeys(*endpoints[index].store, "")))
+      Require(endpoints.back().store->Put(key, {Require(endpoints[index].store->Get(key))}, {}));
+    return address;
+  }
+
   // Returns the cluster's endpoints, with a copy in place of the first.
   std::vector<Address> CopyFirstEndpoint() {
     std::vector<Address> source_addresses = config.source.endpoints;
-    source_addresses[0] = AddEndpoint();
-    for (const std::string& key : Require(ListSourceKeys(*endpoints[0].store, "")))
-      Require(endpoints.back().store->Put(key, {Require(endpoints[0].store->Get(key))}, {}));
+    source_addresses[0] = CopyEndpoint(0);
     return source_addresses;
   }
 
@@ -245,6 +250,26 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst) {
   const auto report = Run(StartOtherCluster(source_addresses).Recover());
   ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
   EXPECT_THAT(report.error().message, HasSubstr("has changes that the first endpoint"));
+}
+
+TEST_F(ControlEndpointTest, RecoveryAcceptsACopyThatOverlapsChangesWithoutBlobs) {
+  simulator.RunFor(2s);
+  std::vector<Address> source_addresses = CopyFirstEndpoint();
+  for (const char* name : {"x", "y", "z"}) Require(second.CreatePin(kDataset, 3, name));
+  Require(second.SetRetention(kDataset, 5));
+  Delete(4);
+  for (size_t index = 1; index < kEndpointCount; ++index)
+    source_addresses[index] = CopyEndpoint(index);
+  EXPECT_EQ(Require(StartOtherCluster(source_addresses).Recover()).version_count, 3);
+}
+
+TEST_F(ControlEndpointTest, LaterPinsDoNotHideACommitThatTheFirstEndpointLacks) {
+  const std::vector<Address> source_addresses = CopyFirstEndpoint();
+  Publish("e");
+  for (const char* name : {"x", "y", "z"}) Require(first.CreatePin(kDataset, 3, name));
+  StopMetas();
+  RemoveEndpointRosters();
+  EXPECT_THAT(Run(StartOtherCluster(source_addresses).Recover()), FailsWith(ErrorCode::kConflict));
 }
 
 TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedItsEndpoint) {

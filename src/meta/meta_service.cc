@@ -299,6 +299,7 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT req
   const std::shared_ptr<EpochServices> services = services_;
   if (co_await services->rounds.CheckNewGeneration())
     std::ignore = co_await services->rounds.WaitForReports();
+  std::ignore = co_await services->freezer.SaveAwaitedSessions();  // It is repeated periodically.
   co_return report;
 }
 

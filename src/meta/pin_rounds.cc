@@ -47,6 +47,11 @@ Task<Status> PinRounds::WaitForReports() {
   }
 }
 
+bool PinRounds::AreReportsOverdue(uint64_t round_id) const {
+  return round_id == checked_round_id_ &&
+         context_.runtime.clock().Now() >= round_start_time_ + kReportTimeout;
+}
+
 bool PinRounds::IsForeignRound(const Roster& roster) const {
   return !checked_process_ids_.empty() &&
          std::ranges::find_first_of(checked_process_ids_, roster.header.etcd_processes) ==

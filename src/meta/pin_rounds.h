@@ -22,6 +22,8 @@ class PinRounds {
   Task<Status> CheckNewGeneration();
   // Waits until no session is awaited, but only for the time that running hosts need to report.
   Task<Status> WaitForReports();
+  // Returns whether the round `round_id` has lasted for that time.
+  [[nodiscard]] bool AreReportsOverdue(uint64_t round_id) const;
   // Returns whether the round of `roster` shares no etcd process with this node's last check, as
   // when a copy of the catalog uses the same source. This catalog's pins prove nothing to that one.
   [[nodiscard]] bool IsForeignRound(const Roster& roster) const;

@@ -131,7 +131,9 @@ Task<Result<std::optional<RecordPath>>> CatalogComparison::FindMissingRecord() c
 Task<Result<std::optional<RecordPath>>> CatalogComparison::FindMissingVersion(
     const DatasetState& state) const {
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
-    const RecordPath path = GetFinalPath(state, version);
+    RecordPath path = GetFinalPath(state, version);
+    // A recovery gives a deleted version the stamp of its commit.
+    if (!is_same_epoch) path.stage = std::to_underlying(VersionState::kLive);
     if (!HasFinalRecord(version) || has_record(path)) continue;
     // The recovery that began the epoch has copied it before it wrote the epoch record.
     if (is_same_epoch && version.IsVisible() &&

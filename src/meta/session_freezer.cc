@@ -57,6 +57,18 @@ wire::SessionT* FindUnchangedSession(Roster& roster, const std::string& id,
   return is_unchanged ? &entry->second : nullptr;
 }
 
+// The `unknown_before_round_id` of each is a round in which it was awaited. The roster of that
+// round or a later one omits the session only after its report.
+Task<Result<std::map<std::string, wire::SessionT>>> ReadAwaitedSessions(Catalog& catalog) {
+  std::map<std::string, wire::SessionT> sessions;
+  const auto add_session = [&](const CatalogEntry& entry) {
+    return Deserialize<wire::SessionT>(AsBytes(entry.value))
+        .transform([&](const wire::SessionT& session) { sessions[session.id] = session; });
+  };
+  const Status status = co_await catalog.ScanPrefix(GetAwaitedSessionKey(), add_session);
+  co_return status.transform([&] { return std::move(sessions); });
+}
+
 }  // namespace
 
 Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
@@ -66,6 +78,7 @@ Task<Status> SessionFreezer::FreezeIdleSessions(bool is_stopping) {
       co_return status;
     is_roster_complete_ = true;
   }
+  if (Status status = co_await SaveAwaitedSessions(); !status) co_return status;
   if (Status status = co_await RemoveEndedSessions(); !status) co_return status;
   if (const Selection idle = SelectIdleSessions(is_stopping); !idle.empty()) {
     const Status status = co_await context_.roster.Update([&](Roster& roster) {
@@ -111,8 +124,49 @@ Task<Status> SessionFreezer::RemoveEndedSessions() {
   co_return status;
 }
 
+Task<Status> SessionFreezer::SaveAwaitedSessions() {
+  if (context_.roster.current().number == saved_roster_number_) co_return {};
+  auto saved = co_await ReadAwaitedSessions(context_.catalog);
+  if (!saved) co_return DiscardValue(saved);
+  const Roster roster = context_.roster.current();
+  const uint64_t round_id = roster.header.round_id;
+  const bool is_overdue = rounds_.AreReportsOverdue(round_id);
+  bool is_complete = true;
+  std::vector<CatalogEntry> puts;
+  for (wire::SessionT session : roster.sessions | std::views::values) {
+    if (!roster.IsAwaited(session)) continue;
+    const auto copy = saved->extract(session.id);
+    if (copy && copy.mapped().unknown_before_round_id == round_id) continue;
+    is_complete = is_overdue;
+    session.unknown_before_round_id = round_id;
+    session.groups.clear();
+    if (is_overdue) puts.push_back({GetAwaitedSessionKey(session.id), SerializeToString(session)});
+  }
+  std::vector<KeyRange> deletes;
+  for (const auto& [id, session] : *saved) {
+    if (session.unknown_before_round_id <= round_id)
+      deletes.push_back({.begin = GetAwaitedSessionKey(id)});
+  }
+  std::vector<CatalogTransaction> transactions;
+  for (const auto chunk : puts | std::views::chunk(kMaxKeysPerTransaction))
+    transactions.push_back({.puts = std::ranges::to<std::vector>(chunk)});
+  for (const auto chunk : deletes | std::views::chunk(kMaxKeysPerTransaction))
+    transactions.push_back({.deletes = std::ranges::to<std::vector>(chunk)});
+  for (CatalogTransaction& transaction : transactions) {
+    const Result<CatalogReply> reply = co_await context_.catalog.Execute(std::move(transaction));
+    if (!reply) co_return DiscardValue(reply);
+  }
+  if (is_complete) saved_roster_number_ = roster.number;
+  co_return {};
+}
+
 Task<Status> AddMissingSessions(Catalog& catalog, RosterStore& store) {
-  std::map<std::string, wire::SessionT> missing;
+  auto awaited = co_await ReadAwaitedSessions(catalog);
+  if (!awaited) co_return DiscardValue(awaited);
+  std::erase_if(*awaited, [&](const auto& entry) {
+    return entry.second.unknown_before_round_id <= store.current().header.round_id;
+  });
+  std::map<std::string, wire::SessionT> missing = *awaited;
   const auto check_group = [&](const wire::PinGroupT& group) {
     const wire::SessionT* session = store.current().FindSession(GetSessionId(group.id));
     if (session == nullptr ||
@@ -128,6 +182,7 @@ Task<Status> AddMissingSessions(Catalog& catalog, RosterStore& store) {
       const auto [entry, is_new] = roster.sessions.try_emplace(id, session);
       if (!is_new && entry->second.state != wire::SessionState::Frozen) continue;
       if (is_new) entry->second.reported_round_id = roster.header.round_id;
+      if (awaited->contains(id)) entry->second.reported_round_id = 0;
       roster.SetSessionState(entry->second, wire::SessionState::Suspended);
       is_changed = true;
     }

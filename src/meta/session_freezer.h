@@ -10,8 +10,9 @@
 
 namespace tidepool {
 
-// Adds the holders of the catalog's pins that the roster omits. A backup can lack them, and so can
-// a copy of the source that passes every check, because a roster write advances no stamp.
+// Adds the holders of the catalog's pins, and its awaited sessions, that the roster omits. A backup
+// can lack them, and so can a copy of the source that passes every check, because a roster write
+// advances no stamp.
 Task<Status> AddMissingSessions(Catalog& catalog, RosterStore& store);
 
 // Replaces each idle session in the roster by the list of its pins, or removes it if it has none,
@@ -31,6 +32,9 @@ class SessionFreezer {
   Task<Status> FreezeIdleSessions(bool is_stopping = false);
   // Removes a direct session of `peer` from the roster. FreezeIdleSessions() repeats a failure.
   Task<Status> EndSession(wire::HostPinsT request, const PeerIdentity& peer);
+  // Copies the sessions whose reports are overdue to the catalog, and erases the other copies. The
+  // catalog may lack their pins, so nothing else names them after a restore of the source.
+  Task<Status> SaveAwaitedSessions();
 
  private:
   // The `change_number` on which a decision is based, by session id.
@@ -48,6 +52,7 @@ class SessionFreezer {
   SessionRegistry& sessions_;
   std::set<std::string> ended_session_ids_;
   bool is_roster_complete_ = false;
+  uint64_t saved_roster_number_ = 0;  // Of the last SaveAwaitedSessions() that is complete.
   // When this node first saw each active session, by id and `change_number`.
   std::map<std::pair<std::string, uint64_t>, TimePoint> activation_times_;
 };

@@ -328,6 +328,53 @@ TEST_P(RestoredRosterTest, KeepsAPinThatIsNewerThanTheBackup) {
   EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
 }
 
+enum class PinLoss : uint8_t { kRestore, kEmptyCatalog, kRollback };
+
+class AwaitedHolderTest : public SourceIdentityTest, public testing::WithParamInterface<PinLoss> {};
+INSTANTIATE_TEST_SUITE_P(PinLosses, AwaitedHolderTest,
+                         testing::Values(PinLoss::kRestore, PinLoss::kEmptyCatalog,
+                                         PinLoss::kRollback));
+
+TEST_P(AwaitedHolderTest, RestoreKeepsAHolderWhosePinTheCatalogHasLost) {
+  Publish("a");
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Publish("b");
+  CatalogData snapshot = etcd.data;
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset, 1}));
+  simulator.network().Block("laptop", "*");
+  snapshot.revision = etcd.data.revision;
+  if (GetParam() == PinLoss::kRestore) GetDisk() = CopyEntries(backup);
+  if (GetParam() == PinLoss::kEmptyCatalog) etcd.Restart({});
+  if (GetParam() == PinLoss::kRollback) {
+    etcd.Restart(snapshot);
+    simulator.RunFor(10s);
+  } else {
+    Require(second.Recover());
+  }
+
+  GetDisk() = CopyEntries(backup);
+  Require(second.Recover());
+  Delete(1);
+  EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
+
+  Require(second.ReleaseHost("direct:laptop"));
+  simulator.RunFor(5s);
+  GetDisk() = backup;
+  Require(second.Recover());
+  EXPECT_THAT(Require(second.GetClusterStatus()).awaited_hosts, testing::IsEmpty());
+}
+
+TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {
+  Publish("a");
+  Publish("b");
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Delete(1);
+  Require(second.Recover());
+  GetDisk() = backup;
+  ASSERT_THAT(Run(second.Recover()), IsOk());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+}
+
 TEST_F(SourceIdentityTest, RestoreOfAnEarlierEpochKeepsPinsAfterARefusedCommit) {
   Publish("a");
   const SimInode::Entries backup = CopyEntries(GetDisk());

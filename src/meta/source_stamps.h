@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <variant>
 
 #include "control/batcher.h"
 #include "meta/dataset_cache.h"
@@ -33,7 +32,8 @@ class SourceStamps {
 
   // Succeeds once the catalog names a stamp that was written after the call, to disks that had the
   // previous stamp. A disk that lacks an object written before the call then fails every check.
-  Task<Status> AdvanceStamp() { return batcher_.Submit({}, {}); }
+  // `is_commit` is set if the stamp precedes the acknowledgement of a commit.
+  Task<Status> AdvanceStamp(bool is_commit = false) { return batcher_.Submit({}, is_commit); }
 
   // The identity with the newest stamp that this node has read or written.
   [[nodiscard]] const SourceIdentity& identity() const { return identity_; }
@@ -62,8 +62,8 @@ class SourceStamps {
   Task<Status> ClaimEndpoint(RosterStore& roster, std::string stamp_limit = {});
   // Returns the error to report for the result of a check of all endpoints.
   Status RecordCheck(const Status& status);
-  Task<Status> AdvanceUntilConfirmed();
-  Task<Status> WriteNextStamp(const State& state);
+  Task<Status> AdvanceUntilConfirmed(bool is_commit);
+  Task<Status> WriteNextStamp(const State& state, bool is_commit);
   Task<Status> AdoptSource(const SourceIdentity& identity);
   Task<Status> CheckLatestVersions();
   Task<Status> ReplaceOldStamps(size_t endpoint_index, SourceIdentity successor);
@@ -79,12 +79,18 @@ class SourceStamps {
   Status last_check_;
   Status availability_;
   TaskGroup cleanup_task_;
-  Batcher<std::monostate, void> batcher_;
+  Batcher<bool, void> batcher_;
 };
 
 // Returns an empty string if the catalog names no stamp.
 Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog);
-// Returns 0 if the endpoint has no stamp of `epoch_id`.
+// Returns the sequence of the last stamp of a commit, up to `stamp`. Any other stamp is named
+// SEQUENCE-RANDOM_COMMIT_SEQUENCE, so every stamp of an earlier release counts as a commit's.
+uint64_t GetCommitSequence(std::string_view stamp);
+// Returns an empty string if the endpoint has no stamp of `epoch_id`.
+Task<Result<std::string>> FindLastStamp(SourceStore& source, size_t endpoint_index,
+                                        std::string epoch_id);
+// Returns the sequence of that stamp, or 0.
 Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
                                              std::string epoch_id);
 

@@ -69,11 +69,15 @@ CatalogCondition MakeServingCondition(const EpochRecord& epoch) {
 }
 
 // Returns whether the endpoint has a later stamp of `epoch_id` than both the first endpoint and the
-// catalog. An interrupted change leaves a difference of one.
+// catalog. An interrupted change leaves a difference of one. With `counts_only_commits`, it ignores
+// the changes that add no blob, which a backup may overlap.
 Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_index,
-                                    std::string epoch_id) {
+                                    std::string epoch_id, bool counts_only_commits) {
   const Result<uint64_t> sequence =
-      co_await FindLastStampSequence(takeover.source, endpoint_index, epoch_id);
+      (co_await FindLastStamp(takeover.source, endpoint_index, epoch_id))
+          .transform([&](const std::string& stamp) {
+            return counts_only_commits ? GetCommitSequence(stamp) : ParseStamp(stamp).sequence;
+          });
   if (!sequence) co_return std::unexpected(sequence.error());
   const Result<uint64_t> control_sequence =
       co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, epoch_id);
@@ -92,7 +96,8 @@ Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool a
   const wire::RosterT& owner = roster.current().header;
   const std::string owner_id =
       owner.round_epoch_id.empty() ? takeover.epoch.id : owner.round_epoch_id;
-  const Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id);
+  const Result<bool> is_newer = co_await HasUnknownStamps(
+      takeover, index, owner_id, !allows_move && owner_id == takeover.epoch.id);
   if (!is_newer) co_return DiscardValue(is_newer);
   const std::vector<Address>& endpoints = takeover.config.source.endpoints;
   const bool is_shared = !allows_move && owner.source_endpoints.size() == endpoints.size() &&
