@@ -3,6 +3,7 @@
 import contextlib
 import json
 import pickle
+from datetime import timedelta
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +11,7 @@ import pytest
 import torch.distributed as dist
 
 import tidepool
-from tidepool.torch import DataLoader, MixtureDataset, TokenWindowDataset
+from tidepool.torch import DataLoader, MixtureDataset, TokenWindowDataset, _job_store
 
 JOB_SCRIPT = Path(__file__).with_name("rank_agreement_job.py")
 SAMPLE_COUNT = 16
@@ -86,7 +87,7 @@ def enter_rank(monkeypatch):
         pytest.param(
             [[(0, 0, 0)], [(1, 1, 0), (0, 0, 1)]],
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the node joins the failed attempt"
+                strict=True, raises=AssertionError, reason="the successor arrives after the timeout"
             ),
         ),
     ],
@@ -97,7 +98,10 @@ def enter_rank(monkeypatch):
         "node_failed_before_its_dataset",
     ],
 )
-def test_each_attempt_resolves_latest_once(dataset, publish_objects, enter_rank, attempts):
+def test_each_attempt_resolves_latest_once(
+    dataset, publish_objects, enter_rank, attempts, monkeypatch
+):
+    monkeypatch.setattr(_job_store, "_ARRIVAL_TIMEOUT", timedelta(milliseconds=1))
     for processes in attempts:
         published, opened = [], []
         for process in processes:
@@ -105,6 +109,29 @@ def test_each_attempt_resolves_latest_once(dataset, publish_objects, enter_rank,
             with enter_rank(*process):
                 opened.append(TokenWindowDataset(dataset, 1).version.number)
         assert opened == published[:1] * len(processes)
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_node_leaves_the_failed_attempt_when_a_successor_arrives(
+    client, dataset, publish_objects, enter_rank, monkeypatch, is_collected
+):
+    def wait_until_successor_joins(store, key):
+        successor.join_attempt()
+        return wait_for_arrivals(store, key)
+
+    publish_objects({"a": np.arange(4, dtype=np.uint16)}).close()
+    with enter_rank(0, 0, 0):
+        TokenWindowDataset(dataset, 1).version.close()
+    latest = publish_objects({"a": np.arange(8, dtype=np.uint16)})
+    if is_collected:
+        client.delete_version(f"{dataset}@1")
+        client.collect_garbage()
+    with enter_rank(0, 0, 0):
+        successor = _job_store.get_job_store()
+    wait_for_arrivals = _job_store.wait_for_arrivals
+    monkeypatch.setattr(_job_store, "wait_for_arrivals", wait_until_successor_joins)
+    with enter_rank(1, 1, 1):
+        assert TokenWindowDataset(dataset, 1).version.number == latest.number
 
 
 def test_ranks_without_a_process_group_need_a_fixed_version(client, version, monkeypatch):

@@ -44,6 +44,7 @@ class JobStore:
         }
         self._attempt: int | None = None
         self._has_awaited_ranks = False
+        self._may_await_restart = "TORCHELASTIC_RESTART_COUNT" in os.environ
         self._use_counts: Counter[str] = Counter()
 
     def get_next_prefix(self, name: str) -> str:
@@ -66,7 +67,18 @@ class JobStore:
                 record_arrival(store, "joined")
             else:
                 attempt = int(self._store.compare_set("attempt", str(attempt), str(attempt + 1)))
+                store.set("superseded", "")
         return attempt
+
+    def wait_for_restart(self) -> bool:
+        """Return whether a newer attempt begins, as it does if this process has joined a dead one.
+
+        Only torchrun restarts a job on the same store. After one timeout, it does not wait again.
+        """
+        if self._may_await_restart and self._attempt is not None:
+            store = self.create_store(self._attempt, "members")
+            self._may_await_restart = wait_for_arrivals(store, "superseded")
+        return self._may_await_restart
 
     def wait_for_ranks(self) -> None:
         """Wait, once, until every rank has seen this process in its attempt.

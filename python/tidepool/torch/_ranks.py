@@ -39,7 +39,8 @@ def open_common_version(path: str, is_split: bool) -> Version:
     client = connect()
     if not is_split or not (job := get_job_store()):
         return client.open(path)
-    store = job.create_store(job.join_attempt(), job.get_next_prefix(f"open/{path}"))
+    prefix = job.get_next_prefix(f"open/{path}")
+    store = job.create_store(job.join_attempt(), prefix)
     # A handle opens the first rank's version even after retention has deleted it.
     try:
         version = client.open(path)
@@ -49,8 +50,20 @@ def open_common_version(path: str, is_split: bool) -> Version:
         version = client.open_handle(store.get("version").decode().split(" ", 1)[1])
     job.allocate_prefix(f"open/{path}")  # A failed open, which a rank may repeat, does not count.
     value = f"{version.number} {version.handle}"
-    number, handle = store.compare_set("version", "", value).decode().split(" ", 1)
-    return version if int(number) == version.number else client.open_handle(handle)
+    while True:
+        number, handle = store.compare_set("version", "", value).decode().split(" ", 1)
+        if int(number) == version.number:
+            return version
+        # The first rank may be a dead one, whose successor resolves `path` again.
+        try:
+            common_version = client.open_handle(handle)
+        except NotFoundError:
+            if not job.wait_for_restart():
+                raise
+        else:
+            if not job.wait_for_restart():
+                return common_version
+        store = job.create_store(job.join_attempt(), prefix)
 
 
 def require_fixed_version(version: Version, world_size: int) -> None:
