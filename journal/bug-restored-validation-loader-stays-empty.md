@@ -5,6 +5,10 @@
 - **Cause:** A pass is empty if the loaded state has finished its epoch, and an empty pass kept that state.
 - **Fix:** Selecting the same epoch again repeats it. The first pass is still empty: a training loop that restores its own counter
   makes the same calls with the same state, and [must not repeat that epoch](loader-position.md).
+- **Rejected:** A key in the state that marks a repeating loader: `dcp.load` refuses a stored state that lacks a current key, and a
+  state from after the first evaluation would not have it. Repeating the epoch under `torch.no_grad()`: a job that collects
+  activations also reads so, and would repeat an epoch. Refusing the empty pass: a loop that resumes at its saved epoch makes one in
+  training and in validation, and is correct today. Both programs pass the same state and epoch, so any result is wrong for one.
 - **Cost:** The README lists the first pass, and the changelog has the upgrade step.
 - **Test:** `test_restored_loader_repeats_an_epoch_that_is_selected_again` in `test_framework_epochs.py`. Its first pass is
   expected to fail.

@@ -5,7 +5,11 @@
   thread.
 - **Cause:** [The search of the call stack](bug-example-batch-in-lightning-hook-omits-samples.md) took any such package for
   Lightning's, and sees only the current thread.
-- **Fix:** It compares the whole package name. The thread is open, and no fix was built: a wrapper's prefetch thread starts the
-  trainer's own pass with the same stack.
+- **Fix:** It compares the whole package name. A running trainer reads an unwrapped loader only on its own thread, so a pass of
+  such a loader whose stack shows no Lightning is a hook's too.
+- **Open:** A hook's thread that reads a wrapped loader. A wrapper's prefetch thread starts the trainer's own pass with the same
+  stack, also while the trainer is in a hook, and undoing that pass would repeat samples.
 - **Cost:** None.
-- **Test:** `test_indirect_example_batch_consumes_nothing` in `test_framework_epochs.py`. Its thread case is expected to fail.
+- **Test:** `test_indirect_example_batch_consumes_nothing`, `test_example_batch_in_a_thread_leaves_the_validation_whole` and
+  `test_thread_of_a_wrapper_is_no_hook` in `test_framework_epochs.py`. `test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing`
+  is expected to fail.

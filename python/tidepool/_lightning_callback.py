@@ -31,7 +31,14 @@ if TYPE_CHECKING:
     from tidepool.torch._lightning import TrainerSampler
 
 _CHECKPOINT_KEY = "tidepool_resume_point"
+_EVALUATION_LOADERS = {  # The trainer's attribute for each stage.
+    "sanity_check": "val_dataloaders",
+    "validate": "val_dataloaders",
+    "test": "test_dataloaders",
+    "predict": "predict_dataloaders",
+}
 _trainers: weakref.WeakSet[Any] = weakref.WeakSet()  # Those that began a fit with the callback.
+_used_trainers: weakref.WeakSet[Any] = weakref.WeakSet()  # Those that began any stage with it.
 
 
 class _ResumePoint(NamedTuple):
@@ -106,6 +113,7 @@ class ResumeHooks:
     """The hooks of the callback. `create_callback` adds the base class."""
 
     def __init__(self, package_name: str) -> None:
+        self.has_started = False  # The current run has begun to train or to evaluate.
         self._package_name = package_name
         self._restore: _Restore | None = None
         self._samplers: list[TrainerSampler] = []
@@ -117,21 +125,28 @@ class ResumeHooks:
         return create_callback, (self._package_name,)
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
+        _used_trainers.add(trainer)
         if stage == "fit":
             self._restore, self._samplers, self._loaders = None, [], []
             _trainers.add(trainer)
+
+    def teardown(self, *_: Any, **_options: Any) -> None:
+        self.has_started = False
+
+    def on_exception(self, *_: Any) -> None:
+        self.has_started = False
 
     def on_fit_start(self, trainer: Any, *_: Any) -> None:
         check_checkpoint_directories(trainer)
 
     def on_validation_start(self, trainer: Any, *_: Any) -> None:
-        self._restart_loaders(trainer.val_dataloaders)
+        self._restart_loaders(trainer, trainer.val_dataloaders)
 
     def on_test_start(self, trainer: Any, *_: Any) -> None:
-        self._restart_loaders(trainer.test_dataloaders)
+        self._restart_loaders(trainer, trainer.test_dataloaders)
 
     def on_predict_start(self, trainer: Any, *_: Any) -> None:
-        self._restart_loaders(trainer.predict_dataloaders)
+        self._restart_loaders(trainer, trainer.predict_dataloaders)
 
     def on_train_epoch_start(self, trainer: Any, *_: Any) -> None:
         previous_samplers = self._samplers
@@ -142,10 +157,6 @@ class ResumeHooks:
                 if sampler not in previous_samplers:  # Lightning has reloaded it.
                     sampler.continue_loader(state, trainer.current_epoch)
         self._record_point(trainer, _ResumePoint(trainer.current_epoch))
-
-    def on_train_batch_start(self, *_: Any) -> None:
-        for sampler in self._samplers:
-            sampler.record_step()
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
         self._record_step(trainer, trainer.current_epoch)
@@ -195,6 +206,12 @@ class ResumeHooks:
             self._set_wrapped_epochs(trainer)
             self._record_batch(trainer, trainer.current_epoch)
 
+    def list_active_loaders(self, trainer: Any) -> list[Any]:
+        """Return the training loaders, and those of an evaluation in progress."""
+        name = _EVALUATION_LOADERS.get(getattr(trainer.state.stage, "value", ""))
+        loaders = self._flatten_loaders(getattr(trainer, name)) if name else []
+        return [*self._list_loaders(trainer), *loaders]
+
     def _list_loaders(self, trainer: Any) -> list[Any]:
         return self._flatten_loaders(trainer.train_dataloader)
 
@@ -202,7 +219,8 @@ class ResumeHooks:
         utilities = importlib.import_module(f"{self._package_name}.utilities")
         return list(utilities.CombinedLoader(loaders).flattened)
 
-    def _restart_loaders(self, loaders: Any) -> None:
+    def _restart_loaders(self, trainer: Any, loaders: Any) -> None:
+        self.has_started |= not trainer.sanity_checking
         for sampler in map(find_sampler, self._flatten_loaders(loaders)):
             if sampler is not None:
                 sampler.rewind_inspection()
@@ -245,7 +263,7 @@ class ResumeHooks:
         )
 
     def _attach_samplers(self, trainer: Any) -> None:
-        self._samplers, self._loaders = [], []
+        self._samplers, self._loaders, self.has_started = [], [], True
         for loader in self._list_loaders(trainer):
             if (sampler := find_sampler(loader)) is not None:
                 sampler.has_callback = True
@@ -270,6 +288,8 @@ class ResumeHooks:
         self._record_point(trainer, _ResumePoint(epoch, True, batch_count, trainer.is_last_batch))
 
     def _record_point(self, trainer: Any, point: _ResumePoint) -> None:
+        for sampler in self._samplers:
+            sampler.rewind_inspection()
         cursors = [list(sampler.get_cursor()) for sampler in self._samplers]
         layouts = [sampler.get_layout() for sampler in self._samplers]
         self._point = point._replace(
@@ -389,10 +409,28 @@ def create_standalone_callback() -> Any:
 def is_tuning() -> bool:
     """Return whether a running trainer has lost the callback, as it does during a tuner's steps."""
     return any(
-        trainer.state.status == "running"
-        and not any(isinstance(callback, ResumeHooks) for callback in trainer.callbacks)
-        for trainer in _trainers
+        trainer.state.status == "running" and not _list_callbacks(trainer) for trainer in _trainers
     )
+
+
+def is_starting(trainer: Any) -> bool:
+    """Return whether the callback of `trainer` has yet to see the loaders of the current run."""
+    return any(not callback.has_started for callback in _list_callbacks(trainer))
+
+
+def list_active_loaders() -> list[Any]:
+    """Return the loaders of all running trainers that have the callback."""
+    return [
+        loader
+        for trainer in list(_used_trainers)
+        if trainer.state.status == "running"
+        for callback in _list_callbacks(trainer)
+        for loader in callback.list_active_loaders(trainer)
+    ]
+
+
+def _list_callbacks(trainer: Any) -> list[ResumeHooks]:
+    return [item for item in getattr(trainer, "callbacks", ()) if isinstance(item, ResumeHooks)]
 
 
 def _get_batch_progress(trainer: Any) -> Any:

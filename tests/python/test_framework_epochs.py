@@ -461,13 +461,8 @@ def read_example_and_whole_pass(loader):
         ("on_train_epoch_start", read_example_in_loops_package),
         ("on_train_start", read_example_through_new_loader),
         ("on_train_epoch_start", read_example_and_whole_pass),
-        pytest.param(
-            "on_train_epoch_start",
-            read_example_in_thread,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the thread's stack shows no hook"
-            ),
-        ),
+        ("on_train_epoch_start", read_example_in_thread),
+        ("on_train_start", read_example_in_thread),
     ],
 )
 def test_indirect_example_batch_consumes_nothing(version, epochs, tmp_path, hook, read_example):
@@ -475,3 +470,76 @@ def test_indirect_example_batch_consumes_nothing(version, epochs, tmp_path, hook
     setattr(model, hook, lambda: read_example(loader))
     create_trainer(tmp_path, max_epochs=2).fit(model, loader)
     assert model.batches == epochs[0] + epochs[1]
+
+
+class PrefetchingLoader(ForwardingLoader):
+    """Reads each batch on another thread."""
+
+    def __iter__(self):
+        batches = super().__iter__()
+        with ThreadPoolExecutor(1) as executor:
+            while (batch := executor.submit(next, batches, None).result()) is not None:
+                yield batch
+
+
+def test_thread_of_a_wrapper_is_no_hook(version, epochs, tmp_path):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    create_trainer(tmp_path, max_epochs=1).fit(model, loader)
+    create_trainer(tmp_path, max_epochs=2).fit(model, PrefetchingLoader(loader))
+    assert model.batches == epochs[0] + epochs[1] + epochs[2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles the wrapper's thread")
+def test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing(version, epochs, tmp_path):
+    loader = ForwardingLoader(DataLoader(TokenWindowDataset(version, 1), 4))
+    model = RecordingModel()
+    model.on_train_epoch_start = lambda: read_example_in_thread(loader)
+    create_trainer(tmp_path, max_epochs=1).fit(model, loader)
+    assert model.batches == epochs[0]
+
+
+def test_example_batch_in_a_thread_leaves_the_validation_whole(version, tmp_path):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    model.on_validation_epoch_start = lambda: read_example_in_thread(loader)
+    create_trainer(tmp_path).validate(model, loader)
+    assert sorted(model.validation_tokens[0]) == list(range(SAMPLE_COUNT))
+
+
+@pytest.mark.parametrize("is_new_loader", [False, True])
+def test_passes_of_early_hooks_consume_nothing(version, epochs, tmp_path, is_new_loader):
+    dataset, model, passes = TokenWindowDataset(version, 1), RecordingModel(), []
+    loader = DataLoader(dataset, 4)
+
+    def get_loader():
+        return DataLoader(dataset, 4) if is_new_loader else loader
+
+    def read_passes(*_, **_options):
+        passes.extend(take_batches(get_loader(), count) for count in (1, None, 1, 1))
+
+    model.train_dataloader = get_loader
+    model.setup = model.on_fit_start = model.on_train_epoch_start = read_passes
+    create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1).fit(model)
+    assert model.batches == epochs[0] + epochs[1]
+    assert passes[1::4] == [epochs[0], epochs[0], epochs[0], epochs[1]]
+
+
+@pytest.mark.parametrize("reader", ["example", "whole_pass", "iterator"])
+@pytest.mark.parametrize(
+    "hook", ["on_train_batch_start", "on_before_optimizer_step", "on_train_batch_end"]
+)
+def test_resume_after_a_hook_has_read_within_a_step(version, epochs, tmp_path, hook, reader):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    callback, path, iterator = Callback(), tmp_path / "step-2.ckpt", iter(loader)
+    read_batches = {
+        "example": lambda *_: take_batches(loader, 1),
+        "whole_pass": lambda *_: take_batches(loader),
+        "iterator": lambda *_: next(iterator),
+    }[reader]
+    setattr(callback, hook, read_batches)
+    model.on_train_batch_end = read_batches
+    trainer = create_trainer(tmp_path, max_steps=2, callbacks=[callback])
+    trainer.fit(model, loader)
+    trainer.save_checkpoint(path)
+    loader, resumed = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    create_trainer(tmp_path, max_epochs=1).fit(resumed, loader, ckpt_path=path)
+    assert model.batches + resumed.batches == epochs[0]

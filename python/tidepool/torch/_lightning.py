@@ -5,11 +5,12 @@ import sys
 import traceback
 import weakref
 from collections.abc import Iterator, Mapping
+from types import FrameType
 from typing import Any, NamedTuple
 
 import torch.utils.data
 
-from tidepool._lightning_callback import is_tuning
+from tidepool._lightning_callback import is_starting, is_tuning, list_active_loaders
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._mixture_order import MixtureOrder
 from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
@@ -90,11 +91,8 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
 
-    def record_step(self) -> None:
-        _snapshots.pop(self._sampler.get_progress(), None)
-
     def rewind_inspection(self) -> None:
-        """Undo the passes that hooks have started since the trainer's last step."""
+        """Undo the passes that hooks have started since the trainer's last batch."""
         snapshot = _snapshots.pop(self._sampler.get_progress(), None)
         if snapshot and not self._sampler.get_progress().is_explicit:
             self._is_evaluating = snapshot.is_evaluating
@@ -106,9 +104,10 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def start_pass(self) -> Pass | None:
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
-        is_inspection = _is_called_by_hook()
-        if self.has_callback:
+        is_inspection = self._is_inspected()
+        if self.has_callback or (is_inspection and self._may_belong_to_trainer()):
             self.rewind_inspection()
+        snapshot = _snapshots.get(self._sampler.get_progress())  # A new loader inherits it.
         previous = copy.copy(self._sampler.get_progress())
         is_restored = previous.is_restored
         if self.is_exhausted or not (current := self._sampler.start_pass()):
@@ -116,8 +115,11 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         progress, start = self._sampler.get_progress(), current.cursor
         if not is_inspection:
             _snapshots.pop(progress, None)
-        elif progress not in _snapshots or previous.is_explicit:
+        elif snapshot and not previous.is_explicit:
+            _snapshots[progress] = snapshot
+        else:
             _snapshots[progress] = _Snapshot(previous, self._is_evaluating)
+        current.is_inspection = is_inspection
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if not (self._is_evaluating or progress.tuning_start):
             progress.training_epoch = start.epoch
@@ -131,6 +133,40 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
                 counter.value, offset, start, is_ambiguous, not self.has_callback, batch_end
             )
         return current
+
+    def prepare_batch(self, current: Pass) -> None:
+        """Keep the batches of hooks out of the trainer's position, and verify that of `current`."""
+        progress = self._sampler.get_progress()
+        if current.is_inspection and self._is_inspected():
+            if progress not in _snapshots:
+                _snapshots[progress] = _Snapshot(copy.copy(progress), self._is_evaluating)
+        elif self.has_callback and not current.is_inspection:
+            self.rewind_inspection()
+        else:
+            current.is_inspection = False
+            _snapshots.pop(progress, None)
+        self._sampler.require_current(current)
+
+    def _is_inspected(self) -> bool:
+        """Return whether a hook, and not one of Lightning's loops, requests the next batch."""
+        if frame := _find_lightning_caller():
+            return frame.f_code.co_name in _HOOK_CALLERS
+        # Without a wrapper, a trainer reads its loaders on its own thread.
+        return any(
+            isinstance(getattr(loader, "sampler", None), TrainerSampler)
+            and type(loader).__iter__.__module__ == "tidepool.torch.loader"
+            and loader.sampler._sampler.get_progress() is self._sampler.get_progress()
+            for loader in list_active_loaders()
+        )
+
+    def _may_belong_to_trainer(self) -> bool:
+        """Return whether this is a new loader of a trainer's dataset, or that is not known yet."""
+        if not (snapshot := _snapshots.get(self._sampler.get_progress())):
+            return False
+        if snapshot.progress.has_trainer and not self._sampler.has_progress():
+            return True
+        frame = _find_lightning_caller()
+        return frame is not None and is_starting(frame.f_locals.get("trainer"))
 
     def verify_pass(self) -> None:
         """Refuse a resume whose epoch was set after `prepare_pass`, as only a `Trainer` does."""
@@ -249,14 +285,13 @@ def _find_fabric_wrapper_id() -> int | None:
     return None
 
 
-def _is_called_by_hook() -> bool:
-    """Return whether the innermost caller in Lightning's trainer or loops runs a user's hook."""
+def _find_lightning_caller() -> FrameType | None:
+    """Return the innermost caller that is one of Lightning's loops, or runs a user's hook."""
     for frame, _ in traceback.walk_stack(None):
-        if frame.f_globals.get("__name__", "").startswith(_LOOP_PACKAGES):
-            return False  # A tuner runs loops within a hook.
-        if frame.f_code.co_name in _HOOK_CALLERS:
-            return True
-    return False
+        is_loop = frame.f_globals.get("__name__", "").startswith(_LOOP_PACKAGES)
+        if is_loop or frame.f_code.co_name in _HOOK_CALLERS:
+            return frame  # A tuner runs loops within a hook.
+    return None
 
 
 def _restart_copied_epoch(progress: Progress) -> None:

@@ -25,6 +25,7 @@ class Pass:
     schedule: Schedule
     cursor: Cursor
     batch_count: int = 0
+    is_inspection: bool = False  # A Lightning hook has requested each of its batches.
 
     def get_remainder(self) -> Schedule:
         return self.schedule._replace(start=self.cursor)

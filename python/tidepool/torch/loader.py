@@ -61,12 +61,12 @@ class _PassIterator:
 
     def __init__(
         self,
-        sampler: Sampler,
         start_pass: Callable[[], Pass | None],
+        prepare_batch: Callable[[Pass], None],
         iterate_batches: Callable[[Pass], Iterator[Any]],
     ) -> None:
-        self._sampler = sampler
         self._start_pass = start_pass
+        self._prepare_batch = prepare_batch
         self._iterate_batches = iterate_batches
         self._pass: Pass | None = None
         self._batches: Iterator[Any] | None = None
@@ -84,7 +84,7 @@ class _PassIterator:
                 self._is_finished = True
                 raise StopIteration
             try:
-                self._sampler.require_current(self._pass)
+                self._prepare_batch(self._pass)
                 self._batches = self._batches or self._iterate_batches(self._pass)
                 return next(self._batches)
             except StopIteration:
@@ -162,7 +162,9 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
         if not self._sampler:
             return super().__iter__()
         self._trainer_sampler.prepare_pass()
-        return _PassIterator(self._sampler, self._start_pass, self._iterate_batches)
+        return _PassIterator(
+            self._start_pass, self._trainer_sampler.prepare_batch, self._iterate_batches
+        )
 
     def _require_sampler(self) -> Sampler:
         if not self._sampler:
