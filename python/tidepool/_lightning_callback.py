@@ -24,6 +24,7 @@ from tidepool._lightning_loaders import (
     is_wrapper,
     read_state,
 )
+from tidepool._lightning_optimizers import ManualSteps
 from tidepool._lightning_strategies import check_checkpoint_directories, guard_strategies
 from tidepool.errors import ConflictError, InvalidArgumentError
 
@@ -120,6 +121,7 @@ class ResumeHooks:
         self._loaders: list[Any] = []  # One for each of `_samplers`.
         self._point = _ResumePoint(0)
         self._step_counts = (0, 0)  # When `_point` was recorded.
+        self._manual_steps = ManualSteps()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return create_callback, (self._package_name,)
@@ -132,9 +134,10 @@ class ResumeHooks:
 
     def teardown(self, *_: Any, **_options: Any) -> None:
         self.has_started = False
+        self._manual_steps.detach_optimizers()
 
     def on_exception(self, *_: Any) -> None:
-        self.has_started = False
+        self.teardown()
 
     def on_fit_start(self, trainer: Any, *_: Any) -> None:
         check_checkpoint_directories(trainer)
@@ -189,6 +192,8 @@ class ResumeHooks:
 
     def on_train_start(self, trainer: Any, *_: Any) -> None:
         self._attach_samplers(trainer)
+        if self._samplers and not trainer.lightning_module.automatic_optimization:
+            self._manual_steps.attach_optimizers(trainer.optimizers)
         restore, self._restore = self._restore or self._reopen_epoch(trainer), None
         if not restore or not (self._samplers or self._has_unknown_wrapper(trainer, restore)):
             self._record_point(trainer, _ResumePoint(trainer.current_epoch))
@@ -274,8 +279,9 @@ class ResumeHooks:
     def _record_step(self, trainer: Any, epoch: int) -> None:
         """Move the point to the latest batch, if the optimizer has applied its gradients."""
         batch_count, global_step = _get_step_counts(trainer)
-        is_accumulating = (
-            trainer.accumulate_grad_batches > 1 and global_step == self._step_counts[1]
+        is_accumulating = global_step == self._step_counts[1] and (
+            trainer.accumulate_grad_batches > 1
+            or (self._manual_steps.is_accumulating() and not trainer.is_last_batch)
         )
         if is_accumulating and _get_batch_progress(trainer).current.ready > self._point.batch_count:
             count = batch_count - self._step_counts[0]
@@ -299,6 +305,7 @@ class ResumeHooks:
             epoch_offsets=[sampler.get_epoch_offset() for sampler in self._samplers],
         )
         self._step_counts = _get_step_counts(trainer)
+        self._manual_steps.reset_state()
 
     def _load_states(self, trainer: Any, restore: _Restore) -> None:
         loaders = list(filter(is_stateful, self._list_loaders(trainer)))

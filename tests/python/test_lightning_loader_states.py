@@ -2,12 +2,14 @@
 
 import itertools
 
+import lightning
 import numpy as np
 import pytest
 import torch
 from lightning.pytorch.utilities import CombinedLoader
 
 import tidepool
+from tests.python.test_dataset_frameworks import create_trainer
 from tests.python.test_lightning_resume import (
     Model,
     assert_resumes_from_every_hook,
@@ -121,6 +123,46 @@ def test_resume_repeats_the_batches_whose_gradients_were_only_accumulated(versio
         ["on_train_batch_start", "on_train_batch_end"],
         accumulate_grad_batches=3,
     )
+
+
+class ManualModel(lightning.LightningModule):
+    """Counts in its parameter how often the gradient of each sample has been applied."""
+
+    def __init__(self, update, stop_batch_count=None):
+        super().__init__()
+        self.automatic_optimization = False
+        self.counts = torch.nn.Parameter(torch.zeros(SIZES["web"]))
+        self.update, self.stop_batch_count, self.batch_indexes = update, stop_batch_count, []
+
+    def training_step(self, batch, batch_index):
+        self.batch_indexes.append(batch_index)
+        self.trainer.should_stop = batch_index + 1 == self.stop_batch_count
+        if self.update == "without_gradients":
+            self.counts.data[batch - FIRST_TOKENS["web"]] += 1
+            return
+        self.manual_backward(-self.counts[batch - FIRST_TOKENS["web"]].sum())
+        if batch_index % 3 == 2:
+            optimizer = self.optimizers(use_pl_optimizer=self.update == "wrapped_optimizer")
+            optimizer.step()
+            optimizer.zero_grad(set_to_none=False)
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=1.0)
+
+
+@pytest.mark.parametrize("stop_batch_count", [2, 3, 5])
+@pytest.mark.parametrize("update", ["wrapped_optimizer", "raw_optimizer", "without_gradients"])
+def test_manual_optimization_resumes_after_the_last_update(
+    version, tmp_path, update, stop_batch_count
+):
+    trainer, path = create_trainer(tmp_path, max_epochs=1), tmp_path / "stopped.ckpt"
+    trainer.fit(ManualModel(update, stop_batch_count), create_loader(version, 5))
+    trainer.save_checkpoint(path)
+    model = ManualModel(update)
+    create_trainer(tmp_path, max_epochs=1).fit(model, create_loader(version, 5), ckpt_path=path)
+    assert model.counts.tolist() == [1] * SIZES["web"]
+    pending_count = 0 if update == "without_gradients" else stop_batch_count % 3
+    assert model.batch_indexes == list(range(stop_batch_count - pending_count, 6))
 
 
 @pytest.mark.parametrize("batch_sizes", [[15, 6], [10, 8]])
