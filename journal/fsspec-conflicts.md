@@ -161,7 +161,8 @@ A write expects the first unended read of its file. The scope is the instance if
 has one record for each file in total and one for each caller, in place of the counts and sums above. A caller is a thread, a task or an
 executor's work item, so two jobs on one pool thread conflict. zarr's and pyarrow's threads act for the instance's creator.
 
-The pure rule, in which nothing ends a read, would refuse every retry loop, and a process that writes by URL could never recover. These events end a read:
+The pure rule, in which nothing ends a read, would refuse every retry loop, and a process that writes by URL could never recover. The first
+version therefore let four events end a read:
 
 | Event | The program that needs it | The loss with the same calls |
 |---|---|---|
@@ -170,10 +171,53 @@ The pure rule, in which nothing ends a read, would refuse every retry loop, and 
 | By URL: any caller writes after the only read | Resume in the main thread, save in a new thread each time | A blind write between a hand-off's read and its write |
 | The writer has read the current content, which this process wrote | Threads that modify a file under a lock, beside an idle reader | It writes another thread's older value |
 
-One new instance for a read and its write is exact in all four. Threads that share a zarr array have [a check of their own](bug-threads-share-zarr-chunk.md).
-
 For the second row, refusing a retry that writes the same bytes as the refused attempt was considered and not built. A correct retry that stores a constant,
 such as a status, makes the same calls with the same bytes, and could then never succeed.
+
+## A retry needs a new scope
+
+The second event is now gone, and the third and fourth are narrower.
+
+A program must be able to say which read its value derives from. A new instance says so, but pandas and zarr create their own, and
+a process that writes by URL had no way out. A transaction covers every URL of its thread, so it is the second way to say it.
+
+| Option | Result |
+|---|---|
+| Only a new instance permits a retry | pandas, `rsync` and Lightning take no instance |
+| Any transaction that has read the file expects only that read | A new loss: a transaction that copies the file to a backup, and then writes a value from before it |
+| **A transaction, draft or zarr array does so only if it began after a conflict that followed the earlier read** | Chosen. It refuses all that was refused before. A polled file costs one failed attempt |
+| A new thread or work item is a scope too | A loop that submits each attempt would still write its stale value |
+
+A refused caller is marked, because a value that was handed to it has no read of its own. A retry in the old scope can never succeed, so it
+raises `InvalidArgumentError` instead of looping. This breaks the retry loop that earlier manuals recommended, at its first conflict.
+
+zarr reads a chunk to complete a partial assignment. As an ordinary read, that would block every later assignment after one collision, and as
+the retry's read it would let `array[0] = stale + 1` pass. Undoing the read after a failure was rejected, since other threads' reads merge with it.
+The submission hook recognizes the two functions that make this read, and only that assignment expects it. If zarr renames them, the read
+counts as an ordinary one: `test_partial_zarr_assignment_is_repeated` detects that.
+
+The third and fourth events now apply only if the write in between finished before the program started the writer's thread, task or work item.
+Such a program has ordered the two writes itself, as one thread does. `pool.map` or `gather` over values from one read is refused. So are
+long-lived threads under a lock beside an idle reader, and a timer that starts its successor before it saves: they need a new instance.
+The rule for [work items of one thread](bug-one-thread-pool-loses-update.md) now holds by URL too.
+
+### What no rule can separate
+
+A file system sees only calls and opaque bytes. Each row is one sequence of calls, for which either both programs pass or neither does.
+`R` is a read, `W` a write, and `X` another writer's change.
+
+| Calls | The correct program | The stale write | Outcome |
+|---|---|---|---|
+| `R W X R W` | Jobs take turns appending to a table with pandas | The last value derives from the first read | Passes |
+| `R W W`, in one thread or in threads that it runs in turn | Resume, and save repeatedly | Both values derive from the read | Passes. It can erase only the program's own, earlier write |
+| `R X R W` through one zarr array, where `X` is another thread's assignment | A job inspects an array, fills it in a pool, and then scales it | The value derives from the first read | Passes |
+| `R`, `X`, then `R W` in a new scope | The remedy | The value comes from outside the scope | Passes |
+| `R X R W` | [Poll a file, then write it](bug-polled-file-cannot-be-changed.md), or retry | The value derives from the first read | Refused |
+| `R R W W` in four work items | [Two loads, then periodic saves](bug-io-thread-refuses-periodic-saves.md) | Each value derives from its own read | Refused |
+| `R X W` on a zarr chunk | [Assign a constant](bug-zarr-gather-after-read-refuses-assignment.md) | Assign the element plus one | Refused |
+
+The first three are ordinary pandas, Lightning and zarr programs without any concurrent access, so they must pass. One new instance for each
+read and its write is exact in them too. Comparing bytes separates no row: a constant can equal a derived value, and chunks are compressed.
 
 ## The call stack
 

@@ -103,6 +103,8 @@ class Client {
   [[nodiscard]] Result<std::vector<VersionInfo>> ListVersions(std::string_view dataset) const;
   // Like ListVersions, and also shows whether a newer version has been deleted.
   [[nodiscard]] Result<VersionHistory> GetVersionHistory(std::string_view dataset) const;
+  // The history's `highest_number` without its versions, or 0 if the service refuses the request.
+  [[nodiscard]] Result<uint64_t> GetHighestNumber(std::string_view dataset) const;
 
   // Idempotent: an existing pin is returned, unless it contradicts an explicit `version`.
   [[nodiscard]] Result<PinInfo> CreatePin(std::string_view dataset, uint64_t version,

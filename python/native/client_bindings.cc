@@ -54,6 +54,9 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
 }
 
 void BindHistoryMethods(nb::class_<Client>& binding) {
+  binding.def("get_highest_number", [](const Client& client, const ByteString& dataset) {
+    return CallBlocking([&] { return client.GetHighestNumber(dataset.bytes); });
+  });
   binding.def("resolve_unique_path", [](const Client& client, const ByteString& text) {
     return ConvertRecord(CallBlocking([&] { return client.ResolveUniquePath(text.bytes); }));
   });

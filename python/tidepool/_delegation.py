@@ -16,6 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from multiprocessing.pool import ThreadPool
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 type Function = Callable[..., Any]
 
@@ -45,7 +46,8 @@ class _State(NamedTuple):
 
 
 _EMPTY_STATE = _State(0, {})
-_sequence_numbers = itertools.count(1)
+sequence_numbers = itertools.count(1)  # Orders this process's submissions and file accesses.
+task_start_numbers: WeakKeyDictionary[object, int] = WeakKeyDictionary()  # By asyncio task.
 _sets: list["DelegatedSet[Any]"] = []
 _coroutine_state: ContextVar[_State] = ContextVar("tidepool_delegated_state")
 
@@ -69,7 +71,7 @@ def _get_thread_state() -> _State:
 
 def _capture_state() -> _State:
     items = {key: value for key in _sets if (value := frozenset(key.list_items()))}
-    return _State(next(_sequence_numbers), items)
+    return _State(next(sequence_numbers), items)
 
 
 def _bind_state(function: Function) -> Function:
@@ -168,8 +170,11 @@ def install_thread_hooks() -> None:
     @functools.wraps(create_task)
     def start_task(*arguments: Any, **options: Any) -> Any:
         if sys.exception() is None:  # The task shares the rest of the state with its creator.
-            return create_task(*arguments, **options)
-        return _start_coroutine(create_task, *arguments, **options)
+            task = create_task(*arguments, **options)
+        else:
+            task = _start_coroutine(create_task, *arguments, **options)
+        task_start_numbers[task] = next(sequence_numbers)
+        return task
 
     @functools.wraps(add_done_callback)
     def add_callback(self: Future[Any], fn: Function) -> None:

@@ -78,6 +78,10 @@ Result<VersionHistory> Client::GetVersionHistory(std::string_view dataset) const
   return CallMeta(*impl_, &MetaClient::GetVersionHistory, dataset);
 }
 
+Result<uint64_t> Client::GetHighestNumber(std::string_view dataset) const {
+  return CallMeta(*impl_, &MetaClient::GetHighestNumber, dataset);
+}
+
 Result<DatasetPath> Client::ResolveUniquePath(std::string_view text) const {
   return ParseDatasetPath(text, [&](std::string_view dataset, std::string_view version) {
     return IsDraftName(version) ? CallMeta(*impl_, &MetaClient::FindUniqueVersion, dataset, version)

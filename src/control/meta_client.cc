@@ -553,6 +553,11 @@ Task<Result<VersionHistory>> MetaClient::GetVersionHistory(std::string dataset) 
                            DecodeTimestamp(list->listed_at_ms)};
 }
 
+Task<Result<uint64_t>> MetaClient::GetHighestNumber(std::string dataset) {
+  const auto counters = co_await ReadDatasetCounters(*service_, std::move(dataset));
+  co_return counters.transform([](const wire::VersionListT& list) { return list.highest_number; });
+}
+
 Task<Result<uint64_t>> MetaClient::FindUniqueVersion(std::string dataset, std::string draft) {
   const auto list = co_await service_->Call(kListVersions, {.dataset = dataset, .draft = draft});
   if (!list) co_return std::unexpected(list.error());

@@ -117,6 +117,7 @@ class MetaClient {
   // Returns the visible versions, oldest first.
   Task<Result<std::vector<VersionInfo>>> ListVersions(std::string dataset);
   Task<Result<VersionHistory>> GetVersionHistory(std::string dataset);
+  Task<Result<uint64_t>> GetHighestNumber(std::string dataset);
   // See Client::ResolveUniquePath.
   Task<Result<uint64_t>> FindUniqueVersion(std::string dataset, std::string draft);
   Task<Status> DeleteVersion(std::string dataset, uint64_t version);

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import subprocess
 import sys
 import textwrap
@@ -42,6 +43,11 @@ def read_url(url):
 def write_url(url, content, mode="wb"):
     with fsspec.open(url, mode) as file:
         file.write(content)
+
+
+def append_in_new_instance(url, suffix):
+    instance = fsspec.filesystem("tidepool")
+    instance.pipe(url, instance.cat(url) + suffix)
 
 
 def run_in_new_thread(function, *arguments):
@@ -209,10 +215,15 @@ def test_write_of_polled_file(polled_url):
     assert read_url(polled_url) == b"accepted"
 
 
-def test_refusal_of_polled_file_names_a_remedy(polled_url):
-    with pytest.raises(ConflictError, match="read it again"):
+@pytest.mark.parametrize("remedy", ["instance", "transaction"])
+def test_refusal_of_polled_file_names_a_remedy(file_system, polled_url, remedy):
+    with pytest.raises(ConflictError, match=f"one new {remedy}"):
         write_url(polled_url, b"accepted")
-    write_url(polled_url, read_url(polled_url) + b", accepted")
+    if remedy == "instance":
+        append_in_new_instance(polled_url, b", accepted")
+    else:
+        with file_system.transaction:
+            write_url(polled_url, read_url(polled_url) + b", accepted")
     assert read_url(polled_url) == b"done, accepted"
 
 
@@ -247,7 +258,7 @@ def test_reader_thread_does_not_block_the_only_writer(url, thread_pool, monkeypa
 @pytest.mark.parametrize("is_by_url", [False, True])
 def test_single_io_thread_saves_repeatedly(file_system, url, thread_pool, is_by_url):
     read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
-    assert set(thread_pool.map(read, [f"{url}/a"] * (2 if is_by_url else 1))) == {b"old"}
+    assert thread_pool.submit(read, f"{url}/a").result() == b"old"
     for content in (b"step 1", b"step 2"):
         thread_pool.submit(write, f"{url}/a", content).result()
     assert read_url(f"{url}/a") == b"step 2"
@@ -262,7 +273,7 @@ def test_resume_conflicts_only_with_a_later_change(url, publish_objects, key):
     publish_objects({f"other/{key}": b"concurrent"}).close()
     with pytest.raises(ConflictError, match="read it again"):
         write_url(f"{url}/other/{key}", b"resumed")
-    write_url(f"{url}/other/{key}", read_url(f"{url}/other/{key}") + b", resumed")
+    append_in_new_instance(f"{url}/other/{key}", b", resumed")
     assert read_url(f"{url}/other/{key}") == b"concurrent, resumed"
 
 
@@ -291,9 +302,11 @@ def test_validation_in_transaction_counts_as_a_read(file_system, url, publish_ob
 @pytest.mark.parametrize("is_in_transaction", [False, True])
 def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction):
     def increment_file():
-        file_system.pipe(f"{url}/a", file_system.cat(f"{url}/a") + b"+")
+        instance = fsspec.filesystem("tidepool")
+        instance.pipe(f"{url}/a", instance.cat(f"{url}/a") + b"+")
 
     def increment_element():
+        array = zarr.open_array(f"{url}/array")
         array[0] = array[0] + 1
 
     def retry_conflicts(function):
@@ -302,9 +315,13 @@ def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction)
                 return function()
 
     with file_system.transaction if is_in_transaction else contextlib.nullcontext():
-        array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+        zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(retry_conflicts, [increment_file] * 12 + [increment_element] * 12))
+            for future in [
+                pool.submit(contextvars.copy_context().run, retry_conflicts, function)
+                for function in [increment_file] * 12 + [increment_element] * 12
+            ]:
+                future.result()
     assert read_url(f"{url}/a").count(b"+") == zarr.open_array(f"{url}/array")[0] == 12
 
 
@@ -419,15 +436,91 @@ def test_one_thread_assigns_through_two_zarr_arrays(url):
     assert array[:].tolist() == [1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read has the client's time")
 def test_fast_clock_hides_no_change(url, publish_objects, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(time, "time_ns", lambda: int((time.time() + 3600) * 1e9))
         content = read_url(f"{url}@1/a")
     publish_objects({"a": b"concurrent"}).close()
-    with suppress_refusal():
+    with pytest.raises(ConflictError):
         write_url(f"{url}/a", content)
     assert read_url(f"{url}/a") == b"concurrent"
+
+
+def test_slow_clock_permits_a_restore(url, publish_objects, monkeypatch):
+    publish_objects({"a": b"corrupted"}).close()
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: int((time.time() - 3600) * 1e9))
+        content = read_url(f"{url}@1/a")
+    write_url(f"{url}/a", content)
+    assert read_url(f"{url}/a") == b"old"
+
+
+@pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
+@pytest.mark.parametrize("has_draft", [False, True])
+def test_repeated_read_in_a_draft_hides_no_change(
+    file_system, client, dataset, url, suffix, has_draft
+):
+    path = f"{url}{suffix}/a"
+    with (
+        client.publish(dataset, draft="next", base="latest") if suffix else file_system.transaction
+    ):
+        if has_draft:
+            file_system.pipe(f"{url}{suffix}/b", b"")
+        content = file_system.cat(path)
+        run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" concurrent"))
+        for error_type in (ConflictError, InvalidArgumentError):
+            assert read_url(path) == b"old concurrent"
+            with pytest.raises(error_type, match="one new instance"):
+                write_url(path, content + b" stale")
+        append_in_new_instance(path, b" derived")
+    assert read_url(f"{url}/a") == b"old concurrent derived"
+
+
+@pytest.mark.parametrize("is_in_transaction", [False, True])
+def test_retry_through_a_shared_zarr_array_is_refused(file_system, url, is_in_transaction):
+    with file_system.transaction if is_in_transaction else contextlib.nullcontext():
+        array = zarr.create_array(url := f"{url}/array", shape=(2,), dtype="uint8")
+        value = array[0]
+        run_in_new_thread(array.__setitem__, 0, 100)
+        for error_type in (ConflictError, InvalidArgumentError):
+            with pytest.raises(error_type, match="newly opened zarr array"):
+                array[0] = value + 1
+            assert array[0] == 100
+        with pytest.raises(InvalidArgumentError):
+            zarr.open_array(url)[0] = value + 1
+        array = zarr.open_array(url)
+        array[0] = array[0] + 1
+    assert zarr.open_array(url)[0] == 101
+
+
+def test_zarr_retries_in_new_threads_end(url):
+    array = zarr.create_array(url := f"{url}/array", shape=(2,), dtype="uint8")
+    value = array[0]
+    run_program("import sys, zarr; zarr.open_array(sys.argv[1])[0] = 100", url)
+    with pytest.raises(InvalidArgumentError):
+        for _ in range(3):
+            with contextlib.suppress(ConflictError):
+                run_in_new_thread(lambda: (array[0], array.__setitem__(0, value + 1)))
+    assert zarr.open_array(url)[0] == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal two phases of a job")
+def test_repeated_read_of_a_shared_zarr_array_hides_no_change(url):
+    array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+    value = array[0]
+    run_in_new_thread(array.__setitem__, 0, 100)
+    array[:]
+    with suppress_refusal():
+        array[0] = value + 1
+    assert array[0] == 100
+
+
+def test_zarr_job_reads_again_after_its_threads_have_written(url):
+    array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+    assert not array[:].any()
+    run_in_new_thread(array.__setitem__, 0, 100)
+    array[:] = array[:] + 1
+    assert array[:].tolist() == [101, 1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the value may derive from the read")
@@ -496,27 +589,28 @@ def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monke
 
 
 @pytest.mark.parametrize(
-    "attempt_count",
+    "reads_again",
     [
-        2,
+        True,
         pytest.param(
-            1,
+            False,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the value may derive from the read"
             ),
         ),
     ],
 )
-def test_constant_assignment_after_gathered_assignments(url, attempt_count):
+def test_constant_assignment_after_gathered_assignments(url, reads_again):
     array = zarr.create_array(f"{url}/array", shape=(4,), chunks=(2,), dtype="uint8")
 
     async def assign_elements(async_array):
         await async_array.setitem(slice(None), 1)
         await async_array.getitem(slice(None))
         await asyncio.gather(async_array.setitem(0, 2), async_array.setitem(2, 2))
-        for _ in range(attempt_count):
-            with suppress_refusal():
-                await async_array.setitem(1, 3)
+        if reads_again:
+            await async_array.getitem(1)
+        with suppress_refusal():
+            await async_array.setitem(1, 3)
 
     asyncio.run(assign_elements(array.async_array))
     assert array[:].tolist() == [2, 3, 2, 1]

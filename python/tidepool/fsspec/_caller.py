@@ -3,19 +3,21 @@
 import asyncio
 import contextlib
 import inspect
-import itertools
 import threading
+import traceback
 import weakref
+from collections.abc import Hashable
 from contextvars import Context, ContextVar
 from typing import Any, NamedTuple
 
 from tidepool._call_stack import find_caller_variables
-from tidepool.fsspec._delegation import DelegatedSet
+from tidepool._delegation import DelegatedSet, sequence_numbers, task_start_numbers
 
 # These run an event loop for the blocking calls of other threads.
 _LIBRARY_THREAD_NAMES = ("zarr_io", "fsspecIO")
 
-_caller_ids = itertools.count(1)
+# In these, zarr reads a chunk or a shard only to complete a partial assignment.
+_ZARR_UPDATE_FUNCTION_NAMES = ("_read_key", "_encode_partial_single")
 
 
 class Caller:
@@ -24,9 +26,9 @@ class Caller:
     def __init__(self, predecessor: "Caller | None" = None) -> None:
         # For a work item, the task that has submitted it, or the first item of its thread.
         self.origin: Caller | None = predecessor and (predecessor.origin or predecessor)
-        self.id = next(_caller_ids)
-        # By dataset, the process's count of conflicts after this caller's last one.
-        self.conflict_counts: dict[str, int] = {}
+        self.id = next(sequence_numbers)
+        # By file, the sequence number of the last refusal, until this caller writes the file.
+        self.refusals: dict[Hashable, int] = {}
 
 
 _main_caller = Caller()
@@ -63,6 +65,7 @@ class Submission(NamedTuple):
 
     submitter: Caller
     id: int
+    is_chunk_update: bool = False  # The program does not see what it reads.
 
 
 def _find_gathering_task(task: Any) -> Any:
@@ -90,15 +93,24 @@ def _find_zarr_submission(task: Any) -> Submission | None:
     call = parent.get_coro()
     while call and not _get_module_name(call).startswith("zarr."):
         call = getattr(call, "cr_await", None)
-    call_id = _task_submitters.setdefault(call, Caller()).id if call else next(_caller_ids)
+    call_id = _task_submitters.setdefault(call, Caller()).id if call else next(sequence_numbers)
     return Submission(_task_submitters.setdefault(parent, Caller()), call_id)
+
+
+def _is_chunk_update() -> bool:
+    return any(
+        frame.f_code.co_name in _ZARR_UPDATE_FUNCTION_NAMES
+        and str(frame.f_globals.get("__name__")).startswith("zarr.")
+        for frame, _ in traceback.walk_stack(None)
+    )
 
 
 def _create_submission() -> list[Submission]:
     if threading.current_thread().name in _LIBRARY_THREAD_NAMES:
-        return list(_submissions.get_items())
+        submissions = _submissions.get_items()
+        return [item._replace(is_chunk_update=_is_chunk_update()) for item in submissions]
     if zarr_submission := _find_zarr_submission(_find_task()):
-        return [zarr_submission]
+        return [zarr_submission._replace(is_chunk_update=_is_chunk_update())]
     # `get_caller` would store a caller in the context, which the submitted task then inherits.
     if executor := _find_task() or _find_work_item():
         submitter = _task_submitters.setdefault(executor, Caller())
@@ -106,7 +118,7 @@ def _create_submission() -> list[Submission]:
         submitter = _main_caller
     else:
         submitter = vars(_thread_state).setdefault("submitter", Caller())
-    return [Submission(submitter, next(_caller_ids))]
+    return [Submission(submitter, next(sequence_numbers))]
 
 
 _submissions: DelegatedSet[Submission] = DelegatedSet(_create_submission)
@@ -114,6 +126,14 @@ _submissions: DelegatedSet[Submission] = DelegatedSet(_create_submission)
 
 def find_submission() -> Submission | None:
     return next(iter(_submissions.get_items()), None)
+
+
+def get_start_number(caller: Caller) -> int:
+    """Return the sequence number at which the program has started the current work of `caller`."""
+    if task := _find_task():
+        return task_start_numbers.get(task, caller.id)
+    submission = find_submission()
+    return submission.id if submission else caller.id
 
 
 def _is_only_pool_thread() -> bool:

@@ -15,6 +15,7 @@ from weakref import WeakSet
 from fsspec.transaction import Transaction
 
 from tidepool._call_stack import has_signal_handler, list_signal_handlers
+from tidepool._delegation import DelegatedSet
 from tidepool.client import Client
 from tidepool.draft import Draft
 from tidepool.errors import (
@@ -25,7 +26,6 @@ from tidepool.errors import (
     TidepoolError,
 )
 from tidepool.fsspec._caller import Caller, get_caller, is_native_thread
-from tidepool.fsspec._delegation import DelegatedSet
 from tidepool.fsspec._distributed_checkpoint import (
     is_whole_checkpoint,
     record_shard_checksum,
@@ -38,6 +38,7 @@ from tidepool.fsspec._draft_state import (
 )
 from tidepool.fsspec._read_set import (
     ABSENT,
+    AttemptReads,
     ChangeMode,
     FileAccess,
     FileId,
@@ -75,6 +76,7 @@ class PendingCommit:
         self.draft: Draft | None = None
         self.base: Version | None = None  # The latest version when the draft began.
         self.reads: dict[FileId, int] = {}  # Fingerprints that every change may depend on.
+        self.attempt = AttemptReads() if operation == "transaction" else None
         self.files: list[WritableFile] = []
         self.directories: DirectorySet = set()  # They exist for other callers after the commit.
         self.named_drafts: set[Draft] = set()  # Those that it has changed, which it cannot undo.
@@ -165,7 +167,7 @@ class PendingCommit:
         """Register a write or removal. A derived one requires the file to be as it was read."""
         accesses = self._changes.get(access.file_id, set())
         if not access.is_tracked() or access.check_change(
-            get_fingerprint(self.base, access.file_id[2]), mode
+            get_fingerprint(self.base, access.file_id[2]), mode, self.attempt
         ):
             accesses.add(access)
         self._changes[access.file_id] = accesses

@@ -12,6 +12,7 @@ from datetime import datetime
 from glob import has_magic
 from pathlib import Path
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 from fsspec import AbstractFileSystem
 from fsspec.spec import make_instance
@@ -34,11 +35,11 @@ from tidepool.fsspec._draft_state import (
 )
 from tidepool.fsspec._pinned_path import PinnedPath, find_listed_version
 from tidepool.fsspec._read_set import (
+    UNKNOWN,
     FileAccess,
     FileId,
     InstanceReads,
     get_fingerprint,
-    get_publication_time_ms,
 )
 from tidepool.fsspec._rsync import add_content_comparison, prepare_rsync
 from tidepool.fsspec._simple_cache import prepare_simple_cache
@@ -52,11 +53,29 @@ from tidepool.version import Version
 
 type Entry = dict[str, Any]
 
+# For each version that was selected by number or name, the number of the latest one at that time.
+_latest_numbers: WeakKeyDictionary[Version, int] = WeakKeyDictionary()
+
 
 class _View(NamedTuple):
     version: Version
     write_stamp: int  # From before the version was opened.
     open_time: float
+
+
+def _get_latest_number(version: Version) -> int:
+    """Return the newest version whose changes precede every read of `version`.
+
+    A program that selects an earlier version means to replace those changes.
+    """
+    if version.info.path in version.client._resolved_versions:
+        return version.number
+    if version not in _latest_numbers:
+        number = version.number  # A lower number only refuses more writes.
+        with contextlib.suppress(TidepoolError):
+            number = version.client._native.get_highest_number(version.info.dataset)
+        _latest_numbers.setdefault(version, max(number, version.number))
+    return _latest_numbers[version]
 
 
 def _describe_directory(name: str) -> Entry:
@@ -171,6 +190,8 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         listed = None if self._pin else find_listed_version(self.client, location.root)
         try:
             version = listed or self.client._open_version(location.root, self._pin)
+            if not listed and location.version != "latest":
+                _get_latest_number(version)  # The reads of an open version survive an outage.
         except NotFoundError:
             if view is None:
                 raise
@@ -204,11 +225,14 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._get_access(location).add_read(get_fingerprint(version, location.key))
 
     def _record_numbered_read(self, location: Location, version: Version) -> None:
-        """A program that selects an earlier version means to replace the changes since then."""
-        is_selected = version.info.path not in self.client._resolved_versions
-        time_ms = time.time_ns() // 10**6 if is_selected else get_publication_time_ms(version.info)
         fingerprint = get_fingerprint(version, location.key)
-        self._get_access(location).add_numbered_read(fingerprint, time_ms)
+        self._get_access(location).add_numbered_read(fingerprint, _get_latest_number(version))
+
+    def _record_deleted_read(self, path: str) -> None:
+        """Record that a cache has served `path`, whose version is deleted."""
+        location = self._parse_path(path)
+        number = self.client._native.get_highest_number(location.dataset)
+        self._get_access(location).add_numbered_read(UNKNOWN, number)
 
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
         if is_found or not self._find_draft(location):
