@@ -4,5 +4,5 @@
 - **Symptom.** After two work items read a file, each save but the first raises `ConflictError`.
 - **Cause.** The second save may derive from the second read.
 - **Fix.** Open. The calls equal those of [a lost update](bug-one-thread-pool-loses-update.md), so allowing them would
-  restore that loss. A read in the saving work item prevents the refusal, and a [new scope](fsspec-conflicts.md#a-retry-needs-a-new-scope) ends it.
+  restore that loss. Another read ends the refusals.
 - **Test.** `test_pool_saves_repeatedly_after_two_reads` in `test_fsspec_read_tracking.py`.

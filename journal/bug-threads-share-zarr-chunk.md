@@ -5,5 +5,5 @@
 - **Cause.** All tasks of an array counted as one caller.
 - **Fix.** The [submission hook](fsspec-delegation.md) identifies the thread and the call that a zarr task works for. An
   assignment expects its own read of a partial chunk, and the thread's last read before it.
-- **Cost.** A thread that has read a chunk, and assigns to it after another thread, gets `ConflictError`, and must open the array again.
+- **Cost.** A thread that has read a chunk, and assigns to it after another thread, gets one `ConflictError`.
 - **Test.** `test_zarr_threads_lose_no_update` and `test_retrying_threads_lose_no_increment` in `test_fsspec_read_tracking.py`.

@@ -4,6 +4,5 @@
 - **Symptom.** A coroutine reads an `AsyncArray`, awaits a `gather` of assignments, and gets `ConflictError` when it assigns
   a constant.
 - **Cause.** Each gathered task is a separate submitter, and the constant may derive from the parent's read.
-- **Fix.** Open. The store cannot distinguish a constant from a derived value. A read just before the assignment prevents the
-  refusal. After it, the array must be opened and read again, since the repeated value could be stale.
+- **Fix.** Open. The store cannot distinguish a constant from a derived value. A repeated assignment succeeds.
 - **Test.** `test_constant_assignment_after_gathered_assignments` in `test_fsspec_read_tracking.py`.

@@ -174,32 +174,28 @@ version therefore let four events end a read:
 For the second row, refusing a retry that writes the same bytes as the refused attempt was considered and not built. A correct retry that stores a constant,
 such as a status, makes the same calls with the same bytes, and could then never succeed.
 
-## A retry needs a new scope
+## Narrowing those events
 
-The second event is now gone, and the third and fourth are narrower.
+**The strict rule was built and rejected.** The commit "Require a new scope for the retry of an fsspec write" has it, and the next one, "Let a
+refused fsspec writer retry in its own scope", removes it. No conflict ended a read. A retry had to read and write in a new instance, transaction,
+draft or zarr array, and any other retry raised `InvalidArgumentError`. It refused the value from before a conflict, and in 300 random programs
+each remedy worked. But it broke the retry loop that every manual has recommended, at its first conflict, and one lost race made a file
+unwritable by URL. A program that writes its old value after the error has told it not to can also carry that value into a new scope.
 
-A program must be able to say which read its value derives from. A new instance says so, but pandas and zarr create their own, and
-a process that writes by URL had no way out. A transaction covers every URL of its thread, so it is the second way to say it.
+Two findings from it may be of use. A transaction must not replace earlier reads without a preceding conflict, or one that backs a file up and then
+writes an older value loses an update. And zarr's read of a partial chunk differs from the program's reads only by its call stack.
 
-| Option | Result |
-|---|---|
-| Only a new instance permits a retry | pandas, `rsync` and Lightning take no instance |
-| Any transaction that has read the file expects only that read | A new loss: a transaction that copies the file to a backup, and then writes a value from before it |
-| **A transaction, draft or zarr array does so only if it began after a conflict that followed the earlier read** | Chosen. It refuses all that was refused before. A polled file costs one failed attempt |
-| A new thread or work item is a scope too | A loop that submits each attempt would still write its stale value |
+These parts were kept:
 
-A refused caller is marked, because a value that was handed to it has no read of its own. A retry in the old scope can never succeed, so it
-raises `InvalidArgumentError` instead of looping. This breaks the retry loop that earlier manuals recommended, at its first conflict.
+| Event | Now | Newly refused, although correct | Remedy |
+|---|---|---|---|
+| A read after a conflict | It counts only for the caller that received the conflict, and for those that start afterwards. Any conflict in the dataset had counted for all | A thread's first write beside an idle, outdated reader | Read again and repeat |
+| By URL, any caller's write | The next writer without a read must have been submitted after that write, so `pool.map` or `gather` over one read is refused | Concurrent threads that save one state under a lock, after a load. A timer that starts its successor before it saves | Read the file in the thread that saves it |
+| A write by the only thread of a pool | [One write for several reads](bug-one-thread-pool-loses-update.md), by URL too | Two loads, and then periodic saves | The same |
+| A second read in a transaction or draft | It hides no other thread's change | A thread reads, lets another write, reads again and writes | One new instance for the last two |
 
-zarr reads a chunk to complete a partial assignment. As an ordinary read, that would block every later assignment after one collision, and as
-the retry's read it would let `array[0] = stale + 1` pass. Undoing the read after a failure was rejected, since other threads' reads merge with it.
-The submission hook recognizes the two functions that make this read, and only that assignment expects it. If zarr renames them, the read
-counts as an ordinary one: `test_partial_zarr_assignment_is_repeated` detects that.
-
-The third and fourth events now apply only if the write in between finished before the program started the writer's thread, task or work item.
-Such a program has ordered the two writes itself, as one thread does. `pool.map` or `gather` over values from one read is refused. So are
-long-lived threads under a lock beside an idle reader, and a timer that starts its successor before it saves: they need a new instance.
-The rule for [work items of one thread](bug-one-thread-pool-loses-update.md) now holds by URL too.
+Applying the order of submission to writers that have read the current content was built too. It refuses a pool that appends to a table under a lock,
+after the main thread has read that table to resume. That is an ordinary pandas program, so it was not kept.
 
 ### What no rule can separate
 
@@ -211,13 +207,14 @@ A file system sees only calls and opaque bytes. Each row is one sequence of call
 | `R W X R W` | Jobs take turns appending to a table with pandas | The last value derives from the first read | Passes |
 | `R W W`, in one thread or in threads that it runs in turn | Resume, and save repeatedly | Both values derive from the read | Passes. It can erase only the program's own, earlier write |
 | `R X R W` through one zarr array, where `X` is another thread's assignment | A job inspects an array, fills it in a pool, and then scales it | The value derives from the first read | Passes |
-| `R`, `X`, then `R W` in a new scope | The remedy | The value comes from outside the scope | Passes |
-| `R X R W` | [Poll a file, then write it](bug-polled-file-cannot-be-changed.md), or retry | The value derives from the first read | Refused |
+| `R X W` with a conflict, then `R W` | The manual's retry | The value is from before the conflict | Passes |
+| `R`, then `R W` in each of several threads | Threads append under a lock, beside an idle reader | A value derives from the idle reader's | Passes |
+| `R X R W` | [Poll a file, then write it](bug-polled-file-cannot-be-changed.md) | The value derives from the first read | Refused |
 | `R R W W` in four work items | [Two loads, then periodic saves](bug-io-thread-refuses-periodic-saves.md) | Each value derives from its own read | Refused |
 | `R X W` on a zarr chunk | [Assign a constant](bug-zarr-gather-after-read-refuses-assignment.md) | Assign the element plus one | Refused |
 
-The first three are ordinary pandas, Lightning and zarr programs without any concurrent access, so they must pass. One new instance for each
-read and its write is exact in them too. Comparing bytes separates no row: a constant can equal a derived value, and chunks are compressed.
+Those that pass are ordinary pandas, Lightning and zarr programs, or the documented retry. One new instance for each
+read and its write is exact in all of them. Comparing bytes separates no row: a constant can equal a derived value, and chunks are compressed.
 
 ## The call stack
 

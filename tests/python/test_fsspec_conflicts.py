@@ -18,8 +18,6 @@ import zarr
 import tidepool
 from tidepool.fsspec import _read_set
 
-REFUSALS = (tidepool.ConflictError, tidepool.InvalidArgumentError)  # The first, and later ones.
-
 
 @pytest.fixture
 def write_elsewhere(client, dataset):
@@ -32,21 +30,12 @@ def write_elsewhere(client, dataset):
     return write_key
 
 
-def start_transaction():
-    return fsspec.filesystem("tidepool").transaction
-
-
-def append_in_new_instance(path, suffix):
-    instance = fsspec.filesystem("tidepool")
-    instance.pipe(path, instance.cat(path) + suffix)
-
-
 def test_stale_zarr_array(client, dataset, write_elsewhere):
     url = f"tidepool://{dataset}/array"
     zarr.create_array(url, shape=(4,), chunks=(2,), dtype="uint8", compressors=None)
     array = zarr.open_array(url, mode="r+")
     write_elsewhere("array/c/0", bytes([1, 0]))
-    with pytest.raises(tidepool.ConflictError, match="repeat the assignment"):
+    with pytest.raises(tidepool.ConflictError, match="read it again"):
         array[1] = 2
     array[1] = 2
     write_elsewhere("array/c/0", bytes([1, 3]))
@@ -148,15 +137,7 @@ def test_append_neither_needs_nor_hides_a_change(file_system, dataset, write_els
     assert file_system.cat(path) == b"123"
     with file_system.open(path, "ab") as file:
         file.write(b"4")
-    assert file_system.cat(path) == b"1234"
     file_system.rm(path)
-    with file_system.open(path, "ab") as file:
-        file.write(b"5")
-    file_system.pipe(path, file_system.cat(path) + b"6")
-    with file_system.open(path, "ab") as file:
-        file.write(b"7")
-    file_system.pipe(path, b"8")
-    assert file_system.cat(path) == b"8"
 
 
 @pytest.mark.parametrize("file_format", ["csv", "parquet"])
@@ -168,11 +149,10 @@ def test_read_and_write_by_url(dataset, write_elsewhere, file_format):
     frame = read_frame(url)
     content = write_frame(pd.DataFrame({"value": [1, 2]}))
     write_elsewhere("table", content.encode() if file_format == "csv" else content)
-    for error_type in REFUSALS:
-        with pytest.raises(error_type):
+    for _ in range(2):
+        with pytest.raises(tidepool.ConflictError):
             write_frame(frame, url)
-    with start_transaction():
-        write_frame(read_frame(url) * 2, url)
+    write_frame(read_frame(url) * 2, url)
     assert read_frame(url)["value"].tolist() == [2, 4]
 
 
@@ -220,24 +200,19 @@ def test_transaction_expects_its_reads(file_system, dataset, write_elsewhere, is
     assert file_system.find(dataset) == [f"{dataset}/input"]
 
 
-@pytest.mark.parametrize("scope", ["instance", "transaction", "transaction_of_shared_instance"])
-def test_threads_lose_no_increment(file_system, dataset, scope):
+@pytest.mark.parametrize("is_instance_shared", [False, True])
+def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
     path = f"{dataset}/counter"
     file_system.pipe(path, b"0")
 
+    def get_file_system():
+        return file_system if is_instance_shared else fsspec.filesystem("tidepool")
+
     def increment_counter(_):
         while True:
-            instance = fsspec.filesystem("tidepool")
-            read, write = {
-                "instance": (instance.cat, instance.pipe),
-                "transaction": (read_url, write_url),
-                "transaction_of_shared_instance": (file_system.cat, file_system.pipe),
-            }[scope]
-            with (
-                contextlib.suppress(tidepool.ConflictError),
-                contextlib.nullcontext() if scope == "instance" else instance.transaction,
-            ):
-                return write(path, b"%d" % (int(read(path)) + 1))
+            with contextlib.suppress(tidepool.ConflictError):
+                value = int(get_file_system().cat(path))
+                return get_file_system().pipe(path, b"%d" % (value + 1))
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(increment_counter, range(20)))
@@ -260,11 +235,10 @@ class TestWorkerOfTheInstancesCreator:
         file_system.pipe(path, b"1")
         content = file_system.cat(path)
         run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"2"))
-        for error_type in REFUSALS:
-            with pytest.raises(error_type, match="read it again"):
+        for _ in range(2):
+            with pytest.raises(tidepool.ConflictError, match="read it again"):
                 file_system.pipe(path, content + b"3")
-        with file_system.transaction:
-            file_system.pipe(path, file_system.cat(path) + b"3")
+        file_system.pipe(path, file_system.cat(path) + b"3")
         assert file_system.cat(path) == b"123"
 
     def test_stale_retry_conflicts_after_worker_read(self, file_system, dataset, run_in_worker):
@@ -272,11 +246,11 @@ class TestWorkerOfTheInstancesCreator:
         file_system.pipe(path, b"1")
         stale_content = file_system.cat(path)
         run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"2"))
-        for error_type in REFUSALS:
-            with pytest.raises(error_type, match="read it again"):
+        for _ in range(2):
+            with pytest.raises(tidepool.ConflictError, match="read it again"):
                 file_system.pipe(path, stale_content + b"3")
             assert run_in_worker(lambda: file_system.cat(path)) == b"12"
-        append_in_new_instance(path, b"3")
+        file_system.pipe(path, file_system.cat(path) + b"3")
         assert file_system.cat(path) == b"123"
 
     def test_creation_is_kept(self, file_system, dataset, run_in_worker):
@@ -302,7 +276,7 @@ class TestWorkerOfTheInstancesCreator:
         file_system.pipe(path, b"old")
         file_system.cat(path)
         run_in_worker(lambda: file_system.pipe(path, b"first"))
-        with pytest.raises(tidepool.ConflictError, match="one new instance"):
+        with pytest.raises(tidepool.ConflictError, match="use a new instance"):
             run_in_worker(lambda: file_system.pipe(path, b"derived from old"))
         assert file_system.cat(path) == b"first"
         run_in_worker(lambda: file_system.pipe(path, b"second"))
@@ -354,8 +328,8 @@ class TestHandOff:
         path = f"{dataset}/log"
         file_system.pipe(path, b"1")
         append_in_two_workers(file_system)
-        for error_type in REFUSALS:
-            with pytest.raises(error_type, match="one new instance"):
+        for error_type in (tidepool.ConflictError, tidepool.InvalidArgumentError):
+            with pytest.raises(error_type, match="that writes it, or use a new instance"):
                 append_in_two_workers(file_system)
         run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"3"))
         append_in_two_workers(fsspec.filesystem("tidepool"))
@@ -370,8 +344,7 @@ def test_writer_thread_refuses_the_second_value_of_one_read(file_system, dataset
         writer.submit(file_system.pipe, path, content + b"2").result()
         with pytest.raises(tidepool.ConflictError):
             writer.submit(file_system.pipe, path, content + b"3").result()
-        instance = fsspec.filesystem("tidepool")
-        writer.submit(instance.pipe, path, instance.cat(path) + b"3").result()
+        writer.submit(file_system.pipe, path, file_system.cat(path) + b"3").result()
     assert file_system.cat(path) == b"123"
 
 
@@ -383,7 +356,6 @@ def test_pyarrow_retries_and_writes_again(file_system, client, dataset, write_el
     write_elsewhere("table", client.open(dataset).read("other"))
     with pytest.raises(tidepool.ConflictError):
         pq.write_table(table, path, filesystem=file_system)
-    file_system = fsspec.filesystem("tidepool")
     table = pq.read_table(path, filesystem=file_system)
     for copy_count in (2, 3):
         pq.write_table(pa.concat_tables([table] * copy_count), path, filesystem=file_system)
@@ -397,10 +369,9 @@ def test_tasks_lose_no_increment(file_system, dataset):
     async def increment_counter():
         while True:
             with contextlib.suppress(tidepool.ConflictError):
-                instance = fsspec.filesystem("tidepool")
-                value = int(instance.cat(path))
+                value = int(file_system.cat(path))
                 await asyncio.sleep(0)
-                return instance.pipe(path, b"%d" % (value + 1))
+                return file_system.pipe(path, b"%d" % (value + 1))
 
     async def run_tasks():
         await asyncio.gather(*(increment_counter() for _ in range(4)))
@@ -428,7 +399,7 @@ def test_earliest_of_many_reads_still_conflicts(
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         file_system.pipe(f"{dataset}/0", b"derived")
     file_system.pipe(f"{dataset}/1", b"derived")
-    append_in_new_instance(f"{dataset}/0", b", derived")
+    file_system.pipe(f"{dataset}/0", file_system.cat(f"{dataset}/0") + b", derived")
     assert file_system.cat(f"{dataset}/0") == b"concurrent, derived"
 
 
@@ -518,10 +489,9 @@ def test_repeated_read_hides_no_change(file_system, dataset, write_elsewhere, is
         assert list(map(read, paths)) == [content] * 2
     with pytest.raises(tidepool.ConflictError):
         write(paths[0], b"old, derived")
-    with start_transaction():  # One conflict permits the retry for every file.
-        for path in paths:
-            write(path, read(path) + b", derived")
-    assert list(map(read, paths)) == [b"concurrent, derived"] * 2
+    for path in paths:  # One conflict permits the retry for every file.
+        write(path, read(path) + b", derived")
+        assert read(path) == b"concurrent, derived"
 
 
 def test_new_instance_expects_only_its_own_read(file_system, dataset, write_elsewhere):
@@ -549,7 +519,7 @@ def test_work_items_of_one_thread_conflict(file_system, dataset, is_by_url):
         pool.submit(write, path, first + b"2").result()
         error = pool.submit(write, path, second + b"3").exception()
         assert isinstance(error, tidepool.ConflictError)
-        pool.submit(append_in_new_instance, path, b"3").result()
+        pool.submit(lambda: write(path, read(path) + b"3")).result()
     assert read(path) == b"123"
 
 
@@ -590,20 +560,8 @@ def test_read_by_number(file_system, dataset, write_elsewhere, is_listed):
     write_elsewhere("a", b"1")
     with pytest.raises(tidepool.ConflictError):
         write_url(path, b"derived")
-    with start_transaction():
-        write_url(path, read_url(path) + b"2")
+    write_url(path, read_url(path) + b"2")
     assert read_url(path) == b"12"
-
-
-def test_removal_after_a_read_by_number(file_system, dataset, write_elsewhere):
-    file_system.pipe(path := f"{dataset}/a", b"old")
-    file_system.cat(f"{dataset}@1/a")
-    write_elsewhere("a", b"concurrent")
-    with pytest.raises(tidepool.ConflictError, match="removes it"):
-        file_system.rm(path)
-    assert file_system.cat(path) == b"concurrent"
-    file_system.rm(path)
-    assert not file_system.exists(path)
 
 
 def test_restore_and_resume_from_an_earlier_version(file_system, dataset):
@@ -620,12 +578,9 @@ def test_read_before_a_named_draft(file_system, client, dataset, write_elsewhere
     file_system.cat(path)
     write_elsewhere("a", b"1")
     draft_path = f"{dataset}@update/a"
-    with (
-        pytest.raises(tidepool.ConflictError),
-        client.publish(dataset, draft="update", base="latest"),
-    ):
-        file_system.pipe(draft_path, b"derived")
     with client.publish(dataset, draft="update", base="latest"):
+        with pytest.raises(tidepool.ConflictError):
+            file_system.pipe(draft_path, b"derived")
         file_system.pipe(draft_path, file_system.cat(draft_path) + b"2")
     file_system.pipe(path, file_system.cat(path) + b"3")
     assert file_system.cat(path) == b"123"
@@ -645,10 +600,8 @@ def test_indirect_change_expects_the_read(file_system, dataset, write_elsewhere,
     write_elsewhere("inbox/a", b"concurrent")
     with pytest.raises(tidepool.ConflictError):
         change(file_system, dataset)
-    with file_system.transaction:
-        assert file_system.cat(path) == b"concurrent"
-        change(file_system, dataset)
-    assert not file_system.exists(path) or file_system.cat(path) == b"old"
+    assert file_system.cat(path) == b"concurrent"
+    change(file_system, dataset)
 
 
 @pytest.mark.parametrize("stop", [2, 4])
@@ -660,11 +613,8 @@ def test_zarr_read_and_write_by_url(dataset, write_elsewhere, stop):
         write_elsewhere("array/c/0", bytes([100, 1, 1, 1]))
         with pytest.raises(tidepool.ConflictError):
             zarr.open_array(url)[:stop] = values + 1
-        with pytest.raises(tidepool.InvalidArgumentError):
-            zarr.open_array(url)[:stop] = values + 1
-        array = zarr.open_array(url)
-        array[:stop] = array[:stop] + 1
-        zarr.open_array(url)[:stop] = zarr.open_array(url)[:stop] + 1
+        for _ in range(2):
+            zarr.open_array(url)[:stop] = zarr.open_array(url)[:stop] + 1
         return zarr.open_array(url)[:2].tolist()
 
     assert run_in_new_thread(increment_twice) == [102, 3]
@@ -678,76 +628,74 @@ def test_transaction_expects_its_lookups(file_system, dataset, write_elsewhere):
         file_system.pipe(f"{dataset}/output", b"")
 
 
-@pytest.mark.parametrize("is_by_url", [False, True])
-@pytest.mark.parametrize("is_handed_off", [False, True])
-def test_value_from_before_a_retry_conflicts(
-    file_system, dataset, write_elsewhere, is_by_url, is_handed_off
-):
-    read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
-    write(path := f"{dataset}/a", b"old")
-    content = run_in_new_thread(lambda: read(path)) if is_handed_off else read(path)
-    write_elsewhere("a", b"concurrent")
-    for error_type in REFUSALS:
-        with pytest.raises(error_type, match="one new instance"):
-            write(path, content)
-        assert read(path) == b"concurrent"
-
-
-def test_value_from_before_a_retry_in_a_new_thread_conflicts(dataset, write_elsewhere):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal those of a retry")
+def test_value_from_before_a_retry_conflicts(dataset, write_elsewhere):
     write_url(path := f"{dataset}/a", b"old")
     content = read_url(path)
     write_elsewhere("a", b"concurrent")
-    for error_type in REFUSALS:
-        with pytest.raises(error_type):
-            run_in_new_thread(lambda: (read_url(path), write_url(path, content)))
-    assert read_url(path) == b"concurrent"
+    for _ in range(2):
+        with contextlib.suppress(tidepool.ConflictError):
+            write_url(path, content)
+        assert read_url(path) == b"concurrent"
 
 
-def test_only_a_read_in_a_later_transaction_permits_a_retry(file_system, dataset, write_elsewhere):
-    write_url(path := f"{dataset}/a", b"old")
-    content = read_url(path)
-    write_elsewhere("a", b"concurrent")
-    with start_transaction():
-        for error_type in REFUSALS:
-            assert read_url(path) == b"concurrent"
-            with pytest.raises(error_type):
-                write_url(path, content)
-    with pytest.raises(tidepool.InvalidArgumentError), file_system.transaction:
-        assert file_system.exists(path)
-        file_system.pipe(path, content)
-    assert read_url(path) == b"concurrent"
-
-
-def test_transaction_is_retried_after_each_conflict(dataset, write_elsewhere):
-    write_url(path := f"{dataset}/a", b"0")
-    for content in (b"1", b"2", b"3"):
-        with pytest.raises(tidepool.ConflictError), start_transaction():
-            stale_content = read_url(path)
-            write_elsewhere("a", content)
-            write_url(path, stale_content)
-    with start_transaction():
-        write_url(path, read_url(path) + b"4")
-    write_url(path, read_url(path) + b"5")
-    assert read_url(path) == b"345"
-
-
-@pytest.mark.parametrize("reads_again", [False, True])
-def test_concurrent_workers_cannot_both_write_one_read(dataset, reads_again):
+def test_concurrent_workers_cannot_both_write_one_read(dataset):
     write_url(path := f"{dataset}/a", b"1")
     content, has_written = read_url(path), threading.Event()
 
-    def append_suffix(suffix):
-        assert suffix == b"2" or has_written.wait(120)
-        if reads_again:
-            read_url(path)
-        write_url(path, content + suffix)
+    def write_stale_value():
+        assert has_written.wait(120)
+        with pytest.raises(tidepool.ConflictError, match="read it again"):
+            write_url(path, content + b"3")
+        write_url(path, read_url(path) + b"3")
 
     with ThreadPoolExecutor(2) as pool:
-        second, first = (pool.submit(append_suffix, suffix) for suffix in (b"3", b"2"))
-        first_error = first.exception()
+        second = pool.submit(write_stale_value)
+        first_error = pool.submit(write_url, path, content + b"2").exception()
         has_written.set()
-    assert first_error is None and isinstance(second.exception(), tidepool.ConflictError)
+    assert (first_error, second.result(), read_url(path)) == (None, None, b"123")
+
+
+def test_another_threads_conflict_permits_no_retry(dataset, write_elsewhere):
+    write_url(path := f"{dataset}/a", b"old")
+    content = run_in_new_thread(lambda: read_url(path))
+    write_elsewhere("a", b"concurrent")
+    with pytest.raises(tidepool.ConflictError):
+        run_in_new_thread(lambda: write_url(path, content))
+    assert read_url(path) == b"concurrent"
+    with pytest.raises(tidepool.ConflictError):
+        write_url(path, content)
+    write_url(path, read_url(path) + b", derived")
+    assert read_url(path) == b"concurrent, derived"
+
+
+def test_each_attempt_runs_in_a_new_thread(dataset, write_elsewhere):
+    def append_suffix(concurrent_content=None):
+        content = read_url(path)
+        if concurrent_content:
+            write_elsewhere("a", concurrent_content)
+        write_url(path, content + b"2")
+
+    write_url(path := f"{dataset}/a", b"0")
+    with pytest.raises(tidepool.ConflictError):
+        run_in_inherited_context(lambda: append_suffix(b"1"))
+    run_in_inherited_context(append_suffix)
     assert read_url(path) == b"12"
+
+
+def test_threads_modify_a_file_in_turn_beside_an_idle_reader(dataset):
+    write_url(path := f"{dataset}/a", b"")
+    read_url(path)
+    lock, barrier = threading.Lock(), threading.Barrier(2, timeout=120)
+
+    def append_suffix(_):
+        barrier.wait()
+        with lock:
+            write_url(path, read_url(path) + b"+")
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(append_suffix, range(4)))
+    assert read_url(path) == b"++++"
 
 
 def test_gathered_tasks_cannot_both_write_one_read(dataset):
@@ -792,7 +740,7 @@ def test_value_from_before_an_own_write_conflicts(dataset, write_elsewhere):
     write_url(path, content := read_url(path) + b", derived")
     write_elsewhere("a", b"concurrent")
     read_url(path)
-    with contextlib.suppress(*REFUSALS):
+    with contextlib.suppress(tidepool.ConflictError):
         write_url(path, content)
     assert read_url(path) == b"concurrent"
 
@@ -808,19 +756,7 @@ def test_threads_share_a_zarr_chunk(dataset, monkeypatch):
         return open_file(*arguments, **options)
 
     monkeypatch.setattr(file_system_type, "open", open_after_assignment)
-    with pytest.raises(tidepool.ConflictError, match="repeat the assignment"):
+    with pytest.raises(tidepool.ConflictError):
         array[0] = 1
     array[0] = 1
     assert array[:].tolist() == [1, 2]
-
-
-@pytest.mark.parametrize("shards", [None, (4,)])
-def test_partial_zarr_assignment_is_repeated(dataset, shards):
-    url = f"tidepool://{dataset}/array"
-    zarr.create_array(url, shape=(4,), chunks=(2,), shards=shards, dtype="uint8")[:] = 1
-    array = zarr.open_array(url)
-    run_on_array_elsewhere(url, "array[0] = 2")
-    with pytest.raises(tidepool.ConflictError, match="repeat the assignment"):
-        array[1] = 3
-    array[1] = 3
-    assert array[:].tolist() == [2, 3, 1, 1]

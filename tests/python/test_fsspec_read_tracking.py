@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import contextvars
 import subprocess
 import sys
 import textwrap
@@ -43,11 +42,6 @@ def read_url(url):
 def write_url(url, content, mode="wb"):
     with fsspec.open(url, mode) as file:
         file.write(content)
-
-
-def append_in_new_instance(url, suffix):
-    instance = fsspec.filesystem("tidepool")
-    instance.pipe(url, instance.cat(url) + suffix)
 
 
 def run_in_new_thread(function, *arguments):
@@ -215,15 +209,10 @@ def test_write_of_polled_file(polled_url):
     assert read_url(polled_url) == b"accepted"
 
 
-@pytest.mark.parametrize("remedy", ["instance", "transaction"])
-def test_refusal_of_polled_file_names_a_remedy(file_system, polled_url, remedy):
-    with pytest.raises(ConflictError, match=f"one new {remedy}"):
+def test_refusal_of_polled_file_names_a_remedy(polled_url):
+    with pytest.raises(ConflictError, match="read it again"):
         write_url(polled_url, b"accepted")
-    if remedy == "instance":
-        append_in_new_instance(polled_url, b", accepted")
-    else:
-        with file_system.transaction:
-            write_url(polled_url, read_url(polled_url) + b", accepted")
+    write_url(polled_url, read_url(polled_url) + b", accepted")
     assert read_url(polled_url) == b"done, accepted"
 
 
@@ -273,7 +262,7 @@ def test_resume_conflicts_only_with_a_later_change(url, publish_objects, key):
     publish_objects({f"other/{key}": b"concurrent"}).close()
     with pytest.raises(ConflictError, match="read it again"):
         write_url(f"{url}/other/{key}", b"resumed")
-    append_in_new_instance(f"{url}/other/{key}", b", resumed")
+    write_url(f"{url}/other/{key}", read_url(f"{url}/other/{key}") + b", resumed")
     assert read_url(f"{url}/other/{key}") == b"concurrent, resumed"
 
 
@@ -302,11 +291,9 @@ def test_validation_in_transaction_counts_as_a_read(file_system, url, publish_ob
 @pytest.mark.parametrize("is_in_transaction", [False, True])
 def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction):
     def increment_file():
-        instance = fsspec.filesystem("tidepool")
-        instance.pipe(f"{url}/a", instance.cat(f"{url}/a") + b"+")
+        file_system.pipe(f"{url}/a", file_system.cat(f"{url}/a") + b"+")
 
     def increment_element():
-        array = zarr.open_array(f"{url}/array")
         array[0] = array[0] + 1
 
     def retry_conflicts(function):
@@ -315,13 +302,9 @@ def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction)
                 return function()
 
     with file_system.transaction if is_in_transaction else contextlib.nullcontext():
-        zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+        array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
         with ThreadPoolExecutor(4) as pool:
-            for future in [
-                pool.submit(contextvars.copy_context().run, retry_conflicts, function)
-                for function in [increment_file] * 12 + [increment_element] * 12
-            ]:
-                future.result()
+            list(pool.map(retry_conflicts, [increment_file] * 12 + [increment_element] * 12))
     assert read_url(f"{url}/a").count(b"+") == zarr.open_array(f"{url}/array")[0] == 12
 
 
@@ -456,52 +439,31 @@ def test_slow_clock_permits_a_restore(url, publish_objects, monkeypatch):
 
 
 @pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
-@pytest.mark.parametrize("has_draft", [False, True])
+@pytest.mark.parametrize("is_read_in_draft", [False, True])
+@pytest.mark.parametrize("remedy", ["retry", "new_instance", "removal"])
 def test_repeated_read_in_a_draft_hides_no_change(
-    file_system, client, dataset, url, suffix, has_draft
+    file_system, client, dataset, url, suffix, is_read_in_draft, remedy
 ):
     path = f"{url}{suffix}/a"
+    content = None if is_read_in_draft else file_system.cat(f"{url}/a")
     with (
         client.publish(dataset, draft="next", base="latest") if suffix else file_system.transaction
     ):
-        if has_draft:
-            file_system.pipe(f"{url}{suffix}/b", b"")
-        content = file_system.cat(path)
+        file_system.pipe(f"{url}{suffix}/b", b"")
+        content = content or file_system.cat(path)
         run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" concurrent"))
-        for error_type in (ConflictError, InvalidArgumentError):
-            assert read_url(path) == b"old concurrent"
-            with pytest.raises(error_type, match="one new instance"):
+        assert read_url(path) == b"old concurrent"
+        if remedy == "retry":
+            with pytest.raises(ConflictError, match="read it again"):
                 write_url(path, content + b" stale")
-        append_in_new_instance(path, b" derived")
+            write_url(path, read_url(path) + b" derived")
+        elif remedy == "new_instance":
+            instance = fsspec.filesystem("tidepool")
+            instance.pipe(path, instance.cat(path) + b" derived")
+        else:
+            file_system.rm(path)
+            write_url(path, b"old concurrent derived")
     assert read_url(f"{url}/a") == b"old concurrent derived"
-
-
-@pytest.mark.parametrize("is_in_transaction", [False, True])
-def test_retry_through_a_shared_zarr_array_is_refused(file_system, url, is_in_transaction):
-    with file_system.transaction if is_in_transaction else contextlib.nullcontext():
-        array = zarr.create_array(url := f"{url}/array", shape=(2,), dtype="uint8")
-        value = array[0]
-        run_in_new_thread(array.__setitem__, 0, 100)
-        for error_type in (ConflictError, InvalidArgumentError):
-            with pytest.raises(error_type, match="newly opened zarr array"):
-                array[0] = value + 1
-            assert array[0] == 100
-        with pytest.raises(InvalidArgumentError):
-            zarr.open_array(url)[0] = value + 1
-        array = zarr.open_array(url)
-        array[0] = array[0] + 1
-    assert zarr.open_array(url)[0] == 101
-
-
-def test_zarr_retries_in_new_threads_end(url):
-    array = zarr.create_array(url := f"{url}/array", shape=(2,), dtype="uint8")
-    value = array[0]
-    run_program("import sys, zarr; zarr.open_array(sys.argv[1])[0] = 100", url)
-    with pytest.raises(InvalidArgumentError):
-        for _ in range(3):
-            with contextlib.suppress(ConflictError):
-                run_in_new_thread(lambda: (array[0], array.__setitem__(0, value + 1)))
-    assert zarr.open_array(url)[0] == 100
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal two phases of a job")
@@ -589,28 +551,27 @@ def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monke
 
 
 @pytest.mark.parametrize(
-    "reads_again",
+    "attempt_count",
     [
-        True,
+        2,
         pytest.param(
-            False,
+            1,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the value may derive from the read"
             ),
         ),
     ],
 )
-def test_constant_assignment_after_gathered_assignments(url, reads_again):
+def test_constant_assignment_after_gathered_assignments(url, attempt_count):
     array = zarr.create_array(f"{url}/array", shape=(4,), chunks=(2,), dtype="uint8")
 
     async def assign_elements(async_array):
         await async_array.setitem(slice(None), 1)
         await async_array.getitem(slice(None))
         await asyncio.gather(async_array.setitem(0, 2), async_array.setitem(2, 2))
-        if reads_again:
-            await async_array.getitem(1)
-        with suppress_refusal():
-            await async_array.setitem(1, 3)
+        for _ in range(attempt_count):
+            with suppress_refusal():
+                await async_array.setitem(1, 3)
 
     asyncio.run(assign_elements(array.async_array))
     assert array[:].tolist() == [2, 3, 2, 1]

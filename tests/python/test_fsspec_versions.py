@@ -218,12 +218,10 @@ def test_default_rsync_reports_a_failed_copy(dataset, publish_objects, tmp_path)
     publish_objects({"model/a": b"concurrent"})
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         rsync(str(tmp_path), url)
-    with fsspec.filesystem("tidepool").transaction:
-        rsync(url, str(tmp_path))
-        (tmp_path / "a").write_bytes(b"first")
+    rsync(url, str(tmp_path))
+    for content in (b"first", b"second"):
+        (tmp_path / "a").write_bytes(content)
         rsync(str(tmp_path), url)
-    (tmp_path / "a").write_bytes(b"second")
-    rsync(str(tmp_path), url)
     assert read_url(f"{url}/a") == b"second"
 
 

@@ -4,9 +4,7 @@ import asyncio
 import contextlib
 import inspect
 import threading
-import traceback
 import weakref
-from collections.abc import Hashable
 from contextvars import Context, ContextVar
 from typing import Any, NamedTuple
 
@@ -16,9 +14,6 @@ from tidepool._delegation import DelegatedSet, sequence_numbers, task_start_numb
 # These run an event loop for the blocking calls of other threads.
 _LIBRARY_THREAD_NAMES = ("zarr_io", "fsspecIO")
 
-# In these, zarr reads a chunk or a shard only to complete a partial assignment.
-_ZARR_UPDATE_FUNCTION_NAMES = ("_read_key", "_encode_partial_single")
-
 
 class Caller:
     """A thread, an asyncio task, or one work item of a `ThreadPoolExecutor`."""
@@ -27,8 +22,8 @@ class Caller:
         # For a work item, the task that has submitted it, or the first item of its thread.
         self.origin: Caller | None = predecessor and (predecessor.origin or predecessor)
         self.id = next(sequence_numbers)
-        # By file, the sequence number of the last refusal, until this caller writes the file.
-        self.refusals: dict[Hashable, int] = {}
+        # By dataset, the sequence number of this caller's last conflict.
+        self.last_conflicts: dict[str, int] = {}
 
 
 _main_caller = Caller()
@@ -65,7 +60,6 @@ class Submission(NamedTuple):
 
     submitter: Caller
     id: int
-    is_chunk_update: bool = False  # The program does not see what it reads.
 
 
 def _find_gathering_task(task: Any) -> Any:
@@ -97,20 +91,11 @@ def _find_zarr_submission(task: Any) -> Submission | None:
     return Submission(_task_submitters.setdefault(parent, Caller()), call_id)
 
 
-def _is_chunk_update() -> bool:
-    return any(
-        frame.f_code.co_name in _ZARR_UPDATE_FUNCTION_NAMES
-        and str(frame.f_globals.get("__name__")).startswith("zarr.")
-        for frame, _ in traceback.walk_stack(None)
-    )
-
-
 def _create_submission() -> list[Submission]:
     if threading.current_thread().name in _LIBRARY_THREAD_NAMES:
-        submissions = _submissions.get_items()
-        return [item._replace(is_chunk_update=_is_chunk_update()) for item in submissions]
+        return list(_submissions.get_items())
     if zarr_submission := _find_zarr_submission(_find_task()):
-        return [zarr_submission._replace(is_chunk_update=_is_chunk_update())]
+        return [zarr_submission]
     # `get_caller` would store a caller in the context, which the submitted task then inherits.
     if executor := _find_task() or _find_work_item():
         submitter = _task_submitters.setdefault(executor, Caller())

@@ -38,7 +38,6 @@ from tidepool.fsspec._draft_state import (
 )
 from tidepool.fsspec._read_set import (
     ABSENT,
-    AttemptReads,
     ChangeMode,
     FileAccess,
     FileId,
@@ -76,7 +75,6 @@ class PendingCommit:
         self.draft: Draft | None = None
         self.base: Version | None = None  # The latest version when the draft began.
         self.reads: dict[FileId, int] = {}  # Fingerprints that every change may depend on.
-        self.attempt = AttemptReads() if operation == "transaction" else None
         self.files: list[WritableFile] = []
         self.directories: DirectorySet = set()  # They exist for other callers after the commit.
         self.named_drafts: set[Draft] = set()  # Those that it has changed, which it cannot undo.
@@ -167,7 +165,7 @@ class PendingCommit:
         """Register a write or removal. A derived one requires the file to be as it was read."""
         accesses = self._changes.get(access.file_id, set())
         if not access.is_tracked() or access.check_change(
-            get_fingerprint(self.base, access.file_id[2]), mode, self.attempt
+            get_fingerprint(self.base, access.file_id[2]), mode
         ):
             accesses.add(access)
         self._changes[access.file_id] = accesses

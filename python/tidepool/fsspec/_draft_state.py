@@ -8,26 +8,17 @@ from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
+from tidepool._delegation import sequence_numbers
 from tidepool.draft import Draft
-from tidepool.errors import (
-    AlreadyExistsError,
-    ConflictError,
-    InvalidArgumentError,
-    NotFoundError,
-    TidepoolError,
-)
-from tidepool.fsspec._caller import Caller
+from tidepool.errors import AlreadyExistsError, ConflictError, NotFoundError, TidepoolError
+from tidepool.fsspec._caller import Caller, get_sequential_caller
 from tidepool.fsspec._distributed_checkpoint import is_shard
 from tidepool.fsspec._read_set import (
     UNREAD,
-    AttemptReads,
-    CallerRead,
-    CallerReads,
     ChangeMode,
     FileAccess,
-    InstanceReads,
+    LastReads,
     cache_past_fingerprints,
-    create_assignment_error,
     get_fingerprint,
     record_conflict,
 )
@@ -75,13 +66,45 @@ def record_commit(draft: Draft, accesses: Iterable[FileAccess]) -> Iterator[None
             cache_past_fingerprints(tracked[0].file_id[:2], preview)
         yield
     except TidepoolError:
-        record_conflict(draft.dataset)
+        callers = {get_sequential_caller()}.union(*(access.callers for access in tracked))
+        record_conflict(draft.dataset, callers)
         raise
     for access, fingerprint in written.items():
         # Opening a shard has only counted as a read, to protect it from PyTorch's cleanup.
         access.add_write(UNREAD if is_shard(access.file_id[2]) else fingerprint)
     if draft.published:
         get_draft_state(draft).commit_reads()
+
+
+class _FirstReads:
+    """The first read of each key by each caller, in total and through each instance.
+
+    A write by that caller ends it, and so does another read after a conflict.
+    """
+
+    def __init__(self) -> None:
+        self._start_number = next(sequence_numbers)
+        # The change count and sequence number, by `Caller.id` and key, and then by
+        # `InstanceReads.id`. The total is under None.
+        self._reads: dict[tuple[int, str], dict[int | None, tuple[int, int]]] = {}
+
+    def add_read(self, access: FileAccess, change_count: int, *, has_earlier_read: bool) -> None:
+        """`has_earlier_read` means that the caller has read the file before the draft."""
+        _, dataset, key = access.file_id
+        reads = self._reads.setdefault((access.process_caller.id, key), {})
+        if has_earlier_read:
+            reads[None] = 0, self._start_number
+        if None in reads and reads[None][1] < access.process_caller.last_conflicts.get(dataset, 0):
+            reads.clear()
+        for scope in (None, access.instance.id):
+            reads.setdefault(scope, (change_count, next(sequence_numbers)))
+
+    def add_write(self, access: FileAccess) -> None:
+        self._reads.pop((access.process_caller.id, access.file_id[2]), None)
+
+    def is_current(self, access: FileAccess, change_count: int) -> bool:
+        reads = self._reads.get((access.process_caller.id, access.file_id[2]))
+        return not reads or reads.get(access.instance.id, reads[None])[0] == change_count
 
 
 class DraftState:
@@ -91,9 +114,8 @@ class DraftState:
         self.lock = threading.RLock()
         self.change_counts: dict[str, int] = {}  # By key.
         self._read_lock = threading.RLock()  # `lock` is also held during uploads.
-        self._reads = CallerReads()  # A state is `_ASSIGNED`, or the change count plus one.
-        self._instance_reads: WeakKeyDictionary[InstanceReads, CallerReads] = WeakKeyDictionary()
-        self._refusals: dict[tuple[int, str], int] = {}  # As `Caller.refusals`, by id and key.
+        self._last_reads = LastReads()  # A state is `_ASSIGNED`, or the change count plus one.
+        self._first_reads = _FirstReads()  # Except of zarr's chunks.
         # Reads of the draft's own changes, as state and fingerprint. They count once it commits.
         self._uncommitted_reads: dict[FileAccess, tuple[int, int]] = {}
         # By key, the only reader since the last change, or None for several.
@@ -104,7 +126,6 @@ class DraftState:
         self._lookups: dict[tuple[int, str], int] = {}  # Change counts when `exists` found nothing.
         # The rest is only for a named draft.
         self.directories: DirectorySet = set()
-        self._attempt = AttemptReads()
         self._accesses: set[FileAccess] = set()
         self._latest: Version | None = None
 
@@ -112,7 +133,12 @@ class DraftState:
         key = access.file_id[2]
         with self.lock, self._read_lock:
             # After an append, the caller still does not know what another one has changed.
-            ends_reads = not is_append or self._is_read_current(access)
+            ends_reads = not is_append or (
+                self._is_read_current(access)
+                and self._first_reads.is_current(access, self.change_counts.get(key, 0))
+            )
+            if ends_reads:
+                self._first_reads.add_write(access)
             self.change_counts[key] = self.change_counts.get(key, 0) + 1
             self._writers.add((access.process_caller.id, key))
             self._lookups.pop((access.process_caller.id, key), None)
@@ -120,32 +146,21 @@ class DraftState:
             is_first_change = self.change_counts[key] == 1
             if has_several_readers or (is_first_change and access.has_several_readers()):
                 self._exclusive_writers[key] = access.process_caller
-            if not ends_reads:
-                return
-            self._refusals.pop((access.submitter.id, key), None)
-            state = _ASSIGNED if access.zarr_call else self.change_counts[key] + 1
-            written = CallerRead(state, state, is_written=True)
-            if self._reads[access].last_state != UNREAD or access.has_own_read():
-                self._reads[access] = written
-            if self._get_instance_read(access).last_state != UNREAD:
-                self._instance_reads[access.instance][access] = written
-
-    def _get_instance_read(self, access: FileAccess) -> CallerRead:
-        reads = self._instance_reads.get(access.instance)
-        return reads[access] if reads else CallerRead()
+            if ends_reads and (self._last_reads.list_states(access) or access.has_own_read()):
+                state = _ASSIGNED if access.zarr_call else self.change_counts[key] + 1
+                self._last_reads.replace_reads(access, UNREAD)
+                self._last_reads.add_read(access, state)
 
     def count_read(self, access: FileAccess, change_count: int, preview: Version) -> None:
         """Record a read from `preview`, which has at least `change_count` changes of the file."""
         fingerprint = get_fingerprint(preview, access.file_id[2]) if change_count else UNREAD
         with self._read_lock:
-            if access.is_chunk_update:
-                self._reads.add_read(access, change_count + 1)
-                return
-            if self._reads[access].first_state == UNREAD and access.has_own_read():
-                self._reads.add_read(access, 1)  # A read from before the draft.
-            instance_reads = self._instance_reads.setdefault(access.instance, CallerReads())
-            for reads in (self._reads, instance_reads):
-                reads.add_read(access, change_count + 1)
+            if not access.zarr_call:
+                has_earlier_read = (
+                    not self._last_reads.list_states(access) and access.has_own_read()
+                )
+                self._first_reads.add_read(access, change_count, has_earlier_read=has_earlier_read)
+            self._last_reads.add_read(access, change_count + 1)
             key = access.file_id[2]
             self._lookups.pop((access.process_caller.id, key), None)
             if self._readers.setdefault(key, access.process_caller) is not access.process_caller:
@@ -160,57 +175,44 @@ class DraftState:
         else:
             self._lookups[lookup] = change_count
 
-    def require_current_read(self, access: FileAccess, *, is_removal: bool) -> None:
+    def require_current_read(self, access: FileAccess, mode: ChangeMode) -> None:
         """Refuse to replace a change that another caller has made since the read by `access`."""
-        _, dataset, key = access.file_id
         with self._read_lock:
-            is_removal &= not access.zarr_call  # zarr's stores the fill value.
-            updated_state = self._reads.pop_chunk_update(access)
-            refusal_number = 0 if is_removal else self._refusals.get((access.submitter.id, key), 0)
-            instance_state = self._get_instance_read(access).first_state
-            if access.instance.get_previous_conflict(dataset) < refusal_number:
-                instance_state = UNREAD
-            is_repeated = refusal_number > 0 and instance_state == UNREAD
-            current_state = self.change_counts.get(key, 0) + 1
-            is_current = instance_state == current_state or (
-                not refusal_number
-                and self._is_read_current(access, expects_last_read=is_removal)
-                and (updated_state != UNREAD or not self._is_stale_hand_off(access))
-            )
-            if not is_current:
-                conflict_number = record_conflict(dataset)
-                if not is_removal and (access.process_caller.id, key) not in self._lookups:
-                    self._refusals[access.submitter.id, key] = conflict_number
-                raise (InvalidArgumentError if is_repeated else ConflictError)(
-                    f"another thread or task has changed {key!r} in this draft or transaction "
-                    "since it was first read: read it again and change it in one thread or task, "
-                    "both through one new instance or one newly opened zarr array"
+            is_stale = not self._is_read_current(access) or self._is_stale_hand_off(access)
+            if mode == "derived":  # A removal stores no value from an earlier read.
+                change_count = self.change_counts.get(access.file_id[2], 0)
+                is_stale |= not self._first_reads.is_current(access, change_count)
+            if access.zarr_call:  # The reads of a failed assignment must not fail the next one.
+                self._last_reads.replace_reads(access, _ASSIGNED)
+            if is_stale:
+                record_conflict(access.file_id[1], access.callers)
+                raise ConflictError(
+                    f"another thread or task has changed {access.file_id[2]!r} in this draft or "
+                    "transaction since it was read: read it again in the thread or task that "
+                    "writes it, and repeat the change"
                 )
-            if updated_state not in (UNREAD, current_state):
-                raise create_assignment_error(access.file_id)
 
-    def _is_read_current(self, access: FileAccess, *, expects_last_read: bool = False) -> bool:
+    def _is_read_current(self, access: FileAccess) -> bool:
         if not (change_count := self.change_counts.get(access.file_id[2])):
             return True
         caller_key = access.process_caller.id, access.file_id[2]
         if self._lookups.get(caller_key, change_count) != change_count:
             return False
-        if (read := self._reads[access]).first_state != UNREAD:
-            state = read.last_state if expects_last_read or access.zarr_call else read.first_state
-            return state in (change_count + 1, _ASSIGNED)
+        if states := self._last_reads.list_states(access):
+            return states <= {change_count + 1, _ASSIGNED}
         has_expectation = caller_key not in self._writers and access.has_own_expectation()
         return not (has_expectation or access.has_own_read())
 
     def _is_stale_hand_off(self, access: FileAccess) -> bool:
         writer = self._exclusive_writers.get(access.file_id[2], access.process_caller)
-        return writer is not access.process_caller and self._reads[access].first_state == UNREAD
+        return writer is not access.process_caller and not self._last_reads.list_states(access)
 
     def commit_reads(self) -> None:
         """Add the reads of the committed changes to the read sets, unless a write ended them."""
         with self._read_lock:
             reads, self._uncommitted_reads = self._uncommitted_reads, {}
             for access, (state, fingerprint) in reads.items():
-                if state == self._reads[access].last_state:
+                if state in self._last_reads.list_states(access):
                     access.add_read(fingerprint)
 
     @contextlib.contextmanager
@@ -238,14 +240,12 @@ class DraftState:
     def add_read(self, draft: Draft, access: FileAccess) -> None:
         """Count a read of the named `draft` as the repetition of one before it."""
         if self._requires_check(draft, access):
-            fingerprint = self._get_latest_fingerprint(draft, access.file_id[2])
-            self._attempt.add_read(access, fingerprint)
-            access.add_read(fingerprint)
+            access.add_read(self._get_latest_fingerprint(draft, access.file_id[2]))
 
     def add_change(self, draft: Draft, access: FileAccess, mode: ChangeMode) -> None:
         """Check a change of the named `draft` against the reads before it."""
         if not self._requires_check(draft, access) or access.check_change(
-            self._get_latest_fingerprint(draft, access.file_id[2]), mode, self._attempt
+            self._get_latest_fingerprint(draft, access.file_id[2]), mode
         ):
             self._accesses.add(access)
 

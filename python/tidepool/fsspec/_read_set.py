@@ -1,22 +1,22 @@
 """The content that was read from each file, which a later change of the file expects.
 
 A written value can derive from any earlier read, so a repeated read does not replace the first.
-Only a write ends a read. A retry therefore needs a new instance, transaction or draft, whose own
-reads it declares as its source. journal/fsspec-conflicts.md gives the reasons.
+Only a write or a reported conflict ends a read. journal/fsspec-conflicts.md gives the reasons.
 """
 
 import collections
 import contextlib
+import math
 import os
 import struct
 import threading
 from pathlib import Path, PurePosixPath
-from typing import Literal, NamedTuple, NoReturn
+from typing import Literal, NamedTuple
 from weakref import WeakKeyDictionary
 
 from tidepool._delegation import install_thread_hooks, sequence_numbers
 from tidepool.client import connect
-from tidepool.errors import ConflictError, InvalidArgumentError, NotFoundError, TidepoolError
+from tidepool.errors import ConflictError, InvalidArgumentError, NotFoundError
 from tidepool.fsspec._caller import (
     Caller,
     Submission,
@@ -47,11 +47,15 @@ _SEVERAL_CALLERS = -1
 
 _BUCKET_COUNT = 1 << 14  # Keeps the search of a bucket short with tens of millions of files.
 _HASH_SIZE = 8
+_RECENT_CONFLICT_COUNT = 1024
 _RECENT_READ_COUNT = 1024
 _RECORD_FORMAT = struct.Struct("4q")
 _ZARR_METADATA_NAMES = ("zarr.json", ".zarray", ".zattrs")
 
-_last_conflicts: dict[str, int] = {}  # Sequence numbers, by dataset.
+# By dataset, the sequence numbers of the last conflicts.
+_recent_conflicts: dict[str, collections.deque[int]] = collections.defaultdict(
+    lambda: collections.deque(maxlen=_RECENT_CONFLICT_COUNT)
+)
 # By configuration and dataset, the key, fingerprint and latest number of the last reads by number.
 _recent_numbered_reads: dict[tuple[Path, str], collections.deque[tuple[str, int, int]]] = (
     collections.defaultdict(lambda: collections.deque(maxlen=_RECENT_READ_COUNT))
@@ -114,38 +118,28 @@ def cache_past_fingerprints(dataset_id: tuple[Path, str], preview: Version) -> N
     _fetch_past_fingerprints(dataset_id, changed_reads)
 
 
-def create_conflict_error(
-    file_id: FileId, *, is_removal: bool = False, is_repeated: bool = False
-) -> TidepoolError:
-    """A repeated refusal has another type, because a loop that retries it would never end."""
-    _, dataset, key = file_id
-    remedy = (
-        "read it again from the latest version through the instance and in the thread or task that "
-        "removes it, and repeat the change"
-        if is_removal
-        else "read it again from the latest version and write it, both through one new instance of "
-        "the file system or one newly opened zarr array, or both in one new transaction: "
-        "`with fsspec.filesystem('tidepool').transaction:`"
-    )
-    error_type = InvalidArgumentError if is_repeated else ConflictError
-    return error_type(
-        f"{key!r} of dataset {dataset!r} has changed since this process first read it: {remedy}"
-    )
-
-
-def create_assignment_error(file_id: FileId) -> ConflictError:
+def create_conflict_error(file_id: FileId) -> ConflictError:
     _, dataset, key = file_id
     return ConflictError(
-        f"{key!r} of dataset {dataset!r} has changed since zarr read it to complete a partial "
-        "chunk: repeat the assignment"
+        f"{key!r} of dataset {dataset!r} has changed since it was first read: read it again from "
+        "the latest version, in the thread or task that writes it, and repeat the change"
     )
 
 
-def record_conflict(dataset: str) -> int:
-    """Let the scopes that begin from now on retry a failed change. Return its sequence number."""
+def record_conflict(dataset: str, callers: set[Caller]) -> None:
+    """Let the next reads of `callers` replace their earlier ones, after a failed change."""
     with _lock:
-        _last_conflicts[dataset] = next(sequence_numbers)
-        return _last_conflicts[dataset]
+        _recent_conflicts[dataset].append(number := next(sequence_numbers))
+        for caller in callers:
+            caller.last_conflicts[dataset] = number
+
+
+def _is_retry(caller: Caller, dataset: str, read_number: int) -> bool:
+    """Return whether `caller` has had a conflict since `read_number`, or has started after one."""
+    if read_number < caller.last_conflicts.get(dataset, 0):
+        return True
+    conflicts = [number for number in _recent_conflicts[dataset] if number > read_number]
+    return bool(conflicts) and conflicts[0] < get_start_number(caller)
 
 
 class _Record(NamedTuple):
@@ -191,67 +185,38 @@ class _NumberedRead(NamedTuple):
     latest_number: int  # The changes up to this version precede the read, and may be replaced.
 
 
-class Scope:
-    """An instance, transaction or draft. One that begins after a conflict can retry the change."""
+class LastReads:
+    """The state in which each caller has last seen each file. Requires a lock."""
 
     def __init__(self) -> None:
-        self._conflicts = _last_conflicts.copy()
+        self._tables: WeakKeyDictionary[Caller, tuple[_RecordTable, _RecordTable]] = (
+            WeakKeyDictionary()
+        )
 
-    def get_previous_conflict(self, dataset: str) -> int:
-        """Return the sequence number of the last conflict in `dataset` before this scope, or 0."""
-        return self._conflicts.get(dataset, 0)
-
-
-class AttemptReads(Scope):
-    """The first read of each file in a transaction or named draft, through any instance."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.records = _RecordTable()
-
-    def add_read(self, access: "FileAccess", fingerprint: int) -> None:
-        with _lock:
-            if not access.is_chunk_update and self.records[access.file_id].fingerprint == UNREAD:
-                self.records[access.file_id] = _Record(fingerprint)
-
-
-class CallerRead(NamedTuple):
-    first_state: int = UNREAD
-    last_state: int = UNREAD
-    is_written: int = False  # The states are those of the caller's own write.
-    sequence_number: int = 0
-
-
-class CallerReads:
-    """The states in which each thread or task has seen each file. Requires a lock."""
-
-    def __init__(self) -> None:
-        self._tables: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
-        self._chunk_updates: dict[tuple[int, FileId], int] = {}  # By `Submission.id` and file.
-
-    def __getitem__(self, access: "FileAccess") -> CallerRead:
-        table = self._tables.get(access.submitter)
-        return CallerRead(*table[access.file_id]) if table else CallerRead()
-
-    def __setitem__(self, access: "FileAccess", read: CallerRead) -> None:
-        self._tables.setdefault(access.submitter, _RecordTable())[access.file_id] = _Record(*read)
+    def _get_tables(self, access: "FileAccess") -> tuple[_RecordTable, _RecordTable]:
+        """Return the reads of the last call, and those of the zarr call before it."""
+        caller = access.zarr_call.submitter if access.zarr_call else access.process_caller
+        return self._tables.setdefault(caller, (_RecordTable(), _RecordTable()))
 
     def add_read(self, access: "FileAccess", state: int) -> None:
-        if access.zarr_call and access.is_chunk_update:
-            self._chunk_updates.setdefault((access.zarr_call.id, access.file_id), state)
-        elif (read := self[access]).first_state == UNREAD or read.is_written:
-            self[access] = CallerRead(state, state, sequence_number=next(sequence_numbers))
-        else:
-            self[access] = read._replace(last_state=state)
+        last, previous = self._get_tables(access)
+        call_id = access.zarr_call.id if access.zarr_call else _NO_CALLER
+        record = last[access.file_id]
+        if call_id and record.fingerprint != UNREAD and record.reader != call_id:
+            previous[access.file_id] = record
+        last[access.file_id] = _Record(state, reader=call_id)
 
-    def has_chunk_update(self, access: "FileAccess") -> bool:
-        call = access.zarr_call
-        return call is not None and (call.id, access.file_id) in self._chunk_updates
+    def list_states(self, access: "FileAccess") -> set[int]:
+        """Return the states that a write by `access` derives from."""
+        last, previous = (table[access.file_id] for table in self._get_tables(access))
+        # An assignment reads a partial chunk, and its value derives from the read before that.
+        is_same_call = access.zarr_call and access.zarr_call.id == last.reader
+        return {last.fingerprint, previous.fingerprint if is_same_call else UNREAD} - {UNREAD}
 
-    def pop_chunk_update(self, access: "FileAccess") -> int:
-        """Return the state that the assignment of `access` has read to complete its chunk."""
-        call = access.zarr_call
-        return self._chunk_updates.pop((call.id, access.file_id), UNREAD) if call else UNREAD
+    def replace_reads(self, access: "FileAccess", state: int) -> None:
+        for table, new_state in zip(self._get_tables(access), (state, UNREAD), strict=True):
+            if table[access.file_id].fingerprint != UNREAD:
+                table[access.file_id] = _Record(new_state)
 
 
 class _WorkItemReads:
@@ -269,9 +234,10 @@ class _WorkItemReads:
         if (record := self._records[file_id]).reader:
             self._records[file_id] = record._replace(writer=item.id)
 
-    def is_first_writer(self, item: Caller, file_id: FileId) -> bool:
+    def require_first_writer(self, item: Caller, file_id: FileId) -> None:
         record = self._records[file_id]
-        return record.reader != _SEVERAL_CALLERS or record.writer in (_NO_CALLER, item.id)
+        if record.reader == _SEVERAL_CALLERS and record.writer not in (_NO_CALLER, item.id):
+            raise create_conflict_error(file_id)
 
 
 class _ReadSet:
@@ -280,7 +246,7 @@ class _ReadSet:
     def __init__(self) -> None:
         self.totals = _RecordTable()
         self._callers: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
-        self.refused_files: set[FileId] = set()  # Because of another caller's read.
+        self._refused_files: set[FileId] = set()
         self.numbered_totals = _RecordTable()  # Each record is a `_NumberedRead`.
         self._numbered_reads: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
 
@@ -290,6 +256,7 @@ class _ReadSet:
     def add_numbered_read(
         self, caller: Caller, file_id: FileId, fingerprint: int, latest_number: int
     ) -> None:
+        self._end_retried_numbered_reads(caller, file_id)
         for records in self.get_numbered_tables(caller):
             first = records[file_id]
             if first.fingerprint == UNREAD:
@@ -297,6 +264,17 @@ class _ReadSet:
                 records[file_id] = _Record(*read)
             elif first.fingerprint != fingerprint:
                 records[file_id] = first._replace(fingerprint=_MIXED)
+
+    def _end_retried_numbered_reads(self, caller: Caller, file_id: FileId) -> None:
+        if conflict_number := caller.last_conflicts.get(file_id[1]):
+            self._end_numbered_reads(caller, file_id, conflict_number)
+
+    def _end_numbered_reads(self, caller: Caller, file_id: FileId, end_number: float) -> None:
+        """End the reads by number from before the sequence number `end_number`."""
+        for records in self.get_numbered_tables(caller):
+            record = records[file_id]
+            if record.fingerprint != UNREAD and record.sequence_number < end_number:
+                records[file_id] = _Record()
 
     def get_records(self, caller: Caller) -> _RecordTable:
         return self._callers.setdefault(caller, _RecordTable())
@@ -319,33 +297,29 @@ class _ReadSet:
         return False
 
     def add_read(
-        self,
-        caller: Caller,
-        file_id: FileId,
-        fingerprint: int,
-        *,
-        is_first: bool = False,
-        is_chunk_update: bool = False,
+        self, caller: Caller, file_id: FileId, fingerprint: int, *, is_first: bool = False
     ) -> bool:
         """Record a read, and return whether it agrees with every unended one of `caller`.
 
-        `is_first` ends those reads. A chunk update only removes the records of ended reads.
+        `is_first` ends those reads.
         """
+        self._end_retried_numbered_reads(caller, file_id)
         if fingerprint != _NOT_FOUND:
             self.end_lookup(caller, file_id)
         records = self.get_records(caller)
         own, total = records[file_id], self.totals[file_id]
         has_ended_reads = self._has_ended_reads(total, caller)
         is_only_reader = total.reader == caller.id
-        is_first |= own.reader == _NO_CALLER or (has_ended_reads and is_only_reader)
-        is_only_read = has_ended_reads or (is_first and is_only_reader)
+        is_first |= (
+            own.reader == _NO_CALLER
+            or own.sequence_number < caller.last_conflicts.get(file_id[1], 0)
+            or (has_ended_reads and is_only_reader)
+        )
         read = _Record(fingerprint, next(sequence_numbers), caller.id)
-        for table, is_replaced in ((records, is_first), (self.totals, is_only_read)):
-            if not is_chunk_update:
-                table[file_id] = read if is_replaced else _merge_reads(table[file_id], read)
-            elif is_replaced and table[file_id].fingerprint != UNREAD:
-                table[file_id] = _Record()
-        return records[file_id].fingerprint != _MIXED
+        records[file_id] = own = read if is_first else _merge_reads(own, read)
+        is_only_read = has_ended_reads or (is_first and is_only_reader)
+        self.totals[file_id] = read if is_only_read else _merge_reads(total, read)
+        return own.fingerprint != _MIXED
 
     def end_lookup(self, caller: Caller, file_id: FileId) -> None:
         """Forget that `exists` has not found the file, which `caller` may have polled for."""
@@ -354,13 +328,11 @@ class _ReadSet:
             if record.fingerprint == _NOT_FOUND and record.reader == caller.id:
                 records[file_id] = _Record()
 
-    def is_current(
-        self, caller: Caller, file_id: FileId, fingerprint: int, mode: ChangeMode, *, has_read: bool
-    ) -> bool:
-        """Return whether a change can derive only from the content `fingerprint`.
-
-        `has_read` stands for a read by `caller` that this set has not recorded.
-        """
+    def require_current(
+        self, caller: Caller, file_id: FileId, fingerprint: int, mode: ChangeMode
+    ) -> None:
+        """Refuse a change that may derive from other content than that of `fingerprint`."""
+        _, dataset, key = file_id
         own, total = self.get_records(caller)[file_id], self.totals[file_id]
         if mode == "indirect":  # It derives from a listing, and not from an earlier `exists`.
             own, total = (
@@ -368,22 +340,30 @@ class _ReadSet:
             )
         if self.is_own_content(caller, file_id, fingerprint):
             total = _Record()
-        if not (own.matches(fingerprint) and total.matches(fingerprint)):
-            return False
-        if mode == "indirect":
-            return True
-        # The caller may hold another one's value from before a write that it ran concurrently with.
-        is_other_writer = total.writer not in (_NO_CALLER, caller.id)
-        if is_other_writer and total.sequence_number > get_start_number(caller):
-            return False
-        return has_read or own.fingerprint != UNREAD or self._allows_writer(total, caller)
+        if own.fingerprint != UNREAD:
+            # Idle readers never read again, so they fail only the first attempt.
+            is_accepted = total.matches(fingerprint) or _is_retry(
+                caller, dataset, total.sequence_number
+            )
+            if not (own.matches(fingerprint) and is_accepted):
+                raise create_conflict_error(file_id)
+        elif not (
+            total.matches(fingerprint)
+            and (mode == "indirect" or self._allows_writer(total, caller))
+        ):
+            # A loop that retries each conflict would never end.
+            error_type = InvalidArgumentError if file_id in self._refused_files else ConflictError
+            self._refused_files.add(file_id)
+            raise error_type(
+                f"{key!r} of dataset {dataset!r} has changed since another thread or task read "
+                "it: read it again in the thread or task that writes it, or use a new instance "
+                "of the file system for each read and its write"
+            )
 
     def add_write(self, caller: Caller, file_id: FileId, fingerprint: int) -> None:
         """Replace a read by its modification, from which zarr, for one, derives the next."""
-        self.refused_files.discard(file_id)
-        for records in self.get_numbered_tables(caller):
-            if records[file_id].fingerprint != UNREAD:
-                records[file_id] = _Record()
+        self._refused_files.discard(file_id)
+        self._end_numbered_reads(caller, file_id, math.inf)
         written = _Record(fingerprint, next(sequence_numbers))
         for records in (self.get_records(caller), self.totals):
             record = records[file_id]
@@ -410,7 +390,8 @@ def _merge_reads(first: _Record, second: _Record) -> _Record:
 class _ProcessReadSet(_ReadSet):
     """No program can replace this set, so any caller's write ends the read of a single reader.
 
-    A job can therefore load a file in one thread, and then save it repeatedly in others.
+    A job can therefore load a file in one thread, and then save it repeatedly in others, each of
+    which starts after the previous save.
     """
 
     def __init__(self) -> None:
@@ -425,7 +406,10 @@ class _ProcessReadSet(_ReadSet):
         return total.reader == _NO_CALLER or is_written
 
     def _allows_writer(self, total: _Record, caller: Caller) -> bool:
-        return total.reader != _SEVERAL_CALLERS or total.writer in (_NO_CALLER, caller.id)
+        if total.writer in (_NO_CALLER, caller.id):
+            return True
+        # Concurrent writers can each have a value from the one read.
+        return total.reader != _SEVERAL_CALLERS and total.sequence_number < get_start_number(caller)
 
     def _is_forgotten(self, total: _Record, fingerprint: int) -> bool:
         is_one_lookup = total.fingerprint == _NOT_FOUND and total.reader != _SEVERAL_CALLERS
@@ -449,14 +433,14 @@ class _ProcessReadSet(_ReadSet):
 _process_reads = _ProcessReadSet()
 
 
-class InstanceReads(Scope):
+class InstanceReads:
     """The reads through one file system instance."""
 
     def __init__(self) -> None:
-        super().__init__()
         install_thread_hooks()
+        self.id = next(sequence_numbers)
         self.read_set = _ReadSet()
-        self.chunk_reads = CallerReads()  # Of the threads that share a zarr array.
+        self.chunk_reads = LastReads()  # Of the threads that share a zarr array.
         # An array keeps its metadata after creating it, and in pickled copies.
         self.zarr_metadata: set[FileId] = set()
         # Libraries create an instance for a URL in the caller's thread, and use it in their own.
@@ -510,33 +494,21 @@ class FileAccess(NamedTuple):
     io_work_item: Caller | None = None
 
     @property
-    def submitter(self) -> Caller:
-        """The thread or task that holds the values, also if it shares a zarr array."""
-        return self.zarr_call.submitter if self.zarr_call else self.process_caller
-
-    @property
-    def is_chunk_update(self) -> bool:
-        return self.zarr_call is not None and self.zarr_call.is_chunk_update
+    def callers(self) -> set[Caller]:
+        return {self.caller, self.process_caller}
 
     def add_read(self, fingerprint: int) -> None:
-        is_chunk_update = self.is_chunk_update
         with _lock:
             origin_records = _process_reads.get_origin_records(self.process_caller)
             origin_records[self.file_id] = _Record(
-                UNREAD if fingerprint == _NOT_FOUND or is_chunk_update else fingerprint
+                UNREAD if fingerprint == _NOT_FOUND else fingerprint
             )
             # The caller's write through another instance also ends its reads through this one.
-            is_first = _process_reads.add_read(
-                self.process_caller, self.file_id, fingerprint, is_chunk_update=is_chunk_update
-            )
+            is_first = _process_reads.add_read(self.process_caller, self.file_id, fingerprint)
             is_first &= not self._is_zarr_chunk()  # Several threads' arrays can have one creator.
             is_first |= self._is_own_assignment(fingerprint)
             self.instance.read_set.add_read(
-                self.caller,
-                self.file_id,
-                fingerprint,
-                is_first=is_first,
-                is_chunk_update=is_chunk_update,
+                self.caller, self.file_id, fingerprint, is_first=is_first
             )
             if self.io_work_item and fingerprint != _NOT_FOUND:
                 item_reads = _process_reads.get_work_item_reads(self.caller)
@@ -582,7 +554,7 @@ class FileAccess(NamedTuple):
         """Return whether the caller itself has read the file from `latest`, and not written it."""
         with _lock:
             if self.zarr_call:
-                return self.instance.chunk_reads[self].last_state != UNREAD
+                return bool(self.instance.chunk_reads.list_states(self))
             record = _process_reads.get_records(self.process_caller)[self.file_id]
             return record.reader != _NO_CALLER and record.fingerprint != _NOT_FOUND
 
@@ -599,149 +571,69 @@ class FileAccess(NamedTuple):
 
     def is_tracked(self) -> bool:
         """Return whether a write of the file has an expectation, or sets that of the next one."""
-        return (
-            any(record.fingerprint != UNREAD for record in self._list_records())
-            or self.file_id in self.instance.zarr_metadata
-            or self.file_id in self.submitter.refusals
-            or self.instance.chunk_reads.has_chunk_update(self)
-            or (self.zarr_call is not None and self.has_own_read())
-        )
+        is_read = any(record.fingerprint != UNREAD for record in self._list_records())
+        return is_read or self.file_id in self.instance.zarr_metadata
 
-    def _is_instance_read(self) -> bool:
-        return self.instance.read_set.totals[self.file_id].reader != _NO_CALLER
-
-    def _is_retried_in(self, scope: Scope) -> bool:
-        """Return whether `scope` began after a conflict that followed a read of the file."""
-        conflict_number = scope.get_previous_conflict(self.file_id[1])
-        if refusal_number := self.submitter.refusals.get(self.file_id):
-            return refusal_number <= conflict_number
-        numbers = [record.sequence_number for record in self._list_records()]
-        numbers.append(self.instance.chunk_reads[self].sequence_number)
-        return any(0 < number < conflict_number for number in numbers)
-
-    def _expects_process_reads(self, *, is_instance_read: bool) -> bool:
-        """A read through the same instance is the value's source.
-
-        zarr reads the metadata of each array that it opens, so it must be a retry's.
-        """
-        is_in_zarr_store = self.instance.is_in_zarr_store(self.file_id)
-        return not is_instance_read or (is_in_zarr_store and not self._is_retried_in(self.instance))
-
-    def _has_current_numbered_reads(self, fingerprint: int) -> bool:
+    def _require_current_numbered_reads(self, fingerprint: int) -> None:
         with _lock:
             if _process_reads.is_own_content(self.process_caller, self.file_id, fingerprint):
-                return True
+                return
             read_set, caller = self.instance.read_set, self.caller
-            is_read = read_set.numbered_totals[self.file_id].reader != _NO_CALLER
-            if self._expects_process_reads(is_instance_read=is_read or self._is_instance_read()):
+            totals = read_set.totals[self.file_id], read_set.numbered_totals[self.file_id]
+            is_source = any(total.reader != _NO_CALLER for total in totals)
+            if not is_source or self.instance.is_in_zarr_store(self.file_id):
                 read_set, caller = _process_reads, self.process_caller
             tables = read_set.get_numbered_tables(caller)
             reads = {_NumberedRead(*records[self.file_id]) for records in tables}
-        dataset_id, key = self.file_id[:2], self.file_id[2]
-        return all(
-            read.fingerprint in (UNREAD, fingerprint)
-            or _fetch_past_fingerprints(dataset_id, [(key, read.latest_number)]) == [fingerprint]
-            for read in reads
-        )
+        for read in reads:
+            if read.fingerprint not in (UNREAD, fingerprint) and (
+                _fetch_past_fingerprints(self.file_id[:2], [(self.file_id[2], read.latest_number)])
+                != [fingerprint]
+            ):
+                raise create_conflict_error(self.file_id)
 
-    def _is_last_read_current(self, fingerprint: int) -> bool:
-        with _lock:
-            own_read = _process_reads.get_records(self.process_caller)[self.file_id]
-            last_read = _process_reads.get_origin_records(self.process_caller)[self.file_id]
-            instance_read = self.instance.read_set.get_records(self.caller)[self.file_id]
-        return (
-            own_read.fingerprint != UNREAD
-            and last_read.fingerprint == fingerprint
-            and instance_read.fingerprint in (UNREAD, _MIXED, fingerprint)
-        )
-
-    def _has_current_reads(self, fingerprint: int, mode: ChangeMode) -> bool:
-        """Requires `_lock`."""
+    def _require_current_reads(self, fingerprint: int, mode: ChangeMode) -> None:
         read_set, chunk_reads = self.instance.read_set, self.instance.chunk_reads
-        is_chunk_stale = chunk_reads[self].last_state not in (UNREAD, fingerprint)
-        if is_chunk_stale and not self._is_own_assignment(fingerprint):
-            return False
-        if self.io_work_item and mode == "derived":
-            item_reads = _process_reads.get_work_item_reads(self.caller)
-            if not item_reads.is_first_writer(self.io_work_item, self.file_id):
-                return False
-        if _process_reads.get_records(self.process_caller)[self.file_id].fingerprint == UNREAD:
-            read_set.end_lookup(self.caller, self.file_id)  # Through another instance.
-        has_read = chunk_reads.has_chunk_update(self)
-        if not read_set.is_current(self.caller, self.file_id, fingerprint, mode, has_read=has_read):
-            return False
+        if self.zarr_call:
+            stale_reads = chunk_reads.list_states(self) - {fingerprint}
+            chunk_reads.replace_reads(self, UNREAD)  # A repeated assignment may read nothing.
+            if stale_reads and not self._is_own_assignment(fingerprint):
+                raise create_conflict_error(self.file_id)
         last_read = _process_reads.get_origin_records(self.process_caller)[self.file_id]
-        return not self._expects_process_reads(is_instance_read=self._is_instance_read()) or (
-            last_read.matches(fingerprint)
-            and _process_reads.is_current(
-                self.process_caller, self.file_id, fingerprint, mode, has_read=has_read
-            )
-        )
-
-    def _refuse_change(self, fingerprint: int, *, is_removal: bool, is_attempt: bool) -> NoReturn:
-        """`is_attempt` means that a new transaction or draft with the same calls can succeed."""
-        with _lock:
-            own_reads = [
-                read_set.get_records(caller)[self.file_id]
-                for read_set, caller in self._list_read_sets()
-            ]
-            is_own_read_current = (
-                self.instance.chunk_reads[self].last_state in (UNREAD, fingerprint)
-                if self.zarr_call
-                else all(read.matches(fingerprint) for read in own_reads)
-            )
-            is_repeated = False
-            # Each attempt of a loop can run in a new thread or task.
-            if is_own_read_current and not is_attempt:
-                read_set = self.instance.read_set if self._is_instance_read() else _process_reads
-                is_repeated = self.file_id in read_set.refused_files
-                read_set.refused_files.add(self.file_id)
-            conflict_number = record_conflict(self.file_id[1])
-            # Neither a removal nor `exists` leaves the caller with a stale value.
-            if not is_removal and all(read.fingerprint != _NOT_FOUND for read in own_reads):
-                self.submitter.refusals[self.file_id] = conflict_number
-        raise create_conflict_error(self.file_id, is_removal=is_removal, is_repeated=is_repeated)
-
-    def _require_current_reads(
-        self, fingerprint: int, mode: ChangeMode, attempt: AttemptReads | None
-    ) -> None:
         is_in_zarr_store = self.instance.is_in_zarr_store(self.file_id)
-        # A removal stores no value from an earlier read. zarr's of a chunk stores the fill value.
-        is_removal = mode == "indirect" or (mode == "removal" and not is_in_zarr_store)
-        with _lock:
-            attempt_read = attempt.records[self.file_id].fingerprint if attempt else UNREAD
-            is_retry = attempt and attempt_read != UNREAD and self._is_retried_in(attempt)
-            if is_retry and attempt_read == fingerprint:
+        # A removal stores no value from an earlier read. zarr's stores the fill value.
+        is_removal = mode in ("removal", "indirect") and not is_in_zarr_store
+        own_read = _process_reads.get_records(self.process_caller)[self.file_id]
+        if own_read.fingerprint == UNREAD:
+            read_set.end_lookup(self.caller, self.file_id)  # Through another instance.
+        elif is_removal and last_read.fingerprint == fingerprint:
+            instance_read = read_set.get_records(self.caller)[self.file_id]
+            if instance_read.fingerprint in (UNREAD, _MIXED, fingerprint):
                 return
-            if is_removal and self._is_last_read_current(fingerprint):
-                return
-            if self.file_id in self.submitter.refusals and not (is_removal or is_retry):
-                instance_reads = self.instance.read_set.numbered_totals[self.file_id]
-                is_read = self._is_instance_read() or instance_reads.fingerprint != UNREAD
-                if not (is_read and self._is_retried_in(self.instance)):
-                    raise create_conflict_error(self.file_id, is_repeated=True)
-            is_current = self._has_current_reads(fingerprint, mode)
-        if not (is_current and self._has_current_numbered_reads(fingerprint)):
-            is_attempt = attempt_read != UNREAD
-            self._refuse_change(fingerprint, is_removal=is_removal, is_attempt=is_attempt)
+        read_set.require_current(self.caller, self.file_id, fingerprint, mode)
+        # A read through the same instance is the value's source, unless zarr has made it to
+        # complete a partial chunk or its metadata.
+        if read_set.totals[self.file_id].reader == _NO_CALLER or is_in_zarr_store:
+            if not last_read.matches(fingerprint):
+                raise create_conflict_error(self.file_id)
+            _process_reads.require_current(self.process_caller, self.file_id, fingerprint, mode)
 
-    def check_change(
-        self, fingerprint: int, mode: ChangeMode, attempt: AttemptReads | None
-    ) -> bool:
+    def check_change(self, fingerprint: int, mode: ChangeMode) -> bool:
         """Refuse a stale change of the content `fingerprint`. Return whether it ends the reads."""
         if mode == "independent":
             return True
         if mode == "append":  # The caller still does not know what another writer has changed.
-            is_current = all(record.matches(fingerprint) for record in self._list_records())
-            return is_current and self.file_id not in self.submitter.refusals
+            return all(record.matches(fingerprint) for record in self._list_records())
         try:
-            self._require_current_reads(fingerprint, mode, attempt)
-        finally:
+            self._require_current_numbered_reads(fingerprint)
             with _lock:
-                updated_state = self.instance.chunk_reads.pop_chunk_update(self)
-        if updated_state not in (UNREAD, fingerprint):
-            record_conflict(self.file_id[1])
-            raise create_assignment_error(self.file_id)
+                self._require_current_reads(fingerprint, mode)
+                if self.io_work_item and mode == "derived":
+                    item_reads = _process_reads.get_work_item_reads(self.caller)
+                    item_reads.require_first_writer(self.io_work_item, self.file_id)
+        except (ConflictError, InvalidArgumentError):
+            record_conflict(self.file_id[1], self.callers)
+            raise
         return True
 
     def _is_own_assignment(self, fingerprint: int) -> bool:
@@ -760,12 +652,11 @@ class FileAccess(NamedTuple):
             if self.file_id in self.instance.zarr_metadata:
                 read_set.add_read(self.caller, self.file_id, fingerprint)
             read_set.add_write(self.caller, self.file_id, fingerprint)
-            self.submitter.refusals.pop(self.file_id, None)
             if self.io_work_item:
                 item_reads = _process_reads.get_work_item_reads(self.caller)
                 item_reads.add_write(self.io_work_item, self.file_id)
             if self.zarr_call:
-                self.instance.chunk_reads[self] = CallerRead()
+                self.instance.chunk_reads.replace_reads(self, UNREAD)
                 assignment = _Record(fingerprint, writer=self.zarr_call.submitter.id)
                 _process_reads.last_assignments[self.file_id] = assignment
             _process_reads.add_write(self.process_caller, self.file_id, fingerprint)

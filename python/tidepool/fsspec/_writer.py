@@ -153,9 +153,6 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         if (draft := self._find_draft(location)) and (pending := self._get_pending_commit()):
             self._require_pinned_content(location, draft)
             version = pending.base or version
-        if (pending := self._get_pending_commit()) and pending.attempt:
-            fingerprint = get_fingerprint(version, location.key)
-            pending.attempt.add_read(self._get_access(location), fingerprint)
         super()._record_read(location, version)
 
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
@@ -223,7 +220,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
         accesses = list(map(self._reads.get_access, file_ids))
         for access in accesses:
             if mode in ("derived", "removal"):
-                get_draft_state(draft).require_current_read(access, is_removal=mode == "removal")
+                get_draft_state(draft).require_current_read(access, mode)
             if draft is pending.draft:
                 is_exclusive = require_intact_save(draft, access.file_id[2])
                 pending.add_change(access, "independent" if is_exclusive else mode)
