@@ -1,9 +1,10 @@
 """A rank that prints, as JSON, the tokens or the error of each scenario.
 
-Usage: rank_agreement_job.py DATASET arguments|retention|copy|dispatch
+Usage: rank_agreement_job.py DATASET arguments|retention|copy|dispatch|hook
 """
 
 import copy
+import itertools
 import json
 import sys
 from unittest import mock
@@ -71,6 +72,20 @@ def skip_dispatched_batches():
     return list(map(int, accelerator.skip_first_batches(loader, 3)))
 
 
+def resume_after_examples_in_hook():
+    import lightning
+
+    dataset, module = create_dataset(), lightning.LightningModule()
+    dataset.verify_ranks(2)
+    if not rank:
+        module.on_predict_start = lambda: list(itertools.islice(DataLoader(dataset), 2))
+        module.predict_step = lambda batch: batch
+        options = {"logger": False, "enable_progress_bar": False, "enable_checkpointing": False}
+        lightning.Trainer(accelerator="cpu", **options).predict(module, [[0]])
+    dist.barrier()
+    return read_tokens(dataset, {"position": 4})
+
+
 name, scenario = sys.argv[1:]
 dist.init_process_group("gloo")
 rank = dist.get_rank()
@@ -79,6 +94,7 @@ scenarios = {
     "retention": open_around_publish,
     "copy": resume_after_reading_copy,
     "dispatch": skip_dispatched_batches,
+    "hook": resume_after_examples_in_hook,
 }
 print(json.dumps(scenarios[scenario]()))
 dist.destroy_process_group()

@@ -46,6 +46,12 @@ def test_late_rank_opens_the_version_that_retention_deleted(client, version, sta
     assert sorted(first + second) == list(range(SAMPLE_COUNT))
 
 
+def test_ranks_resume_after_a_hook_of_one_has_read_examples(version, start_ranks):
+    first, second = run_job(start_ranks, version.dataset, "hook")
+    expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))
+    assert (first, second) == (expected[4::2], expected[5::2])
+
+
 def test_ranks_resume_after_one_has_read_a_copy(version, start_ranks):
     first, second = run_job(start_ranks, version.dataset, "copy")
     expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))

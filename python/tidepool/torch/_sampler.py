@@ -149,7 +149,8 @@ class Sampler:
         announcements = self.announcer.announce_drain(schedule)
         positions = schedule.iterate_job_positions()
         for position in itertools.islice(positions, schedule.count_batches()):
-            if current.batch_count == 1:  # One rank alone may inspect a batch before a restore.
+            # Before a restore, one rank alone may inspect a batch, and its hooks any number.
+            if current.batch_count == 1 and not current.is_inspection:
                 self.dataset.verify_start(current.order, current.schedule.start)
             if not (received := list(itertools.islice(batches, 1))):
                 raise RuntimeError(
