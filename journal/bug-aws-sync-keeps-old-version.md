@@ -12,5 +12,8 @@
   every dataset with a changed shard or a deleted version. Both attempts were removed.
 - **No exact rule exists:** The listing request is the same for an empty and a stale directory, and the CLI decides from sizes and
   dates alone. The gateway can only answer truthfully, falsify those, or refuse both.
+  The CLI sends no request for a skipped file, so nothing later can correct it. It downloads a file of equal size only if the listed
+  date is earlier than the local one, which is the date of the last download. Going from version 1 to 2 needs date(2) < date(1), and
+  going back needs the opposite, so no fixed date for each version works. A date that decreases with each listing was the first attempt.
 - **Test:** `test_directory_copies.py::test_documented_download_replaces_an_earlier_version`, and
   `test_aws_sync_replaces_an_earlier_version`, which is expected to fail.

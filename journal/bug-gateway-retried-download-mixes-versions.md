@@ -11,4 +11,8 @@
   HEAD and would be refused.
 - **No exact rule exists:** The retry equals the GET of a program that polls `latest`, which must get the newest version. The
   gateway need not even notice the first failure: a proxy or the kernel may have accepted the whole response.
+  No successful answer can repair the file: s3transfer 0.19 compares neither the ETag nor the length with those of its HEAD, a
+  checksum header covers only its own response, and only a body of the old length would overwrite the old bytes.
+- **Option, not built:** Refuse a plain GET of `latest` if an earlier version has a longer object. That needs no state and is safe,
+  but from the first time that a status file or an index shrinks, no client could read it through `latest`.
 - **Test:** `test_s3_clients.py::test_retried_download_of_latest_has_one_version`, which is expected to fail.

@@ -11,4 +11,6 @@
   state, and a new reader there sends the same request. The gateway must answer both alike, and must serve that reader.
 - **Options, none built:** Refusing ranges without `If-Match` would exclude pyarrow and rclone. Skipping many numbers in each
   recovery is a guess, and breaks consecutive numbering after a plain loss of etcd. A state file for the gateway is lost with its disk.
+  Refusing such ranges only for the versions published after a `recover` would exclude those clients from all of them, since
+  [nothing bounds the count of lost numbers](bug-known-c2-restore-reuses-version-number.md), or the age of an open file.
 - **Test:** `test_source_restore.py::test_a_new_gateway_does_not_continue_the_download_of_a_lost_version`, expected to fail.
