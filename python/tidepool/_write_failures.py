@@ -34,7 +34,7 @@ def _record_exit(error: SystemExit) -> None:
 def _monitor_exit() -> None:
     """Python gives an exit handler neither the exit status nor the `SystemExit`."""
     event = sys.monitoring.events.PY_UNWIND
-    if tool_id := register_monitor(event, _native.create_exit_monitor(_record_exit)):  # type: ignore[attr-defined]
+    if tool_id := register_monitor(event, _native.create_exit_monitor(_record_exit)):
         sys.monitoring.set_events(tool_id, event)
 
 

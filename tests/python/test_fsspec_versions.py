@@ -9,6 +9,8 @@ import itertools
 import multiprocessing
 import os
 import pickle
+import subprocess
+import sys
 import zipfile
 from pathlib import Path
 
@@ -18,6 +20,7 @@ import pyarrow.parquet as pq
 import pytest
 import torch
 from fsspec.generic import rsync
+from fsspec.implementations.cache_mapper import HashCacheMapper
 
 import tidepool
 from tests.support.cluster import wait_until
@@ -284,18 +287,7 @@ def test_pickled_simple_cache_keeps_its_version(dataset, publish_objects):
     assert contents == [b"old", b"old"]
 
 
-@pytest.mark.parametrize(
-    "is_deleted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a deleted version has no fingerprint"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_numbered_simple_cache_hit_counts_as_a_read(
     client, dataset, publish_objects, tmp_path, is_deleted
 ):
@@ -303,8 +295,8 @@ def test_numbered_simple_cache_hit_counts_as_a_read(
         publish_objects({"a": b"old"}).close()
     if is_deleted:
         client.delete_version(f"{dataset}@1")
-    (tmp_path / "a").write_bytes(b"old")
-    options = {"cache_storage": str(tmp_path), "same_names": True}
+    (tmp_path / HashCacheMapper()(f"{dataset}@1/a")).write_bytes(b"old")
+    options = {"cache_storage": str(tmp_path)}
     content = read_url(f"simplecache::tidepool://{dataset}@1/a", simplecache=options)
     publish_objects({"a": b"concurrent"})
     with contextlib.suppress(tidepool.ConflictError):
@@ -312,18 +304,7 @@ def test_numbered_simple_cache_hit_counts_as_a_read(
     assert read_url(f"tidepool://{dataset}/a") == b"concurrent"
 
 
-@pytest.mark.parametrize(
-    "same_names",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="both versions have one local name"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("same_names", [False, True])
 def test_simple_cache_instances_keep_separate_copies(
     dataset, publish_objects, tmp_path, same_names
 ):
@@ -338,24 +319,152 @@ def test_simple_cache_instances_keep_separate_copies(
     assert [path.exists() for path in local_paths] == [False, True]
 
 
+def test_same_names_keeps_the_files_of_a_version_together(dataset, publish_objects, tmp_path):
+    options = {"cache_storage": str(tmp_path), "same_names": True}
+    shape_paths = []
+    for content in (b"old", b"new"):
+        publish_objects({"map.dbf": content, "map.shp": b"unchanged"})
+        url = f"simplecache::tidepool://{dataset}/map.*"
+        shape_paths.append(Path(fsspec.open_local(url, simplecache=options)[1]))
+        assert (tmp_path / "map.dbf").read_bytes() == content
+    assert [path.with_suffix(".dbf").read_bytes() for path in shape_paths] == [b"old", b"new"]
+    assert shape_paths[0].samefile(shape_paths[1])
+
+
+def test_same_names_distinguishes_numbers_and_directories(dataset, publish_objects, tmp_path):
+    expected = {}
+    for number in (1, 2):
+        objects = {f"{name}/key": f"{name}{number}".encode() for name in "ab"}
+        publish_objects(objects)
+        expected |= {f"{dataset}@{number}/{key}": content for key, content in objects.items()}
+    cache = fsspec.filesystem(
+        "simplecache", target_protocol="tidepool", cache_storage=str(tmp_path), same_names=True
+    )
+    assert cache.cat(list(expected)) == expected
+
+
+def test_refused_write_does_not_change_a_named_copy(dataset, publish_objects, tmp_path):
+    publish_objects({"a": b"old"})
+    url = f"simplecache::tidepool://{dataset}/a"
+    options = {"cache_storage": str(tmp_path), "same_names": True}
+    local_path = Path(fsspec.open_local(url, simplecache=options))
+    with (
+        pytest.raises(tidepool.InvalidArgumentError, match="without that prefix"),
+        fsspec.open(url, "wb", simplecache=options) as file,
+    ):
+        file.write(b"refused")
+    assert local_path.read_bytes() == read_url(url, simplecache=options) == b"old"
+
+
+def test_same_names_reads_an_open_draft(client, dataset, tmp_path):
+    options = {"cache_storage": str(tmp_path), "same_names": True}
+    with client.publish(dataset, draft="job"):
+        local_paths = []
+        for content in (b"old", b"new"):
+            fsspec.filesystem("tidepool").pipe(url := f"tidepool://{dataset}@job/a", content)
+            local_paths.append(Path(fsspec.open_local(f"simplecache::{url}", simplecache=options)))
+    assert [path.read_bytes() for path in local_paths] == [b"old", b"new"]
+
+
+def test_first_call_of_a_simple_cache_detects_changes(dataset, publish_objects, tmp_path):
+    program = (
+        "import sys, fsspec\n"
+        "options = {'cache_storage': sys.argv[2]}\n"
+        "with fsspec.open_files([sys.argv[1]], simplecache=options) as files:\n"
+        "    print(files[0].read().decode(), end='')"
+    )
+    command = [sys.executable, "-c", program, f"simplecache::tidepool://{dataset}/a", tmp_path]
+    for content in (b"old", b"new"):
+        publish_objects({"a": content})
+        assert subprocess.check_output(command) == content
+
+
+def test_failed_decompression_leaves_no_copy(dataset, publish_objects, tmp_path):
+    publish_objects({"a.gz": gzip.compress(bytes(12 << 20))[:-100]})
+    options = {"cache_storage": str(tmp_path), "compression": "gzip"}
+    for _ in range(2):
+        with pytest.raises(EOFError):
+            read_url(f"simplecache::tidepool://{dataset}@1/a.gz", simplecache=options)
+
+
+def test_file_cache_opens_several_files_of_the_newest_version(dataset, publish_objects, tmp_path):
+    url = f"filecache::tidepool://{dataset}"
+    options = {"cache_storage": str(tmp_path), "check_files": True}
+    publish_objects({"a": b"old", "b": b"old"})
+    assert read_url(f"{url}/a", filecache=options) == b"old"
+    publish_objects({"a": b"new", "b": b"new"})
+    for keys in ("b", "ab"):
+        with fsspec.open_files([f"{url}/{key}" for key in keys], filecache=options) as files:
+            assert [file.read() for file in files] == [b"new"] * len(keys)
+
+
+def test_file_cache_stores_the_key_of_the_downloaded_content(
+    dataset, publish_objects, tmp_path, monkeypatch
+):
+    get_file = (file_system_type := fsspec.get_filesystem_class("tidepool")).get_file
+
+    def publish_after_download(*arguments, **options):
+        get_file(*arguments, **options)
+        publish_objects({"a": b"new"})
+
+    publish_objects({"a": b"old"})
+    url = f"filecache::tidepool://{dataset}/a"
+    options = {"cache_storage": str(tmp_path), "check_files": True}
+    with monkeypatch.context() as patch:
+        patch.setattr(file_system_type, "get_file", publish_after_download)
+        with fsspec.open_files([url], filecache=options) as (file,):
+            assert file.read() == b"old"
+    assert read_url(url, filecache=options) == b"new"
+
+
 @pytest.mark.parametrize(
-    "layers",
+    "template",
     [
-        "zip://member::simplecache",
-        pytest.param(
-            "simplecache::zip://member",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the cache's target is not Tidepool"
-            ),
-        ),
+        "filecache::tidepool://{}/a",
+        "dir://a::tidepool://{}",
+        "dir://a::simplecache::tidepool://{}",
+        "filecache::dir://a::tidepool://{}",
     ],
 )
-def test_simple_cache_detects_a_changed_archive(dataset, publish_objects, tmp_path, layers):
-    url, options = f"{layers}::tidepool://{dataset}/a.zip", {"cache_storage": str(tmp_path)}
-    contents = []
+def test_each_request_of_a_layer_has_its_own_version(dataset, publish_objects, template):
+    requests = {}
     for content in (b"old", b"new"):
-        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
-            archive.writestr("member", content)
-        publish_objects({"a.zip": buffer.getvalue()})
-        contents.append(read_url(url, simplecache=options))
-    assert contents == [b"old", b"new"]
+        publish_objects({"a": content})
+        layer, path = requests[content] = fsspec.url_to_fs(template.format(dataset))
+        assert layer.read_bytes(path) == content
+    for content, (layer, path) in requests.items():
+        assert pickle.loads(pickle.dumps(layer)).read_bytes(path) == content
+
+
+def create_archive(content):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+        archive.writestr("member", content)
+    return buffer.getvalue()
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "zip://member::simplecache::tidepool://{}/a.zip",
+        "simplecache::zip://member::tidepool://{}@{}/a.zip",
+    ],
+)
+def test_simple_cache_detects_a_changed_archive(dataset, publish_objects, template):
+    for number, content in enumerate([b"old", b"new"], start=1):
+        publish_objects({"a.zip": create_archive(content)})
+        assert read_url(template.format(dataset, number)) == content
+
+
+@pytest.mark.parametrize(("suffix", "is_shared"), [("", False), ("", True), ("@1", True)])
+@pytest.mark.parametrize(
+    "template", ["zip://member::tidepool://{}/a.zip", "dir://member::tidepool://{}"]
+)
+def test_simple_cache_above_another_layer_is_refused(
+    dataset, publish_objects, tmp_path, template, suffix, is_shared
+):
+    publish_objects({"a.zip": create_archive(b"old"), "member": b"old"})
+    url, options = template.format(dataset + suffix), {"cache_storage": str(tmp_path)}
+    assert read_url(url) == b"old"
+    with pytest.raises(tidepool.InvalidArgumentError, match="directly before"):
+        read_url(f"simplecache::{url}", simplecache=options if is_shared else {})
+    assert not list(tmp_path.iterdir())

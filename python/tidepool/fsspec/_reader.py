@@ -4,7 +4,6 @@ import contextlib
 import math
 import os
 import secrets
-import sys
 import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -42,7 +41,6 @@ from tidepool.fsspec._read_set import (
     get_fingerprint,
 )
 from tidepool.fsspec._rsync import add_content_comparison, prepare_rsync
-from tidepool.fsspec._simple_cache import prepare_simple_cache
 from tidepool.fsspec._unsafe_callers import (
     is_called_by_cache,
     refuse_distributed_load,
@@ -142,15 +140,6 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._config_path = self.client.config_path.resolve()  # Identifies the cluster.
         self._reads = InstanceReads()
         self._is_checked_for_changes = False
-
-    @classmethod
-    def _strip_protocol(cls, path: Any) -> Any:
-        prepare_simple_cache(sys._getframe(1))
-        return super()._strip_protocol(path)
-
-    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> Any:
-        prepare_simple_cache(sys._getframe(1))
-        return super().expand_path(path, *arguments, **options)
 
     def unstrip_protocol(self, name: str) -> str:
         return prepare_rsync(super().unstrip_protocol(name))

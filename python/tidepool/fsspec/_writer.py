@@ -45,6 +45,7 @@ from tidepool.fsspec._draft_state import (
 )
 from tidepool.fsspec._read_set import ChangeMode, FileAccess, get_fingerprint
 from tidepool.fsspec._reader import ReadOnlyFileSystem, is_normalized_path
+from tidepool.fsspec._simple_cache import refuse_indirect_cache
 from tidepool.fsspec._unsafe_callers import refuse_cache_upload
 from tidepool.fsspec._worker_processes import TransactionToken, refuse_worker_write
 from tidepool.fsspec._writable_file import WritableFile, WritableTextFile
@@ -267,6 +268,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
         if mode == "rb":
+            refuse_indirect_cache(self, path)
             return super()._open(path)
         if mode not in _CHANGE_MODES:
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")

@@ -1,0 +1,83 @@
+"""Gives each request of a layer, such as `filecache::` or `dir://`, its own view of `latest`."""
+
+import copy
+import copyreg
+import functools
+from typing import Any
+
+import fsspec
+from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
+
+
+def _creates_tidepool_target(layer: Any) -> bool:
+    """Return whether the layer's options create a Tidepool instance, at any depth."""
+    options = layer.storage_options
+    while options and options.get("fs") is None:
+        if options.get("target_protocol") == "tidepool":
+            return True
+        options = options.get("target_options")
+    return False
+
+
+def _copy_layer(layer: Any, target: Any) -> Any:
+    """Return a layer that shares everything but its target with `layer`."""
+    result = object.__new__(type(layer))
+    attributes = object.__getattribute__(layer, "__dict__")
+    object.__getattribute__(result, "__dict__").update(attributes, fs=target)
+    return result
+
+
+def _restore_layer(function: Any, arguments: tuple[Any, ...], target: Any) -> Any:
+    layer = function(*arguments)
+    layer.fs = target
+    return layer
+
+
+def _reduce_layer(layer: Any) -> Any:
+    """Include the target in the pickle, so that a copy keeps the versions that it has used."""
+    reduction = layer.__reduce__()
+    if not _creates_tidepool_target(layer):
+        return reduction
+    return _restore_layer, (*reduction, layer.fs)
+
+
+class _LayerInstances(dict[str, Any]):
+    """fsspec reuses a layer for equal arguments. Each request must resolve `latest` by itself."""
+
+    def __setitem__(self, token: str, layer: Any) -> None:
+        # A cache owns its temporary directory, which must outlive each request.
+        if type(layer) is not DirFileSystem or not _creates_tidepool_target(layer):
+            super().__setitem__(token, layer)
+
+    def __getitem__(self, token: str) -> Any:
+        layer = super().__getitem__(token)
+        if not _creates_tidepool_target(layer):
+            return layer
+        return _copy_layer(layer, fsspec.filesystem(layer.target_protocol, **layer.kwargs))
+
+
+def _wrap_open_many() -> None:
+    """Fix the view during `open_many` of `filecache::`, which calls `ukey` after its downloads."""
+    open_many = WholeFileCacheFileSystem.open_many
+
+    @functools.wraps(open_many)
+    def open_from_one_version(cache: Any, open_files: Any, **options: Any) -> Any:
+        if (cache.protocol, cache.target_protocol) != ("filecache", "tidepool"):
+            return open_many(cache, open_files, **options)
+        target = copy.copy(cache.fs)
+        for open_file in open_files if cache.check_files else ():
+            target._refresh_version(open_file.path)
+        target._refresh_version = lambda _: None
+        target._is_current = lambda *_: True
+        return open_many(_copy_layer(cache, target), open_files, **options)
+
+    WholeFileCacheFileSystem.open_many = open_from_one_version
+
+
+def install_layer_hooks() -> None:
+    _wrap_open_many()
+    for layer_type in (SimpleCacheFileSystem, WholeFileCacheFileSystem, DirFileSystem):
+        copyreg.pickle(layer_type, _reduce_layer)
+        if type(layer_type._cache) is dict:
+            layer_type._cache = _LayerInstances(layer_type._cache)
