@@ -5,6 +5,7 @@
 #include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -353,10 +354,16 @@ class PosixDisk final : public Disk {
 
   Task<Result<uint64_t>> GetFreeSpace(std::string path) override {
     return runtime_.RunBlocking([path = std::move(path)]() -> Result<uint64_t> {
-      std::error_code error;
-      const auto space = std::filesystem::space(path, error);
-      if (error) return MakeSystemError(error.value(), std::format("cannot stat '{}'", path));
-      return space.available;
+      struct statvfs info{};
+      if (statvfs(path.c_str(), &info) != 0)
+        return MakeSystemError(errno, std::format("cannot stat '{}'", path));
+      const uint64_t free_size = info.f_bavail * info.f_frsize;
+      // The last inodes count as space, so that a reserve of bytes also reserves them. A file
+      // system without a limit reports no inodes.
+      constexpr uint64_t kScarceInodeCount = 1024;
+      constexpr uint64_t kSizePerInode = uint64_t{16} << 10;
+      if (info.f_files == 0 || info.f_favail >= kScarceInodeCount) return free_size;
+      return std::min<uint64_t>(free_size, info.f_favail * kSizePerInode);
     });
   }
 

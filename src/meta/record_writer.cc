@@ -55,10 +55,6 @@ bool IsSameChange(const RetentionRecord& first, const RetentionRecord& second) {
   return first.sequence == second.sequence && first.request_id == second.request_id;
 }
 
-bool IsSameChange(const DraftRecord& first, const DraftRecord& second) {
-  return first.attempt == second.attempt;
-}
-
 template <typename Record>
 bool FinalizeRecord(DatasetTransaction& transaction, const Record& record,
                     const std::string& stamp = {}) {
@@ -259,7 +255,15 @@ Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord versi
 }
 
 Task<Status> RecordWriter::WriteDraft(std::string dataset, DraftRecord draft) {
-  return CreateDatasetRecord(source_, catalog_, std::move(dataset), std::move(draft));
+  // The record is empty, so it takes no block of a full disk. Earlier releases decode the record of
+  // the stage kAborted.
+  draft.state = DraftState::kCollected;
+  const std::string path = GetRecordPath(std::move(dataset), draft).Format(catalog_.epoch());
+  const Status status = co_await source_.Put(
+      path, {}, {.urgency = {.priority = Priority::kDemand}, .needs_identity = true});
+  if (GetErrorCode(status) != ErrorCode::kStorageFull) co_return status;
+  const Result<SourceObject> existing = co_await source_.Stat({.key = path});
+  co_return existing ? Status() : status;
 }
 
 }  // namespace tidepool

@@ -14,6 +14,9 @@ namespace {
 
 // A temporary file that has not changed for this long belongs to a writer that crashed.
 constexpr Duration kAbandonedUploadAge = 1h;
+// On a full disk, such a file may occupy the reserve. If its writer is alive, it repeats the
+// upload.
+constexpr Duration kStalledUploadAge = 3s;
 constexpr int kMaxRenameAttemptCount = 16;
 // Blobs leave this much space for the records that deletion writes before it frees any blob.
 constexpr uint64_t kReservedSize = 16 * kMiB;
@@ -26,6 +29,12 @@ Task<Status> RemoveKey(Disk& disk, std::string_view root, std::string_view key) 
 
 std::string GetParentPath(const std::string& path) {
   return std::filesystem::path(path).parent_path();
+}
+
+// Each publish that a full source refuses adds the record of an aborted draft.
+uint64_t GetReservedSize(std::string_view root, std::string_view key) {
+  if (FindBlobPath(root, key)) return kReservedSize;
+  return GetParentPath(std::string(key)).ends_with("/drafts") ? kReservedSize / 8 : 0;
 }
 
 bool HasErrorCode(const Status& status, ErrorCode code) {
@@ -78,9 +87,12 @@ DirectoryStore::Upload::~Upload() {
 }
 
 Task<Status> DirectoryStore::Upload::Append(Buffer bytes) {
-  if (Status status = co_await CreateFileOnce(); !status) co_return status;
-  const uint64_t offset = std::exchange(size_, size_ + bytes.size());
-  co_return co_await file_->WriteAt(offset, std::move(bytes));
+  Status status = co_await CreateFileOnce();
+  if (status) {
+    const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+    status = co_await file_->WriteAt(offset, std::move(bytes));
+  }
+  co_return co_await ReclaimSpaceIfFull(std::move(status));
 }
 
 Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool if_absent) {
@@ -89,6 +101,7 @@ Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool i
   Status status = co_await CreateFileOnce();
   if (status) status = co_await file_->Sync();
   if (status) status = co_await store_.CheckFreeSpace(key);
+  status = co_await ReclaimSpaceIfFull(std::move(status));
   if (!status) co_return std::unexpected(status.error());
 
   const Status renamed =
@@ -105,11 +118,24 @@ Task<Result<std::string>> DirectoryStore::Upload::Commit(std::string key, bool i
 Task<Status> DirectoryStore::Upload::CreateFileOnce() {
   if (file_) co_return {};
   if (Status status = co_await store_.PrepareForWrites(); !status) co_return status;
-  auto file = co_await store_.runtime_.disk().Open(
-      path_, {.create = true, .exclusive = true, .mode = 0640});
+  Disk& disk = store_.runtime_.disk();
+  const FileOptions options{.create = true, .exclusive = true, .mode = 0640};
+  auto file = co_await disk.Open(path_, options);
+  // A restored copy of the root may omit the directory, because it is empty.
+  if (GetErrorCode(file) == ErrorCode::kNotFound) {
+    Status status = DiscardValue(co_await disk.GetInfo(store_.root_));
+    if (status) status = co_await disk.CreateDirectories(GetParentPath(path_));
+    if (status) file = co_await disk.Open(path_, options);
+  }
   if (!file) co_return std::unexpected(file.error());
   file_ = std::move(*file);
   co_return {};
+}
+
+Task<Status> DirectoryStore::Upload::ReclaimSpaceIfFull(Status status) {
+  if (HasErrorCode(status, ErrorCode::kStorageFull))
+    co_await store_.RemoveIdleUploads(kStalledUploadAge);
+  co_return status;
 }
 
 Task<Status> DirectoryStore::Upload::RenameTo(std::string path, RenameMode mode) {
@@ -123,7 +149,7 @@ Task<Status> DirectoryStore::Upload::RenameTo(std::string path, RenameMode mode)
   }
   if (status) path_.clear();
   if (HasErrorCode(status, ErrorCode::kNotFound)) {
-    // A process whose clock is far ahead has removed the temporary file as abandoned.
+    // Another upload has removed the temporary file as abandoned or stalled.
     if (!co_await disk.GetInfo(path_)) status.error().code = ErrorCode::kUnavailable;
   }
   co_return status;
@@ -241,12 +267,14 @@ Task<Result<DirectoryStore::OpenedObject>> DirectoryStore::OpenObject(std::strin
 }
 
 Task<Status> DirectoryStore::CheckFreeSpace(std::string_view key) {
-  if (!FindBlobPath(root_, key)) co_return {};
+  const uint64_t reserved_size = GetReservedSize(root_, key);
+  if (reserved_size == 0) co_return {};
   const auto free_size = co_await runtime_.disk().GetFreeSpace(root_);
   if (!free_size) co_return std::unexpected(free_size.error());
-  if (*free_size >= kReservedSize) co_return {};
-  co_return MakeError(ErrorCode::kStorageFull, "{:?} would have less than {} of free space", root_,
-                      FormatSize(kReservedSize));
+  if (*free_size >= reserved_size) co_return {};
+  co_return MakeError(ErrorCode::kStorageFull,
+                      "{:?} would have less than {} of free space, or too few inodes", root_,
+                      FormatSize(reserved_size));
 }
 
 Task<Status> DirectoryStore::PrepareForWrites() {
@@ -261,16 +289,21 @@ Task<Status> DirectoryStore::PrepareForWrites() {
     // An ancestor that is unreadable or on a read-only mount was not changed by creating the root.
     if (!status && path == root_) co_return status;
   }
-  // No entry that another user has left there may prevent a write.
+  co_await RemoveIdleUploads(kAbandonedUploadAge);
+  is_prepared_ = true;
+  co_return {};
+}
+
+// No entry that another user has left may prevent a write, so it ignores errors.
+Task<> DirectoryStore::RemoveIdleUploads(Duration min_age) {
+  Disk& disk = runtime_.disk();
   const auto entries = co_await disk.ListDirectoryBelow(root_, std::string(kUploadDirectoryName));
   for (const DirectoryEntry& entry : entries.value_or(std::vector<DirectoryEntry>())) {
-    if (entry.info.modification_time + kAbandonedUploadAge < runtime_.clock().GetWallTime()) {
+    if (entry.info.modification_time + min_age < runtime_.clock().GetWallTime()) {
       std::ignore =
           co_await disk.RemoveBelow(root_, std::format("{}/{}", kUploadDirectoryName, entry.name));
     }
   }
-  is_prepared_ = true;
-  co_return {};
 }
 
 Result<std::string> DirectoryStore::GetPath(std::string_view key) const {

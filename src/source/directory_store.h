@@ -32,6 +32,8 @@ class DirectoryStore final : public SourceBackend {
 
    private:
     Task<Status> CreateFileOnce();
+    // Returns `status`. If that is kStorageFull, it first removes the files of stalled uploads.
+    Task<Status> ReclaimSpaceIfFull(Status status);
     Task<Status> RenameTo(std::string path, RenameMode mode);
 
     DirectoryStore& store_;
@@ -58,7 +60,7 @@ class DirectoryStore final : public SourceBackend {
   // file on the calling thread if the path is cached.
   Task<Result<OpenedObject>> OpenObject(std::string key);
 
-  // Fails with kStorageFull if `key` is a blob and only the space for records is left.
+  // Fails with kStorageFull if `key` would take the space that is reserved for deletions.
   Task<Status> CheckFreeSpace(std::string_view key);
 
   // Durably creates the root, and removes the temporary files of writers that crashed.
@@ -72,6 +74,7 @@ class DirectoryStore final : public SourceBackend {
   // Returns whether the directory of `key` exists.
   Task<bool> RevalidateAncestors(std::string_view key);
   Task<Status> SyncAncestors(std::string_view key);
+  Task<> RemoveIdleUploads(Duration min_age);
 
   Runtime& runtime_;
   std::string root_;  // Without a trailing slash.

@@ -89,6 +89,38 @@ TEST(DirectoryStoreTest, FindsAnObjectThatAnotherHostCreatedAfterAFailedLookup) 
   EXPECT_EQ(simulator.Run(reader.List(listing)).value().size(), 1);
 }
 
+TEST(DirectoryStoreTest, RecreatesTheUploadDirectoryButNotTheRoot) {
+  Simulator simulator;
+  SimMachine& machine = simulator.AddMachine("source");
+  DirectoryStore store(machine.AddProcess(), "/mount/source");
+  ASSERT_TRUE(simulator.Run(store.Put("a", {}, {})));
+  machine.file_system().Find("/mount/source").value()->entries.clear();
+  EXPECT_TRUE(simulator.Run(store.Put("b", {}, {})));
+
+  machine.file_system().Find("/mount").value()->entries.clear();
+  EXPECT_FALSE(simulator.Run(store.Put("c", {}, {})));
+  EXPECT_FALSE(machine.file_system().Find("/mount/source"));
+}
+
+TEST(DirectoryStoreTest, FullDiskRemovesTheTemporaryFilesOfStalledUploads) {
+  Simulator simulator;
+  SimMachine& machine = simulator.AddMachine("source");
+  DirectoryStore store(machine.AddProcess(), "/source");
+  DirectoryStore::Upload stalled(store);
+  DirectoryStore::Upload running(store);
+  ASSERT_TRUE(simulator.Run(stalled.Append(Buffer::FromString("content"))));
+  simulator.RunFor(1min);
+  ASSERT_TRUE(simulator.Run(running.Append(Buffer::FromString("content"))));
+
+  machine.file_system().conditions().is_full = true;
+  EXPECT_EQ(GetErrorCode(simulator.Run(store.Put("record", {Buffer::FromString("content")}, {}))),
+            ErrorCode::kStorageFull);
+  machine.file_system().conditions().is_full = false;
+  EXPECT_EQ(GetErrorCode(simulator.Run(stalled.Commit("stalled", /*if_absent=*/false))),
+            ErrorCode::kUnavailable);
+  EXPECT_TRUE(simulator.Run(running.Commit("running", /*if_absent=*/false)));
+}
+
 class BlobDirectoryTest : public testing::Test {
  protected:
   BlobDirectoryTest() {

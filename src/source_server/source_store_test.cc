@@ -168,6 +168,14 @@ TEST_P(SourceStoreTest, BlobsLeaveSpaceForRecords) {
   EXPECT_TRUE(PutObject("control/record", "x"));
 }
 
+TEST_P(SourceStoreTest, DraftRecordsLeaveSpaceForDeletions) {
+  storage_.file_system().conditions().free_space = 3 << 20;
+  EXPECT_TRUE(PutObject("control/1/datasets/tokens/drafts/1.3", ""));
+  storage_.file_system().conditions().free_space = 1 << 20;
+  EXPECT_EQ(GetOutcome(PutObject("control/1/datasets/tokens/drafts/2.3", "")), "storage_full");
+  EXPECT_TRUE(PutObject("control/1/datasets/drafts/versions/1.3", "x"));
+}
+
 TEST_P(SourceStoreTest, BindsImportedReadsToAVersion) {
   WriteFile("/imports", "set/shard", "old");
   BlobLocation blob{.store = "file:///imports/set", .key = "shard"};

@@ -1,0 +1,18 @@
+# A full source lost the reserve that `delete` and `gc` need
+
+- **Found by:** the model-run tester `toperator`, in three ways.
+- **Symptom:** `delete` exited with 75 at every attempt, and `gc` freed nothing.
+- **Causes and fixes:**
+
+  | Cause | Fix |
+  |---|---|
+  | The reserve counted only bytes, and small versions exhausted the inodes | Each of the last 1,024 inodes counts as 16 KiB of free space |
+  | Each refused publish wrote a permanent record of its abort, 4 KiB at a time | That record is empty, and leaves an eighth of the reserve |
+  | A failed or killed publisher left temporary files in the reserve for an hour | A write that finds the disk full removes those that are idle for 3 s |
+
+- **Rejected:** Refusing new drafts on a full source needs a probe of each endpoint, and misses the drafts that are already open.
+  Keeping half of the reserve from aborts would stop the collection of the very draft that has filled a shared disk.
+- **Cost:** Blobs are refused below 1,024 free inodes, and aborts below 2 MiB or 128 inodes. On a full disk, a paused upload is repeated.
+  Named pins can still use the whole reserve, because a pending one would block its dataset's deletions.
+- **Tests:** `test_full_source.py`, `DraftRecordsLeaveSpaceForDeletions`, `AbortOnAFullSourceIsRetryableAndItsRecordIsEmpty` and
+  `FullDiskRemovesTheTemporaryFilesOfStalledUploads`.
