@@ -1,6 +1,6 @@
 # A change that etcd lost in its first milliseconds was acknowledged
 
-- **Found by:** Simulation seed 4465 at 9954889.
+- **Found by:** Simulation seed 4465 at 9954889. The model-run tester `tcore` reproduced it on real processes.
 - **Symptom:** `delete` succeeded, and the version opened afterwards. The source had no record of the deletion. The creation and
   release of a named pin, and a retention setting, were lost in the same way.
 - **Cause:** etcd restarted on an older disk between the transaction that starts the change and its roll-forward. The revision
@@ -12,4 +12,4 @@
   as outdated, as it already did for versions.
 - **Cost:** A few more reads of etcd for a request that overlaps an election or a restart.
 - **Tests:** `RollbackRaceTest.*ThatTheCatalogLosesIsNotAcknowledged`, `RecordOfALostRetentionIsNotTakenForAnotherSetting` and the
-  simulation's seed 4465. The test of an abort also passes without the fix. The bug was not reproduced on real processes.
+  simulation's seed 4465. The test of an abort also passes without the fix.

@@ -16,6 +16,7 @@ constexpr Duration kReclaimInterval = 10s;
 // Fractions of the quota.
 constexpr double kEagerCompactionThreshold = 0.5;
 constexpr double kDraftThreshold = 0.75;
+constexpr double kNamedPinThreshold = 0.85;
 
 bool Exceeds(const CatalogUsage& usage, double fraction) {
   return usage.quota_bytes != 0 &&
@@ -70,6 +71,14 @@ Status CatalogSpace::CheckSpaceForDraft() const {
       "etcd uses {} of its quota of {}, so new drafts are refused: delete versions, or "
       "raise quota-backend-bytes",
       FormatSize(usage_.used_bytes), FormatSize(usage_.quota_bytes));
+}
+
+Status CatalogSpace::CheckSpaceForNamedPin() const {
+  if (!Exceeds(usage_, kNamedPinThreshold)) return {};
+  return MakeError(ErrorCode::kStorageFull,
+                   "etcd uses {} of its quota of {}, so new named pins are refused: release pins, "
+                   "delete versions, or raise quota-backend-bytes",
+                   FormatSize(usage_.used_bytes), FormatSize(usage_.quota_bytes));
 }
 
 }  // namespace tidepool

@@ -15,10 +15,12 @@ class CatalogSpace {
   Task<Status> MaintainSpace();
   Task<Status> MeasureUsage();
 
-  // Both use the last measurement, and fail with kStorageFull.
+  // These use the last measurement, and fail with kStorageFull.
   [[nodiscard]] Status CheckAlarm() const;
   // Fails well before the quota, so that opens, deletions and open drafts can use the rest.
   [[nodiscard]] Status CheckSpaceForDraft() const;
+  // Fails later than that, but while a defragmentation can still end an alarm.
+  [[nodiscard]] Status CheckSpaceForNamedPin() const;
 
   [[nodiscard]] const CatalogUsage& usage() const { return usage_; }
 

@@ -9,6 +9,7 @@
 #include "base/serialization.h"
 #include "format/blob_name.h"
 #include "meta/attempt_directory.h"
+#include "meta/attempt_records.h"
 #include "meta/blob_audit.h"
 #include "meta/draft_service.h"
 #include "meta/version_service.h"
@@ -75,12 +76,19 @@ Result<CommitInputs> SelectWriters(const std::map<std::string, wire::WriterReque
   return inputs;
 }
 
+bool HasChanges(const CommitInputs& inputs) {
+  return std::ranges::any_of(inputs.fragments, [](const WriterFragment& fragment) {
+    return GetFragmentTotals(fragment.root) != ManifestTotals();
+  });
+}
+
 // What a commit takes from the versions of one state of the dataset.
 struct CommitVersions {
   const VersionRecord* newest = nullptr;
   const VersionRecord* expected = nullptr;
   bool is_independent = false;  // The commit uses neither of them.
   bool is_parent_partial = false;
+  bool is_checkpoint = false;  // The new version is one. A rollback inherits that.
 };
 
 // Also adds the manifests and the options to `inputs`.
@@ -102,7 +110,9 @@ CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draf
   return {.newest = newest,
           .expected = expected,
           .is_independent = !inputs.parent && inputs.unchanged_patterns.empty(),
-          .is_parent_partial = parent != nullptr && parent->is_partial};
+          .is_parent_partial = parent != nullptr && parent->is_partial,
+          .is_checkpoint = draft.is_checkpoint ||
+                           (parent != nullptr && parent->is_checkpoint && !HasChanges(inputs))};
 }
 
 // Nothing pins `versions`, but no collector has touched one that `state` still has in its role.
@@ -127,13 +137,9 @@ Status CheckExpectedVersionExists(const DraftRecord& draft, const CommitVersions
 Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
                               const CommitVersions& versions, CommitInputs& inputs,
                               const MergedManifest& manifest) {
-  const bool has_changes =
-      std::ranges::any_of(inputs.fragments, [](const WriterFragment& fragment) {
-        return GetFragmentTotals(fragment.root) != ManifestTotals();
-      });
   // Retention would delete a real version in favor of an empty one, or of a rebased duplicate.
   if ((!inputs.parent && manifest.totals.object_count == 0) ||
-      (draft.base_version == 0 && !has_changes)) {
+      (draft.base_version == 0 && !HasChanges(inputs))) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "no writer has objects, and it has no base version");
   }
@@ -424,10 +430,13 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
   if (valid)
     valid = co_await ValidateManifest(context_.MakeBoundedPageLoader(), **draft, versions, *inputs,
                                       *manifest);
-  if (!versions.is_independent && IsNewestPending(state)) {
-    const Status recorded = co_await context_.records.RollForward(request.dataset);
-    if (!recorded) co_return std::unexpected(recorded.error());
-  }
+  Status recorded;
+  if (valid)
+    recorded = co_await SaveAttempt(context_.source, request.dataset, **draft,
+                                    ComputeWritersDigest(request.writers), writers->requests);
+  if (recorded && !versions.is_independent && IsNewestPending(state))
+    recorded = co_await context_.records.RollForward(request.dataset);
+  if (!recorded) co_return std::unexpected(recorded.error());
 
   const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.
@@ -466,7 +475,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
                    .manifest_root_base64 = EncodeBase64(manifest->root),
                    .object_count = manifest->totals.object_count,
                    .total_bytes = manifest->totals.byte_count,
-                   .is_checkpoint = (*draft)->is_checkpoint,
+                   .is_checkpoint = versions.is_checkpoint,
                    .round_id = context_.round_id(),
                    .is_partial = request.is_partial.value_or(versions.is_parent_partial),
                    .token = (*draft)->has_random_token ? "" : (*draft)->token});

@@ -11,6 +11,7 @@
 #include "format/label.h"
 #include "format/manifest_walk.h"
 #include "meta/attempt_directory.h"
+#include "meta/attempt_records.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 #include "tidepool/dataset_path.h"
@@ -231,22 +232,30 @@ Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state) {
                                          [&](size_t index) { return std::move(writes[index]); });
 }
 
-Task<Status> DraftService::CheckTokenIsUnused(const wire::DraftRequestT& request) {
+Task<Result<std::optional<AttemptRecord>>> DraftService::FindErasedAttemptOfToken(
+    const wire::DraftRequestT& request) {
+  if (request.has_random_token) co_return std::nullopt;
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
-  if (!state || (*state)->head.last_version == 0 || FindDraftOfToken(**state, request) != nullptr)
-    co_return DiscardValue(state);
+  if (!state) co_return std::unexpected(state.error());
+  if ((*state)->head.last_version == 0 || FindDraftOfToken(**state, request) != nullptr)
+    co_return std::nullopt;
+  if (const VersionRecord* version = FindVersionOfToken(**state, request); !IsCollected(version))
+    co_return co_await ReadErasedAttempt(context_.source, *state, version);
   const Result<VersionRecord> version = co_await ReadSourceRecord<VersionRecord>(
       context_.source, GetUsedTokenPath(request.dataset, request.name, request.token));
   if (version) co_return MakeUsedTokenError(request, version->number);
-  co_return version.error().code == ErrorCode::kNotFound ? Status() : DiscardValue(version);
+  if (version.error().code == ErrorCode::kNotFound) co_return std::nullopt;
+  co_return std::unexpected(version.error());
 }
 
 Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
                                                     const PeerIdentity& peer) {
   Status valid = ValidateLabel("draft name", request.name);
   if (valid) valid = ValidateLabel("attempt token", request.token);
-  if (valid && !request.has_random_token) valid = co_await CheckTokenIsUnused(request);
   if (!valid) co_return std::unexpected(valid.error());
+  const Result<std::optional<AttemptRecord>> found = co_await FindErasedAttemptOfToken(request);
+  if (!found) co_return std::unexpected(found.error());
+  const std::optional<AttemptRecord>& erased = *found;
 
   const Permissions permissions(context_.config.grants, peer.name,
                                 peer.roles.Contains(Role::kAdmin));
@@ -254,7 +263,9 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
     const auto encode = [&](const DraftRecord& draft) {
       return EncodeDraft(transaction.state(), draft, context_.SerializeLocation());
     };
-    if (const DraftRecord* shared = FindDraftOfToken(transaction.state(), request)) {
+    const DraftRecord* shared =
+        erased ? &erased->draft : FindDraftOfToken(transaction.state(), request);
+    if (shared != nullptr) {
       return permissions.CheckDraft(transaction.state(), *shared)
           .and_then([&] { return CheckJoin(transaction.state(), *shared, request); })
           .transform([&] { return encode(*shared); });
@@ -304,6 +315,16 @@ Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
   if (!state) co_return std::unexpected(state.error());
   const auto* record = (*state)->FindRecord<DraftRecord>(request.attempt);
+  const Result<std::optional<AttemptRecord>> found = co_await ReadErasedAttempt(
+      context_.source, *state, FindVersionOfAttempt(**state, request.attempt));
+  if (!found) co_return std::unexpected(found.error());
+  if (const std::optional<AttemptRecord>& erased = *found) {
+    record = &erased->draft;
+    const Permissions permissions(context_.config.grants, peer.name,
+                                  peer.roles.Contains(Role::kAdmin));
+    if (const Status allowed = permissions.CheckDraft(**state, *record); !allowed)
+      co_return std::unexpected(allowed.error());
+  }
   const bool is_repeated = record != nullptr && record->state == DraftState::kCommitted &&
                            CanRepeatCommit(**state, *record);
   const Result<const DraftRecord*> draft =
@@ -341,6 +362,10 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
   };
   const Result<std::string> value =
       co_await context_.datasets.UpdateKeys(request.dataset, {key}, record_fragment);
+  if (GetErrorCode(value) == ErrorCode::kConflict) {
+    if (const Result<bool> is_repeated = co_await IsErasedFinish(request); is_repeated != false)
+      co_return DiscardValue(is_repeated);
+  }
   if (!value || value->empty()) co_return DiscardValue(value);
   const wire::WriterRequestT recorded = DecodeWriter(request.attempt, *value);
   if (IsRepeatedFinish(recorded, request)) {
@@ -350,6 +375,15 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
                       "writer '{}' already finished with different content, expectations or "
                       "originals in place: use another attempt token",
                       request.writer);
+}
+
+Task<Result<bool>> DraftService::IsErasedFinish(const wire::WriterRequestT& request) {
+  const DatasetStatePtr state = context_.cache.GetState(request.dataset);
+  const auto erased = co_await ReadErasedAttempt(context_.source, state,
+                                                 FindVersionOfAttempt(*state, request.attempt));
+  co_return erased.transform([&](const std::optional<AttemptRecord>& record) {
+    return record && HasEqualWriter(*record, request);
+  });
 }
 
 Task<Status> DraftService::AbortDraft(wire::AttemptRequestT request) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,8 +54,12 @@ class DraftService {
     Status last_status;
   };
 
-  // Fails with kConflict if the source has the token of `request`. See SaveUsedTokens.
-  Task<Status> CheckTokenIsUnused(const wire::DraftRequestT& request);
+  // Returns the committed attempt with the token of `request`, if only the source still has it. It
+  // fails with kConflict if the source has only the token. See SaveUsedTokens.
+  Task<Result<std::optional<AttemptRecord>>> FindErasedAttemptOfToken(
+      const wire::DraftRequestT& request);
+  // Returns whether `request` repeats a finish in a committed attempt that the catalog has erased.
+  Task<Result<bool>> IsErasedFinish(const wire::WriterRequestT& request);
   Task<Result<wire::VersionT>> CompleteCommit(const wire::CommitRequestT& request,
                                               const Permissions& permissions);
   // Writes the record of `attempt` if it is aborted, so that no rollback of the catalog reopens it.

@@ -25,6 +25,44 @@ TEST_F(DraftTest, CatalogNearItsQuotaRefusesOnlyNewDrafts) {
   EXPECT_EQ(Publish("next"), 2);
 }
 
+TEST_F(DraftTest, NamedPinsLeaveSpaceInTheCatalogForDeletions) {
+  Require(client.CreatePin(kDataset, Publish("a"), "old"));
+  etcd.usage = {.used_bytes = 86, .quota_bytes = 100};
+  simulator.RunFor(2s);
+  EXPECT_THAT(Run(client.CreatePin(kDataset, 1, "new")), FailsWith(ErrorCode::kStorageFull));
+  EXPECT_THAT(Run(client.CreatePin(kDataset, 1, "old")), IsOk());
+  EXPECT_THAT(Run(client.Open({.dataset = kDataset, .named_pin = "old"})), IsOk());
+  EXPECT_THAT(Run(client.ReleasePin(kDataset, "old")), IsOk());
+  EXPECT_THAT(Run(client.DeleteVersion(kDataset, 1)), IsOk());
+}
+
+TEST_F(DraftTest, AbortOnAFullSourceIsRetryableAndItsRecordIsEmpty) {
+  const DraftInfo draft = PrepareDraft("a");
+  metas[0].breakpoint.max_object_count = 0;
+  EXPECT_THAT(Run(first.AbortDraft(kDataset, draft.attempt)), FailsWith(ErrorCode::kUnavailable));
+  metas[0].breakpoint.max_object_count.reset();
+  Require(first.AbortDraft(kDataset, draft.attempt));
+  std::vector<std::string> keys = Require(ListSourceKeys(*source, "control/"));
+  std::erase_if(keys, [](const std::string& key) { return !key.contains("/drafts/"); });
+  ASSERT_EQ(keys.size(), 1);
+  EXPECT_EQ(Require(source->Get(keys.front())).size(), 0);
+  metas[1].breakpoint.max_object_count = 0;
+  EXPECT_EQ(Collect().draft_count, 1);
+}
+
+TEST_F(DraftTest, RollbackToACheckpointIsACheckpoint) {
+  const DraftInfo draft = Require(client.BeginDraft({.dataset = kDataset, .is_checkpoint = true}));
+  Require(client.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+  Require(client.Commit(kDataset, draft.attempt, {"main"}));
+  for (const size_t object_count : {1, 0}) {
+    const DraftInfo child = Require(client.BeginDraft({.dataset = kDataset, .base_version = 1}));
+    Require(client.FinishWriter(kDataset, child.attempt, "main",
+                                WriteFragment(child, "notes", object_count)));
+    EXPECT_EQ(Require(client.Commit(kDataset, child.attempt, {"main"})).is_checkpoint,
+              object_count == 0);
+  }
+}
+
 TEST_F(DraftTest, AmbiguousNameIsRefusedOnlyForANewAttemptOfAnUpgradedClient) {
   SimProcess& process = client_machine.AddProcess();
   RpcClient rpc(process, {});

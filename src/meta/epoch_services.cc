@@ -245,6 +245,7 @@ Task<Status> EpochServices::EraseOldTombstones() {
   Result<std::vector<DatasetStatePtr>> states = co_await context.datasets.ReadAllStates();
   if (!states) co_return std::unexpected(states.error());
   previous_states_ = std::move(*states);
+  if (status) status = co_await EraseReleasedGroups(context.catalog, context.cache);
   co_return status;
 }
 

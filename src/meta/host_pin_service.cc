@@ -127,7 +127,7 @@ Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
       transaction.deletes.push_back({.begin = GetPinGroupKey(group.dataset, group.id)});
       // A full catalog accepts only deletions.
       if (!context_.space.usage().has_alarm)
-        transaction.puts.push_back({GetReleasedGroupKey(group.id), "1"});
+        transaction.puts.push_back({GetReleasedGroupKey(group.id), EncodeReleasedGroup(group)});
     }
     const auto reply = co_await context_.catalog.Execute(std::move(transaction));
     if (!reply) co_return std::unexpected(reply.error());
@@ -151,8 +151,10 @@ Task<Result<wire::HostRequestT>> HostPinService::PrepareHostRelease(wire::HostRe
         if (GetHolderName(group) != request.host) return;
         // A replacement of the lost machine may run under the same name.
         if (group.is_direct || membership_.IsStale(group)) {
-          request.groups.push_back(
-              {.dataset = group.dataset, .id = group.id, .is_direct = group.is_direct});
+          request.groups.push_back({.dataset = group.dataset,
+                                    .id = group.id,
+                                    .version = group.version,
+                                    .is_direct = group.is_direct});
         } else {
           has_live_pins = true;
         }

@@ -182,8 +182,10 @@ TEST_F(LateRequestTest, CommittedTokenNeverBeginsAnotherAttempt) {
     Delete(1);
     Collect();
   };
-  for (const auto& change : std::vector<std::function<void()>>{
-           recover_catalog, collect_version, expire_tombstones, recover_catalog}) {
+  recover_catalog();
+  EXPECT_EQ(Require(client.BeginDraft(request)).committed_version, 1);
+  for (const auto& change :
+       std::vector<std::function<void()>>{collect_version, expire_tombstones, recover_catalog}) {
     change();
     const Result<DraftInfo> repeated = Run(client.BeginDraft(request));
     ASSERT_THAT(repeated, FailsWith(ErrorCode::kConflict));
@@ -191,6 +193,39 @@ TEST_F(LateRequestTest, CommittedTokenNeverBeginsAnotherAttempt) {
   }
   EXPECT_THAT(Run(client.BeginDraft({.dataset = kDataset, .name = "step", .token = "run-2"})),
               IsOk());
+}
+
+TEST_F(LateRequestTest, CommitIsRepeatedAfterTheCatalogHasErasedItsDraft) {
+  Publish("base");
+  DraftRequest request{
+      .dataset = kDataset, .name = "step", .token = "run-1", .base_version = kLatestVersion};
+  const DraftInfo draft = Require(client.BeginDraft(request));
+  const auto finish_writer = [&](const std::string& writer, const std::string& prefix,
+                                 std::vector<std::string> patterns = {},
+                                 WriterSummary summary = {}) {
+    return Run(client.FinishWriter(kDataset, draft.attempt, writer, WriteFragment(draft, prefix),
+                                   std::move(patterns), summary));
+  };
+  for (const char* writer : {"a", "b"}) ASSERT_THAT(finish_writer(writer, writer), IsOk());
+  Require(client.Commit(kDataset, draft.attempt, {"a", "b"}));
+  Publish("later");
+  simulator.RunFor(3 * kTombstoneLifetime);
+
+  for (int count = 0; count < 2; ++count, Require(client.Recover())) {
+    const DraftInfo repeated = Require(client.BeginDraft(request));
+    EXPECT_EQ(repeated.attempt, draft.attempt);
+    EXPECT_EQ(repeated.base_manifest_root, draft.base_manifest_root);
+    EXPECT_EQ(Require(client.JoinDraft(kDataset, draft.attempt)).committed_version, 2);
+    EXPECT_THAT(finish_writer("a", "a"), IsOk());
+    EXPECT_THAT(finish_writer("a", "b"), FailsWith(ErrorCode::kConflict));
+    EXPECT_THAT(finish_writer("c", "a"), FailsWith(ErrorCode::kConflict));
+    EXPECT_THAT(finish_writer("a", "a", {"input/"}), FailsWith(ErrorCode::kConflict));
+    EXPECT_THAT(finish_writer("a", "a", {}, {.in_place_hash = 1}), FailsWith(ErrorCode::kConflict));
+    EXPECT_EQ(Require(client.Commit(kDataset, draft.attempt, {"a", "b"})).number, 2);
+    EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2, 3));
+  }
+  request.base_version = 1;
+  EXPECT_THAT(Run(client.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
 }
 
 TEST_F(LateRequestTest, RepeatedFinishCannotAddExpectations) {

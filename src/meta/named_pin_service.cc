@@ -58,7 +58,8 @@ Result<const VersionRecord*> FindRequestedVersion(const DatasetState& state,
 }
 
 Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
-                                       const wire::NamedPinRequestT& request) {
+                                       const wire::NamedPinRequestT& request,
+                                       const CatalogSpace& space) {
   const DatasetState& state = transaction.state();
   const auto* existing = state.FindRecord<NamedPinRecord>(request.id);
   if (existing == nullptr) existing = state.FindNamedPin(request.name);
@@ -76,6 +77,8 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
   if (!version) return std::unexpected(version.error());
   if (request.release_count != state.head.release_count)
     return wire::PinListT{.release_count = state.head.release_count};
+  if (const Status has_space = space.CheckSpaceForNamedPin(); !has_space)
+    return std::unexpected(has_space.error());
   const auto pin_count =
       std::ranges::count(state.GetRecords<NamedPinRecord>(), false, &NamedPinRecord::IsTombstone);
   if (std::cmp_greater_equal(pin_count, kMaxNamedPinsPerDataset)) {
@@ -132,8 +135,9 @@ Task<Result<wire::PinListT>> NamedPinService::CreatePin(wire::NamedPinRequestT r
     co_return std::unexpected(valid.error());
   if (request.owner.empty() || !peer.roles.Contains(Role::kNode)) request.owner = peer.name;
   Result<wire::PinListT> reply = co_await context_.datasets.UpdateRecords(
-      request.dataset, 1,
-      [&](DatasetTransaction& transaction) { return FindOrCreatePin(transaction, request); });
+      request.dataset, 1, [&](DatasetTransaction& transaction) {
+        return FindOrCreatePin(transaction, request, context_.space);
+      });
   const bool reveals_pin =
       reply ? !reply->pins.empty() : reply.error().code == ErrorCode::kConflict;
   if (!reveals_pin) co_return reply;

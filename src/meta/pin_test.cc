@@ -197,6 +197,23 @@ TEST_F(PinTest, PinThatAnOperatorHasReleasedIsNotRegisteredAgain) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(PinTest, KeysOfReleasedPinsAreErasedAfterTheirVersionIsCollected) {
+  const auto count_keys = [&] {
+    return std::ranges::count_if(etcd.data.entries | std::views::keys, [](const std::string& key) {
+      return key.starts_with(GetReleasedGroupKey());
+    });
+  };
+  Require(client.ReleasePin(kDataset, Require(reader.Open({kDataset})).pin));
+  Require(first.Open({kDataset}));
+  Require(client.ReleaseHost("direct:client"));
+  simulator.RunFor(2 * kTombstoneLifetime);
+  EXPECT_EQ(count_keys(), 2);
+  Delete(1);
+  Collect();
+  simulator.RunFor(2 * kTombstoneLifetime);
+  EXPECT_EQ(count_keys(), 0);
+}
+
 TEST_F(PinTest, OnlyASessionWithoutPinsEnds) {
   MetaClient& holder = AddClient(simulator.AddMachine("holder"), {.metadata = addresses});
   Require(holder.Open({kDataset}));

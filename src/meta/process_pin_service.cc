@@ -144,6 +144,29 @@ Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
                             });
 }
 
+std::string EncodeReleasedGroup(const wire::PinGroupT& group) {
+  return SerializeToString(wire::PinGroupT{.dataset = group.dataset, .version = group.version});
+}
+
+Task<Status> EraseReleasedGroups(Catalog& catalog, const DatasetCache& cache) {
+  std::vector<KeyRange> keys;
+  const auto select_key = [&](const CatalogEntry& entry) -> Status {
+    const Result<wire::PinGroupT> group = DecodeGroup(entry.value);
+    if (!group || group->version == 0) return {};  // Of an earlier release.
+    const DatasetStatePtr state = cache.GetState(group->dataset);
+    const VersionRecord* version = state->FindVersion(group->version);
+    if (version == nullptr ? group->version <= state->head.last_version : version->IsTombstone())
+      keys.push_back({.begin = entry.key});
+    return {};
+  };
+  Status status = co_await catalog.ScanPrefix(GetReleasedGroupKey(), select_key);
+  for (const auto chunk : keys | std::views::chunk(kMaxKeysPerTransaction)) {
+    const CatalogTransaction transaction{.deletes = std::ranges::to<std::vector>(chunk)};
+    if (status) status = DiscardValue(co_await catalog.Execute(transaction));
+  }
+  co_return status;
+}
+
 Task<Status> ProcessPinService::WaitForNamedPin(const std::string& dataset,
                                                 const std::string& name) {
   const DatasetStatePtr cached = context_.cache.GetState(dataset);
@@ -233,9 +256,10 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
         [keys, indexes, boot_ids = request.boot_ids,
          &peer](DatasetTransaction& transaction) -> Status {
           if (transaction.GetValue(keys.front()).empty()) return {};
+          const Result<wire::PinGroupT> group = DecodeGroup(transaction.GetValue(keys.front()));
           Status status = RemoveHolders(transaction, keys.front(), indexes, boot_ids, peer);
-          if (keys.size() == 2 && transaction.GetValue(keys.front()).empty())
-            transaction.PutValue(keys.back(), "1");
+          if (group && keys.size() == 2 && transaction.GetValue(keys.front()).empty())
+            transaction.PutValue(keys.back(), EncodeReleasedGroup(*group));
           return status;
         }));
   }

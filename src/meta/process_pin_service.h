@@ -12,6 +12,12 @@ namespace tidepool {
 Task<Status> ScanPinGroups(Catalog& catalog, std::string_view dataset,
                            std::function<void(wire::PinGroupT)> visit);
 
+// Returns the value of GetReleasedGroupKey(group.id).
+std::string EncodeReleasedGroup(const wire::PinGroupT& group);
+// Erases the keys of the released groups whose versions `cache` shows to be collected, because no
+// session can register those again.
+Task<Status> EraseReleasedGroups(Catalog& catalog, const DatasetCache& cache);
+
 // Process pins. Creating one is conditional on the dataset's revision, so it is ordered with every
 // commit and deletion. See control/protocol.h for the operations.
 class ProcessPinService {

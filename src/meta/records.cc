@@ -36,6 +36,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, nam
                                                 abort_reason, owner, expected_version,
                                                 is_base_latest, has_random_token,
                                                 refused_request_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptRecord, draft, writer_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPinRecord, id, state, name, version, owner, created_at_ms,
                                    release_request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetentionRecord, sequence, retain_count, request_id, is_pending)
@@ -82,6 +83,7 @@ Result<Record> RecordCodec<Record>::Decode(std::string_view text) try {
 
 template struct RecordCodec<VersionRecord>;
 template struct RecordCodec<DraftRecord>;
+template struct RecordCodec<AttemptRecord>;
 template struct RecordCodec<NamedPinRecord>;
 template struct RecordCodec<RetentionRecord>;
 template struct RecordCodec<DatasetHead>;

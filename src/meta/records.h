@@ -101,6 +101,12 @@ struct DraftRecord {
   }
 };
 
+// What a repetition of a commit is compared with. It is only in the source: see attempt_records.h.
+struct AttemptRecord {
+  DraftRecord draft;
+  std::vector<uint64_t> writer_hashes;
+};
+
 enum class NamedPinState : uint8_t { kCreating, kActive, kReleasing, kReleased };
 
 struct NamedPinRecord {

@@ -20,12 +20,27 @@ def test_repeated_commit_returns_its_number(start_cluster):
     assert other_writer.commit(["0", "1"]).number == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the writers' records are erased")
 def test_repeated_publish_command_succeeds(start_cluster, tmp_path):
     cluster = start_cluster(host_count=0)
     command = ["publish", "model", write_tree(tmp_path, {"weights": b"1"}), "--draft=step"]
     command += ["--attempt=1", "--writer=0", "--commit-writers=0"]
-    cluster.run(*command, exit_code=None).check_returncode()
-    cluster.run("recover", exit_code=None).check_returncode()
+    cluster.run(*command)
+    cluster.run("recover")
+    cluster.publish("model", {"weights": b"2"})
+
+    assert cluster.run_json(*command)["version"] == 1
+    write_tree(tmp_path, {"weights": b"3"})
+    assert "already committed as model@1" in cluster.run(*command, exit_code=5).stderr
+    assert cluster.list_versions("model") == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its changes need the base")
+def test_repeated_publish_command_succeeds_without_its_base(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=0)
+    cluster.publish("model", {"config": b"0"})
+    command = ["publish", "model", write_tree(tmp_path, {"weights": b"1"}), "--draft=step"]
+    command += ["--base=latest", "--attempt=1", "--writer=0", "--commit-writers=0"]
+    for arguments in (command, ["delete", "model@1"], ["gc"]):
+        cluster.run(*arguments, exit_code=None).check_returncode()
 
     cluster.run(*command)
