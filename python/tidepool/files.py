@@ -135,9 +135,23 @@ class DiscardableFile(io.RawIOBase):
         self._is_opened_by_finalizer = is_in_finalizer()
         self._is_wrapper_finalized = False
         self._failures = FailureDetector()
+        self._last_queries: tuple[str, ...] = ()
+
+    def readable(self) -> bool:
+        self._last_queries = ("readable",)
+        return False
 
     def writable(self) -> bool:
+        self._last_queries = (*self._last_queries[-1:], "writable")
         return True
+
+    def seekable(self) -> bool:
+        """Return False, except to the constructor of `io.TextIOWrapper`, which never seeks.
+
+        That calls `tell` only on a seekable file, and otherwise misplaces the byte order mark.
+        """
+        last_queries, self._last_queries = self._last_queries, ()
+        return last_queries == ("readable", "writable")
 
     def discard(self) -> None:
         raise NotImplementedError

@@ -328,3 +328,18 @@ def test_remove(file_system, dataset, publish_objects, read_objects):
     file_system.rm(file_system.glob(f"{dataset}/*.tmp"))
     file_system.rm(f"{dataset}/b", recursive=True)
     assert read_objects(3) == {"b2": b""}
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+def test_text_has_one_byte_order_mark(file_system, dataset, read_objects, encoding):
+    url = f"tidepool://{dataset}"
+    for mode in "wa":
+        pd.DataFrame([mode]).to_csv(
+            f"{url}/pandas", mode=mode, encoding=encoding, header=False, index=False
+        )
+        with fsspec.open(f"{url}/url", mode, encoding=encoding) as file:
+            file.write(f"{mode}\n")
+        with file_system.open(f"{url}/instance", mode, encoding=encoding) as file:
+            file.write(f"{mode}\n")
+            assert not file.seekable()
+    assert read_objects() == dict.fromkeys(["pandas", "url", "instance"], "w\na\n".encode(encoding))
