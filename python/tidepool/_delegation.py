@@ -1,7 +1,7 @@
 """State that a caller passes on to the threads, pool tasks and coroutines that it starts.
 
 The standard library keeps no link from a task to its submitter, and has no hook at submission. The
-first file system instance or writable file therefore wraps its entry points.
+first file system instance or draft therefore wraps its entry points.
 journal/fsspec-delegation.md has the alternatives.
 """
 

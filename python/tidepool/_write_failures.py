@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import secrets
 import sys
 import threading
 import traceback
@@ -13,9 +14,10 @@ from types import FrameType
 
 from tidepool import _native
 from tidepool._call_stack import list_arguments, register_monitor
-from tidepool._delegation import DelegatedSet, install_thread_hooks
+from tidepool._delegation import DelegatedSet
 
 _CANCELLATION_ATTRIBUTE = "_tidepool_cancellation"
+_ID_ATTRIBUTE = "_tidepool_id"  # Of an exception. A reference would retain its traceback.
 _file_ids = itertools.count()
 _detectors: weakref.WeakValueDictionary[int, "FailureDetector"] = weakref.WeakValueDictionary()
 _exit_errors: list[SystemExit] = []
@@ -101,15 +103,26 @@ def _list_write_failures() -> list[_WriteFailure]:
 _write_failures = DelegatedSet(_list_write_failures)
 
 
+def _list_handled_ids() -> list[int]:
+    """Return the ids of the exceptions that the caller and its submitters are handling."""
+    ids = list(_handled_ids.get_items())
+    if (error := sys.exception()) is not None:
+        ids.append(vars(error).setdefault(_ID_ATTRIBUTE, secrets.randbits(63)))
+    return ids
+
+
+_handled_ids: DelegatedSet[int] = DelegatedSet(_list_handled_ids)
+
+
 class FailureDetector:
     """Tracks one file from its `open` until `stop_tracking`."""
 
     def __init__(self) -> None:
-        install_thread_hooks()
         _monitor_exit()
         self.file_id = next(_file_ids)
         self.has_writes = False
         self._exceptions_at_open = _list_exceptions()
+        self._submitter_exception_ids = _handled_ids.get_items()
         self._earlier_job_errors: list[BaseException] = []
         _detectors[self.file_id] = self
 
@@ -125,7 +138,12 @@ class FailureDetector:
     def select_exception(self, exceptions: list[BaseException]) -> BaseException | None:
         """Return an exception since the `open`, among `exceptions` or of the caller's submitter."""
         earlier_ids = set(map(id, self._exceptions_at_open))
-        errors = [error for error in exceptions if id(error) not in earlier_ids]
+        errors = [
+            error
+            for error in exceptions
+            if id(error) not in earlier_ids
+            and vars(error).get(_ID_ATTRIBUTE) not in self._submitter_exception_ids
+        ]
         ignored_ids = set(map(id, self._earlier_job_errors if self.has_writes else ()))
         errors += [
             item.error

@@ -112,3 +112,14 @@ with tidepool.publish(sys.argv[1]) as draft, ThreadPoolExecutor(1) as pool:
     environment = os.environ | cluster.environment
     subprocess.check_call([sys.executable, "-c", program, dataset], env=environment)
     assert cluster.run("cat", f"{dataset}/key").stdout == b"new"
+
+
+def test_handler_saves_a_file_through_a_pool(client, cluster, dataset):
+    with client.publish(dataset) as draft, ThreadPoolExecutor(1) as pool:
+        try:
+            raise EOFError
+        except EOFError:
+            file = pool.submit(draft.open, "key").result()
+            file.write(b"new")
+            pool.submit(file.close).result()
+    assert cluster.run("cat", f"{dataset}/key").stdout == b"new"

@@ -552,3 +552,22 @@ def test_wrapper_with_the_prefix_of_a_failed_job_is_discarded(file_system, path)
     wrapper.write(b"prefix")
     assert isinstance(submit_after_failed_job(wrapper.close), KeyError)
     assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("has_later_error", [False, True])
+def test_handler_saves_a_file_through_a_pool(file_system, path, has_later_error):
+    async def save_file():
+        file = await asyncio.to_thread(file_system.open, path, "wb")
+        try:
+            await asyncio.to_thread(file.write, b"new")
+            if has_later_error:
+                raise EOFError
+        finally:
+            await asyncio.to_thread(file.close)
+
+    try:
+        raise KeyError
+    except KeyError:
+        with pytest.raises(EOFError) if has_later_error else contextlib.nullcontext():
+            asyncio.run(save_file())
+    assert file_system.cat(path) == (b"old" if has_later_error else b"new")
