@@ -119,6 +119,8 @@ class Client {
                                            std::string_view name) const;
   // Declares a host lost: releases its process pins, and collection no longer waits for its report.
   [[nodiscard]] Status ReleaseHost(std::string_view host) const;
+  // Only ends that wait, and keeps the pins that the catalog lists. Gives kNotFound without a wait.
+  [[nodiscard]] Status ReleaseAwaitedHost(std::string_view host) const;
 
   // Publishes a new version with the objects of `version`, without copying their bytes.
   [[nodiscard]] Result<VersionInfo> RollBack(std::string_view dataset, uint64_t version) const;

@@ -54,7 +54,7 @@ std::string DescribeHeldVersions(const CollectionReport& report) {
     return std::format("\nKept {} for pins and open drafts; see 'tidepool pin list'", count);
   return std::format(
       "\nKept {}, waiting for {::?} to report their pins. If a host has no reader, run 'tidepool "
-      "pin release --host NAME'",
+      "pin release --awaited --host NAME'",
       count, report.awaited_hosts);
 }
 

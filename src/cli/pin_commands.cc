@@ -12,6 +12,7 @@ struct PinArguments {
   std::string name;
   std::string host;
   bool only_stale = false;
+  bool only_awaited = false;
 };
 
 Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
@@ -64,6 +65,12 @@ Status ListPins(const CommandContext& context, const PinArguments& arguments) {
 }
 
 Status ReleasePins(const CommandContext& context, const PinArguments& arguments) {
+  if (arguments.only_awaited) {
+    return context.client.ReleaseAwaitedHost(arguments.host).transform([&] {
+      PrintResult(context.is_json, {{"host", arguments.host}},
+                  "Collection no longer waits for " + arguments.host);
+    });
+  }
   if (!arguments.host.empty()) {
     return context.client.ReleaseHost(arguments.host).transform([&] {
       PrintResult(context.is_json, {{"host", arguments.host}},
@@ -115,12 +122,17 @@ void AddPinCommands(CLI::App& app) {
       release.add_option("DATASET", arguments->path, "The pinned DATASET[@VERSION]");
   release.add_option("NAME,--name", arguments->name, "The name that 'pin list' shows")
       ->needs(dataset);
+  CLI::Option* host =
+      release
+          .add_option(
+              "--host", arguments->host,
+              "Declare this host lost and release its stale pins (direct:HOSTNAME: all its pins)")
+          ->type_name("NAME")
+          ->excludes(dataset);
   release
-      .add_option(
-          "--host", arguments->host,
-          "Declare this host lost and release its stale pins (direct:HOSTNAME: all its pins)")
-      ->type_name("NAME")
-      ->excludes(dataset);
+      .add_flag("--awaited", arguments->only_awaited,
+                "Only end the wait for the host's report, and keep its listed pins")
+      ->needs(host);
   pin.group(kVersionGroup);  // Set last, because subcommands inherit it.
 }
 

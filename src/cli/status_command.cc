@@ -33,7 +33,7 @@ void PrintStatus(const ClusterStatus& status) {
   if (!status.awaited_hosts.empty()) {
     PrintLine(
         "Awaited:  {::?}\n          Collection waits for their pins; see 'tidepool pin release "
-        "--host'",
+        "--awaited --host'",
         status.awaited_hosts);
   }
   for (const NodeInfo& node : status.nodes) {

@@ -112,7 +112,11 @@ Result<PinInfo> Client::ReleasePin(std::string_view dataset, uint64_t version,
 }
 
 Status Client::ReleaseHost(std::string_view host) const {
-  return CallMeta(*impl_, &MetaClient::ReleaseHost, host);
+  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/false);
+}
+
+Status Client::ReleaseAwaitedHost(std::string_view host) const {
+  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/true);
 }
 
 Status Client::DeleteVersion(std::string_view dataset, uint64_t version) const {

@@ -612,13 +612,15 @@ Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
   co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
 }
 
-Task<Status> MetaClient::ReleaseHost(std::string host) {
+Task<Status> MetaClient::ReleaseHost(std::string host, bool only_if_awaited) {
   // Decided here, so that the retry of a request for an awaited host cannot release its pins.
   const Result<ClusterStatus> status = co_await GetClusterStatus();
   if (!status) co_return std::unexpected(status.error());
   if (status->needs_recovery)
     co_return MakeError(ErrorCode::kUnavailable, "run `tidepool recover` first");
   const bool is_awaited = std::ranges::contains(status->awaited_hosts, host);
+  if (only_if_awaited && !is_awaited)
+    co_return MakeError(ErrorCode::kNotFound, "host {:?} is not awaited", host);
   Result<wire::HostRequestT> request =
       co_await service_->Call(kPrepareHostRelease, {.host = host, .is_awaited = is_awaited});
   if (!request) co_return std::unexpected(request.error());

@@ -127,8 +127,8 @@ class MetaClient {
   Task<Result<RecoveryReport>> Recover(bool accepts_loss = false);
   // If `host` is in ClusterStatus::awaited_hosts, removes it from there and keeps the pins that
   // its live processes have registered again. Otherwise releases the process pins of `host`,
-  // except those that its running node observes.
-  Task<Status> ReleaseHost(std::string host);
+  // except those that its running node observes, or fails with kNotFound if `only_if_awaited`.
+  Task<Status> ReleaseHost(std::string host, bool only_if_awaited = false);
   // Every metadata node receives every heartbeat, so one reply is complete.
   Task<Result<ClusterStatus>> GetClusterStatus();
 

@@ -1,6 +1,7 @@
 // The layout of the catalog.
 #pragma once
 
+#include <cstdint>
 #include <format>
 #include <string>
 #include <string_view>
@@ -32,6 +33,12 @@ inline std::string GetRefusalKey(std::string_view refusal_id = {}) {
 // Marks a pin group that an operator has released, so that its session cannot register it again.
 inline std::string GetReleasedGroupKey(std::string_view group_id = {}) {
   return std::format("tidepool/released-pins/{}", group_id);
+}
+
+// Rewritten by each release of a direct pin whose group id has the hash `group_hash`. The creation
+// of such a pin is conditional on it, so a duplicate that a paused etcd member holds then fails.
+inline std::string GetReleaseFenceKey(uint64_t group_hash) {
+  return std::format("tidepool/release-fences/{:03x}", group_hash % 4096);
 }
 
 // See SessionFreezer::SaveAwaitedSessions. A recovery keeps these keys.

@@ -73,6 +73,7 @@ Task<Status> MemoryCatalog::TransmitMessage(double loss_probability) {
 Task<Result<CatalogReply>> MemoryCatalog::Execute(CatalogTransaction transaction) {
   Status status = co_await TransmitMessage(server_.request_loss_probability);
   if (!status) co_return std::unexpected(status.error());
+  if (server_.received_transactions) server_.received_transactions->push_back(transaction);
   const bool is_stale = server_.stale_data && transaction.IsReadOnly();
   Result<CatalogReply> reply = (is_stale ? *server_.stale_data : server_.data).Apply(transaction);
   if (is_stale) server_.stale_data.reset();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "io/runtime.h"
 #include "meta/catalog.h"
@@ -47,6 +48,8 @@ struct MemoryCatalogServer {
   CatalogUsage usage;
   // Answers the next read-only transaction, as a member may after a pause.
   std::optional<CatalogData> stale_data;
+  // If set, it receives each transaction, which a paused member could apply again later.
+  std::optional<std::vector<CatalogTransaction>> received_transactions;
   // Requests and replies are each delayed by a uniformly distributed time up to this.
   Duration max_delay = 1ms;
   double request_loss_probability = 0;

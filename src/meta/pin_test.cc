@@ -214,6 +214,17 @@ TEST_F(PinTest, KeysOfReleasedPinsAreErasedAfterTheirVersionIsCollected) {
   EXPECT_EQ(count_keys(), 0);
 }
 
+TEST_F(PinTest, DelayedTransactionDoesNotRecreateADirectPin) {
+  std::vector<CatalogTransaction>& transactions = etcd.received_transactions.emplace();
+  const ReadPlan plan = Require(client.Open({kDataset}));
+  const std::vector<CatalogTransaction> duplicates = transactions;
+  Require(client.Close(kDataset, plan.pin));
+  Run(client.EndSession());
+  for (const CatalogTransaction& duplicate : duplicates)
+    ASSERT_THAT(etcd.data.Apply(duplicate), IsOk());
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
 TEST_F(PinTest, OnlyASessionWithoutPinsEnds) {
   MetaClient& holder = AddClient(simulator.AddMachine("holder"), {.metadata = addresses});
   Require(holder.Open({kDataset}));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/base64.h"
+#include "base/checksum.h"
 #include "control/protocol.h"
 #include "meta/named_pin_service.h"
 #include "meta/used_numbers.h"
@@ -14,6 +15,10 @@ namespace {
 
 Result<wire::PinGroupT> DecodeGroup(const std::string& value) {
   return Deserialize<wire::PinGroupT>(AsBytes(value));
+}
+
+std::string GetFenceOfGroup(std::string_view group_id) {
+  return GetReleaseFenceKey(ComputeHash64(AsBytes(group_id)));
 }
 
 // Only a node may name the owners of pins, which it has authenticated itself.
@@ -220,14 +225,15 @@ Task<Result<bool>> ProcessPinService::MayHaveLostParent(const wire::PinGroupT& r
 Task<Result<wire::VersionT>> ProcessPinService::PinVersion(const wire::PinGroupT& group,
                                                            bool has_lost_parent) {
   std::vector<std::string> keys = {GetPinGroupKey(group.dataset, group.id)};
-  if (const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin)) {
-    keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
-  }
+  const std::optional<ProcessPinName> parent = ParseProcessPinName(group.parent_pin);
+  if (parent) keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
+  // A node removes the duplicates of its own groups.
+  if (group.is_direct) keys.push_back(GetFenceOfGroup(group.id));
   const auto create_pins =
       std::bind_back(CreatePins, std::cref(group), has_lost_parent, std::cref(context_));
   Task<Result<wire::VersionT>> update =
-      keys.size() == 1 ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
-                       : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
+      !parent ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
+              : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
   co_return co_await update;
 }
 
@@ -249,17 +255,19 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
   for (const auto& [id, indexes] : indexes_by_group_id) {
     std::vector keys = {GetPinGroupKey(request.dataset, id)};
     // A full catalog accepts only deletions.
-    if (request.is_forced && !context_.space.usage().has_alarm)
-      keys.push_back(GetReleasedGroupKey(id));
+    const bool accepts_puts = !context_.space.usage().has_alarm;
+    if (request.is_forced && accepts_puts) keys.push_back(GetReleasedGroupKey(id));
     releases.push_back(context_.datasets.UpdateKeys(
         request.dataset, keys,
-        [keys, indexes, boot_ids = request.boot_ids,
+        [keys, indexes, accepts_puts, boot_ids = request.boot_ids,
          &peer](DatasetTransaction& transaction) -> Status {
           if (transaction.GetValue(keys.front()).empty()) return {};
           const Result<wire::PinGroupT> group = DecodeGroup(transaction.GetValue(keys.front()));
           Status status = RemoveHolders(transaction, keys.front(), indexes, boot_ids, peer);
-          if (group && keys.size() == 2 && transaction.GetValue(keys.front()).empty())
-            transaction.PutValue(keys.back(), EncodeReleasedGroup(*group));
+          if (!group || !transaction.GetValue(keys.front()).empty()) return status;
+          if (keys.size() == 2) transaction.PutValue(keys.back(), EncodeReleasedGroup(*group));
+          if (group->is_direct && accepts_puts)
+            transaction.PutValue(GetFenceOfGroup(group->id), "1");
           return status;
         }));
   }
@@ -303,8 +311,9 @@ Task<Status> ProcessPinService::RestoreGroup(const wire::PinGroupT& group,
       PutGroup(transaction, group, **version);
     return {};
   };
-  const Status status =
-      co_await context_.datasets.UpdateKeys(group.dataset, {key, release_key}, restore_pins);
+  std::vector keys = {key, release_key};
+  if (group.is_direct) keys.push_back(GetFenceOfGroup(group.id));
+  const Status status = co_await context_.datasets.UpdateKeys(group.dataset, keys, restore_pins);
   // Other clients may only read, so their word does not change a dataset.
   if (!status || !peer.roles.Contains(Role::kNode) ||
       group.version <= context_.cache.GetState(group.dataset)->head.last_version) {

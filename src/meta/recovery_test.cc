@@ -68,7 +68,7 @@ TEST_F(RecoveryTest, HolderThatOnlyACorruptRosterListsKeepsItsVersion) {
     EXPECT_THAT(Collect().awaited_hosts, ElementsAre("unknown-holders"));
     EXPECT_TRUE(IsIntact(plan.manifest_root));
   }
-  Require(client.ReleaseHost("unknown-holders"));
+  Require(client.ReleaseHost("unknown-holders", /*only_if_awaited=*/true));
   EXPECT_EQ(Collect().version_count, 2);
 }
 

@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 
+import tidepool
 from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, send_http_request, wait_until
 from tests.support.etcd import find_leader, get_member_status, get_revision, run_etcdctl
 
@@ -198,6 +199,17 @@ def test_election_awaits_a_host_that_has_just_stopped(start_cluster):
     assert cluster.run_json("status", exit_code=None)["awaited_hosts"] == [node.name]
     node.start()
     wait_until(lambda: cluster.run_json("gc")["version_count"] == 1)
+
+
+def test_release_of_an_awaited_host_spares_a_reader_that_has_reported(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.publish("tokens", {"key": b"value"})
+    client = tidepool.Client(cluster.client_config)
+    with client.open("tokens"):
+        (pin,) = client.list_pins("tokens")
+        host = pin.holder.split()[0]
+        cluster.run("pin", "release", "--awaited", "--host", host, exit_code=3)
+        assert client.list_pins("tokens") != []
 
 
 def test_finished_read_without_a_node_does_not_block_collection_after_a_restart(start_cluster):
