@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import pickle
 import subprocess
 import sys
@@ -209,11 +210,15 @@ def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
         return file_system if is_instance_shared else fsspec.filesystem("tidepool")
 
     def increment_counter(_):
-        while True:
-            with contextlib.suppress(tidepool.ConflictError):
-                value = int(get_file_system().cat(path))
+        for attempt in itertools.count():
+            value = int(get_file_system().cat(path))
+            if attempt == 0:
+                barrier.wait()
+            # The service would detect overlapping writes by itself.
+            with contextlib.suppress(tidepool.ConflictError), write_lock:
                 return get_file_system().pipe(path, b"%d" % (value + 1))
 
+    barrier, write_lock = threading.Barrier(4, timeout=120), threading.Lock()
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(increment_counter, range(20)))
     assert file_system.cat(path) == b"20"
