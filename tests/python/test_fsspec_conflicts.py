@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import pickle
 import subprocess
 import sys
@@ -210,13 +209,14 @@ def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
         return file_system if is_instance_shared else fsspec.filesystem("tidepool")
 
     def increment_counter(_):
-        for attempt in itertools.count():
+        for attempt in range(1000):
             value = int(get_file_system().cat(path))
             if attempt == 0:
                 barrier.wait()
             # The service would detect overlapping writes by itself.
             with contextlib.suppress(tidepool.ConflictError), write_lock:
-                return get_file_system().pipe(path, b"%d" % (value + 1))
+                get_file_system().pipe(path, b"%d" % (value + 1))
+                break
 
     barrier, write_lock = threading.Barrier(4, timeout=120), threading.Lock()
     with ThreadPoolExecutor(4) as pool:
@@ -372,11 +372,12 @@ def test_tasks_lose_no_increment(file_system, dataset):
     file_system.pipe(path, b"0")
 
     async def increment_counter():
-        while True:
+        for _ in range(1000):
             with contextlib.suppress(tidepool.ConflictError):
                 value = int(file_system.cat(path))
                 await asyncio.sleep(0)
-                return file_system.pipe(path, b"%d" % (value + 1))
+                file_system.pipe(path, b"%d" % (value + 1))
+                break
 
     async def run_tasks():
         await asyncio.gather(*(increment_counter() for _ in range(4)))

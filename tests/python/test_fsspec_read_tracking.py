@@ -297,9 +297,10 @@ def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction)
         array[0] = array[0] + 1
 
     def retry_conflicts(function):
-        while True:
+        for _ in range(1000):
             with contextlib.suppress(ConflictError):
-                return function()
+                function()
+                break
 
     with file_system.transaction if is_in_transaction else contextlib.nullcontext():
         array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
@@ -464,6 +465,54 @@ def test_repeated_read_in_a_draft_hides_no_change(
             file_system.rm(path)
             write_url(path, b"old concurrent derived")
     assert read_url(f"{url}/a") == b"old concurrent derived"
+
+
+@pytest.mark.parametrize("first_version", ["", "@1"])
+@pytest.mark.parametrize("is_read_by_url_too", [False, True])
+def test_read_before_the_first_change_of_a_transaction_is_kept(
+    file_system, url, first_version, is_read_by_url_too
+):
+    with file_system.transaction:
+        content = file_system.cat(f"{url}{first_version}/a")
+        run_in_new_thread(file_system.pipe, f"{url}/a", b"concurrent")
+        if is_read_by_url_too:
+            read_url(f"{url}/a")
+        file_system.cat(f"{url}/a")
+        with pytest.raises(ConflictError, match="between two reads"):
+            file_system.pipe(f"{url}/a", content + b" stale")
+        file_system.pipe(f"{url}/a", file_system.cat(f"{url}/a") + b" derived")
+    assert read_url(f"{url}/a") == b"concurrent derived"
+
+
+def test_loop_around_a_draft_with_two_reads_ends(client, dataset, url):
+    def update_file(instance):
+        with client.publish(dataset, draft="next", base="latest"):
+            read_url(path := f"{url}@next/a")
+            run_in_new_thread(write_url, path, b" worker", "ab")
+            content = instance.cat(path) if instance else read_url(path)
+            (instance.pipe if instance else write_url)(path, content + b" main")
+
+    for _ in range(2):
+        for error_type in (ConflictError, InvalidArgumentError):
+            with pytest.raises(error_type, match="use one new instance"):
+                update_file(None)
+        update_file(fsspec.filesystem("tidepool"))
+    assert read_url(f"{url}/a") == b"old" + b" worker main" * 2
+
+
+def test_first_refusal_of_each_queued_writer_is_a_conflict(url):
+    read_url(f"{url}/a")
+    has_written = threading.Event()
+
+    def write_state():
+        assert has_written.wait(TIMEOUT_SECONDS)
+        write_url(f"{url}/a", b"stale")
+
+    with ThreadPoolExecutor(4) as pool:
+        futures = [pool.submit(write_state) for _ in range(3)]
+        pool.submit(write_url, f"{url}/a", b"first").exception()
+        has_written.set()
+    assert [type(future.exception()) for future in futures] == [ConflictError] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal two phases of a job")

@@ -10,13 +10,20 @@ from weakref import WeakKeyDictionary
 
 from tidepool._delegation import sequence_numbers
 from tidepool.draft import Draft
-from tidepool.errors import AlreadyExistsError, ConflictError, NotFoundError, TidepoolError
+from tidepool.errors import (
+    AlreadyExistsError,
+    ConflictError,
+    InvalidArgumentError,
+    NotFoundError,
+    TidepoolError,
+)
 from tidepool.fsspec._caller import Caller, get_sequential_caller
 from tidepool.fsspec._distributed_checkpoint import is_shard
 from tidepool.fsspec._read_set import (
     UNREAD,
     ChangeMode,
     FileAccess,
+    FileId,
     LastReads,
     cache_past_fingerprints,
     get_fingerprint,
@@ -41,6 +48,9 @@ type DirectorySet = set[tuple[Path, Location]]  # With the client's resolved con
 created_directories: DirectorySet = set()
 
 _ASSIGNED = -1  # The caller has written a zarr chunk, of which it keeps no copy.
+
+# By file, the start number of the first uncommitted draft that `_FirstReads` has refused.
+_refusing_drafts: dict[FileId, int] = {}
 
 _write_counter = itertools.count(1)
 _write_stamps: dict[str, int] = {}
@@ -70,6 +80,7 @@ def record_commit(draft: Draft, accesses: Iterable[FileAccess]) -> Iterator[None
         record_conflict(draft.dataset, callers)
         raise
     for access, fingerprint in written.items():
+        _refusing_drafts.pop(access.file_id, None)
         # Opening a shard has only counted as a read, to protect it from PyTorch's cleanup.
         access.add_write(UNREAD if is_shard(access.file_id[2]) else fingerprint)
     if draft.published:
@@ -88,16 +99,18 @@ class _FirstReads:
         # `InstanceReads.id`. The total is under None.
         self._reads: dict[tuple[int, str], dict[int | None, tuple[int, int]]] = {}
 
-    def add_read(self, access: FileAccess, change_count: int, *, has_earlier_read: bool) -> None:
-        """`has_earlier_read` means that the caller has read the file before the draft."""
+    def add_read(self, access: FileAccess, change_count: int, *, is_first_access: bool) -> None:
+        """`is_first_access` means that the caller has not read or written the draft's file."""
         _, dataset, key = access.file_id
         reads = self._reads.setdefault((access.process_caller.id, key), {})
-        if has_earlier_read:
+        has_instance_read, has_earlier_read = access.has_earlier_reads()
+        if is_first_access and has_earlier_read:
             reads[None] = 0, self._start_number
         if None in reads and reads[None][1] < access.process_caller.last_conflicts.get(dataset, 0):
             reads.clear()
-        for scope in (None, access.instance.id):
-            reads.setdefault(scope, (change_count, next(sequence_numbers)))
+        read = change_count, next(sequence_numbers)
+        first_read = reads.setdefault(None, read)
+        reads.setdefault(access.instance.id, first_read if has_instance_read else read)
 
     def add_write(self, access: FileAccess) -> None:
         self._reads.pop((access.process_caller.id, access.file_id[2]), None)
@@ -105,6 +118,17 @@ class _FirstReads:
     def is_current(self, access: FileAccess, change_count: int) -> bool:
         reads = self._reads.get((access.process_caller.id, access.file_id[2]))
         return not reads or reads.get(access.instance.id, reads[None])[0] == change_count
+
+    def create_error(self, access: FileAccess) -> TidepoolError:
+        """A new draft repeats the other thread's change, so a loop around it would never end."""
+        start_number = _refusing_drafts.setdefault(access.file_id, self._start_number)
+        error_type = ConflictError if start_number == self._start_number else InvalidArgumentError
+        return error_type(
+            f"another thread or task has changed {access.file_id[2]!r} in this draft or "
+            "transaction between two reads, and the new content could derive from the first: read "
+            "it again and repeat the change inside this draft or transaction, or use one new "
+            "instance of the file system for the last read and the write"
+        )
 
 
 class DraftState:
@@ -156,10 +180,9 @@ class DraftState:
         fingerprint = get_fingerprint(preview, access.file_id[2]) if change_count else UNREAD
         with self._read_lock:
             if not access.zarr_call:
-                has_earlier_read = (
-                    not self._last_reads.list_states(access) and access.has_own_read()
-                )
-                self._first_reads.add_read(access, change_count, has_earlier_read=has_earlier_read)
+                is_writer = (access.process_caller.id, access.file_id[2]) in self._writers
+                is_first_access = not (is_writer or self._last_reads.list_states(access))
+                self._first_reads.add_read(access, change_count, is_first_access=is_first_access)
             self._last_reads.add_read(access, change_count + 1)
             key = access.file_id[2]
             self._lookups.pop((access.process_caller.id, key), None)
@@ -179,9 +202,6 @@ class DraftState:
         """Refuse to replace a change that another caller has made since the read by `access`."""
         with self._read_lock:
             is_stale = not self._is_read_current(access) or self._is_stale_hand_off(access)
-            if mode == "derived":  # A removal stores no value from an earlier read.
-                change_count = self.change_counts.get(access.file_id[2], 0)
-                is_stale |= not self._first_reads.is_current(access, change_count)
             if access.zarr_call:  # The reads of a failed assignment must not fail the next one.
                 self._last_reads.replace_reads(access, _ASSIGNED)
             if is_stale:
@@ -191,6 +211,11 @@ class DraftState:
                     "transaction since it was read: read it again in the thread or task that "
                     "writes it, and repeat the change"
                 )
+            change_count = self.change_counts.get(access.file_id[2], 0)
+            # A removal stores no value from an earlier read.
+            if mode == "derived" and not self._first_reads.is_current(access, change_count):
+                record_conflict(access.file_id[1], access.callers)
+                raise self._first_reads.create_error(access)
 
     def _is_read_current(self, access: FileAccess) -> bool:
         if not (change_count := self.change_counts.get(access.file_id[2])):

@@ -134,11 +134,11 @@ def record_conflict(dataset: str, callers: set[Caller]) -> None:
             caller.last_conflicts[dataset] = number
 
 
-def _is_retry(caller: Caller, dataset: str, read_number: int) -> bool:
-    """Return whether `caller` has had a conflict since `read_number`, or has started after one."""
-    if read_number < caller.last_conflicts.get(dataset, 0):
+def _is_retry(caller: Caller, dataset: str, event_number: int) -> bool:
+    """Return whether `caller` has had a conflict since `event_number`, or has started after one."""
+    if event_number < caller.last_conflicts.get(dataset, 0):
         return True
-    conflicts = [number for number in _recent_conflicts[dataset] if number > read_number]
+    conflicts = [number for number in _recent_conflicts[dataset] if number > event_number]
     return bool(conflicts) and conflicts[0] < get_start_number(caller)
 
 
@@ -246,7 +246,7 @@ class _ReadSet:
     def __init__(self) -> None:
         self.totals = _RecordTable()
         self._callers: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
-        self._refused_files: set[FileId] = set()
+        self._refused_files: dict[FileId, int] = {}  # The sequence number of the first refusal.
         self.numbered_totals = _RecordTable()  # Each record is a `_NumberedRead`.
         self._numbered_reads: WeakKeyDictionary[Caller, _RecordTable] = WeakKeyDictionary()
 
@@ -352,8 +352,9 @@ class _ReadSet:
             and (mode == "indirect" or self._allows_writer(total, caller))
         ):
             # A loop that retries each conflict would never end.
-            error_type = InvalidArgumentError if file_id in self._refused_files else ConflictError
-            self._refused_files.add(file_id)
+            refusal_number = self._refused_files.setdefault(file_id, next(sequence_numbers))
+            is_repeated = _is_retry(caller, dataset, refusal_number)
+            error_type = InvalidArgumentError if is_repeated else ConflictError
             raise error_type(
                 f"{key!r} of dataset {dataset!r} has changed since another thread or task read "
                 "it: read it again in the thread or task that writes it, or use a new instance "
@@ -362,7 +363,7 @@ class _ReadSet:
 
     def add_write(self, caller: Caller, file_id: FileId, fingerprint: int) -> None:
         """Replace a read by its modification, from which zarr, for one, derives the next."""
-        self._refused_files.discard(file_id)
+        self._refused_files.pop(file_id, None)
         self._end_numbered_reads(caller, file_id, math.inf)
         written = _Record(fingerprint, next(sequence_numbers))
         for records in (self.get_records(caller), self.totals):
@@ -557,6 +558,21 @@ class FileAccess(NamedTuple):
                 return bool(self.instance.chunk_reads.list_states(self))
             record = _process_reads.get_records(self.process_caller)[self.file_id]
             return record.reader != _NO_CALLER and record.fingerprint != _NOT_FOUND
+
+    def has_earlier_reads(self) -> tuple[bool, bool]:
+        """Return whether the caller has an unended read through this instance, and through any."""
+        with _lock:
+            instance_result, process_result = (
+                any(
+                    record.reader != _NO_CALLER and record.fingerprint != _NOT_FOUND
+                    for record in (
+                        read_set.get_records(caller)[self.file_id],
+                        read_set.get_numbered_tables(caller)[0][self.file_id],
+                    )
+                )
+                for read_set, caller in self._list_read_sets()
+            )
+        return instance_result, process_result
 
     def has_own_expectation(self) -> bool:
         """Return whether the caller has read the file by number, or has not found it."""
