@@ -25,10 +25,11 @@ _exit_errors: list[SystemExit] = []
 
 def _record_exit(error: SystemExit) -> None:
     """Store `error` if it ends the program with a nonzero status."""
-    thread = threading.current_thread()
-    is_main_program = thread is threading.main_thread() and thread.is_alive()
+    thread, frame = threading.current_thread(), sys._getframe(1)
+    # A worker of `multiprocessing` stops its main thread before it exits. A handler is no module.
+    is_program = thread.is_alive() or frame.f_code.co_name == "<module>"
     is_failure = error.code is not None and (not isinstance(error.code, int) or error.code != 0)
-    if is_failure and is_main_program and sys._getframe(1).f_back is None:
+    if is_failure and is_program and thread is threading.main_thread() and frame.f_back is None:
         _exit_errors.append(SystemExit(error.code))  # A traceback would retain local variables.
 
 
@@ -67,7 +68,8 @@ def _list_exceptions() -> list[BaseException]:
     if is_exit_handler and not hasattr(sys, "ps1"):  # An interactive session survives exceptions.
         candidates += [getattr(sys, "last_exc", None), *_exit_errors[:1]]
     for frame, _ in traceback.walk_stack(sys._getframe(1)):
-        if frame.f_code.co_name in ("__exit__", "__aexit__"):
+        # The outermost frame can be that of `sys.excepthook`.
+        if frame.f_code.co_name in ("__exit__", "__aexit__") or frame.f_back is None:
             candidates += list_arguments(frame)
         candidates.append(_find_callback_error(frame))
     return [item for item in candidates if isinstance(item, BaseException)]

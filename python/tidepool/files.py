@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import io
 import sys
@@ -18,7 +19,7 @@ from tidepool._finalizers import (
     monitor_garbage_collection,
 )
 from tidepool._write_failures import FailureDetector
-from tidepool.errors import InvalidArgumentError
+from tidepool.errors import InvalidArgumentError, TidepoolError
 
 if TYPE_CHECKING:
     from tidepool.version import Version
@@ -71,6 +72,12 @@ class _RawObjectReader(io.RawIOBase):
             del self._version  # A closed file does not keep the pin alive.
         super().close()
 
+    def __repr__(self) -> str:
+        if not self.closed:
+            with contextlib.suppress(TidepoolError):
+                return f"{self._key!r} checksum={self._version.stat(self._key).checksum:016x}"
+        return f"{self._key!r} at {id(self):#x}"
+
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         _require_open(self)
         return _RawObjectReader, (self._version, self._key, self._size)
@@ -117,6 +124,10 @@ class ObjectReader(io.BufferedReader):
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         # `copy.copy` does not copy the arguments, and two buffers cannot share a raw position.
         return ObjectReader, (copy.copy(self.raw), self.size), self.tell()
+
+    def __repr__(self) -> str:
+        # fsspec derives the `ukey` of an archive's members from this text.
+        return f"<tidepool.ObjectReader {self.raw!r}>"
 
     def __setstate__(self, position: int) -> None:
         self.seek(position)

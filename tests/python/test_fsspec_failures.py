@@ -99,6 +99,7 @@ def test_crash_discards_a_native_stream(file_system, path):
         ("sys.exit(1)", b"old"),
         ("raise SystemExit('message')", b"old"),
         ("signal.signal(15, lambda *_: sys.exit(143)); signal.raise_signal(15)", b"old"),
+        ("sys.excepthook = lambda *_: file.close(); raise KeyError", b"old"),
         ("sys.exit(0)", b"new"),
         ("sys.exit()", b"new"),
         ("with contextlib.suppress(SystemExit): exec('sys.exit(1)')", b"new"),
@@ -115,6 +116,22 @@ def test_exit_handler_commits_only_without_a_crash(file_system, path, statement,
         "file.write(b'new')\n"
     )
     subprocess.run([sys.executable, "-c", program + statement, path])
+    assert file_system.cat(path) == expected
+
+
+@pytest.mark.parametrize(("statement", "expected"), [("raise KeyError", b"old"), ("pass", b"new")])
+def test_exit_handler_of_a_worker_commits_only_without_a_crash(
+    file_system, path, statement, expected
+):
+    program = (
+        "import atexit, fsspec\n"
+        f"file = fsspec.filesystem('tidepool').open({path!r}, 'wb')\n"
+        "atexit.register(file.close)\n"
+        "file.write(b'new')\n"
+    )
+    context = multiprocessing.get_context("spawn")
+    (worker := context.Process(target=exec, args=(program + statement, {}))).start()
+    worker.join()
     assert file_system.cat(path) == expected
 
 

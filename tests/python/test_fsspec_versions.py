@@ -331,16 +331,55 @@ def test_same_names_keeps_the_files_of_a_version_together(dataset, publish_objec
     assert shape_paths[0].samefile(shape_paths[1])
 
 
-def test_same_names_distinguishes_numbers_and_directories(dataset, publish_objects, tmp_path):
-    expected = {}
-    for number in (1, 2):
-        objects = {f"{name}/key": f"{name}{number}".encode() for name in "ab"}
-        publish_objects(objects)
-        expected |= {f"{dataset}@{number}/{key}": content for key, content in objects.items()}
+def test_same_names_distinguishes_directories(dataset, publish_objects, tmp_path):
+    publish_objects({"a/key": b"a", "b/key": b"b"})
     cache = fsspec.filesystem(
         "simplecache", target_protocol="tidepool", cache_storage=str(tmp_path), same_names=True
     )
-    assert cache.cat(list(expected)) == expected
+    assert list(cache.cat(f"{dataset}/*/key").values()) == [b"a", b"b"]
+    for path in (f"{dataset}/a", f"{dataset}@1/a"):
+        with pytest.raises(IsADirectoryError):
+            cache.open(path)
+
+
+def test_same_names_with_a_number_stores_only_the_plain_name(
+    client, dataset, publish_objects, tmp_path
+):
+    url = f"simplecache::tidepool://{dataset}"
+    options = {"cache_storage": str(tmp_path), "same_names": True, "skip_instance_cache": True}
+    publish_objects({"a/key": b"old"}).close()
+    assert fsspec.open_local(f"{url}@1/a/key", simplecache=options) == str(tmp_path / "key")
+    assert list(tmp_path.iterdir()) == [tmp_path / "key"]
+    publish_objects({"a/key": b"new"})
+    assert read_url(f"{url}/a/key", simplecache=options) == b"new"
+    client.delete_version(f"{dataset}@1")
+    gc.collect()
+    assert read_url(f"{url}@1/a/key", simplecache=options) == b"old"
+    with pytest.raises(FileNotFoundError):
+        read_url(f"{url}@3/a/key", simplecache=options)
+
+
+@pytest.mark.parametrize("layer", ["simplecache", "filecache"])
+def test_same_names_refuses_a_second_content(dataset, publish_objects, tmp_path, layer):
+    options = {layer: {"cache_storage": str(tmp_path), "same_names": True}}
+    for content in (b"old", b"old", b"new"):
+        publish_objects({"a": content})
+    urls = [f"{layer}::tidepool://{dataset}@{number}/a" for number in (1, 2, 3)]
+    assert [read_url(url, **options) for url in urls[:2]] == [b"old"] * 2
+    with pytest.raises(tidepool.InvalidArgumentError, match="another cache_storage"):
+        read_url(urls[2], **options)
+    assert read_url(urls[0], **options) == b"old"
+
+
+def test_same_names_checks_a_copy_of_unknown_origin(dataset, publish_objects, tmp_path):
+    publish_objects({"a": b"new", "b": b"new"})
+    (tmp_path / "a").write_bytes(b"new")
+    (tmp_path / "b").write_bytes(b"old")
+    url = f"simplecache::tidepool://{dataset}@1"
+    options = {"cache_storage": [str(tmp_path), str(tmp_path / "last")], "same_names": True}
+    assert fsspec.open_local(f"{url}/a", simplecache=options) == str(tmp_path / "a")
+    with pytest.raises(tidepool.InvalidArgumentError, match="another cache_storage"):
+        read_url(f"{url}/b", simplecache=options)
 
 
 def test_refused_write_does_not_change_a_named_copy(dataset, publish_objects, tmp_path):
@@ -379,12 +418,13 @@ def test_first_call_of_a_simple_cache_detects_changes(dataset, publish_objects, 
         assert subprocess.check_output(command) == content
 
 
-def test_failed_decompression_leaves_no_copy(dataset, publish_objects, tmp_path):
+@pytest.mark.parametrize("layer", ["simplecache", "filecache"])
+def test_failed_decompression_leaves_no_copy(dataset, publish_objects, tmp_path, layer):
     publish_objects({"a.gz": gzip.compress(bytes(12 << 20))[:-100]})
     options = {"cache_storage": str(tmp_path), "compression": "gzip"}
     for _ in range(2):
         with pytest.raises(EOFError):
-            read_url(f"simplecache::tidepool://{dataset}@1/a.gz", simplecache=options)
+            read_url(f"{layer}::tidepool://{dataset}@1/a.gz", **{layer: options})
 
 
 def test_file_cache_opens_several_files_of_the_newest_version(dataset, publish_objects, tmp_path):
@@ -447,24 +487,28 @@ def create_archive(content):
     [
         "zip://member::simplecache::tidepool://{}/a.zip",
         "simplecache::zip://member::tidepool://{}@{}/a.zip",
+        "simplecache::dir://member::tidepool://{}@{}",
+        "filecache::zip://member::tidepool://{}/a.zip",
     ],
 )
-def test_simple_cache_detects_a_changed_archive(dataset, publish_objects, template):
+def test_cache_detects_a_changed_archive(dataset, publish_objects, tmp_path, template):
+    options = {"cache_storage": str(tmp_path), "check_files": True}
+    layer = "filecache" if "filecache" in template else "simplecache"
     for number, content in enumerate([b"old", b"new"], start=1):
-        publish_objects({"a.zip": create_archive(content)})
-        assert read_url(template.format(dataset, number)) == content
+        publish_objects({"a.zip": create_archive(content), "member": content})
+        assert read_url(template.format(dataset, number), **{layer: options}) == content
 
 
-@pytest.mark.parametrize(("suffix", "is_shared"), [("", False), ("", True), ("@1", True)])
+@pytest.mark.parametrize(("suffix", "same_names"), [("", False), ("@1", True)])
 @pytest.mark.parametrize(
     "template", ["zip://member::tidepool://{}/a.zip", "dir://member::tidepool://{}"]
 )
 def test_simple_cache_above_another_layer_is_refused(
-    dataset, publish_objects, tmp_path, template, suffix, is_shared
+    dataset, publish_objects, tmp_path, template, suffix, same_names
 ):
     publish_objects({"a.zip": create_archive(b"old"), "member": b"old"})
     url, options = template.format(dataset + suffix), {"cache_storage": str(tmp_path)}
     assert read_url(url) == b"old"
     with pytest.raises(tidepool.InvalidArgumentError, match="directly before"):
-        read_url(f"simplecache::{url}", simplecache=options if is_shared else {})
+        read_url(f"simplecache::{url}", simplecache=options | {"same_names": same_names})
     assert not list(tmp_path.iterdir())

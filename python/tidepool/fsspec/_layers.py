@@ -3,11 +3,22 @@
 import copy
 import copyreg
 import functools
+from pathlib import Path
 from typing import Any
 
 import fsspec
+from fsspec.implementations.cache_mapper import HashCacheMapper
 from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
+
+from tidepool.errors import InvalidArgumentError
+
+
+def create_name_conflict_error(path: str, local_path: Path) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"cannot cache {path!r} as {str(local_path)!r}, which holds other content: use another "
+        "cache_storage for each version and directory, or omit same_names and cache_mapper"
+    )
 
 
 def _creates_tidepool_target(layer: Any) -> bool:
@@ -75,7 +86,47 @@ def _wrap_open_many() -> None:
     WholeFileCacheFileSystem.open_many = open_from_one_version
 
 
+def _refuse_shared_name(cache: Any, path: str) -> None:
+    """Refuse to download `path` into the local file of an entry with other content."""
+    if type(cache._mapper) is HashCacheMapper:
+        return
+    name = cache._mapper(path)
+    if not (local_path := Path(cache.storage[-1], name)).exists():
+        return
+    for other_path, entry in list(cache._metadata.cached_files[-1].items()):
+        is_shared = entry["fn"] == name and other_path != path
+        if is_shared and entry["uid"] != cache.fs.info(path).get("ETag"):
+            raise create_name_conflict_error(path, local_path)
+
+
+def _wrap_downloads() -> None:
+    """Keep `filecache::` from storing another content or a prefix under an entry's local name."""
+    check_file, open_file = WholeFileCacheFileSystem._check_file, WholeFileCacheFileSystem._open
+
+    @functools.wraps(check_file)
+    def check_file_and_name(cache: Any, path: str) -> Any:
+        if not (entry := check_file(cache, path)) and cache.target_protocol == "tidepool":
+            _refuse_shared_name(cache, cache._strip_protocol(path))
+        return entry
+
+    @functools.wraps(open_file)
+    def open_whole_file(cache: Any, path: str, *arguments: Any, **options: Any) -> Any:
+        decompresses = cache.compression and cache.target_protocol == "tidepool"
+        is_download = decompresses and not cache._check_file(path)
+        try:
+            return open_file(cache, path, *arguments, **options)
+        except BaseException:
+            if is_download:  # The layer adds the entry first, and decompresses in place.
+                name = cache._mapper(cache._strip_protocol(path))
+                Path(cache.storage[-1], name).unlink(missing_ok=True)
+            raise
+
+    WholeFileCacheFileSystem._check_file = check_file_and_name
+    WholeFileCacheFileSystem._open = open_whole_file
+
+
 def install_layer_hooks() -> None:
+    _wrap_downloads()
     _wrap_open_many()
     for layer_type in (SimpleCacheFileSystem, WholeFileCacheFileSystem, DirFileSystem):
         copyreg.pickle(layer_type, _reduce_layer)

@@ -5,10 +5,13 @@ mapper, which then updates a copy before the layer looks for it.
 """
 
 import contextlib
+import errno
+import filecmp
 import functools
 import glob
 import hashlib
 import os
+import re
 import secrets
 import shutil
 import sys
@@ -22,9 +25,11 @@ from fsspec.implementations.cache_mapper import AbstractCacheMapper, HashCacheMa
 from fsspec.implementations.cached import SimpleCacheFileSystem
 
 from tidepool.errors import InvalidArgumentError, NotFoundError
+from tidepool.fsspec._layers import create_name_conflict_error
 from tidepool.fsspec._reader import ReadOnlyFileSystem
 
 _ETAG_ATTRIBUTE = "user.tidepool.etag"
+_PATH_ATTRIBUTE = "user.tidepool.path"  # Of a copy that a numbered path has read by its plain name.
 _UNUSED_COPY_LIFETIME_SECONDS = 60
 
 
@@ -42,18 +47,26 @@ def _download_copy(cache: Any, path: str, local_path: Path, etag: str) -> bool:
                 return False
             with temporary_path.open("wb") as local_file:
                 shutil.copyfileobj(file, local_file)
-        with contextlib.suppress(OSError):
-            os.setxattr(temporary_path, _ETAG_ATTRIBUTE, etag.encode())
+        _add_attribute(temporary_path, _ETAG_ATTRIBUTE, etag)
         temporary_path.replace(local_path)
     finally:
         temporary_path.unlink(missing_ok=True)
     return True
 
 
-def _has_etag(local_path: Path, etag: str) -> bool:
+def _add_attribute(local_path: Path, name: str, value: str) -> None:
     with contextlib.suppress(OSError):
-        return os.getxattr(local_path, _ETAG_ATTRIBUTE) == etag.encode()
-    return False
+        os.setxattr(local_path, name, value.encode(), os.XATTR_CREATE)
+
+
+def _get_attribute(local_path: Path, name: str) -> str | None:
+    with contextlib.suppress(OSError):
+        return os.getxattr(local_path, name).decode()
+    return None
+
+
+def _has_etag(local_path: Path, etag: str) -> bool:
+    return _get_attribute(local_path, _ETAG_ATTRIBUTE) == etag
 
 
 def _link_copy(source_path: Path, target_path: Path, etag: str) -> bool:
@@ -98,7 +111,7 @@ def _update_named_copy(cache: Any, path: str, name: str, etag: str, content_id: 
     """Like `_update_hashed_copy`, for a mapper that prescribes the file's name.
 
     Each version has a directory, so a file is next to the other files of its version. `name`
-    itself is a link to the copy that was read last.
+    itself is a link to the copy that was read last, unless a numbered path uses it.
     """
     location = cache.fs._parse_path(path)
     source_directory = f"{location.dataset}/{location.key.rpartition('/')[0]}"
@@ -112,14 +125,15 @@ def _update_named_copy(cache: Any, path: str, name: str, etag: str, content_id: 
         or _download_copy(cache, path, local_path, etag)
     ):
         return None
-    if not (_has_etag(shared_path, etag) or _link_copy(local_path, shared_path, etag)):
+    is_kept = _has_etag(shared_path, etag) or _get_attribute(shared_path, _PATH_ATTRIBUTE)
+    if not (is_kept or _link_copy(local_path, shared_path, etag)):
         shared_path.unlink(missing_ok=True)
     copies = Path(cache.storage[-1], parent_name).glob(f"*/{glob.escape(name)}")
     _remove_unused_copies(local_path, copies)
     return copy_name
 
 
-def _update_copy(cache: Any, path: str, name: str, *, is_hashed: bool) -> str:
+def _update_copy(cache: Any, path: str, name: str, *, is_hashed: bool) -> str | None:
     """Return the name of a current copy. Without extended attributes, each call downloads it."""
     copy_name = None
     while copy_name is None:
@@ -129,7 +143,7 @@ def _update_copy(cache: Any, path: str, name: str, *, is_hashed: bool) -> str:
             version.stat(key)
             etag = cache.fs.info(path)["ETag"]
         except NotFoundError:
-            return _generate_temporary_name()
+            return None
         if is_hashed:
             copy_name = _update_hashed_copy(cache, path, name, etag)
         elif cache.fs._resolve_path(path)[1].content_id == version.content_id:
@@ -137,17 +151,51 @@ def _update_copy(cache: Any, path: str, name: str, *, is_hashed: bool) -> str:
     return copy_name
 
 
-def _create_numbered_copy(cache: Any, path: str, name: str) -> None:
+def _create_or_compare_copy(cache: Any, path: str, local_path: Path, etag: str) -> None:
+    """Store `path` as `local_path`, which other readers may use and is therefore never replaced."""
+    temporary_path = Path(cache.storage[-1], _generate_temporary_name())
+    try:
+        _download_copy(cache, path, temporary_path, etag)
+        if local_path.exists() or not _create_link(temporary_path, local_path):
+            if not filecmp.cmp(temporary_path, local_path, shallow=False):
+                raise create_name_conflict_error(path, local_path)
+            _add_attribute(local_path, _ETAG_ATTRIBUTE, etag)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def _create_link(source_path: Path, target_path: Path) -> bool:
+    """Return `False` if `target_path` exists."""
+    target_path.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        target_path.hardlink_to(source_path)
+    except FileExistsError:
+        return False
+    except OSError:  # The file system has no hard links.
+        source_path.replace(target_path)
+    return True
+
+
+def _create_numbered_copy(cache: Any, path: str, name: str, *, is_hashed: bool) -> str | None:
     """Download a missing copy, which a layer with `compression` would write in place."""
-    is_cached = any(Path(directory, name).exists() for directory in cache.storage)
+    candidates = [Path(directory, name) for directory in cache.storage]
+    local_path = next(filter(Path.exists, candidates), candidates[-1])
+    is_hit = local_path.exists() and is_hashed  # Other names may omit the version.
     try:
         cache.fs._resolve_read(path)
     except NotFoundError:
-        if is_cached:  # A copy outlives its version.
-            cache.fs._record_deleted_read(path)
-        return
-    if not is_cached and cache.fs.isfile(path):
-        _download_copy(cache, path, Path(cache.storage[-1], name), cache.fs.info(path)["ETag"])
+        if not (is_hit or _get_attribute(local_path, _PATH_ATTRIBUTE) == path):
+            return None
+        cache.fs._record_deleted_read(path)  # A copy outlives its version.
+        return name
+    if is_hit:
+        return name
+    if not cache.fs.isfile(path):
+        return None
+    if not _has_etag(local_path, etag := cache.fs.info(path)["ETag"]):
+        _create_or_compare_copy(cache, path, local_path, etag)
+    _add_attribute(local_path, _PATH_ATTRIBUTE, path)
+    return name
 
 
 class _UpdatingMapper(AbstractCacheMapper):
@@ -161,17 +209,34 @@ class _UpdatingMapper(AbstractCacheMapper):
             # The layer writes to this name in place, which would change each link of a copy.
             return name if frame.f_code.co_name == "hash_name" else _generate_temporary_name()
         cache = frame.f_locals["self"]
-        is_hashed = type(self._mapper) is HashCacheMapper  # Other names may omit the version.
-        if is_hashed and path.partition("/")[0].partition("@")[2].isdigit():
-            _create_numbered_copy(cache, path, name)
-            return name
-        return _update_copy(cache, path, name, is_hashed=is_hashed)
+        is_numbered = path.partition("/")[0].partition("@")[2].isdigit()
+        find_copy = _create_numbered_copy if is_numbered else _update_copy
+        copy_name = find_copy(cache, path, name, is_hashed=type(self._mapper) is HashCacheMapper)
+        if copy_name is None and cache.fs.isdir(path):
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+        return copy_name or _generate_temporary_name()
 
     def __eq__(self, other: object) -> bool:
         return bool(self._mapper == getattr(other, "_mapper", other))
 
     def __hash__(self) -> int:
         return hash(self._mapper)
+
+
+class _ChainMapper(AbstractCacheMapper):
+    """For a layer above another one, whose paths name neither the dataset nor the version."""
+
+    def __init__(self, target_options: str) -> None:
+        self._target_options = target_options
+
+    def __call__(self, path: str) -> str:
+        return str(HashCacheMapper()(self._target_options + path))
+
+
+def _can_name_chain(cache: Any) -> bool:
+    """Return whether the layer has default names, and a Tidepool URL among its options."""
+    has_url = re.search("'tidepool'|tidepool://", repr(cache.kwargs)) is not None
+    return has_url and type(cache._mapper) in (HashCacheMapper, _ChainMapper)
 
 
 def refuse_indirect_cache(target: Any, path: str) -> None:
@@ -186,20 +251,24 @@ def refuse_indirect_cache(target: Any, path: str) -> None:
         # An archive is opened by the layer's constructor, before it has `storage_options`.
         options = attributes.get("storage_options", frame.f_locals)
         is_private = options.get("cache_storage", "TMP") == "TMP"
-        is_exact = is_private and target._parse_path(path).version.isdigit()
+        is_numbered = target._parse_path(path).version.isdigit()
+        is_exact = is_numbered and (is_private or _can_name_chain(cache))
         if attributes.get("fs") is not target and not is_exact:
             raise InvalidArgumentError(
                 f"simplecache:: above {cache.target_protocol}:// would return its copy for other "
                 f"versions of {path!r} too: put simplecache:: directly before tidepool://, or use "
-                "a version number and no cache_storage"
+                "a URL with a version number, and the default names"
             )
 
 
 def _wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def call_method(cache: Any, *arguments: Any, **options: Any) -> Any:
-        if isinstance(cache.fs, ReadOnlyFileSystem) and type(cache._mapper) is not _UpdatingMapper:
-            cache._mapper = _UpdatingMapper(cache._mapper)
+        if type(cache._mapper) not in (_UpdatingMapper, _ChainMapper):
+            if isinstance(cache.fs, ReadOnlyFileSystem):
+                cache._mapper = _UpdatingMapper(cache._mapper)
+            elif _can_name_chain(cache):
+                cache._mapper = _ChainMapper(repr(cache.kwargs))
         return method(cache, *arguments, **options)
 
     return call_method
