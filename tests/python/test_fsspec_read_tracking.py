@@ -125,16 +125,13 @@ def test_transaction_without_local_disk_space_reports_its_outcome(url):
         import resource, sys, fsspec
         file_system = fsspec.filesystem("tidepool")
         with file_system.transaction:
-            file_system.pipe(sys.argv[1], b"old")
-        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
-        try:
-            with file_system.transaction:
-                file_system.pipe(sys.argv[1], b"new")
-        except OSError as error:
-            print(error)
+            file_system.pipe(sys.argv[1], b"first")
+            resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+        with file_system.transaction:
+            file_system.pipe(sys.argv[1], file_system.cat(sys.argv[1]) + b", second")
     """
-    error_message = run_program(program, f"{url}/a")
-    assert read_url(f"{url}/a") == (b"old" if error_message else b"new")
+    run_program(program, f"{url}/a")
+    assert read_url(f"{url}/a") == b"first, second"
 
 
 def test_write_after_validation_in_transaction(file_system, url):
