@@ -427,6 +427,42 @@ def test_fast_clock_hides_no_change(url, publish_objects, monkeypatch):
     assert read_url(f"{url}/a") == b"concurrent"
 
 
+@pytest.fixture
+def read_cached_copy(tmp_path):
+    """A function that reads a URL from a `filecache::` directory that another process has filled."""
+    program = """
+        import sys, fsspec
+        fsspec.open(sys.argv[1], filecache={"cache_storage": sys.argv[2]}).open().read()
+    """
+
+    def read_copy(url, **options):
+        run_program(program, f"filecache::{url}", str(tmp_path))
+        options |= {"cache_storage": str(tmp_path)}
+        with fsspec.open(f"filecache::{url}", filecache=options) as file:
+            return file.read()
+
+    return read_copy
+
+
+@pytest.mark.parametrize("version", ["", "@1"])
+@pytest.mark.parametrize("check_files", [False, True])
+def test_file_cache_hit_counts_as_a_read(
+    url, publish_objects, read_cached_copy, version, check_files
+):
+    content = read_cached_copy(f"{url}{version}/a", check_files=check_files)
+    publish_objects({"a": b"concurrent"}).close()
+    with pytest.raises(ConflictError):
+        write_url(f"{url}/a", content + b" derived")
+    assert read_url(f"{url}/a") == b"concurrent"
+
+
+@pytest.mark.parametrize(("version", "expected"), [("", b"new"), ("@1", b"old")])
+def test_write_after_a_file_cache_hit(url, publish_objects, read_cached_copy, version, expected):
+    publish_objects({"a": b"new"}).close()
+    write_url(f"{url}/a", read_cached_copy(f"{url}{version}/a") + b" derived")
+    assert read_url(f"{url}/a") == expected + b" derived"
+
+
 def test_slow_clock_permits_a_restore(url, publish_objects, monkeypatch):
     publish_objects({"a": b"corrupted"}).close()
     with monkeypatch.context() as patch:

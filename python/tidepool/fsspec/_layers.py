@@ -105,7 +105,12 @@ def _wrap_downloads() -> None:
 
     @functools.wraps(check_file)
     def check_file_and_name(cache: Any, path: str) -> Any:
-        if not (entry := check_file(cache, path)) and cache.target_protocol == "tidepool":
+        entry = check_file(cache, path)
+        if cache.target_protocol != "tidepool":
+            return entry
+        if entry:  # A hit is a read that a later write expects.
+            cache.fs._record_cached_read(cache._strip_protocol(path), entry[0]["uid"])
+        else:
             _refuse_shared_name(cache, cache._strip_protocol(path))
         return entry
 

@@ -8,6 +8,7 @@ import collections
 import contextlib
 import math
 import os
+import re
 import struct
 import threading
 from pathlib import Path, PurePosixPath
@@ -39,7 +40,7 @@ UNREAD = 0
 ABSENT = 1  # A read found no file.
 _NOT_FOUND = 2  # `exists` found no file.
 _MIXED = 3  # Reads found different contents.
-UNKNOWN = 4  # A cache has served the file of a deleted version.
+UNKNOWN = 4  # A cache has served a file without its checksum.
 
 # A reader or writer is a `Caller.id`, or one of these values.
 _NO_CALLER = 0
@@ -74,6 +75,12 @@ def get_fingerprint(version: Version | None, key: str) -> int:
     except NotFoundError:
         return ABSENT
     return hash((entry.size, entry.checksum)) if entry else ABSENT
+
+
+def parse_etag(etag: str) -> int:
+    """Return the fingerprint of a file with the `ETag` of `info`."""
+    match = re.fullmatch(r'"([0-9a-f]+)-([0-9]+)"', etag)
+    return hash((int(match[2]), int(match[1], 16))) if match else UNKNOWN
 
 
 def _fetch_past_fingerprints(

@@ -1,6 +1,7 @@
 """The operations of the fsspec file system that read, and the versions that they see."""
 
 import contextlib
+import functools
 import math
 import os
 import secrets
@@ -19,7 +20,7 @@ from fsspec.spec import make_instance
 from tidepool import _native
 from tidepool._call_stack import find_caller_variables
 from tidepool._native import PendingRead
-from tidepool.client import ConfigPath, connect
+from tidepool.client import Client, ConfigPath, connect
 from tidepool.draft import Draft, find_open_draft
 from tidepool.errors import InvalidArgumentError, NotFoundError, TidepoolError
 from tidepool.files import ObjectReader
@@ -39,6 +40,7 @@ from tidepool.fsspec._read_set import (
     FileId,
     InstanceReads,
     get_fingerprint,
+    parse_etag,
 )
 from tidepool.fsspec._rsync import add_content_comparison, prepare_rsync
 from tidepool.fsspec._unsafe_callers import (
@@ -74,6 +76,14 @@ def _get_latest_number(version: Version) -> int:
             number = version.client._native.get_highest_number(version.info.dataset)
         _latest_numbers.setdefault(version, max(number, version.number))
     return _latest_numbers[version]
+
+
+@functools.lru_cache(maxsize=1024)
+def _get_cached_latest_number(client: Client, dataset: str, _version: str) -> int:
+    """Like `_get_latest_number`, for a version that only a local cache serves."""
+    with contextlib.suppress(TidepoolError):
+        return client._native.get_highest_number(dataset)
+    return 0
 
 
 def _describe_directory(name: str) -> Entry:
@@ -222,6 +232,18 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         location = self._parse_path(path)
         number = self.client._native.get_highest_number(location.dataset)
         self._get_access(location).add_numbered_read(UNKNOWN, number)
+
+    def _record_cached_read(self, path: str, etag: str) -> None:
+        """Record that a local cache has served the content `etag`, which may be outdated."""
+        location = self._parse_path(path)
+        access, fingerprint = self._get_access(location), parse_etag(etag)
+        if location.version == "latest":
+            access.add_read(fingerprint)
+        elif location.root in self.client._resolved_versions:
+            access.add_numbered_read(fingerprint, int(location.version))
+        else:
+            number = _get_cached_latest_number(self.client, location.dataset, location.version)
+            access.add_numbered_read(fingerprint, number)
 
     def _record_lookup(self, location: Location, *, is_found: bool) -> None:
         if is_found or not self._find_draft(location):
