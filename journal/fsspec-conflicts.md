@@ -216,6 +216,21 @@ A file system sees only calls and opaque bytes. Each row is one sequence of call
 Those that pass are ordinary pandas, Lightning and zarr programs, or the documented retry. One new instance for each
 read and its write is exact in all of them. Comparing bytes separates no row: a constant can equal a derived value, and chunks are compressed.
 
+### Whether the tests can fail
+
+The 168 cases of `test_fsspec_conflicts.py` and `test_fsspec_read_tracking.py` ran against other packages:
+
+| Package | Cases that fail |
+|---|--:|
+| e71df29 | 55 |
+| No check of reads | 120 |
+| No write ends a read, and no earlier version may be restored | 41 |
+| No exemption for a new instance, a removal or a lookup, and no refusal of a cache's upload | 26 |
+
+Two tests passed without the code that they were written for. Concurrent increments conflicted only because their writes overlapped, and the
+transaction without disk space could raise before its commit. Both now fail without it. Two cases were never seen to fail:
+`test_overlapping_appends`, whose conflict is the service's, and the second attempt of `test_constant_assignment_after_gathered_assignments`.
+
 ## The call stack
 
 | Use | Replacement |

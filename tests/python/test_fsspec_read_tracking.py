@@ -429,7 +429,7 @@ def test_fast_clock_hides_no_change(url, publish_objects, monkeypatch):
 
 @pytest.fixture
 def read_cached_copy(tmp_path):
-    """A function that reads a URL from a `filecache::` directory that another process has filled."""
+    """A function that reads a URL from a `filecache::` that another process has filled."""
     program = """
         import sys, fsspec
         fsspec.open(sys.argv[1], filecache={"cache_storage": sys.argv[2]}).open().read()
