@@ -113,5 +113,27 @@ TEST_F(ContentIdTest, InterruptedRecoveryKeepsTheNumbersOfTheReplacedCatalog) {
   EXPECT_EQ(Publish("new"), 3);
 }
 
+TEST_F(ContentIdTest, RestartBeforeTheReservationKeepsTheNumbersOfTheReplacedCatalog) {
+  Publish("first");
+  const SourceBackup backup = BackUpSource();
+  Publish("lost");
+  const CatalogData catalog = etcd.data;
+  RestoreSource(backup);
+  etcd.Restart(catalog);
+  const auto is_activating = [&] {
+    const std::string& stored = etcd.data.entries.at(kClusterKey).value;
+    return DecodeRecord<ClusterRecord>(stored).value().state == ClusterState::kActivating;
+  };
+  const auto recovery =
+      Start(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Recover());
+  while (!is_activating() && !recovery->has_value()) simulator.RunFor(10us);
+  ASSERT_TRUE(is_activating());
+  simulator.network().Block("laptop", "*");  // A retry would repeat the whole recovery.
+  for (MetaNode& node : metas) node.service.reset();
+  StartMeta(0);
+  StartMeta(1);
+  EXPECT_EQ(Publish("new"), 3);
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -377,5 +377,15 @@ TEST_F(ControlEndpointTest, RetriedUploadWaitsForTheRightDisk) {
   EXPECT_THAT(Run(source->Stat({.key = key})), IsOk());
 }
 
+TEST_F(ControlEndpointTest, ClusterAcknowledgesNoChangeOnAnEndpointThatWasTakenOver) {
+  const DraftInfo draft = PrepareDraft("e");
+  for (MetaNode& node : metas) node.process.SetPaused(true);
+  Require(StartOtherCluster(CopyFirstEndpoint()).Recover(/*accepts_loss=*/true));
+  for (MetaNode& node : metas) node.process.SetPaused(false);
+  EXPECT_THAT(Run(second.SetRetention(kDataset, 5)), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Run(second.Commit(kDataset, draft.attempt, {"main"})),
+              FailsWith(ErrorCode::kUnavailable));
+}
+
 }  // namespace
 }  // namespace tidepool

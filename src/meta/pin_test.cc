@@ -106,7 +106,9 @@ TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   host.RemoveStateFile("pins");
   host.processes.boot_id = "rebooted";
   StartNode(host);
-  simulator.RunFor(12s);
+  simulator.RunFor(9s);  // The node excludes a running copy for 10 s.
+  EXPECT_THAT(ListPins(), SizeIs(1));
+  simulator.RunFor(2s);
   EXPECT_THAT(ListPins(), IsEmpty());
 
   Require(AddReader(host, 200).Open({kDataset}));

@@ -1,5 +1,6 @@
 // etcd restarts on old disks, which nobody tells the metadata nodes.
 
+#include "control/meta_channel.h"
 #include "control/protocol.h"
 #include "meta/meta_testing.h"
 
@@ -530,6 +531,39 @@ TEST_F(RollbackTest, CollectsTheBlobsOfALostDraft) {
   EXPECT_EQ(ListBlobs(), blobs);
   EXPECT_THAT(Run(second.Commit(kDataset, draft.attempt, {"main"})),
               FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(RollbackTest, BlobsStayUntilTheSourceHasTheRecordOfTheirEnd) {
+  const DraftInfo draft = PrepareDraft("aborted");
+  Delete(1);
+  const std::vector<std::string> blobs = ListBlobs();
+  for (MetaNode& node : metas) node.breakpoint.max_object_count = 0;
+  EXPECT_THAT(Run(second.AbortDraft(kDataset, draft.attempt)), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_FALSE(Run(second.CollectGarbage(false)));
+  EXPECT_EQ(ListBlobs(), blobs);
+
+  for (MetaNode& node : metas) node.breakpoint.max_object_count.reset();
+  Collect();
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
+TEST_F(RollbackTest, LateReleaseOfAnAwaitedHostDoesNotApplyToTheNextRound) {
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset}));
+  simulator.network().Block("laptop", "*");
+  const auto start_round = [&] {
+    etcd.Restart(etcd.data);
+    simulator.RunFor(10s);
+  };
+  start_round();
+  SimProcess& process = client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel channel(process, rpc, addresses, 10s);
+  const wire::HostRequestT request =
+      Require(channel.Call(kPrepareHostRelease, {.host = "direct:laptop", .is_awaited = true}));
+  start_round();
+  ASSERT_THAT(ListAwaitedHosts(), testing::Contains("direct:laptop"));
+  Require(channel.Call(kReleaseHost, request));
+  EXPECT_THAT(ListAwaitedHosts(), testing::Contains("direct:laptop"));
 }
 
 }  // namespace

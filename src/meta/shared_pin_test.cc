@@ -137,6 +137,25 @@ TEST_F(SharedPinTest, SecondNodeWithTheSameNameReleasesNoSharedPin) {
   ExpectHeldUntilClose(worker, copy);
 }
 
+TEST_F(SharedPinTest, SecondNodeWithTheSameNameDoesNotReportForAPausedOne) {
+  SimProcess& process = host.process.machine().AddProcess();
+  RpcClient rpc(process, {});
+  const auto second_node =
+      Require(HostAgent::Start(process, rpc,
+                               {.metadata = addresses,
+                                .member = {.name = "host", .addresses = {"host:7001"}},
+                                .processes = &host.processes}));
+  simulator.RunFor(15s);
+  const ReadPlan plan = Require(worker.Open({kDataset, Publish("b")}));
+  host.process.SetPaused(true);
+  etcd.Restart({});
+  Require(client.Recover());
+  simulator.RunFor(1min);  // The second node takes the name.
+  Delete(2);
+  Collect();
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
 TEST_F(SharedPinTest, CopyOutlivesTheReleaseByAClientThatKnowsNoSharing) {
   Require(parent.Close(kDataset, original.pin));
   MetaClient& unaware = AddClient(

@@ -437,5 +437,110 @@ TEST_F(SourceIdentityTest, DiskOfAnotherEpochIsNeitherSweptNorServed) {
   }
 }
 
+TEST_F(SourceIdentityTest, CollectionDeletesOnlyBlobsOfItsOwnCluster) {
+  const DraftInfo draft = PrepareDraft("a");
+  Require(second.AbortDraft(kDataset, draft.attempt));
+  std::string foreign_attempt = draft.attempt;
+  foreign_attempt.back() = foreign_attempt.back() == '0' ? '1' : '0';
+  const std::vector keys = {
+      std::format("datasets/{}/{}/part-0.bin", kDataset, draft.attempt),
+      FormatBlobName(GenerateBlobPrefix(kDataset, foreign_attempt, simulator.random()), 0)};
+  for (const std::string& key : keys) Require(source->Put(key, {Buffer::FromString("data")}, {}));
+  Collect();
+  EXPECT_THAT(ListBlobs(), testing::UnorderedElementsAreArray(keys));
+}
+
+TEST(SourceIdentityRaceTest, BackupThatReplacesAFullDiskDuringACollectionKeepsItsRecords) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    cluster.Publish("a");
+    SimInode::Entries& disk = cluster.source_machine.file_system().Find("/source").value()->entries;
+    const SimInode::Entries backup = CopyEntries(disk);
+    const auto list_keys = [&] { return cluster.Require(ListSourceKeys(*cluster.source, "")); };
+    const std::vector<std::string> keys = list_keys();
+    cluster.Delete(1);
+    cluster.metas[0].breakpoint.max_object_count = list_keys().size();
+    const auto attach_backup = [&] {
+      cluster.simulator.RunFor(100ms);  // The requests in progress end.
+      disk = backup;
+    };
+    if (!cluster.InterleaveAtStep(step, cluster.first.CollectGarbage(false), attach_backup)) break;
+    EXPECT_THAT(list_keys(), testing::IsSupersetOf(keys));
+  }
+}
+
+TEST_F(SourceIdentityTest, InterruptedRecoveryActivatesNoEpochOnAnOldDisk) {
+  Publish("a");
+  const SimInode::Entries old_disk = CopyEntries(GetDisk());
+  for (int count = 0; count < 2; ++count) Require(second.Recover());
+  for (MetaNode& node : metas) node.service.reset();
+  std::string& stored = etcd.data.entries.at(kClusterKey).value;
+  const EpochRecord epoch = DecodeRecord<ClusterRecord>(stored).value().epoch;
+  stored = EncodeRecord(ClusterRecord{ClusterState::kActivating, epoch});
+  GetDisk() = old_disk;
+  RestartMetas();
+  EXPECT_THAT(Require(second.GetClusterStatus()).problems, ElementsAre(HasSubstr("old disk")));
+  EXPECT_EQ(Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{}).number, 1);
+}
+
+TEST_F(SourceIdentityTest, SnapshotThatIsNewerThanTheBackupKeepsItsPins) {
+  Publish("a");
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Publish("b");
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset, 1}));
+  simulator.network().Block("laptop", "*");
+  for (MetaNode& node : metas) node.service.reset();
+  GetDisk() = backup;
+  etcd.Restart(etcd.data);
+  etcd.data.StartNewLog();
+  RestartMetas();
+  Require(second.Recover());
+  Delete(1);
+  EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
+}
+
+TEST_F(SourceIdentityTest, PinThatAFrozenSessionOfACopiedRosterOmitsIsKept) {
+  Publish("a");
+  Publish("b");
+  MetaClient& reader = AddClient(simulator.AddMachine("laptop"), {.metadata = addresses});
+  Require(reader.Open({kDataset, 1}));
+  simulator.RunFor(10s);  // The roster then lists the session as frozen with this pin.
+  const SimInode::Entries copy = CopyEntries(GetDisk());
+  const ReadPlan plan = Require(reader.Open({kDataset, 2}));
+  simulator.network().Block("laptop", "*");
+  for (MetaNode& node : metas) node.service.reset();
+  GetDisk() = copy;
+  RestartMetas();
+  simulator.RunFor(2s);
+  etcd.Restart({});
+  Require(second.Recover());
+  Delete(2);
+  Collect();
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
+TEST_F(SourceIdentityTest, BackgroundCollectionWaitsForTheNodesThatABackupOmits) {
+  Publish("a");
+  Publish("b");
+  const SimInode::Entries disk = CopyEntries(GetDisk());
+  Host& host = AddHost("host");
+  const ReadPlan plan = Require(AddReader(host, 100).Open({kDataset, 1}));
+  host.process.SetPaused(true);
+  for (MetaNode& node : metas) node.service.reset();
+  GetDisk() = disk;
+  etcd.Restart({});
+  config.gc_interval = 100ms;
+  RestartMetas();
+  const auto recovery = Start(first.Recover());
+  while (!Run(second.ListVersions(kDataset))) ASSERT_FALSE(recovery->has_value());
+  Delete(1);
+  simulator.RunFor(1s);
+  host.process.SetPaused(false);
+  ASSERT_THAT(Await(recovery), IsOk());
+  simulator.RunFor(15s);
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+}
+
 }  // namespace
 }  // namespace tidepool
