@@ -153,7 +153,7 @@ class RetryingSourceStore final : public SourceStore {
     DeleteOutcome outcome{};
     const Status status = co_await target->endpoint->writes.RunWithRetries(
         MakeBoundedPolicy({Priority::kPublish}), [&]() -> Task<Status> {
-          if (Status found = co_await CheckDiskOfBlob(key); !found) co_return found;
+          if (Status found = co_await CheckDiskBeforeDeletion(key); !found) co_return found;
           co_return (co_await target->backend().Delete(target->key))
               .transform([&](DeleteOutcome result) { outcome = result; });
         });
@@ -191,8 +191,11 @@ class RetryingSourceStore final : public SourceStore {
   }
 
   // Precedes an attempt, because a retry may reach a server that has restarted on another disk.
-  Task<Status> CheckDiskOfBlob(const std::string& key) {
-    if (key.starts_with(kControlPrefix)) co_return {};
+  Task<Status> CheckDiskBeforeDeletion(const std::string& key) {
+    // A recovery from a backup needs its blobs and the records of the stamp's epoch.
+    const bool is_record =
+        key.starts_with(std::format("{}{}/", kControlPrefix, ParseStamp(identity_.stamp).epoch_id));
+    if (key.starts_with(kControlPrefix) && !is_record) co_return {};
     co_return co_await CheckDiskOfKey(key);
   }
 
