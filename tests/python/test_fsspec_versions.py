@@ -476,6 +476,24 @@ def test_each_request_of_a_layer_has_its_own_version(dataset, publish_objects, t
         assert pickle.loads(pickle.dumps(layer)).read_bytes(path) == content
 
 
+@pytest.mark.parametrize("template", ["tidepool://{}/*", "dir://*::tidepool://{}"])
+def test_default_file_cache_agrees_with_its_listing(dataset, publish_objects, tmp_path, template):
+    url, options = f"filecache::{template.format(dataset)}", {"cache_storage": str(tmp_path)}
+    for objects in ({"a": b"12"}, {"a": b"1", "b": b"2"}):
+        publish_objects(objects)
+        layer, pattern = fsspec.url_to_fs(url, filecache=options)
+        assert [layer.cat(path) for path in layer.glob(pattern)] == list(objects.values())
+
+
+def test_default_file_cache_opens_the_files_of_one_version(dataset, publish_objects):
+    publish_objects({"a": b"old", "b": b"old"})
+    open_files = fsspec.open_files([f"filecache::tidepool://{dataset}/{key}" for key in "ab"])
+    for index in range(2):
+        with open_files[index : index + 1] as (file,):
+            assert file.read() == b"old"
+        publish_objects({"a": b"new", "b": b"new"})
+
+
 def create_archive(content):
     with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
         archive.writestr("member", content)

@@ -1,9 +1,11 @@
 """Gives each request of a layer, such as `filecache::` or `dir://`, its own view of `latest`."""
 
+import contextlib
 import copy
 import copyreg
 import functools
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import fsspec
@@ -11,7 +13,7 @@ from fsspec.implementations.cache_mapper import HashCacheMapper
 from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
-from tidepool.errors import InvalidArgumentError
+from tidepool.errors import InvalidArgumentError, NotFoundError
 
 
 def create_name_conflict_error(path: str, local_path: Path) -> InvalidArgumentError:
@@ -76,9 +78,14 @@ def _wrap_open_many() -> None:
     def open_from_one_version(cache: Any, open_files: Any, **options: Any) -> Any:
         if (cache.protocol, cache.target_protocol) != ("filecache", "tidepool"):
             return open_many(cache, open_files, **options)
+        paths = [open_file.path for open_file in open_files]
+        for path in paths if cache.check_files else ():
+            cache.fs._refresh_version(path)
+        for path in paths:
+            if not cache.fs._parse_path(path).version.isdigit():
+                with contextlib.suppress(NotFoundError):
+                    cache.fs._resolve_path(path)  # The instance keeps this version.
         target = copy.copy(cache.fs)
-        for open_file in open_files if cache.check_files else ():
-            target._refresh_version(open_file.path)
         target._refresh_version = lambda _: None
         target._is_current = lambda *_: True
         return open_many(_copy_layer(cache, target), open_files, **options)
@@ -99,6 +106,27 @@ def _refuse_shared_name(cache: Any, path: str) -> None:
             raise create_name_conflict_error(path, local_path)
 
 
+def _find_current_entry(cache: Any, path: str) -> Any:
+    """Like the layer's `_check_file` with `check_files=True`, but leave the target's view as is."""
+
+    def get_key(path: str) -> object:
+        with contextlib.suppress(FileNotFoundError):
+            is_direct = cache.target_protocol == "tidepool"
+            return cache.fs.info(path).get("ETag") if is_direct else cache.fs.ukey(path)
+        return None
+
+    options = SimpleNamespace(
+        check_files=True, expiry=cache.expiry, fs=SimpleNamespace(ukey=get_key)
+    )
+    return cache._metadata.check_file(cache._strip_protocol(path), options)
+
+
+def _can_change(cache: Any, path: str) -> bool:
+    if cache.target_protocol == "tidepool":
+        return not cache.fs._parse_path(cache._strip_protocol(path)).version.isdigit()
+    return _creates_tidepool_target(cache)
+
+
 def _wrap_downloads() -> None:
     """Keep `filecache::` from storing another content or a prefix under an entry's local name."""
     check_file, open_file = WholeFileCacheFileSystem._check_file, WholeFileCacheFileSystem._open
@@ -106,6 +134,8 @@ def _wrap_downloads() -> None:
     @functools.wraps(check_file)
     def check_file_and_name(cache: Any, path: str) -> Any:
         entry = check_file(cache, path)
+        if entry and not cache.check_files and _can_change(cache, path):
+            entry = _find_current_entry(cache, path)
         if cache.target_protocol != "tidepool":
             return entry
         if entry:  # A hit is a read that a later write expects.
