@@ -53,6 +53,9 @@ class Examination {
         node_name_(config_.node_name.empty() ? GetHostName() : config_.node_name),
         rpc_(runtime, security_, {.check_server = MakeMetadataServerCheck(config_.metadata)}) {}
 
+  // Whether Run() found a joined node that is not known to be in this process's mount namespace.
+  [[nodiscard]] bool may_node_have_other_mounts() const { return may_node_have_other_mounts_; }
+
   // Returns whether the metadata service and the source are usable.
   Task<bool> Run() {
     const MetadataFindings metadata =
@@ -129,6 +132,11 @@ class Examination {
     if (const auto& process = node->process)
       findings_.emplace_back("node_descriptors", CheckDescriptorLimit(process->pid, address_count));
     if (cluster.nodes.empty()) co_return;
+    std::error_code error;
+    may_node_have_other_mounts_ =
+        !node->process ||
+        !std::filesystem::equivalent("/proc/self/ns/mnt",
+                                     std::format("/proc/{}/ns/mnt", node->process->pid), error);
     Finding flash_errors =
         co_await CheckFlashErrors(runtime_, cluster.nodes.front().metrics_address, security_);
     findings_.emplace_back("flash_errors", std::move(flash_errors));
@@ -141,11 +149,13 @@ class Examination {
   Findings& findings_;
   std::string node_name_;
   RpcClient rpc_;
+  bool may_node_have_other_mounts_ = false;
 };
 
 Finding CheckFlash(EventLoop& loop, std::filesystem::path node_config_path,
-                   const std::filesystem::path& client_config_path, bool is_node_running) {
-  const bool may_be_hidden = is_node_running && node_config_path.empty();
+                   const std::filesystem::path& client_config_path,
+                   bool may_node_have_other_mounts) {
+  const bool may_be_hidden = may_node_have_other_mounts && node_config_path.empty();
   if (node_config_path.empty()) {
     node_config_path = client_config_path.parent_path() / "node.toml";
     if (access(node_config_path.c_str(), R_OK) != 0)
@@ -217,8 +227,12 @@ Result<Findings> RunChecks(const DoctorArguments& arguments) {
   Findings findings = {
       {"certificate", security ? CheckCertificate(config->security, loop->clock().GetWallTime())
                                : Finding{Severity::kFailure, security.error().message}}};
+  bool may_node_have_other_mounts = false;
   const auto examine_cluster = [&]() -> Task<bool> {
-    co_return co_await Examination(*loop, arguments, *config, *security, findings).Run();
+    Examination examination(*loop, arguments, *config, *security, findings);
+    const bool has_usable_services = co_await examination.Run();
+    may_node_have_other_mounts = examination.may_node_have_other_mounts();
+    co_return has_usable_services;
   };
   const bool is_usable = security && loop->Run(examine_cluster());
   if (!server_certificates.empty()) {
@@ -227,10 +241,8 @@ Result<Findings> RunChecks(const DoctorArguments& arguments) {
     findings.emplace_back("server_certificates",
                           CheckExpiration(first_to_expire, loop->clock().GetWallTime()));
   }
-  // That check exists only for a node that answers and has joined.
-  const bool is_node_running = std::ranges::contains(findings | std::views::keys, "flash_errors");
-  findings.emplace_back("flash",
-                        CheckFlash(*loop, arguments.node_config_path, *path, is_node_running));
+  findings.emplace_back(
+      "flash", CheckFlash(*loop, arguments.node_config_path, *path, may_node_have_other_mounts));
   if (is_usable) ProbeDatasets(arguments, findings);
   return findings;
 }

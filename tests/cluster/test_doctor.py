@@ -1,6 +1,7 @@
 """`tidepool doctor` names what would fail or slow a job on this host."""
 
 import json
+import os
 import re
 import resource
 import shutil
@@ -136,17 +137,20 @@ def test_limits_are_checked_for_the_planned_size(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("directory", "has_node", "is_explicit", "expected"),
+    ("directory", "has_node", "is_explicit", "is_in_container", "expected"),
     [
-        (".", True, False, "failure.*flash_size is 60.0 TiB"),
-        ("absent", False, False, "failure.*No such file"),
-        ("absent", True, True, "failure.*No such file"),
-        ("absent", True, False, "skipped.*cannot see"),  # As in a job's container.
+        (".", True, False, False, "failure.*flash_size is 60.0 TiB"),
+        ("absent", False, False, False, "failure.*No such file"),
+        ("absent", True, False, False, "failure.*No such file"),
+        ("absent", True, True, True, "failure.*No such file"),
+        ("absent", True, False, True, "skipped.*cannot see"),
     ],
 )
 def test_flash_that_is_too_small_or_absent_fails(
-    cluster, tmp_path, directory, has_node, is_explicit, expected
+    cluster, tmp_path, directory, has_node, is_explicit, is_in_container, expected
 ):
+    if is_in_container and os.geteuid() != 0:
+        pytest.skip("creating a namespace needs root")
     config = tmp_path / "client.toml"
     text = cluster.client_config.read_text()
     config.write_text(
@@ -160,9 +164,11 @@ def test_flash_that_is_too_small_or_absent_fails(
     """)
     options = ["--node-config", tmp_path / "node.toml"] if is_explicit else []
     exit_code = FAILED if expected.startswith("failure") else 0
-    assert re.match(
-        expected, run_doctor(cluster, "-c", config, *options, exit_code=exit_code)["flash"]
+    prefix = ["unshare", "--mount"] if is_in_container else []
+    findings = run_doctor(
+        cluster, "-c", config, *options, exit_code=exit_code, command_prefix=prefix
     )
+    assert re.match(expected, findings["flash"])
 
 
 def test_corrupt_flash_is_a_warning(start_cluster):
