@@ -3,11 +3,14 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import fsspec
 import pytest
 
 import tidepool
+
+RANK_STARTUP_DIRECTORY = Path(__file__).with_name("rank_startup")
 
 
 @pytest.fixture(autouse=True)
@@ -79,6 +82,7 @@ def start_ranks(start_process):
             "GROUP_RANK": "0",
             "GLOO_SOCKET_IFNAME": "lo",
             "OMP_NUM_THREADS": "1",
+            "PYTHONPATH": f"{RANK_STARTUP_DIRECTORY}:{os.environ['PYTHONPATH']}",
         }
         return [
             start_process(
