@@ -106,6 +106,8 @@ class Version:
         self._native = native
         # The process that resolved `latest` or a draft name to this version without a named pin.
         self._resolver_pid: int | None = None
+        # If fsspec has selected it by number or name, the dataset's highest number at that time.
+        self._latest_number = 0
 
     @property
     def dataset(self) -> str:
@@ -279,7 +281,8 @@ class Version:
         self.close()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return self.client.open_handle, (self.handle,)
+        state = {"_latest_number": self._latest_number} if self._latest_number else None
+        return self.client.open_handle, (self.handle,), state
 
     def __repr__(self) -> str:
         return f"<tidepool.Version {self.info.path}>"

@@ -463,6 +463,24 @@ def test_write_after_a_file_cache_hit(url, publish_objects, read_cached_copy, ve
     assert read_url(f"{url}/a") == expected + b" derived"
 
 
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_worker_restores_a_version_without_another_request(
+    file_system, url, publish_objects, is_listed
+):
+    program = """
+        import pickle, sys, fsspec, tidepool
+        file_system, path = pickle.loads(bytes.fromhex(sys.argv[1]))
+        type(tidepool.connect()._native).get_highest_number = None  # It would wait in an outage.
+        file_system = file_system or fsspec.filesystem("tidepool")
+        file_system.pipe(sys.argv[2], file_system.cat(path))
+    """
+    publish_objects({"a": b"corrupted"}).close()
+    listed_url = "tidepool://" + file_system.find(f"{url}@1")[0]
+    arguments = (None, listed_url) if is_listed else (file_system, f"{url}@1/a")
+    run_program(program, ForkingPickler.dumps(arguments).hex(), f"{url}/a")
+    assert read_url(f"{url}/a") == b"old"
+
+
 def test_slow_clock_permits_a_restore(url, publish_objects, monkeypatch):
     publish_objects({"a": b"corrupted"}).close()
     with monkeypatch.context() as patch:

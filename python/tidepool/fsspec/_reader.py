@@ -12,7 +12,6 @@ from datetime import datetime
 from glob import has_magic
 from pathlib import Path
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
 
 from fsspec import AbstractFileSystem
 from fsspec.spec import make_instance
@@ -53,9 +52,6 @@ from tidepool.version import Version
 
 type Entry = dict[str, Any]
 
-# For each version that was selected by number or name, the number of the latest one at that time.
-_latest_numbers: WeakKeyDictionary[Version, int] = WeakKeyDictionary()
-
 
 class _View(NamedTuple):
     version: Version
@@ -63,27 +59,16 @@ class _View(NamedTuple):
     open_time: float
 
 
-def _get_latest_number(version: Version) -> int:
-    """Return the newest version whose changes precede every read of `version`.
-
-    A program that selects an earlier version means to replace those changes.
-    """
-    if version.info.path in version.client._resolved_versions:
-        return version.number
-    if version not in _latest_numbers:
-        number = version.number  # A lower number only refuses more writes.
-        with contextlib.suppress(TidepoolError):
-            number = version.client._native.get_highest_number(version.info.dataset)
-        _latest_numbers.setdefault(version, max(number, version.number))
-    return _latest_numbers[version]
+def _fetch_latest_number(client: Client, dataset: str) -> int:
+    with contextlib.suppress(TidepoolError):
+        return client._native.get_highest_number(dataset)
+    return 0  # A lower number only refuses more writes.
 
 
 @functools.lru_cache(maxsize=1024)
 def _get_cached_latest_number(client: Client, dataset: str, _version: str) -> int:
-    """Like `_get_latest_number`, for a version that only a local cache serves."""
-    with contextlib.suppress(TidepoolError):
-        return client._native.get_highest_number(dataset)
-    return 0
+    """Return the latest number at this process's first cache hit for a version."""
+    return _fetch_latest_number(client, dataset)
 
 
 def _describe_directory(name: str) -> Entry:
@@ -189,8 +174,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         listed = None if self._pin else find_listed_version(self.client, location.root)
         try:
             version = listed or self.client._open_version(location.root, self._pin)
-            if not listed and location.version != "latest":
-                _get_latest_number(version)  # The reads of an open version survive an outage.
+            is_resolved = version.info.path in self.client._resolved_versions
+            if not (listed or is_resolved or location.version == "latest"):
+                version._latest_number = _fetch_latest_number(self.client, location.dataset)
         except NotFoundError:
             if view is None:
                 raise
@@ -224,8 +210,11 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._get_access(location).add_read(get_fingerprint(version, location.key))
 
     def _record_numbered_read(self, location: Location, version: Version) -> None:
+        """A program that selects an earlier version means to replace the changes since then."""
         fingerprint = get_fingerprint(version, location.key)
-        self._get_access(location).add_numbered_read(fingerprint, _get_latest_number(version))
+        is_resolved = version.info.path in self.client._resolved_versions
+        number = max(version.number, 0 if is_resolved else version._latest_number)
+        self._get_access(location).add_numbered_read(fingerprint, number)
 
     def _record_deleted_read(self, path: str) -> None:
         """Record that a cache has served `path`, whose version is deleted."""
