@@ -280,6 +280,32 @@ TEST_F(LateRequestTest, RetentionAppliesCompletelyBeforeAConcurrentSetting) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(kMaxKeysPerTransaction));
 }
 
+// Either change has started when the deletion starts, and needs the deleted version to expire 1.
+TEST(RetentionRaceTest, LaterDeletionDoesNotRescueAnExpiredVersion) {
+  for (const bool is_commit : {true, false}) {
+    TestCluster cluster;
+    for (const char* name : {"a", "b"}) cluster.Publish(name);
+    const DraftInfo draft = cluster.PrepareDraft("c", kLatestVersion);
+    const auto commit = [&]() -> Task<Status> {
+      co_return DiscardValue(co_await cluster.first.Commit(kDataset, draft.attempt, {"main"}));
+    };
+    const auto set_retention = [&] { return cluster.first.SetRetention(kDataset, 2); };
+    cluster.Require(is_commit ? set_retention() : commit());
+    for (TestCluster::MetaNode& meta : cluster.metas) meta.breakpoint.held_key_part = "/datasets/";
+    const auto change = cluster.Start(is_commit ? commit() : set_retention());
+    cluster.simulator.RunFor(200ms);
+    const auto deletion = cluster.Start(cluster.second.DeleteVersion(kDataset, 2));
+    cluster.simulator.RunFor(200ms);
+    for (const size_t index : {0, 1}) {
+      cluster.metas[index].breakpoint.held_key_part.clear();
+      cluster.metas[index].breakpoint.Resume();
+      EXPECT_THAT(cluster.Await(index == 0 ? change : deletion), IsOk());
+      EXPECT_THAT(cluster.ListVersionNumbers(), testing::Not(testing::Contains(1))) << is_commit;
+    }
+    EXPECT_THAT(cluster.ListVersionNumbers(), ElementsAre(3));
+  }
+}
+
 TEST_F(LateRequestTest, EqualRetentionSettingsShareTheirRecords) {
   Publish("step");
   std::vector<std::shared_ptr<std::optional<Status>>> settings(64);

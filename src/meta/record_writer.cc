@@ -69,23 +69,6 @@ bool FinalizeRecord(DatasetTransaction& transaction, const Record& record,
   return true;
 }
 
-void ApplyRetention(DatasetTransaction& transaction) {
-  const RetentionRecord& retention = transaction.state().head.retention;
-  if (retention.is_pending || retention.retain_count == 0) return;
-  std::vector<VersionRecord> expired;
-  RetentionCounter counter(retention.retain_count);
-  for (const auto& version :
-       transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
-    if (version.state != VersionState::kLive ||
-        counter.AddVersion(version.is_partial, version.draft))
-      continue;
-    expired.push_back(version);
-    if (expired.size() == kMaxChangeCount) break;
-  }
-  for (const VersionRecord& version : expired)
-    transaction.SetRecordState(version, VersionState::kDeleting);
-}
-
 // Marks the catalog as outdated if the path of `record` holds another change.
 template <typename Record>
 Task<Status> CreateDatasetRecord(SourceStore& source, EpochCatalog& catalog, std::string dataset,
@@ -105,6 +88,26 @@ Task<Status> IndexUnlessFull(SourceStore& source, const EpochRecord& epoch,
 }
 
 }  // namespace
+
+void ApplyRetention(DatasetTransaction& transaction, bool counts_pending_commits) {
+  const RetentionRecord& retention = transaction.state().head.retention;
+  if (retention.is_pending || retention.retain_count == 0) return;
+  const size_t max_count =
+      std::min(kMaxChangeCount, kMaxKeysPerTransaction - transaction.GetWriteCount());
+  std::vector<VersionRecord> expired;
+  RetentionCounter counter(retention.retain_count);
+  for (const auto& version :
+       transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
+    if (expired.size() == max_count) break;
+    if (version.state == VersionState::kCommitting && counts_pending_commits)
+      counter.AddVersion(version.is_partial, version.draft);
+    if (version.state == VersionState::kLive &&
+        !counter.AddVersion(version.is_partial, version.draft))
+      expired.push_back(version);
+  }
+  for (const VersionRecord& version : expired)
+    transaction.SetRecordState(version, VersionState::kDeleting);
+}
 
 RecordWriter::Changes::Changes(const DatasetState& state)
     : versions(GetFinalRecords<VersionRecord>(state)),
@@ -159,7 +162,7 @@ void RecordWriter::FinalizeChanges(DatasetTransaction& transaction, const Change
   if (changes.retention && IsSameChange(*changes.retention, transaction.state().head.retention)) {
     transaction.MutateHead().retention = *changes.retention;
   }
-  ApplyRetention(transaction);
+  ApplyRetention(transaction, /*counts_pending_commits=*/false);
 }
 
 Task<Status> RecordWriter::FinalizeListedChanges(std::string dataset,

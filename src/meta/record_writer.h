@@ -10,6 +10,10 @@
 
 namespace tidepool {
 
+// Starts as many of the deletions that the retention requires as fit in `transaction`. None becomes
+// final before a pending commit.
+void ApplyRetention(DatasetTransaction& transaction, bool counts_pending_commits);
+
 // Rolls pending changes forward (see records.h): writes their records to the source, and then makes
 // them final in the catalog. Any metadata node may do this for any change, any number of times.
 class RecordWriter {

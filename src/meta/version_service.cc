@@ -89,8 +89,11 @@ Task<Status> VersionService::DeleteVersion(wire::DeleteRequestT request) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "a deletion needs a version number, not 'latest'");
   }
+  // A retention setting that has started precedes the deletion, so it must count that version.
+  bool awaits_retention = false;
   // Returns whether the deletion is this request's rather than a concurrent one's.
   const auto start_deletion = [&](DatasetTransaction& transaction) -> Result<bool> {
+    awaits_retention = false;
     const VersionRecord* version = transaction.state().FindVersion(request.version);
     if (version != nullptr && version->delete_request_id == request.request_id) return true;
     const auto visible = transaction.state().ResolveVersion(request.version);
@@ -102,14 +105,21 @@ Task<Status> VersionService::DeleteVersion(wire::DeleteRequestT request) {
     }
     VersionRecord deleted = **visible;
     if (deleted.state == VersionState::kDeleting) return false;
+    awaits_retention = transaction.state().head.retention.is_pending;
+    if (awaits_retention) return false;
+    // So does a commit that has its number, and may be built on that version.
+    ApplyRetention(transaction, /*counts_pending_commits=*/true);
     deleted.delete_request_id = request.request_id;
     transaction.SetRecordState(std::move(deleted), VersionState::kDeleting);
     return true;
   };
-  const Result<bool> is_own =
-      co_await context_.datasets.UpdateRecords(request.dataset, 1, start_deletion);
-  if (!is_own) co_return std::unexpected(is_own.error());
-  const Status status = co_await context_.records.RollForward(request.dataset);
+  Result<bool> is_own;
+  Status status;
+  for (bool has_attempt = true; has_attempt; has_attempt = status && awaits_retention) {
+    is_own = co_await context_.datasets.UpdateRecords(request.dataset, 1, start_deletion);
+    if (!is_own) co_return std::unexpected(is_own.error());
+    status = co_await context_.records.RollForward(request.dataset);
+  }
   if (!status || *is_own) co_return status;
   co_return MakeError(ErrorCode::kNotFound, "version {} of dataset '{}' was deleted concurrently",
                       request.version, request.dataset);
