@@ -9,7 +9,8 @@
   endpoint and etcd looks the same, so `--accept-loss` overrides it.
 - **An original on e71df29** stores no owner. If it has not committed since the copy, `recover` succeeds, and the copy stops
   collecting once a later stamp of the old epoch appears. Until then the endpoint equals a complete copy byte for byte, so a
-  version that is deleted in the copy loses its blobs there.
+  version that is deleted in the copy loses its blobs there. A second `recover` of the copy cleared that limit. It now keeps the limit,
+  and refuses an endpoint that exceeds it.
 - **Cost:** One listing a second for each further endpoint and metadata node, and one for each stamp.
 - **Tests:** RecoveryRefusesAnyEndpointOfARunningCluster, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver,
   RecoveryRefusesAnEndpointOfAStoppedCluster, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst,

@@ -5,15 +5,22 @@
 #include <utility>
 
 #include "base/log.h"
+#include "http/syntax.h"
 #include "meta/record_verification.h"
 
 namespace tidepool {
 namespace {
 
+constexpr std::string_view kIndexRoot = "control/index/";
 constexpr const char* kCompletionName = "complete";
 
 std::string GetIndexPrefix(uint64_t epoch_number) {
-  return std::format("control/index/{}-", epoch_number);
+  return std::format("{}{}-", kIndexRoot, epoch_number);
+}
+
+uint64_t ParseEpochNumber(std::string_view index_key) {
+  index_key.remove_prefix(kIndexRoot.size());
+  return ParseDecimal(index_key.substr(0, index_key.find('-'))).value_or(0);
 }
 
 std::string GetIndexKey(const EpochRecord& epoch, std::string_view name) {
@@ -118,6 +125,34 @@ Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
 Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number) {
   co_return (co_await ListSourceKeys(source, GetIndexPrefix(epoch_number)))
       .transform(ParseEntryKeys);
+}
+
+Task<Result<std::vector<std::string>>> ListForeignCompletions(SourceStore& source) {
+  std::vector<std::string> keys;
+  const auto select_keys = [&](std::vector<SourceObject> page) -> Task<Status> {
+    for (const SourceObject& object : page) {
+      if (!object.key.ends_with(kCompletionName)) continue;
+      const Result<EpochRecord> epoch = co_await ReadSourceRecord<EpochRecord>(
+          source, GetEpochPath(ParseEpochNumber(object.key)));
+      // A recovery needs no record of an earlier epoch.
+      if (!epoch && epoch.error().IsRetryable()) co_return DiscardValue(epoch);
+      if (epoch && object.key != GetIndexKey(*epoch, kCompletionName)) keys.push_back(object.key);
+    }
+    co_return {};
+  };
+  const Status status = co_await ForEachSourcePage(source, std::string(kIndexRoot), select_keys);
+  co_return status.transform([&] { return std::move(keys); });
+}
+
+Task<Status> CheckSourceHasOneHistory(SourceStore& source) {
+  const Result<std::vector<std::string>> keys = co_await ListForeignCompletions(source);
+  if (!keys || keys->empty()) co_return DiscardValue(keys);
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "the source has two epochs with the number {}, as {:?} shows, so it mixes backups from "
+      "before and after a restore: delete the abandoned epochs from control/epochs and "
+      "control/index, or use the highest one with `tidepool recover --accept-loss`",
+      ParseEpochNumber(keys->front()), keys->front());
 }
 
 std::unexpected<Error> MakeIncompleteSourceError(const std::string& key) {

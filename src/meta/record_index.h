@@ -34,6 +34,14 @@ Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
 // Returns the entries of every epoch with `epoch_number`, whether or not its index is complete.
 Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number);
 
+// Returns the "complete" entries whose epoch number belongs to another epoch. An incremental backup
+// has those if it continued after a restore of an earlier epoch.
+Task<Result<std::vector<std::string>>> ListForeignCompletions(SourceStore& source);
+
+// Fails with kConflict if there is such an entry, because the highest epoch may be an abandoned
+// one.
+Task<Status> CheckSourceHasOneHistory(SourceStore& source);
+
 // Returns the kConflict with which a recovery refuses a source that lacks `key`.
 std::unexpected<Error> MakeIncompleteSourceError(const std::string& key);
 

@@ -227,7 +227,9 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
   const bool is_same_epoch =
       DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord()).epoch ==
       builder.old_epoch();
-  Status status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
+  Status status;
+  if (!is_same_epoch && !accepts_loss) status = co_await CheckSourceHasOneHistory(source);
+  if (status) status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
   if (GetErrorCode(status) == ErrorCode::kStorageFull)
     co_return AddContext(status.error(),
                          "a recovery needs space for a copy of the source's records");
@@ -283,6 +285,13 @@ Task<Status> KeepPinHolders(const Takeover& takeover, const CatalogEntry& stored
   if (is_current != true) co_return DiscardValue(is_current);
   const Status status = co_await AddMissingSessions(takeover.catalog, roster);
   co_return GetErrorCode(status) == ErrorCode::kMalformedData ? Status() : status;
+}
+
+// The recovery has chosen a history. After a failure, the next one may have to confirm it again.
+Task<> DeleteForeignCompletions(SourceStore& source) {
+  const Result<std::vector<std::string>> keys = co_await ListForeignCompletions(source);
+  for (const std::string& key : keys.value_or(std::vector<std::string>()))
+    std::ignore = co_await source.Delete(key);
 }
 
 }  // namespace
@@ -350,6 +359,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   }
   const Result<EpochRecord> epoch = co_await EstablishEpoch(catalog, source, random);
   if (!epoch) co_return std::unexpected(epoch.error());
+  co_await DeleteForeignCompletions(source);
   co_return builder.report();
 }
 

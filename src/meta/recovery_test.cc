@@ -243,6 +243,18 @@ TEST_F(TwoClusterTest, RecoveryRefusesTheSourceOfARunningCluster) {
   EXPECT_TRUE(IsReadable(Publish("b")));
 }
 
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(TwoClusterTest, RefusedRecoveryLeavesACorruptRosterUnchanged) {
+  AddHost("host");
+  simulator.RunFor(5s);
+  const std::string path = Require(ListSourceKeys(*source, "control/roster/")).back();
+  Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
+  ASSERT_THAT(Run(other_client.Recover()), FailsWith(ErrorCode::kConflict));
+  ASSERT_TRUE(IsReadable(Publish("b")));
+  const std::vector<std::string> awaited_hosts = Require(second.GetClusterStatus()).awaited_hosts;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(awaited_hosts, IsEmpty()), "unknown-holders");
+}
+
 TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
   Host& host = AddHost("host");
   MetaClient& reader = AddReader(host, 100);

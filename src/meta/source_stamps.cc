@@ -89,11 +89,8 @@ Task<Status> SourceStamps::CheckEndpoint(SourceIdentity identity, size_t endpoin
 
 Task<Status> SourceStamps::CheckStampLimit(size_t endpoint_index) {
   const std::string limit = endpoint_rosters_.at(endpoint_index).current().header.stamp_limit;
-  if (limit.empty()) co_return {};
-  SourceListing listing{.prefix = GetEndpointKey(endpoint_index, ParseStamp(limit).epoch_id + "/"),
-                        .start_after = GetEndpointKey(endpoint_index, limit)};
-  const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
-  if (!page || page->empty()) co_return DiscardValue(page);
+  const Result<bool> is_exceeded = co_await ExceedsStampLimit(source_, endpoint_index, limit);
+  if (is_exceeded != true) co_return DiscardValue(is_exceeded);
   co_return MakeError(
       ErrorCode::kConflict,
       "another cluster has written to source endpoint {} ({}) since the recovery: remove it from "
@@ -103,21 +100,28 @@ Task<Status> SourceStamps::CheckStampLimit(size_t endpoint_index) {
 
 // A release without endpoint rosters neither refuses a takeover nor stops after one.
 Task<Result<std::string>> SourceStamps::ComputeStampLimit(size_t endpoint_index) {
-  const uint64_t epoch_number = catalog_.epoch().number;
-  if (epoch_number == 1 || endpoint_rosters_.at(endpoint_index).current().number != 0) co_return "";
-  const auto previous =
-      co_await ReadSourceRecord<EpochRecord>(source_, GetEpochPath(epoch_number - 1));
-  if (GetErrorCode(previous) == ErrorCode::kNotFound) co_return "";
-  if (!previous) co_return std::unexpected(previous.error());
+  const Roster& roster = endpoint_rosters_.at(endpoint_index).current();
+  const std::string limit = roster.header.stamp_limit;
+  std::string epoch_id = ParseStamp(limit).epoch_id;
+  if (const uint64_t number = catalog_.epoch().number; number != 1 && roster.number == 0) {
+    const auto previous = co_await ReadSourceRecord<EpochRecord>(source_, GetEpochPath(number - 1));
+    if (GetErrorCode(previous) == ErrorCode::kNotFound) co_return "";
+    if (!previous) co_return std::unexpected(previous.error());
+    epoch_id = previous->id;
+  } else {
+    // A later recovery keeps the limit, and raises one whose excess it has accepted.
+    const Result<bool> is_exceeded = co_await ExceedsStampLimit(source_, endpoint_index, limit);
+    if (is_exceeded != true) co_return is_exceeded.transform([&](bool) { return limit; });
+  }
   const Result<uint64_t> sequence =
-      co_await FindLastStampSequence(source_, endpoint_index, previous->id);
+      co_await FindLastStampSequence(source_, endpoint_index, epoch_id);
   if (!sequence) co_return std::unexpected(sequence.error());
   // No cluster writes to a replaced disk, and a backup of it may be restored later.
   if (*sequence == 0) co_return "";
   const Result<uint64_t> control_sequence =
-      co_await FindLastStampSequence(source_, kControlEndpointIndex, previous->id);
+      co_await FindLastStampSequence(source_, kControlEndpointIndex, epoch_id);
   if (!control_sequence) co_return std::unexpected(control_sequence.error());
-  co_return std::format("{}/{}", previous->id,
+  co_return std::format("{}/{}", epoch_id,
                         FormatSequenceNumber(std::max(*sequence, *control_sequence) + 2));
 }
 
@@ -350,6 +354,16 @@ Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog) {
       .transform([](const CatalogEntry& entry) {
         return ParseSourceIdentity(entry.value).value_or(SourceIdentity{}).stamp;
       });
+}
+
+Task<Result<bool>> ExceedsStampLimit(SourceStore& source, size_t endpoint_index,
+                                     std::string limit) {
+  if (limit.empty()) co_return false;
+  SourceListing listing{.prefix = GetEndpointKey(endpoint_index, ParseStamp(limit).epoch_id + "/"),
+                        .start_after = GetEndpointKey(endpoint_index, limit)};
+  co_return (co_await source.List(listing)).transform([](const std::vector<SourceObject>& page) {
+    return !page.empty();
+  });
 }
 
 uint64_t GetCommitSequence(std::string_view stamp) {

@@ -84,6 +84,8 @@ class SourceStamps {
 
 // Returns an empty string if the catalog names no stamp.
 Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog);
+// `limit` is the `stamp_limit` of the endpoint's roster.
+Task<Result<bool>> ExceedsStampLimit(SourceStore& source, size_t endpoint_index, std::string limit);
 // Returns the sequence of the last stamp of a commit, up to `stamp`. Any other stamp is named
 // SEQUENCE-RANDOM_COMMIT_SEQUENCE, so every stamp of an earlier release counts as a commit's.
 uint64_t GetCommitSequence(std::string_view stamp);

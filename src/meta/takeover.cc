@@ -96,8 +96,10 @@ Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool a
   const wire::RosterT& owner = roster.current().header;
   const std::string owner_id =
       owner.round_epoch_id.empty() ? takeover.epoch.id : owner.round_epoch_id;
-  const Result<bool> is_newer = co_await HasUnknownStamps(
-      takeover, index, owner_id, !allows_move && owner_id == takeover.epoch.id);
+  Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id,
+                                                    !allows_move && owner_id == takeover.epoch.id);
+  if (is_newer == false && !allows_move)
+    is_newer = co_await ExceedsStampLimit(takeover.source, index, owner.stamp_limit);
   if (!is_newer) co_return DiscardValue(is_newer);
   const std::vector<Address>& endpoints = takeover.config.source.endpoints;
   const bool is_shared = !allows_move && owner.source_endpoints.size() == endpoints.size() &&
