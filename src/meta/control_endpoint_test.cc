@@ -278,14 +278,19 @@ TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedIts
   const std::string epoch_id = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{}).id;
   MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
   Require(other.Recover());
-  EXPECT_THAT(Run(other.CollectGarbage(false)), IsOk());
+  Require(other.Recover());
 
-  const uint64_t sequence = Require(FindLastStampSequence(*source, 1, epoch_id)) + 2;
-  const std::string stamp = std::format("{}/{}-0", epoch_id, FormatSequenceNumber(sequence));
-  Require(source->Put(GetEndpointKey(1, stamp), {}, {}));
-  const auto report = Run(other.CollectGarbage(false));
-  ASSERT_THAT(report, FailsWith(ErrorCode::kUnavailable));
-  EXPECT_THAT(report.error().message, HasSubstr("another cluster has written"));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(Run(other.CollectGarbage(false)), IsOk());
+    const uint64_t sequence = Require(FindLastStampSequence(*source, 1, epoch_id)) + 2;
+    const std::string stamp = std::format("{}/{}-0", epoch_id, FormatSequenceNumber(sequence));
+    Require(source->Put(GetEndpointKey(1, stamp), {}, {}));
+    EXPECT_THAT(Run(other.Recover()), FailsWith(ErrorCode::kConflict));
+    const auto report = Run(other.CollectGarbage(false));
+    ASSERT_THAT(report, FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(report.error().message, HasSubstr("another cluster has written"));
+    Require(other.Recover(/*accepts_loss=*/true));
+  }
 }
 
 TEST_F(ControlEndpointTest, RecoveryReplacesTheCorruptRosterOfAnyEndpoint) {

@@ -364,6 +364,46 @@ TEST_P(AwaitedHolderTest, RestoreKeepsAHolderWhosePinTheCatalogHasLost) {
   EXPECT_THAT(Require(second.GetClusterStatus()).awaited_hosts, testing::IsEmpty());
 }
 
+// An incremental backup keeps the objects of the epochs that a restore has abandoned.
+TEST_F(SourceIdentityTest, BackupWithTwoHistoriesIsRefusedUntilOneIsDeleted) {
+  Publish("a");
+  const SimInode::Entries snapshot = CopyEntries(GetDisk());
+  for (int count = 0; count < 2; ++count) Require(second.Recover());
+  std::map<std::string, Buffer> abandoned;
+  for (const std::string& key : Require(ListSourceKeys(*source, "")))
+    abandoned[key] = Require(source->Get(key));
+  GetDisk() = snapshot;
+  Require(second.Recover());
+  Publish("b");
+  for (MetaNode& node : metas) node.service.reset();
+  std::vector<std::string> added_keys;
+  for (const auto& [key, content] : abandoned) {
+    if (Run(source->Put(key, {content}, {.if_absent = true}))) added_keys.push_back(key);
+  }
+  etcd.Restart({});
+  RestartMetas();
+
+  const Result<RecoveryReport> report = Run(second.Recover());
+  ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(report.error().message, HasSubstr("two epochs with the number 2"));
+  for (const std::string& key : added_keys) {
+    if (key.starts_with("control/index/") || key.starts_with("control/epochs/"))
+      Require(source->Delete(key));
+  }
+  Require(second.Recover());
+  EXPECT_TRUE(IsReadable(2));
+}
+
+TEST_F(SourceIdentityTest, AcceptedLossEndsTheRefusalOfTwoHistories) {
+  Publish("a");
+  Require(source->Put("control/index/1-abandoned/complete", {}, {}));
+  etcd.Restart({});
+  EXPECT_THAT(Run(second.Recover()), FailsWith(ErrorCode::kConflict));
+  Require(second.Recover(/*accepts_loss=*/true));
+  etcd.Restart({});
+  EXPECT_THAT(Run(second.Recover()), IsOk());
+}
+
 TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {
   Publish("a");
   Publish("b");

@@ -111,7 +111,8 @@ Task<Result<std::string>> SourceStamps::ComputeStampLimit(size_t endpoint_index)
   } else {
     // A later recovery keeps the limit, and raises one whose excess it has accepted.
     const Result<bool> is_exceeded = co_await ExceedsStampLimit(source_, endpoint_index, limit);
-    if (is_exceeded != true) co_return is_exceeded.transform([&](bool) { return limit; });
+    if (is_exceeded != true)
+      co_return is_exceeded.transform([&](bool) { return std::string(limit); });
   }
   const Result<uint64_t> sequence =
       co_await FindLastStampSequence(source_, endpoint_index, epoch_id);
