@@ -66,6 +66,13 @@ TEST_F(MissingRecordTest, CurrentCatalogShowsANamedPin) {
   ExpectRecoveryToBeRefused("/pins/");
 }
 
+TEST_F(MissingRecordTest, FailedReadOfTheCatalogDoesNotSkipTheComparison) {
+  DeleteIndex();
+  DeleteCommitRecord(2);
+  etcd.request_loss_probability = 0.3;
+  for (int count = 0; count < 50; ++count) ASSERT_FALSE(Run(second.Recover())) << count;
+}
+
 TEST_F(MissingRecordTest, NewerCatalogShowsACommitWhoseStampTheSourceHas) {
   DeleteIndex();
   DeleteCommitRecord(1);

@@ -1,3 +1,4 @@
+#include "control/meta_channel.h"
 #include "control/pin_markers.h"
 #include "meta/meta_testing.h"
 
@@ -199,6 +200,39 @@ TEST_F(SharedPinTest, CopyThatRacesTheCloseOfTheOriginalIsPinnedOrRefused) {
   EXPECT_THAT(outcomes, SizeIs(2));
   simulator.RunFor(5s);
   EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(SharedPinTest, MarkerThatASandboxHidesIsNoProofOfAnExit) {
+  FakeProcessTable sandbox;
+  sandbox.boot_id = "sandbox";
+  SimProcess& process = host.process.machine().AddProcess();
+  RpcClient rpc(process, {});
+  MetaClient reader(process, rpc,
+                    {.metadata = addresses,
+                     .node = "unix:/node",
+                     .process = {sandbox.boot_id, 1, 300},
+                     .processes = &sandbox});
+  const ReadPlan plan = Require(reader.Open({kDataset}));
+  ASSERT_EQ(plan.node_name, "host");
+  Require(parent.Close(kDataset, original.pin));
+  ExpectHeldUntilClose(reader, plan);
+}
+
+TEST_F(SharedPinTest, NodeOfAnotherMachineCannotReportForAPausedOne) {
+  host.process.SetPaused(true);
+  etcd.Restart({});
+  Require(client.Recover());
+  SimProcess& process = client_machine.AddProcess();
+  RpcClient rpc(process, {});
+  MetaChannel channel(process, rpc, addresses, 10s);
+  const std::string session_id(GetSessionId(ParseProcessPinName(original.pin)->group_id));
+  wire::HostPinsT report{.host = "host", .boot_ids = {"other"}};
+  report.round_id = Require(channel.Call(kSynchronizePins, report)).round_id;
+  report.session_id = session_id;
+  report.ended_session_ids = {session_id};
+  report.is_complete = true;
+  Require(channel.Call(kSynchronizePins, report));
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, testing::ElementsAre("host"));
 }
 
 }  // namespace

@@ -269,6 +269,7 @@ TEST(SourceIdentityRaceTest, BackupThatIsAttachedDuringACollectionKeepsItsBlobs)
     const SimInode::Entries backup = CopyEntries(disk);
     const std::vector<std::string> blobs = cluster.ListBlobs();
     cluster.Delete(1);
+    cluster.source->SetIdentity({});  // Node 0 must load the stamp that node 1 has written.
     const auto attach_backup = [&] {
       cluster.simulator.RunFor(100ms);  // The requests in progress end.
       disk = backup;
