@@ -61,6 +61,43 @@ def test_reads_that_wait_for_a_stopped_source_do_not_block_cached_reads_of_their
         assert waiting_read.wait() == uncached_content
 
 
+@pytest.mark.parametrize(
+    "uncached_size",
+    [
+        MIB,
+        pytest.param(
+            80 * MIB,  # Exceeds the 64 chunks that a version prefetches concurrently.
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception, reason="earlier prefetches hold every slot"
+            ),
+        ),
+    ],
+)
+def test_prefetches_that_wait_for_a_stopped_source_do_not_block_cached_ones(
+    start_cluster, uncached_size
+):
+    cluster = start_cluster()
+    cluster.publish("tokens", {"cached": CONTENT, "uncached": make_bytes(uncached_size)[::-1]})
+    hosts = cluster.get_processes("host")
+
+    def count_sent_bytes():
+        return sum(host.get_metric("tidepool_peer_sent_bytes_total") for host in hosts)
+
+    with tidepool.Client(cluster.get_client_config(0)).open("tokens") as version:
+        version.warm("cached")
+        assert version.count_cached_bytes("cached") == len(CONTENT)
+        assert version.count_cached_bytes("uncached") == 0  # Also loads the checksum tables.
+        initial_count = count_sent_bytes()
+        cluster.processes["source"].kill()
+        version.prefetch(["uncached", "cached"], needed_in=0)
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: count_sent_bytes() > initial_count, timeout_s=20)
+        prefetched_size = count_sent_bytes() - initial_count
+        assert version.read("cached", timeout=30) == CONTENT
+    if prefetched_size == 0:
+        pytest.fail("no peer sent a block of the cached object in 20 s")
+
+
 def test_a_reader_keeps_its_handshake_with_a_paused_source(start_cluster):
     cluster = start_cluster("--secure")
     cluster.publish("tokens", {"shard": CONTENT})
