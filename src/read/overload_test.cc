@@ -76,6 +76,40 @@ TEST_P(OverloadTest, ClientReadsHitsPastItsOwnFullWindowWhileTheSourceIsStopped)
   faults_.CancelAll();
 }
 
+TEST_P(OverloadTest, ClientReadsHitsPastItsOwnFullWindowWhileTheSourceRefusesRequests) {
+  StartCluster(8 * kMiB);
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  const std::vector<ChunkPtr> uncached = cluster_->AddDataset(64 * kMiB);
+  cluster_->source_limiter().SetLimits({.error_fraction = 1});
+  StartReads(GetReader(), uncached);
+  RunFor(5s);
+  for (const ChunkPtr& chunk : chunks_) {
+    EXPECT_TRUE(RunTask(
+        WithTimeout(cluster_->clock(), 2s, cluster_->Read(GetReader(), chunk, 0, kChunkSize))));
+  }
+  faults_.CancelAll();
+}
+
+TEST_P(OverloadTest, HitsThatLoseTheirPeerDoNotBlockOtherHitsWhileTheSourceIsStopped) {
+  StartCluster(192 * kMiB, {.host_count = 3, .memory_size = 256 * kMiB, .regional_count = 0});
+  ExpectSuccess(WarmChunks(*cluster_, chunks_));
+  const std::vector<ChunkPtr> uncached = cluster_->AddDataset(64 * kMiB);
+  network().Block("source", "*");
+  StartReads(GetReader(), uncached);
+  RunFor(5s);
+  const auto is_retained_by = [&](const ClusterMachine& host) {
+    return [&](const ChunkPtr& chunk) { return &cluster_->GetOwner(*chunk) == &host; };
+  };
+  std::vector<ChunkPtr> lost_chunks;
+  std::ranges::copy_if(chunks_, std::back_inserter(lost_chunks), is_retained_by(GetReader(1)));
+  StartReads(GetReader(), lost_chunks);
+  RunFor(20ms);
+  GetReader(1).node.reset();
+  RunFor(3s);
+  EXPECT_TRUE(RunTask(WithTimeout(cluster_->clock(), 2s, ReadFirstChunk())));
+  faults_.CancelAll();
+}
+
 TEST_P(OverloadTest, NodeStopsFetchingForAPausedClient) {
   StartCluster(96 * kMiB, {.host_count = 1,
                            .link_rates = {kGiB},

@@ -70,6 +70,7 @@ void NodeRequest::RecordReply(const wire::FetchReplyT& reply) {
   const bool was_waiting =
       std::exchange(is_server_waiting_, reply.kind == wire::ReplyKind::Waiting);
   if (is_server_waiting_) is_degraded_ = reply.is_degraded;
+  if (reply.is_degraded) dependencies_.stalls.RecordDegradedReply();
   if (reply.kind == wire::ReplyKind::Sending && !was_waiting) return;
   activity_time_ = now;
   activity_bytes_ = progress_bytes_ = dependencies_.rpc.GetProgress(hop_.address).received_bytes;

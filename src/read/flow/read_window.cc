@@ -33,16 +33,19 @@ Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_co
   std::function<Task<>()> wait_for_withdrawal;
   if (is_demand) wait_for_withdrawal = std::cref(wait_for_hit);
   FairQueue& queue = is_demand ? slot.job->reads : slot.job->prefetches;
-  slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
-  if (slot.job_permit) {
-    slot.total_permit =
-        co_await total_.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
-  }
-  if (!slot.total_permit) {
+  while (true) {
+    slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
+    if (slot.job_permit) {
+      slot.total_permit =
+          co_await total_.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
+    }
+    if (slot.total_permit) break;
     slot.job_permit.reset();
-    slot.job.reset();
-    slot.total_permit = co_await hits_.Acquire(urgency, byte_count, &demanded);
-    co_return slot;
+    FairQueue::Permit permit = co_await hits_.Acquire(urgency, byte_count, &demanded);
+    // A cache may have lost the blocks during the wait.
+    if (co_await hit_check.query_caches()) {
+      co_return Slot{.total_permit = std::move(permit), .byte_count = byte_count};
+    }
   }
   if (is_demand) slot.job->grant_time = clock_.Now();
   slot.ticket = slot.job->pacer.RecordStart();

@@ -121,6 +121,7 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchWithinWindow(Subscription& subs
         .query_caches = [&] { return QueryCaches(subscription); }};
     slot = co_await dependencies_.flow.read_window.AcquireSlot(
         subscription.urgency(), missing_bytes, subscription.demanded(), hit_check);
+    if (!slot.job) pacing.Spawn(ReleaseSlotOfLostHit(subscription, slot));
     // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
     if (slot.job && dependencies_.cache != nullptr &&
         subscription.urgency().priority == Priority::kDemand &&
@@ -139,9 +140,19 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchWithinWindow(Subscription& subs
   co_return slot;
 }
 
+Task<> LocalReader::ReleaseSlotOfLostHit(const Subscription& subscription, ReadWindow::Slot& slot) {
+  do {
+    co_await clock_.Sleep(kWindowStallTimeout);
+  } while (co_await QueryCaches(subscription));
+  slot.total_permit.reset();
+}
+
 bool LocalReader::IsSourceSilent(const Chunk& chunk) const {
+  const TimePoint stall_start_time = clock_.Now() - kWindowStallTimeout;
+  if (dependencies_.stalls.degraded_reply_time() > stall_start_time) return true;
   return dependencies_.flow.source_reads.used_cost() > 0 &&
-         dependencies_.source.GetLastResponseTime(chunk) < clock_.Now() - kWindowStallTimeout;
+         (dependencies_.source.GetLastResponseTime(chunk) < stall_start_time ||
+          dependencies_.source.IsDegraded(chunk));
 }
 
 Task<bool> LocalReader::QueryCaches(const Subscription& subscription) {

@@ -36,7 +36,10 @@ class LocalReader {
   Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
                                      Urgency urgency, bool is_early);
   Task<Result<ReadWindow::Slot>> FetchWithinWindow(Subscription& subscription);
-  // Returns whether this engine has source reads, and the source of `chunk` has stalled.
+  // Releases a slot of the window for hits once the caches have lost blocks of `subscription`.
+  Task<> ReleaseSlotOfLostHit(const Subscription& subscription, ReadWindow::Slot& slot);
+  // Returns whether this engine waits for a degraded node, or has source reads while the source of
+  // `chunk` is silent or degraded.
   [[nodiscard]] bool IsSourceSilent(const Chunk& chunk) const;
   // Returns whether the caches on the route of `subscription` have all of its missing blocks.
   Task<bool> QueryCaches(const Subscription& subscription);

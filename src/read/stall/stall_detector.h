@@ -52,6 +52,10 @@ class StallDetector {
   // node may decline, and a hedge that wins ends it.
   void SuspendDeclines();
 
+  void RecordDegradedReply() { degraded_reply_time_ = clock_.Now(); }
+  // When a node last reported that its upstream is slow or gives errors.
+  [[nodiscard]] TimePoint degraded_reply_time() const { return degraded_reply_time_; }
+
  private:
   friend class ProgressMonitor;
 
@@ -70,6 +74,7 @@ class StallDetector {
   SlidingQuantile<Duration, 32, 49> median_first_contact_;      // Of two samples, the lower.
   PeerHealth health_;
   FailoverWindow failover_window_;
+  TimePoint degraded_reply_time_ = TimePoint::min();
 };
 
 }  // namespace tidepool
