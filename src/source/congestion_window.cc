@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 #include "base/task_group.h"
@@ -13,6 +14,13 @@ namespace {
 constexpr double kInitialWindow = 8;
 constexpr double kMinWindow = 0.5;
 constexpr double kMaxIncreasePerRead = 2;  // Triples the window in one round trip.
+// After a standing delay, a window below kInitialWindow grows by this much in a round trip. With
+// proportional growth, the largest one would take all capacity that the others release.
+constexpr double kAdditiveIncrease = 0.25;
+// The target is at least DelayTarget::kMinTarget at this window, and falls with this power of the
+// window. Flows that share a queue have the same delay, so their windows converge.
+constexpr double kReferenceWindow = 4;
+constexpr double kTargetExponent = 0.2;
 // One slow response does not stop a flow. A lower limit leaves these slots idle between requests.
 constexpr double kMinSlotCount = 2;
 // On a slow link, a backlog's reads take seconds each. With fewer, some of its hosts complete none.
@@ -195,6 +203,9 @@ void CongestionWindow::Read::RecordCompletion(size_t byte_count) {
   if (flow_->window >= std::max(kInitialWindow, static_cast<double>(flow_->read_count))) return;
   double window = flow_->window + kMaxIncreasePerRead;
   if (now < owner_.slow_start_time_) {
+    if (flow_->window < kInitialWindow && GetTarget() < DelayTarget::kMinRelaxedTarget) {
+      window = flow_->window + (kAdditiveIncrease / flow_->window);
+    }
     // The read may have waited only for those that were sent before it.
     const double tested_window = std::min(send_window_, static_cast<double>(send_position_ + 1));
     window = std::clamp(tested_window * GetTargetToAgeRatio(), flow_->window, window);
@@ -221,7 +232,9 @@ void CongestionWindow::Read::UpdateLatencyEstimate() {
 
 Duration CongestionWindow::Read::GetTarget() const {
   const auto estimator = owner_.latency_estimators_.find(flow_->key.size_class);
-  const Duration target = owner_.target_.GetTarget(byte_count_);
+  const double scale = std::pow(kReferenceWindow / send_window_, kTargetExponent);
+  const Duration target = std::max(owner_.target_.GetTarget(byte_count_),
+                                   FromSeconds(scale * ToSeconds(DelayTarget::kMinTarget)));
   if (estimator == owner_.latency_estimators_.end()) return target;
   return std::max(target, estimator->second.target());
 }

@@ -3,7 +3,12 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
+#include <cmath>
 #include <deque>
+#include <numeric>
+#include <random>
 
 #include "base/units.h"
 #include "sim/simulator.h"
@@ -98,6 +103,32 @@ TEST_F(CongestionWindowTest, ALowRateJobKeepsItsRateBesideABacklogOnEveryHost) {
   // Two requests of each host, without pacing, would take 3.2 s.
   EXPECT_LT(max_latency, 3200ms);
   EXPECT_GT(completed_count_, 0.95 * (300s / service_time_));
+}
+
+TEST_F(CongestionWindowTest, HostsGetSimilarSharesOfAStoreWhoseDelayIsNearTheTarget) {
+  std::array<int, 5> read_counts{};
+  for (int& read_count : read_counts) {
+    CongestionWindow& window = AddWarmHost();
+    for (int index = 0; index < 16; ++index) {
+      tasks_.Spawn([this, &window, &read_count]() -> Task<> {
+        for (;; ++read_count) co_await RunRead(window, {});
+      });
+    }
+  }
+  workers_.SetCapacity(4);
+  std::mt19937_64 random(1);
+  std::lognormal_distribution service_time_s(std::log(0.3), 0.5);
+  for (int minute = 0; minute < 10; ++minute) {
+    for (int step = 0; step < 6000; ++step) {
+      service_time_ = FromSeconds(service_time_s(random));
+      simulator_.RunFor(10ms);
+      // The windows have fallen from their initial size.
+      if (minute == 0) read_counts = {};
+    }
+    const double mean_count = std::reduce(read_counts.begin(), read_counts.end(), 0.0) / 5;
+    EXPECT_GE(std::ranges::min(read_counts), mean_count / 2) << minute;
+    read_counts = {};
+  }
 }
 
 TEST_F(CongestionWindowTest, UnansweredRequestsLowerTheWindowButExplainNoSilence) {
