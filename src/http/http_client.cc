@@ -53,10 +53,7 @@ Task<Result<std::string>> HttpResponseStream::ReadWholeBody() {
 }
 
 HttpClient::HttpClient(Runtime& runtime, HttpClientOptions options)
-    : runtime_(runtime),
-      options_(std::move(options)),
-      pool_(runtime, [this] { return Connect(/*has_small_window=*/false); }),
-      small_window_pool_(runtime, [this] { return Connect(/*has_small_window=*/true); }) {
+    : runtime_(runtime), options_(std::move(options)) {
   if (options_.host.empty()) options_.host = options_.address;
 }
 
@@ -81,23 +78,24 @@ Task<Result<HttpResponseStream>> HttpClient::OpenStream(HttpRequest request,
       pool.CloseConnectionsIdleSince(start_time);
     if (GetErrorCode(response) != ErrorCode::kUnavailable) co_return response;
   }
-  auto connection = co_await (options.needs_new_connection ? Connect(options.has_small_window)
+  auto connection = co_await (options.needs_new_connection ? Connect(options.receive_window)
                                                            : pool.WaitForConnection());
   if (!connection) co_return std::unexpected(connection.error());
   co_return co_await SendOnConnection(std::move(*connection), request, options);
 }
 
 ConnectionPool& HttpClient::SelectPool(const HttpSendOptions& options) {
-  return options.has_small_window ? small_window_pool_ : pool_;
+  const auto connect = [this, window = options.receive_window] { return Connect(window); };
+  return pools_.try_emplace(options.receive_window, runtime_, connect).first->second;
 }
 
-Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect(bool has_small_window) {
+Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::Connect(int receive_window) {
   Clock& clock = runtime_.clock();
   Network& network = runtime_.network();
   auto connect =
       options_.proxy
           ? ConnectThroughProxy(network, *options_.proxy, options_.address, options_.security)
-          : network.ConnectWithOptions(options_.address, {}, {connect_count_++, has_small_window});
+          : network.ConnectWithOptions(options_.address, {}, {connect_count_++, receive_window});
   auto stream = co_await WithTimeout(clock, options_.connect_timeout, std::move(connect));
   if (!stream) co_return std::unexpected(stream.error());
   if (options_.security.tls && !options_.proxy) {

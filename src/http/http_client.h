@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -39,7 +40,7 @@ struct HttpSendOptions {
   // less than a handshake. Otherwise a cancellation closes the connection.
   std::optional<uint64_t> expected_body_size;
   // See ConnectOptions. It has no effect through a proxy.
-  bool has_small_window = false;
+  int receive_window = 0;
   Duration min_idle_timeout{};  // Raises the client's `idle_timeout` for this request.
 };
 
@@ -94,7 +95,7 @@ class HttpClient {
   friend class HttpResponseStream;
 
   ConnectionPool& SelectPool(const HttpSendOptions& options);
-  Task<Result<std::unique_ptr<HttpConnection>>> Connect(bool has_small_window);
+  Task<Result<std::unique_ptr<HttpConnection>>> Connect(int receive_window);
   Task<Result<HttpResponseStream>> SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                                     const HttpRequest& request,
                                                     const HttpSendOptions& options);
@@ -105,8 +106,7 @@ class HttpClient {
   // Each attempt starts with the server's next address, so a hung one gets only its share.
   size_t connect_count_ = 0;
   uint64_t opened_connection_count_ = 0;
-  ConnectionPool pool_;
-  ConnectionPool small_window_pool_;
+  std::map<int, ConnectionPool> pools_;  // By receive window.
 };
 
 }  // namespace tidepool

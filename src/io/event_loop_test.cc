@@ -209,8 +209,8 @@ TEST_F(EventLoopTest, ReportsAnEndOfStreamThatArrivesWithTheLastBytes) {
 TEST_F(EventLoopTest, ASmallWindowBoundsTheUnreadBytes) {
   const auto listener = loop_->network().Listen("127.0.0.1:0", {}).value();
   const auto client = loop_
-                          ->Run(loop_->network().ConnectWithOptions(listener->address(), {},
-                                                                    {.has_small_window = true}))
+                          ->Run(loop_->network().ConnectWithOptions(
+                              listener->address(), {}, {.receive_window = kSmallReceiveWindow}))
                           .value();
   const auto server = loop_->Run(listener->Accept());
   const std::string sent(100 * kSmallReceiveWindow, 'x');

@@ -114,8 +114,8 @@ inline constexpr int kSmallReceiveWindow = 2 << 10;
 struct ConnectOptions {
   // The host's address with this index, modulo their count, is tried first.
   size_t rotation = 0;
-  // Limits the bytes that the TCP peer keeps in flight to kSmallReceiveWindow.
-  bool has_small_window = false;
+  // Limits the bytes that the TCP peer keeps in flight, unless it is 0.
+  int receive_window = 0;
 };
 
 // Above this Network::GetConnectionLoad(), pools close their idle connections.

@@ -243,9 +243,9 @@ class SocketNetwork final : public Network {
                           std::generic_category().message(errno));
     }
     // After connect(), the peer's segments could already exceed the window.
-    if (options.has_small_window) {
-      setsockopt(descriptor.get(), SOL_SOCKET, SO_RCVBUF, &kSmallReceiveWindow,
-                 sizeof(kSmallReceiveWindow));
+    if (options.receive_window > 0) {
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_RCVBUF, &options.receive_window,
+                 sizeof(options.receive_window));
     }
     int error_number = 0;
     // EAGAIN means that the backlog of a Unix listener is full.

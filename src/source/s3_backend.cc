@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <boost/scope/defer.hpp>
+#include <cmath>
 #include <format>
 #include <optional>
 #include <ranges>
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/units.h"
 #include "http/syntax.h"
 #include "s3/checksum_header.h"
 #include "s3/listing.h"
@@ -29,6 +31,11 @@ constexpr int kMaxTimeoutDoublingCount = 5;
 // A request with a doubled timeout may be lost too, so another one is sent at this interval.
 constexpr Duration kRepeatedReissueDelay = 20s;
 constexpr uint64_t kMinResponseCount = 16;
+// The receive window of a demand read of 1 MiB on a slow link, in multiples of the small one.
+constexpr double kChunkWindowFactor = 7;
+constexpr double kMinDemandWindowFactor = 2;
+// On a slow link, a job without a backlog has reads that wait this long for its other reads.
+constexpr Duration kMaxSlowLinkLateness = 15s;
 constexpr size_t kVersionPageSize = 16;
 
 // The state of one read, shared by its original request and a reissued one.
@@ -49,7 +56,7 @@ struct RangeTransfer {
   size_t filled_size = 0;
   StarvationDetector::Interval interval;
   TimePoint activity_time;  // When the read was sent or last received anything.
-  bool has_small_window = false;
+  int receive_window = 0;   // See ConnectOptions.
   // What the SlowLinkDetector has been told. The time is unset before the response head.
   size_t reported_size = 0;
   TimePoint report_time = kNoDeadline;
@@ -274,13 +281,14 @@ class S3Backend final : public SourceBackend {
     while (true) {
       co_await window_read.AcquireSlot();
       start_size = transfer.filled_size;
-      transfer.has_small_window = ShouldYieldLink(transfer);
+      transfer.receive_window = SelectReceiveWindow(transfer);
       transfer.original_request.Spawn(RunRequest(transfer, /*is_reissue=*/false));
       co_await transfer.finished.Wait();
       if (transfer.status) break;
       transfer.ReportSilence(kNoDeadline);
       transfer.interval = {.start_size = transfer.filled_size};
       transfer.report_time = kNoDeadline;
+      transfer.receive_window = 0;  // A promoted read must not keep the small one.
       transfer.read.on_reissue();
     }
     // A listing omits noncurrent versions, so it cannot show that one is missing.
@@ -291,7 +299,7 @@ class S3Backend final : public SourceBackend {
     if (!*transfer.status) co_return std::move(*transfer.status);
     window_read.RecordCompletion(transfer.filled_size - start_size);
     ReportBodyProgress(transfer);
-    if (!transfer.has_small_window)
+    if (transfer.receive_window == 0)
       starvation_.RecordCompletion(transfer.interval, transfer.filled_size, runtime_.clock().Now());
     // A caller that has every byte cancels the read. The last bytes are therefore reported only
     // here, from where the success reaches the RequestScheduler without a suspension.
@@ -299,16 +307,26 @@ class S3Backend final : public SourceBackend {
     co_return {};
   }
 
-  // TCP shares a link by connection, so a flow that has lost most of its reserve also gets a small
-  // receive window. A read keeps that until the whole reserve is back, as each change costs a
-  // request. Without a base latency the cause may be a long round trip, so no demand read yields.
-  [[nodiscard]] bool ShouldYieldLink(const RangeTransfer& transfer) const {
+  // A slow link is shared by receive window. A flow that has lost most of its reserve gets a small
+  // one, and a read keeps that until the whole reserve is back, as each change costs a request. Any
+  // other read gets one that grows with its size, and is doubled if the read has waited for its
+  // job's other reads. Unlimited connections would overflow the link's queue, and equal shares
+  // would starve the large reads. Without a base latency the cause may be a long round trip, so no
+  // demand read is limited.
+  [[nodiscard]] int SelectReceiveWindow(const RangeTransfer& transfer) const {
     const CongestionWindow::Read& read = transfer.window_read;
-    if (!slow_link_.IsLinkSlow(GetBaseLatency(), runtime_.clock().Now()) || read.IsPromoted() ||
-        (read.IsDemanded() && response_count_ < kMinResponseCount)) {
-      return false;
+    if (!IsLinkSlow() || (read.IsDemanded() && response_count_ < kMinResponseCount)) return 0;
+    const double min_reserve_fraction = transfer.receive_window == kSmallReceiveWindow ? 1 : 0.5;
+    if (!read.IsPromoted() && read.GetReserveFraction() < min_reserve_fraction) {
+      return kSmallReceiveWindow;
     }
-    return read.GetReserveFraction() < (transfer.has_small_window ? 1 : 0.5);
+    const auto size = static_cast<double>(GetTotalSize(transfer.read.destinations));
+    const Duration lateness = transfer.read.lateness;
+    const bool has_waited = lateness > kDueLeadTime && lateness < kMaxSlowLinkLateness;
+    const double factor = (has_waited ? 2 : 1) * kChunkWindowFactor * std::sqrt(size / kMiB);
+    // Each window has its own connections, so it is rounded.
+    return kSmallReceiveWindow *
+           static_cast<int>(std::max(kMinDemandWindowFactor, std::round(factor)));
   }
 
   // Returns the lowest time to a response head, or 0 while too few are known.
@@ -319,8 +337,11 @@ class S3Backend final : public SourceBackend {
   void ReportBodyProgress(RangeTransfer& transfer) {
     if (transfer.report_time == kNoDeadline) return;
     const TimePoint now = runtime_.clock().Now();
-    slow_link_.RecordProgress({transfer.filled_size - transfer.reported_size,
-                               now - transfer.report_time, transfer.has_small_window},
+    size_t byte_count = transfer.filled_size - transfer.reported_size;
+    const bool is_limited = transfer.receive_window > 0;
+    // The detector expects what a small window would have received in the same round trips.
+    if (is_limited) byte_count = byte_count * kSmallReceiveWindow / transfer.receive_window;
+    slow_link_.RecordProgress({byte_count, now - transfer.report_time, is_limited},
                               GetBaseLatency(), now);
     transfer.reported_size = transfer.filled_size;
     transfer.report_time = now;
@@ -369,13 +390,13 @@ class S3Backend final : public SourceBackend {
       const TimePoint now = runtime_.clock().Now();
       transfer.window_read.RecordAge();
       ReportBodyProgress(transfer);
-      if (ShouldYieldLink(transfer) != transfer.has_small_window) {
+      if (SelectReceiveWindow(transfer) != transfer.receive_window) {
         transfer.CancelRequests();
         transfer.finished.NotifyAll();
         co_return;
       }
       transfer.ReportSilence(GetSilenceStart(transfer));
-      if (!transfer.has_small_window &&
+      if (transfer.receive_window == 0 &&
           starvation_.CheckStarvation(transfer.interval, transfer.filled_size,
                                       slow_link_.GetSmallWindowRate(GetBaseLatency(), now), now)) {
         // The new connection replaces the old one, so the link gets no additional flow.
@@ -432,7 +453,7 @@ class S3Backend final : public SourceBackend {
       RecordActivity(transfer);
       if (transfer.stall_monitor.empty()) transfer.stall_monitor.Spawn(MonitorTransfer(transfer));
     };
-    operation.send_options = {start_monitor, is_reissue, end - begin, transfer.has_small_window,
+    operation.send_options = {start_monitor, is_reissue, end - begin, transfer.receive_window,
                               GetIdleTimeout(read)};
     // A repeated reissue is cancelled because its connection seems dead, so that is not drained.
     if (is_reissue && read.timeout_count > 0) operation.send_options.expected_body_size.reset();

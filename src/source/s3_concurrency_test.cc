@@ -20,6 +20,38 @@ namespace {
 constexpr size_t kReadSize = 128 * kKiB;
 constexpr size_t kMaxConcurrency = 128;
 
+// Records the receive windows that a process requests, which the simulator does not apply.
+class RecordingRuntime final : public Runtime, private Network {
+ public:
+  explicit RecordingRuntime(Runtime& runtime) : runtime_(runtime) {}
+
+  Clock& clock() override { return runtime_.clock(); }
+  Network& network() override { return *this; }
+  Disk& disk() override { return runtime_.disk(); }
+  Random& random() override { return runtime_.random(); }
+  Task<> RunOnWorker(std::move_only_function<void()> function) override {
+    return runtime_.RunOnWorker(std::move(function));
+  }
+
+  [[nodiscard]] int latest_receive_window() const { return latest_receive_window_; }
+
+ private:
+  Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
+    return runtime_.network().Connect(std::move(address), std::move(security));
+  }
+  Task<Result<std::unique_ptr<Stream>>> ConnectWithOptions(Address address, Security security,
+                                                           ConnectOptions options) override {
+    latest_receive_window_ = options.receive_window;
+    return Connect(std::move(address), std::move(security));
+  }
+  Result<std::unique_ptr<Listener>> Listen(const Address& address, ListenOptions options) override {
+    return runtime_.network().Listen(address, std::move(options));
+  }
+
+  Runtime& runtime_;
+  int latest_receive_window_ = 0;
+};
+
 class S3ConcurrencyTest : public ::testing::Test {
  protected:
   S3ConcurrencyTest() {
@@ -91,9 +123,10 @@ class S3ConcurrencyTest : public ::testing::Test {
   size_t pending_count_ = 0;
   size_t max_pending_count_ = 0;
   size_t completed_count_ = 0;
+  RecordingRuntime host_{simulator_.AddMachine("host").AddProcess()};
   std::unique_ptr<SourceStore> store_ =
       OpenSourceStore(
-          simulator_.AddMachine("host").AddProcess(),
+          host_,
           {.url = "s3://bucket",
            .s3 = {.endpoint = "http://store", .access_key_id = "id", .secret_access_key = "secret"},
            .max_concurrency = kMaxConcurrency})
@@ -177,6 +210,26 @@ TEST_F(S3ConcurrencyTest, ABacklogYieldsACongestedLinkWhileTheCongestionLasts) {
   simulator_.RunFor(2s);
   MeasureReadRate(100ms);
   EXPECT_GT(max_pending_count_, 12);
+}
+
+TEST_F(S3ConcurrencyTest, OnASlowLinkALargerDemandReadHasALargerReceiveWindow) {
+  latency_ = 10ms;
+  StartReaders(16);
+  simulator_.RunFor(200ms);
+  EXPECT_EQ(host_.latest_receive_window(), 0);
+  server_.machine().link().uplink.set_rate(64 * kKiB);
+  simulator_.RunFor(20s);
+  latency_ = 1s;
+  int previous_window = kSmallReceiveWindow;
+  for (const size_t size : {16 * kKiB, 512 * kKiB, kMiB}) {
+    tasks_.Spawn([this, size]() -> Task<> {
+      std::ignore = co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(size),
+                                          {.urgency = {.job_id = 2}});
+    });
+    simulator_.RunFor(1ms);
+    EXPECT_GT(host_.latest_receive_window(), previous_window) << size;
+    previous_window = host_.latest_receive_window();
+  }
 }
 
 TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {
