@@ -10,6 +10,7 @@
 #include "format/blob_name.h"
 #include "io/file_descriptor.h"
 #include "source/directory_listing.h"
+#include "source/directory_store.h"
 
 namespace tidepool {
 namespace {
@@ -49,6 +50,14 @@ Status CreateWritableDirectory(const std::string& root, const std::vector<std::s
 }
 
 }  // namespace
+
+Task<Status> CheckSpaceForAttemptDirectory(ServiceContext& context) {
+  const std::optional<mode_t> mode = co_await FindSharedRootMode(context);
+  if (!mode) co_return {};
+  DirectoryStore store(context.runtime, context.config.source.directory);
+  const Status status = co_await store.CheckFreeSpace(kDatasetsPrefix);
+  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? status : Status();
+}
 
 Task<Result<bool>> CreateAttemptDirectory(ServiceContext& context, std::string dataset,
                                           std::string attempt) {

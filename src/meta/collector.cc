@@ -68,6 +68,16 @@ bool HasBegunSince(const DatasetState& snapshot, const DatasetState& current, ui
          attempt < FormatAttemptPrefix(epoch_number, current.head.attempt_count + 1);
 }
 
+Task<Result<bool>> HasBlobs(SourceStore& source, std::string dataset, std::string attempt) {
+  bool has_blobs = false;
+  const auto visit_page = [&](std::vector<SourceObject> /*page*/) -> Task<Status> {
+    has_blobs = true;
+    co_return {};
+  };
+  const Status status = co_await ForEachAttemptPage(source, dataset, attempt, visit_page);
+  co_return status.transform([&] { return has_blobs; });
+}
+
 std::vector<std::string> GetIds(const std::set<uint64_t>& versions) {
   return versions | std::views::transform(FormatSequenceNumber) | std::ranges::to<std::vector>();
 }
@@ -249,6 +259,9 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   status = co_await WritePlanRecords(plan);
   if (!status) co_return std::unexpected(status.error());
   if (plan.postponement) status = co_await context_.records.RollForward(dataset);
+  // A recovery must notice an old first endpoint, whose versions lack blobs on the others.
+  if (status && !plan.versions.empty() && context_.config.source.CountEndpoints() > 1)
+    status = co_await context_.stamps.AdvanceStamp(/*changes_blobs=*/true);
   // The pending changes may need the space that the sweep frees.
   if (GetErrorCode(status) == ErrorCode::kStorageFull) std::swap(status, plan.postponement);
   co_return status.transform([&] { return std::move(plan); });
@@ -276,7 +289,12 @@ Task<Status> Collector::WritePlanRecords(Plan& plan) {
   };
   const auto write_draft = [&](const DraftRecord& draft) -> Task<Status> {
     if (plan.attempts.contains(draft.attempt)) co_return {};
-    const Status status = co_await context_.records.WriteDraft(state.name, draft);
+    if (is_full) {
+      // Only a draft whose blobs return the space of its record may take the last of it.
+      const Result<bool> has_blobs = co_await HasBlobs(context_.source, state.name, draft.attempt);
+      if (has_blobs != true) co_return DiscardValue(has_blobs);
+    }
+    const Status status = co_await context_.records.WriteDraft(state.name, draft, is_full);
     if (status) plan.attempts.insert(draft.attempt);
     co_return status;
   };

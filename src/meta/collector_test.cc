@@ -209,6 +209,20 @@ TEST_F(CollectorTest, FreesASourceThatHasNoSpaceForAnotherRecord) {
   EXPECT_EQ(Require(first.Recover()).version_count, 0);
 }
 
+TEST_F(CollectorTest, OnlyADraftWithBlobsUsesTheLastSpaceOfTheSource) {
+  const DraftInfo empty = Require(second.BeginDraft({.dataset = kDataset}));
+  const DraftInfo uploaded = PrepareDraft("uploaded");
+  source_machine.file_system().conditions().free_space = 1 << 20;
+  for (const DraftInfo& draft : {empty, uploaded})
+    ASSERT_FALSE(Run(second.AbortDraft(kDataset, draft.attempt)));
+  simulator.RunFor(2min);
+  std::ignore = Run(second.CollectGarbage(false));
+  simulator.RunFor(2min);
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+  EXPECT_THAT(Require(ListSourceKeys(*source, "control/")),
+              testing::Not(testing::Contains(testing::HasSubstr(empty.attempt))));
+}
+
 TEST_F(CollectorTest, KeepsAFileThatHasNoBlobName) {
   const std::string key = std::format("datasets/runs/{:032}/part-0.bin", 7);
   Require(source->Put(key, {Buffer::FromString("original")}, {}));

@@ -263,6 +263,15 @@ TEST_F(ControlEndpointTest, RecoveryAcceptsACopyThatOverlapsChangesWithoutBlobs)
   EXPECT_EQ(Require(StartOtherCluster(source_addresses).Recover()).version_count, 3);
 }
 
+TEST_F(ControlEndpointTest, RecoveryRefusesAFirstEndpointThatLacksACollection) {
+  const std::vector<Address> source_addresses = CopyFirstEndpoint();
+  Delete(4);
+  Collect();
+  StopMetas();
+  RemoveEndpointRosters();
+  EXPECT_THAT(Run(StartOtherCluster(source_addresses).Recover()), FailsWith(ErrorCode::kConflict));
+}
+
 TEST_F(ControlEndpointTest, LaterPinsDoNotHideACommitThatTheFirstEndpointLacks) {
   const std::vector<Address> source_addresses = CopyFirstEndpoint();
   Publish("e");

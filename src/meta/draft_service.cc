@@ -256,6 +256,7 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
   const Result<std::optional<AttemptRecord>> found = co_await FindErasedAttemptOfToken(request);
   if (!found) co_return std::unexpected(found.error());
   const std::optional<AttemptRecord>& erased = *found;
+  const Status source_space = co_await CheckSpaceForAttemptDirectory(context_);
 
   const Permissions permissions(context_.config.grants, peer.name,
                                 peer.roles.Contains(Role::kAdmin));
@@ -276,7 +277,8 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
     if (previous != nullptr && request.names_fenced_attempt &&
         request.fenced_attempt != previous->attempt)
       return wire::DraftT{.open_attempt = previous->attempt};
-    if (const Status space = context_.space.CheckSpaceForDraft(); !space)
+    if (const Status space = source_space ? context_.space.CheckSpaceForDraft() : source_space;
+        !space)
       return std::unexpected(space.error());
     std::string attempt =
         FormatAttemptPrefix(context_.epoch().number, transaction.state().head.attempt_count + 1);

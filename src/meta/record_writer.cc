@@ -257,10 +257,10 @@ Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord versi
   co_return stored;
 }
 
-Task<Status> RecordWriter::WriteDraft(std::string dataset, DraftRecord draft) {
+Task<Status> RecordWriter::WriteDraft(std::string dataset, DraftRecord draft, bool uses_reserve) {
   // The record is empty, so it takes no block of a full disk. Earlier releases decode the record of
-  // the stage kAborted.
-  draft.state = DraftState::kCollected;
+  // the stage kAborted, and DirectoryStore keeps a reserve from the other stage.
+  draft.state = uses_reserve ? DraftState::kAborted : DraftState::kCollected;
   const std::string path = GetRecordPath(std::move(dataset), draft).Format(catalog_.epoch());
   const Status status = co_await source_.Put(
       path, {}, {.urgency = {.priority = Priority::kDemand}, .needs_identity = true});

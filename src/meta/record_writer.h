@@ -31,7 +31,8 @@ class RecordWriter {
 
   // Each writes a record in its present state.
   Task<Status> WriteVersion(std::string dataset, VersionRecord version);
-  Task<Status> WriteDraft(std::string dataset, DraftRecord draft);
+  // With `uses_reserve`, the record may take the last space of a full source.
+  Task<Status> WriteDraft(std::string dataset, DraftRecord draft, bool uses_reserve = false);
 
  private:
   struct Changes;

@@ -223,11 +223,11 @@ Status SourceStamps::RecordCheck(const Status& status) {
 
 // The first stamp after the call may have been written earlier by another node. Its successor was
 // not, so no node needs more than two attempts.
-Task<Status> SourceStamps::AdvanceUntilConfirmed(bool is_commit) {
+Task<Status> SourceStamps::AdvanceUntilConfirmed(bool changes_blobs) {
   Result<State> state = co_await ReadState();
   if (!state) co_return std::unexpected(state.error());
   for (const uint64_t target_sequence = state->sequence + 2; state->sequence < target_sequence;) {
-    const Status status = co_await WriteNextStamp(*state, is_commit);
+    const Status status = co_await WriteNextStamp(*state, changes_blobs);
     if (GetErrorCode(status) != ErrorCode::kAlreadyExists) co_return status;
     state = co_await ReadState();
     if (!state) co_return std::unexpected(state.error());
@@ -237,7 +237,7 @@ Task<Status> SourceStamps::AdvanceUntilConfirmed(bool is_commit) {
 }
 
 // Fails with kAlreadyExists if another node has advanced the stamp since `state`.
-Task<Status> SourceStamps::WriteNextStamp(const State& state, bool is_commit) {
+Task<Status> SourceStamps::WriteNextStamp(const State& state, bool changes_blobs) {
   if (state.sequence == 0) {
     if (Status status = co_await AdoptSource(state.identity); !status) co_return status;
   }
@@ -246,7 +246,7 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state, bool is_commit) {
   // The random part keeps a stamp that was written to an old disk from ever being named.
   next.stamp = std::format("{}/{}-{:016x}", catalog_.epoch().id, FormatSequenceNumber(sequence),
                            runtime_.random()());
-  if (!is_commit) next.stamp += std::format("_{}", GetCommitSequence(state.identity.stamp));
+  if (!changes_blobs) next.stamp += std::format("_{}", GetCommitSequence(state.identity.stamp));
   const size_t endpoint_count = config_.CountEndpoints();
   bool has_failed_write = false;
   const auto stamp_endpoint = [&](size_t index) -> Task<Status> {

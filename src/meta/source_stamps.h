@@ -32,8 +32,10 @@ class SourceStamps {
 
   // Succeeds once the catalog names a stamp that was written after the call, to disks that had the
   // previous stamp. A disk that lacks an object written before the call then fails every check.
-  // `is_commit` is set if the stamp precedes the acknowledgement of a commit.
-  Task<Status> AdvanceStamp(bool is_commit = false) { return batcher_.Submit({}, is_commit); }
+  // `changes_blobs` is set if the stamp precedes the acknowledgement of a commit, or a sweep.
+  Task<Status> AdvanceStamp(bool changes_blobs = false) {
+    return batcher_.Submit({}, changes_blobs);
+  }
 
   // The identity with the newest stamp that this node has read or written.
   [[nodiscard]] const SourceIdentity& identity() const { return identity_; }
@@ -62,8 +64,8 @@ class SourceStamps {
   Task<Status> ClaimEndpoint(RosterStore& roster, std::string stamp_limit = {});
   // Returns the error to report for the result of a check of all endpoints.
   Status RecordCheck(const Status& status);
-  Task<Status> AdvanceUntilConfirmed(bool is_commit);
-  Task<Status> WriteNextStamp(const State& state, bool is_commit);
+  Task<Status> AdvanceUntilConfirmed(bool changes_blobs);
+  Task<Status> WriteNextStamp(const State& state, bool changes_blobs);
   Task<Status> AdoptSource(const SourceIdentity& identity);
   Task<Status> CheckLatestVersions();
   Task<Status> ReplaceOldStamps(size_t endpoint_index, SourceIdentity successor);
@@ -86,8 +88,8 @@ class SourceStamps {
 Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog);
 // `limit` is the `stamp_limit` of the endpoint's roster.
 Task<Result<bool>> ExceedsStampLimit(SourceStore& source, size_t endpoint_index, std::string limit);
-// Returns the sequence of the last stamp of a commit, up to `stamp`. Any other stamp is named
-// SEQUENCE-RANDOM_COMMIT_SEQUENCE, so every stamp of an earlier release counts as a commit's.
+// Returns the sequence of the last stamp of a commit or sweep, up to `stamp`. Any other stamp is
+// named SEQUENCE-RANDOM_COMMIT_SEQUENCE, so every stamp of an earlier release counts as a commit's.
 uint64_t GetCommitSequence(std::string_view stamp);
 // Returns an empty string if the endpoint has no stamp of `epoch_id`.
 Task<Result<std::string>> FindLastStamp(SourceStore& source, size_t endpoint_index,

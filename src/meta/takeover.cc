@@ -70,7 +70,7 @@ CatalogCondition MakeServingCondition(const EpochRecord& epoch) {
 
 // Returns whether the endpoint has a later stamp of `epoch_id` than both the first endpoint and the
 // catalog. An interrupted change leaves a difference of one. With `counts_only_commits`, it ignores
-// the changes that add no blob, which a backup may overlap.
+// the changes that add or free no blob, which a backup may overlap.
 Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_index,
                                     std::string epoch_id, bool counts_only_commits) {
   const Result<uint64_t> sequence =

@@ -31,10 +31,12 @@ std::string GetParentPath(const std::string& path) {
   return std::filesystem::path(path).parent_path();
 }
 
-// Each publish that a full source refuses adds the record of an aborted draft.
+// Each publish that a full source refuses adds the record of an aborted draft. The collector writes
+// another stage of it if that frees blobs.
 uint64_t GetReservedSize(std::string_view root, std::string_view key) {
   if (FindBlobPath(root, key)) return kReservedSize;
-  return GetParentPath(std::string(key)).ends_with("/drafts") ? kReservedSize / 8 : 0;
+  const bool is_abort = key.ends_with(".3") && GetParentPath(std::string(key)).ends_with("/drafts");
+  return is_abort ? kReservedSize / 8 : 0;
 }
 
 bool HasErrorCode(const Status& status, ErrorCode code) {

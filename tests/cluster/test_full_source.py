@@ -1,5 +1,6 @@
-"""A source server whose file system has no free inodes."""
+"""A source on a small file system, which only the process that uses it has mounted."""
 
+import contextlib
 import subprocess
 
 import pytest
@@ -10,22 +11,32 @@ from tests.support.cluster import wait_until
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
 
 
-def test_source_without_inodes_is_freed_by_a_deletion(start_cluster):
+@contextlib.contextmanager
+def run_on_tmpfs(server, directory, mount_options, setup_command="true"):
+    """Restarts `server` with a copy of `directory`, in which `setup_command` has run."""
     if subprocess.run([*UNSHARE, "true"]).returncode != 0:
         pytest.skip("requires mount namespaces")
+    server.stop()
+    script = f"""
+        set -e; cd "$0"; mount -t tmpfs -o {mount_options} tmpfs "$0"; cp -r . "$0"; cd "$0"
+        {setup_command}
+        exec "$@"
+    """
+    command = [*UNSHARE, "sh", "-c", script, directory, *server.command]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def test_source_without_inodes_is_freed_by_a_deletion(start_cluster):
     cluster = start_cluster("--set=all.source.retry_timeout=2s", host_count=0)
     client = tidepool.Client(cluster.client_config)
     cluster.publish("tokens", {"shard": b"content"})
     server = cluster.processes["source"]
-    server.stop()
-    disk = (server.directory / "data").rename(server.directory / "original")
     # The files leave about 100 inodes above the reserve.
-    script = """
-        set -e; mkdir data; mount -t tmpfs -o nr_inodes=3000 tmpfs data; cp -r original/. data
-        mkdir data/other; seq -f data/other/%g $(($(stat -f -c %d data) - 1124)) | xargs touch
-        exec "$@"
-    """
-    command = [*UNSHARE, "sh", "-c", script, "sh", *server.command]
+    use_inodes = "mkdir other; seq -f other/%g $(($(stat -f -c %d .) - 1124)) | xargs touch"
 
     def is_publish_refused():
         try:
@@ -35,10 +46,24 @@ def test_source_without_inodes_is_freed_by_a_deletion(start_cluster):
             return isinstance(error, tidepool.StorageFullError)
         return False
 
-    with subprocess.Popen(command, cwd=disk.parent, stderr=subprocess.DEVNULL) as process:
-        try:
-            wait_until(is_publish_refused)
-            cluster.run("delete", "tokens@1")
-            assert cluster.run_json("gc")["version_count"] == 1
-        finally:
-            process.kill()
+    with run_on_tmpfs(server, server.directory / "data", "nr_inodes=3000", use_inodes):
+        wait_until(is_publish_refused)
+        cluster.run("delete", "tokens@1")
+        assert cluster.run_json("gc")["version_count"] == 1
+
+
+def test_full_shared_directory_refuses_a_draft_before_its_directory(start_cluster, tmp_path):
+    source = tmp_path / "source"
+    source.mkdir()
+    source.chmod(0o3750)
+    cluster = start_cluster("--source", source, "--set=client.metadata_timeout=3s", host_count=0)
+    client = tidepool.Client(cluster.client_config)
+    cluster.stop("--only", "meta")
+
+    def is_draft_refused():
+        with pytest.raises(tidepool.RetryableError) as error:
+            client.publish("logs")
+        return "free space" in str(error.value)
+
+    with run_on_tmpfs(cluster.processes["meta-0"], source, "size=8m,mode=3750"):
+        wait_until(is_draft_refused)
