@@ -11,6 +11,9 @@
   collecting once a later stamp of the old epoch appears. Until then the endpoint equals a complete copy byte for byte, so a
   version that is deleted in the copy loses its blobs there. A second `recover` of the copy cleared that limit. It now keeps the limit,
   and refuses an endpoint that exceeds it.
+- **Why that stays open:** An idle original on e71df29 neither reads nor writes anything on that endpoint that would name it, so no request
+  can reach it. The only rule left refuses every recovery of several endpoints from that release, including the documented one after a loss of etcd.
+  Its override would be routine, and the owner of a copy would pass it too.
 - **Cost:** One listing a second for each further endpoint and metadata node, and one for each stamp.
 - **Tests:** RecoveryRefusesAnyEndpointOfARunningCluster, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver,
   RecoveryRefusesAnEndpointOfAStoppedCluster, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst,

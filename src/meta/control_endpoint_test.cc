@@ -1,5 +1,7 @@
 // A source with several endpoints, of which the first holds the control records.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/checksum.h"
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
@@ -300,6 +302,19 @@ TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedIts
     EXPECT_THAT(report.error().message, HasSubstr("another cluster has written"));
     Require(other.Recover(/*accepts_loss=*/true));
   }
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(ControlEndpointTest, CopyFreesNoBlobOfAnIdleClusterOfAnEarlierRelease) {
+  StopMetas();
+  RemoveEndpointRosters();
+  const size_t blob_count = ListBlobs().size();
+  MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
+  Require(other.Recover());
+  for (const uint64_t version : {3, 4}) Require(other.DeleteVersion(kDataset, version));
+  Require(other.CollectGarbage(false));
+  const size_t freed_count = blob_count - ListBlobs().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(freed_count, 0), "freed_count");
 }
 
 TEST_F(ControlEndpointTest, RecoveryReplacesTheCorruptRosterOfAnyEndpoint) {

@@ -8,6 +8,8 @@
 
 #include "base/units.h"
 #include "source/directory_listing.h"
+#include "source/source_identity.h"
+#include "source/source_protocol.h"
 
 namespace tidepool {
 namespace {
@@ -37,6 +39,13 @@ uint64_t GetReservedSize(std::string_view root, std::string_view key) {
   if (FindBlobPath(root, key)) return kReservedSize;
   const bool is_abort = key.ends_with(".3") && GetParentPath(std::string(key)).ends_with("/drafts");
   return is_abort ? kReservedSize / 8 : 0;
+}
+
+// Fails below the mount point of an unmounted disk, where no upload may succeed.
+Task<Status> FindIdentityDirectory(Disk& disk, std::string root) {
+  if (co_await disk.GetInfo(std::format("{}/{}", root, kEndpointsPrefix))) co_return {};
+  co_return DiscardValue(
+      co_await disk.GetInfo(std::format("{}/{}/{}", root, kSourceBucket, kEndpointsPrefix)));
 }
 
 bool HasErrorCode(const Status& status, ErrorCode code) {
@@ -123,9 +132,9 @@ Task<Status> DirectoryStore::Upload::CreateFileOnce() {
   Disk& disk = store_.runtime_.disk();
   const FileOptions options{.create = true, .exclusive = true, .mode = 0640};
   auto file = co_await disk.Open(path_, options);
-  // A restored copy of the root may omit the directory, because it is empty.
+  // A restored copy of the source may omit the directory, because it is empty.
   if (GetErrorCode(file) == ErrorCode::kNotFound) {
-    Status status = DiscardValue(co_await disk.GetInfo(store_.root_));
+    Status status = co_await FindIdentityDirectory(disk, store_.root_);
     if (status) status = co_await disk.CreateDirectories(GetParentPath(path_));
     if (status) file = co_await disk.Open(path_, options);
   }

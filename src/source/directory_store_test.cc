@@ -8,6 +8,7 @@
 
 #include "io/event_loop.h"
 #include "sim/simulator.h"
+#include "source/directory_listing.h"
 
 namespace tidepool {
 namespace {
@@ -89,17 +90,21 @@ TEST(DirectoryStoreTest, FindsAnObjectThatAnotherHostCreatedAfterAFailedLookup) 
   EXPECT_EQ(simulator.Run(reader.List(listing)).value().size(), 1);
 }
 
-TEST(DirectoryStoreTest, RecreatesTheUploadDirectoryButNotTheRoot) {
-  Simulator simulator;
-  SimMachine& machine = simulator.AddMachine("source");
-  DirectoryStore store(machine.AddProcess(), "/mount/source");
-  ASSERT_TRUE(simulator.Run(store.Put("a", {}, {})));
-  machine.file_system().Find("/mount/source").value()->entries.clear();
-  EXPECT_TRUE(simulator.Run(store.Put("b", {}, {})));
+TEST(DirectoryStoreTest, RecreatesTheUploadDirectoryOnlyInARestoredSource) {
+  // A source server has its keys below the bucket's name.
+  for (const std::string prefix : {"", "tidepool/"}) {
+    Simulator simulator;
+    SimMachine& machine = simulator.AddMachine("source");
+    DirectoryStore store(machine.AddProcess(), "/source");
+    ASSERT_TRUE(simulator.Run(store.Put(prefix + "control/endpoints/0/identity", {}, {})));
+    SimInode::Entries& entries = machine.file_system().Find("/source").value()->entries;
+    ASSERT_EQ(entries.erase(std::string(kUploadDirectoryName)), 1);
+    EXPECT_TRUE(simulator.Run(store.Put("restored", {}, {})));
 
-  machine.file_system().Find("/mount").value()->entries.clear();
-  EXPECT_FALSE(simulator.Run(store.Put("c", {}, {})));
-  EXPECT_FALSE(machine.file_system().Find("/mount/source"));
+    entries.clear();
+    EXPECT_FALSE(simulator.Run(store.Put("unmounted", {}, {})));
+    EXPECT_TRUE(entries.empty());
+  }
 }
 
 TEST(DirectoryStoreTest, FullDiskRemovesTheTemporaryFilesOfStalledUploads) {
