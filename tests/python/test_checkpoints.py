@@ -567,3 +567,14 @@ def test_killed_training_job_resumes_with_identical_losses(client, dataset, star
     assert losses == expected_losses[int(restore_message.split()[-1]) :]
     assert float(losses[-1].split()[-1]) < 0.7 * float(expected_losses[0].split()[-1])
     wait_until(lambda: not client.list_pins(dataset))
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_save_during_a_metadata_outage_is_retryable(start_cluster, is_async):
+    cluster = start_cluster("--set", "client.metadata_timeout=200ms", host_count=1)
+    cluster.stop("--only", "meta")
+    writer = CheckpointWriter("checkpoints", config=cluster.client_config)
+    save_state = (lambda **options: dcp.async_save(**options).result()) if is_async else dcp.save
+    with pytest.raises(dcp.CheckpointException) as raised:
+        save_state(state_dict={"weight": torch.ones(3)}, storage_writer=writer)
+    assert isinstance(raised.value.failures[0][0], tidepool.RetryableError)

@@ -19,7 +19,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextvars import ContextVar
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import torch.distributed as dist
 from torch.distributed.checkpoint import state_dict_saver
@@ -58,6 +58,7 @@ class SaveCall:
     conflict_check: ConflictCheck
     is_coordinator: bool
     failure: str | None = None  # A formatted traceback, which can always be pickled.
+    failure_class: type[TidepoolError] = TidepoolError
     interruption: Exception | None = None  # A signal handler's, which `async_save` also raises.
 
     @contextlib.contextmanager
@@ -67,12 +68,14 @@ class SaveCall:
             yield
         except Exception as error:
             self.failure = traceback.format_exc().rstrip()
+            if type(error).__module__ == TidepoolError.__module__:
+                self.failure_class = cast(type[TidepoolError], type(error))
             if has_signal_handler([frame for frame, _ in traceback.walk_tb(error.__traceback__)]):
                 self.interruption = error
 
     def raise_deferred_error(self) -> None:
         if self.failure:
-            raise TidepoolError(f"the save failed before it wrote any data: {self.failure}")
+            raise self.failure_class(f"the save failed before it wrote any data: {self.failure}")
 
     def record_latest_version(self) -> None:
         """Complete the first listing. This must precede every wait of the save."""
