@@ -279,11 +279,13 @@ class ResumeHooks:
     def _record_step(self, trainer: Any, epoch: int) -> None:
         """Move the point to the latest batch, if the optimizer has applied its gradients."""
         batch_count, global_step = _get_step_counts(trainer)
+        batches = _get_batch_progress(trainer).current
+        is_epoch_trained = trainer.is_last_batch and batches.processed == batches.ready
         is_accumulating = global_step == self._step_counts[1] and (
             trainer.accumulate_grad_batches > 1
-            or (self._manual_steps.is_accumulating() and not trainer.is_last_batch)
+            or (self._manual_steps.is_accumulating() and not is_epoch_trained)
         )
-        if is_accumulating and _get_batch_progress(trainer).current.ready > self._point.batch_count:
+        if is_accumulating and batches.ready > self._point.batch_count:
             count = batch_count - self._step_counts[0]
             self._point = self._point._replace(accumulated_batch_count=count)
         else:

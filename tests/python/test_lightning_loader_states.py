@@ -165,6 +165,57 @@ def test_manual_optimization_resumes_after_the_last_update(
     assert model.batch_indexes == list(range(stop_batch_count - pending_count, 6))
 
 
+class ExternalUpdateModel(ManualModel):
+    """Applies each batch without its optimizer's `step`, and clears the gradients beforehand."""
+
+    def training_step(self, batch, batch_index):
+        self.trainer.should_stop = batch_index + 1 == self.stop_batch_count
+        self.zero_grad()
+        self.manual_backward(-self.counts[batch - FIRST_TOKENS["web"]].sum())
+        if self.update == "inner_optimizer":
+            self.configure_optimizers().step()
+        else:
+            self.counts.data.sub_(self.counts.grad)
+
+
+@pytest.mark.parametrize("stop_batch_count", [1, 4])
+@pytest.mark.parametrize("update", ["inner_optimizer", "data"])
+def test_update_without_an_optimizer_step_is_not_repeated(
+    version, tmp_path, update, stop_batch_count
+):
+    trainer, path = create_trainer(tmp_path, max_epochs=1), tmp_path / "stopped.ckpt"
+    trainer.fit(ExternalUpdateModel(update, stop_batch_count), create_loader(version, 5))
+    trainer.save_checkpoint(path)
+    model = ExternalUpdateModel(update)
+    create_trainer(tmp_path, max_epochs=1).fit(model, create_loader(version, 5), ckpt_path=path)
+    assert model.counts.tolist() == [1] * SIZES["web"]
+
+
+def test_checkpoint_before_the_last_step_repeats_the_accumulated_batches(version, tmp_path):
+    trainer, path = create_trainer(tmp_path, max_epochs=1), tmp_path / "last-batch.ckpt"
+    model = ManualModel("wrapped_optimizer")
+    model.on_train_batch_start = lambda *_: trainer.save_checkpoint(path)
+    trainer.fit(model, create_loader(version, 5))
+    model = ManualModel("wrapped_optimizer")
+    create_trainer(tmp_path, max_epochs=1).fit(model, create_loader(version, 5), ckpt_path=path)
+    assert model.batch_indexes == [3, 4, 5]
+    assert model.counts.tolist() == [1] * SIZES["web"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint has no gradients")
+def test_manual_accumulation_across_epochs_resumes(version, tmp_path):
+    def count_gradients(epoch_count, checkpoint_path=None):
+        model = ManualModel("wrapped_optimizer")
+        trainer = create_trainer(tmp_path, max_epochs=epoch_count)
+        trainer.fit(model, create_loader(version, 6), ckpt_path=checkpoint_path)
+        trainer.save_checkpoint(tmp_path / f"epoch-{epoch_count}.ckpt")
+        return model.counts.tolist()
+
+    expected_counts = count_gradients(2)
+    count_gradients(1)
+    assert count_gradients(2, tmp_path / "epoch-1.ckpt") == expected_counts
+
+
 @pytest.mark.parametrize("batch_sizes", [[15, 6], [10, 8]])
 def test_cycled_and_reloaded_loaders_resume(version, tmp_path, batch_sizes):
     def create_loaders(_):
