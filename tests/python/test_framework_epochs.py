@@ -543,3 +543,87 @@ def test_resume_after_a_hook_has_read_within_a_step(version, epochs, tmp_path, h
     loader, resumed = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
     create_trainer(tmp_path, max_epochs=1).fit(resumed, loader, ckpt_path=path)
     assert model.batches + resumed.batches == epochs[0]
+
+
+def call_in_step(model, method_name, function):
+    method = getattr(model, method_name)
+
+    def run_step(batch):
+        function()
+        return method(batch)
+
+    setattr(model, method_name, run_step)
+
+
+@pytest.mark.parametrize("batch_count", [1, None])
+def test_resume_after_the_training_step_has_read(version, epochs, tmp_path, batch_count):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    call_in_step(model, "training_step", lambda: take_batches(loader, batch_count))
+    trainer, path = create_trainer(tmp_path, max_steps=2), tmp_path / "step-2.ckpt"
+    trainer.fit(model, loader)
+    trainer.save_checkpoint(path)
+    loader, resumed = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    create_trainer(tmp_path, max_epochs=1).fit(resumed, loader, ckpt_path=path)
+    assert model.batches + resumed.batches == epochs[0]
+
+
+def test_training_step_advances_the_validation_loader(version, epochs, tmp_path):
+    training, validation = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
+    model, batches = RecordingModel(), []
+    call_in_step(model, "training_step", lambda: batches.extend(take_batches(validation, 1)))
+    create_trainer(tmp_path, max_steps=3).fit(model, training, validation)
+    assert len(set(map(tuple, batches))) == 3
+
+
+def test_example_batch_leaves_persistent_workers_to_the_trainer(version, epochs, tmp_path):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4, num_workers=1, persistent_workers=True)
+    model, examples = RecordingModel(), []
+
+    def read_example(_outputs, _batch, batch_index):
+        if batch_index == 2:
+            examples.extend(take_batches(loader, 1))
+
+    model.on_train_batch_end = read_example
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+    assert examples == [epochs[0][3], epochs[1][3]]
+
+
+@pytest.mark.parametrize("loader_index", range(2), ids=["training", "validation"])
+@pytest.mark.parametrize("hook", ["on_train_epoch_start", "on_validation_epoch_end"])
+def test_hook_keeps_an_iterator_across_epochs(version, epochs, tmp_path, hook, loader_index):
+    loaders = [DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2)]
+    model, examples, iterator = RecordingModel(), [], iter(loaders[loader_index])
+    setattr(model, hook, lambda: examples.extend(take_batches(iterator, 1)))
+    create_trainer(tmp_path, max_epochs=4, num_sanity_val_steps=0).fit(model, *loaders)
+    assert examples in [batches[:4] for batches in epochs]
+    assert model.batches == list(itertools.chain(*epochs[:4]))
+    assert list(map(sorted, model.validation_tokens.values())) == [list(range(SAMPLE_COUNT))] * 4
+
+
+@pytest.mark.parametrize("is_dataset_method", [False, True])
+@pytest.mark.parametrize("hook", ["on_fit_start", "on_train_epoch_start"])
+def test_set_epoch_after_an_example_batch_omits_nothing(
+    version, epochs, tmp_path, hook, is_dataset_method
+):
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+
+    def read_example_and_set_epoch():
+        take_batches(loader, 1)
+        (loader.dataset if is_dataset_method else loader).set_epoch(model.current_epoch)
+
+    setattr(model, hook, read_example_and_set_epoch)
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+
+
+def test_second_fit_continues_a_loader_that_only_hooks_read(version, epochs, tmp_path):
+    other, batches = DataLoader(TokenWindowDataset(version, 1), 4), []
+    callback = Callback()
+    callback.on_train_start = callback.on_train_batch_start = lambda *_: batches.extend(
+        take_batches(other, 1)
+    )
+    for _ in range(2):
+        trainer = create_trainer(tmp_path, max_steps=2, callbacks=[callback])
+        trainer.fit(RecordingModel(), DataLoader(TokenWindowDataset(version, 1), 4))
+    assert batches == epochs[0][:6]

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import torch.utils.data
 
 from tidepool._lightning_callback import is_starting, is_tuning, list_active_loaders
+from tidepool._lightning_loaders import find_sampler
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._mixture_order import MixtureOrder
 from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
@@ -23,6 +24,7 @@ _HOOK_CALLERS = (
     "_call_lightning_module_hook",
     "_call_lightning_datamodule_hook",
 )
+_STEP_CALLER = "_call_strategy_hook"  # Of `training_step` and the other step methods.
 
 
 class _Snapshot(NamedTuple):
@@ -30,6 +32,7 @@ class _Snapshot(NamedTuple):
 
     progress: Progress
     is_evaluating: bool
+    is_early: bool = True  # Each of those passes preceded the training or evaluation of its run.
 
 
 # By position, which a loader that Lightning has rebuilt shares with the user's loader.
@@ -93,10 +96,16 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
 
     def rewind_inspection(self) -> None:
         """Undo the passes that hooks have started since the trainer's last batch."""
-        snapshot = _snapshots.pop(self._sampler.get_progress(), None)
-        if snapshot and not self._sampler.get_progress().is_explicit:
+        progress = self._sampler.get_progress()
+        snapshot, cursor = _snapshots.pop(progress, None), progress.cursor
+        # `set_epoch` keeps a position within its epoch, which includes the batches of those passes.
+        is_kept = progress.is_epoch_selected and not progress.is_restored and cursor.position > 0
+        if snapshot and (is_kept or not progress.is_explicit):
             self._is_evaluating = snapshot.is_evaluating
-            vars(self._sampler.acquire_progress(is_replaced=True)).update(vars(snapshot.progress))
+            progress = self._sampler.acquire_progress(is_replaced=True)
+            vars(progress).update(vars(snapshot.progress))
+            if is_kept:
+                progress.select_epoch(cursor.epoch)
 
     def prepare_pass(self) -> None:
         self._requires_callback = False
@@ -104,7 +113,11 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def start_pass(self) -> Pass | None:
         """Return the next pass, or None if it is empty and leaves the position unchanged."""
         self.verify_pass()
-        is_inspection = self._is_inspected()
+        is_from_module = self._is_called_by_module()
+        if is_from_module and self._is_active():
+            self.rewind_inspection()
+            return None if self.is_exhausted else self._sampler.start_detached_pass()
+        is_inspection = is_from_module and self._is_inspected()
         if self.has_callback or (is_inspection and self._may_belong_to_trainer()):
             self.rewind_inspection()
         snapshot = _snapshots.get(self._sampler.get_progress())  # A new loader inherits it.
@@ -119,7 +132,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             _snapshots[progress] = snapshot
         else:
             _snapshots[progress] = _Snapshot(previous, self._is_evaluating)
-        current.is_inspection = is_inspection
+        current.is_inspection, current.is_from_module = is_inspection, is_from_module
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if not (self._is_evaluating or progress.tuning_start):
             progress.training_epoch = start.epoch
@@ -137,9 +150,22 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def prepare_batch(self, current: Pass) -> None:
         """Keep the batches of hooks out of the trainer's position, and verify that of `current`."""
         progress = self._sampler.get_progress()
-        if current.is_inspection and self._is_inspected():
-            if progress not in _snapshots:
-                _snapshots[progress] = _Snapshot(copy.copy(progress), self._is_evaluating)
+        current.is_from_module = current.is_from_module and self._is_called_by_module()
+        is_moved_by_trainer = (
+            progress.has_trainer and not progress.is_explicit and progress.cursor != current.cursor
+        )
+        current.is_detached = current.is_from_module and (
+            current.is_detached or is_moved_by_trainer or self._is_active()
+        )
+        if current.is_detached:
+            current.is_inspection = True
+        elif current.is_inspection and current.is_from_module:
+            snapshot = _snapshots.get(progress) or _Snapshot(
+                copy.copy(progress), self._is_evaluating
+            )
+            _snapshots[progress] = snapshot._replace(
+                is_early=snapshot.is_early and _is_early_hook()
+            )
         elif self.has_callback and not current.is_inspection:
             self.rewind_inspection()
         else:
@@ -147,10 +173,29 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             _snapshots.pop(progress, None)
         self._sampler.require_current(current)
 
+    def _is_active(self) -> bool:
+        """Return whether a running trainer trains, or currently evaluates, on this position."""
+        progress = self._sampler.get_progress() if self._sampler.has_progress() else None
+        return any(
+            item is self or item._sampler.get_progress() is progress
+            for item in _list_active_samplers()
+        )
+
     def _is_inspected(self) -> bool:
-        """Return whether a hook, and not one of Lightning's loops, requests the next batch."""
+        """Return whether a trainer that takes this position later must undo the module's pass.
+
+        A step method trains on what it reads, unless that is a new loader of the trainer's dataset.
+        """
+        if not (frame := _find_lightning_caller()) or frame.f_code.co_name != _STEP_CALLER:
+            return True
+        return not self._sampler.has_progress() and any(
+            item._sampler.dataset is self._sampler.dataset for item in _list_active_samplers()
+        )
+
+    def _is_called_by_module(self) -> bool:
+        """Return whether a hook or step method, and not one of Lightning's loops, is the caller."""
         if frame := _find_lightning_caller():
-            return frame.f_code.co_name in _HOOK_CALLERS
+            return frame.f_code.co_name in (*_HOOK_CALLERS, _STEP_CALLER)
         # Without a wrapper, a trainer reads its loaders on its own thread.
         return any(
             isinstance(getattr(loader, "sampler", None), TrainerSampler)
@@ -165,8 +210,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             return False
         if snapshot.progress.has_trainer and not self._sampler.has_progress():
             return True
-        frame = _find_lightning_caller()
-        return frame is not None and is_starting(frame.f_locals.get("trainer"))
+        return snapshot.is_early and _is_early_hook()
 
     def verify_pass(self) -> None:
         """Refuse a resume whose epoch was set after `prepare_pass`, as only a `Trainer` does."""
@@ -289,9 +333,19 @@ def _find_lightning_caller() -> FrameType | None:
     """Return the innermost caller that is one of Lightning's loops, or runs a user's hook."""
     for frame, _ in traceback.walk_stack(None):
         is_loop = frame.f_globals.get("__name__", "").startswith(_LOOP_PACKAGES)
-        if is_loop or frame.f_code.co_name in _HOOK_CALLERS:
+        if is_loop or frame.f_code.co_name in (*_HOOK_CALLERS, _STEP_CALLER):
             return frame  # A tuner runs loops within a hook.
     return None
+
+
+def _is_early_hook() -> bool:
+    """Return whether the caller is a hook of a trainer that has not begun to train or evaluate."""
+    frame = _find_lightning_caller()
+    return frame is not None and is_starting(frame.f_locals.get("trainer"))
+
+
+def _list_active_samplers() -> list[TrainerSampler]:
+    return [item for item in map(find_sampler, list_active_loaders()) if item is not None]
 
 
 def _restart_copied_epoch(progress: Progress) -> None:

@@ -26,6 +26,8 @@ class Pass:
     cursor: Cursor
     batch_count: int = 0
     is_inspection: bool = False  # A Lightning hook has requested each of its batches.
+    is_from_module: bool = False  # A hook or a step method under Lightning has started it.
+    is_detached: bool = False  # It neither moves nor follows the loader's position.
 
     def get_remainder(self) -> Schedule:
         return self.schedule._replace(start=self.cursor)
@@ -108,8 +110,21 @@ class Sampler:
         progress.move_cursor(schedule.start)
         return Pass(progress.order, schedule, schedule.start)
 
+    def start_detached_pass(self) -> Pass | None:
+        """Return a pass that starts like the next one, and leaves the position unchanged."""
+        schedule, progress = self.create_schedule(), self.get_progress()
+        self.dataset.verify_ranks(schedule.world_size)
+        if progress.is_pass_skipped:
+            return None
+        schedule = progress.set_start(schedule)
+        current = Pass(progress.order, schedule, schedule.start)
+        current.is_inspection = current.is_from_module = current.is_detached = True
+        return current
+
     def require_current(self, current: Pass) -> None:
         """Raise `ConflictError` unless the position is where `current` has left it."""
+        if current.is_detached:
+            return
         progress = self.get_progress()
         cursors = [current.cursor]
         if current.get_remainder().count_batches():
@@ -158,13 +173,16 @@ class Sampler:
                 )
             next(announcements)
             self.require_current(current)  # Another thread may have moved the position.
-            progress = self.acquire_progress()
-            if not current.batch_count:
-                self.dataset.progress_group.record_successor(progress)
-            current.cursor = Cursor(schedule.start.epoch, position)
+            cursor = Cursor(schedule.start.epoch, position)
+            if not current.is_detached:
+                progress = self.acquire_progress()
+                if not current.batch_count:
+                    self.dataset.progress_group.record_successor(progress)
+                progress.move_cursor(cursor)
+            current.cursor = cursor
             current.batch_count += 1
-            progress.move_cursor(current.cursor)
             yield received.pop()
         next(batches, None)  # Ends the workers.
         next(announcements, None)
-        self.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1))
+        if not current.is_detached:
+            self.acquire_progress().move_cursor(Cursor(schedule.start.epoch + 1))

@@ -194,20 +194,22 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
 
     def _start_workers(self, current: Pass) -> Iterator[Any]:
         sampler = self._require_sampler()
-        if self._receiver:
+        # The trainer's pass keeps the persistent workers while a detached pass runs.
+        is_persistent = self.persistent_workers and not current.is_detached
+        if is_persistent and self._receiver:
             self._receiver.release_batches()
-        pass_batches = self._pass_batches if self.persistent_workers else _PassBatches()
+        pass_batches = self._pass_batches if is_persistent else _PassBatches()
         pass_batches.iterate_batches = functools.partial(
             sampler.iterate_batches, current.order, current.get_remainder()
         )
-        if (workers := self._workers) is None:
+        if (workers := self._workers if is_persistent else None) is None:
+            options = {name: getattr(self, name) for name in _WORKER_OPTIONS}
+            options["persistent_workers"] = is_persistent
             workers = torch.utils.data.DataLoader(
-                sampler.dataset.get_samples(),
-                batch_sampler=pass_batches,
-                **{name: getattr(self, name) for name in _WORKER_OPTIONS},
+                sampler.dataset.get_samples(), batch_sampler=pass_batches, **options
             )
         receiver = BatchReceiver(iter(workers)) if self.num_workers else None
-        if self.persistent_workers:
+        if is_persistent:
             self._workers, self._receiver = workers, receiver
         return receiver or iter(workers)
 
