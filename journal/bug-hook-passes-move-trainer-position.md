@@ -13,4 +13,5 @@
 - **Cost:** Each detached pass starts its own workers.
 - **Test:** `test_resume_after_the_training_step_has_read`, `test_set_epoch_after_an_example_batch_omits_nothing`,
   `test_example_batch_leaves_persistent_workers_to_the_trainer`, `test_hook_keeps_an_iterator_across_epochs` and
-  `test_training_step_advances_the_validation_loader` in `test_framework_epochs.py`.
+  `test_passes_in_the_sanity_check_consume_nothing`. `test_training_step_advances_the_validation_loader` covers the rejected design. All are in
+  `test_framework_epochs.py`.

@@ -607,6 +607,7 @@ def test_set_epoch_after_an_example_batch_omits_nothing(
     version, epochs, tmp_path, hook, is_dataset_method
 ):
     loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    loader.load_state_dict(create_state(version, 0, 8))
 
     def read_example_and_set_epoch():
         take_batches(loader, 1)
@@ -614,7 +615,7 @@ def test_set_epoch_after_an_example_batch_omits_nothing(
 
     setattr(model, hook, read_example_and_set_epoch)
     create_trainer(tmp_path, max_epochs=2).fit(model, loader)
-    assert model.batches == epochs[0] + epochs[1]
+    assert model.batches == epochs[0][2:] + epochs[1]
 
 
 def test_second_fit_continues_a_loader_that_only_hooks_read(version, epochs, tmp_path):
@@ -627,3 +628,13 @@ def test_second_fit_continues_a_loader_that_only_hooks_read(version, epochs, tmp
         trainer = create_trainer(tmp_path, max_steps=2, callbacks=[callback])
         trainer.fit(RecordingModel(), DataLoader(TokenWindowDataset(version, 1), 4))
     assert batches == epochs[0][:6]
+
+
+def test_passes_in_the_sanity_check_consume_nothing(version, epochs, tmp_path):
+    training, validation = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
+    model = RecordingModel()
+    call_in_step(
+        model, "validation_step", lambda: [take_batches(training, count) for count in (None, 1)]
+    )
+    create_trainer(tmp_path, max_epochs=1).fit(model, training, validation)
+    assert model.batches == epochs[0]

@@ -184,9 +184,11 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def _is_inspected(self) -> bool:
         """Return whether a trainer that takes this position later must undo the module's pass.
 
-        A step method trains on what it reads, unless that is a new loader of the trainer's dataset.
+        A step method consumes its batches, except in the sanity check, or from a new loader of the
+        trainer's dataset.
         """
-        if not (frame := _find_lightning_caller()) or frame.f_code.co_name != _STEP_CALLER:
+        frame = _find_lightning_caller()
+        if not frame or frame.f_code.co_name != _STEP_CALLER or _is_early_hook():
             return True
         return not self._sampler.has_progress() and any(
             item._sampler.dataset is self._sampler.dataset for item in _list_active_samplers()
