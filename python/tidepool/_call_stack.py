@@ -52,6 +52,11 @@ def _find_code(function: object) -> CodeType | None:
     return getattr(function, "__code__", None)
 
 
+def is_exception_hook(frame: FrameType) -> bool:
+    """Return whether the interpreter has called `frame` as `sys.excepthook`."""
+    return frame.f_back is None and frame.f_code is _find_code(sys.excepthook)
+
+
 @functools.lru_cache(maxsize=1024)
 def _rebinds_parameter(code: CodeType) -> bool:
     parameters = inspect.getargs(code)

@@ -6,13 +6,14 @@ journal/fsspec-delegation.md has the alternatives.
 """
 
 import asyncio
+import concurrent.futures
 import functools
 import inspect
 import itertools
 import sys
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextvars import ContextVar
 from multiprocessing.pool import ThreadPool
 from typing import Any, NamedTuple
@@ -101,8 +102,12 @@ def is_pool_worker(thread_or_process: object) -> bool:
     return get_target_module(thread_or_process).endswith(_POOL_MODULE_SUFFIXES)
 
 
-def wrap_executor_tasks(executor_type: Any, bind_task: Callable[[Function], Function]) -> None:
+def wrap_executor_tasks(type_name: str, bind_task: Callable[[Function], Function]) -> None:
     """Pass the function of each task of a `concurrent.futures` executor through `bind_task`."""
+    try:
+        executor_type = getattr(concurrent.futures, type_name)
+    except RuntimeError:  # Its module cannot be imported after the main thread has ended.
+        return
     submit = executor_type.submit
 
     @functools.wraps(submit)
@@ -187,5 +192,5 @@ def install_thread_hooks() -> None:
     for name, index in (("call_soon", 1), ("call_soon_threadsafe", 1), ("call_at", 2)):
         schedule = getattr(asyncio.BaseEventLoop, name)
         setattr(asyncio.BaseEventLoop, name, _wrap_scheduling(schedule, index))
-    wrap_executor_tasks(ThreadPoolExecutor, _bind_state)
+    wrap_executor_tasks("ThreadPoolExecutor", _bind_state)
     wrap_pool_tasks(ThreadPool, _bind_state)

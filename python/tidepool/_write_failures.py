@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from types import FrameType
 
 from tidepool import _native
-from tidepool._call_stack import list_arguments, register_monitor
+from tidepool._call_stack import is_exception_hook, list_arguments, register_monitor
 from tidepool._delegation import DelegatedSet
 
 _CANCELLATION_ATTRIBUTE = "_tidepool_cancellation"
@@ -71,6 +71,8 @@ def _list_exceptions() -> list[BaseException]:
         # The outermost frame can be that of `sys.excepthook`.
         if frame.f_code.co_name in ("__exit__", "__aexit__") or frame.f_back is None:
             candidates += list_arguments(frame)
+        if is_exception_hook(frame):  # It may have deleted its arguments.
+            candidates.append(getattr(sys, "last_exc", None))
         candidates.append(_find_callback_error(frame))
     return [item for item in candidates if isinstance(item, BaseException)]
 
@@ -105,11 +107,25 @@ def _list_write_failures() -> list[_WriteFailure]:
 _write_failures = DelegatedSet(_list_write_failures)
 
 
+def _get_raise_id(error: BaseException) -> int:
+    """Return an id of `error` and its traceback, which changes if `error` is raised again."""
+    entries = [(id(frame), line) for frame, line in traceback.walk_tb(error.__traceback__)]
+    return hash((vars(error).setdefault(_ID_ATTRIBUTE, secrets.randbits(63)), *entries))
+
+
+def _is_propagating(error: BaseException) -> bool:
+    """Return whether the caller may be cleaning up after `error`. Only `with` can rule that out."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name in ("__exit__", "__aexit__"):
+            return any(item is error or item is ... for item in list_arguments(frame))
+    return error is sys.exception()
+
+
 def _list_handled_ids() -> list[int]:
-    """Return the ids of the exceptions that the caller and its submitters are handling."""
+    """Return the raise ids of the exceptions that the caller and its submitters are handling."""
     ids = list(_handled_ids.get_items())
     if (error := sys.exception()) is not None:
-        ids.append(vars(error).setdefault(_ID_ATTRIBUTE, secrets.randbits(63)))
+        ids.append(_get_raise_id(error))
     return ids
 
 
@@ -124,7 +140,10 @@ class FailureDetector:
         self.file_id = next(_file_ids)
         self.has_writes = False
         self._exceptions_at_open = _list_exceptions()
-        self._submitter_exception_ids = _handled_ids.get_items()
+        self._earlier_raise_ids = {
+            *_handled_ids.get_items(),
+            *map(_get_raise_id, self._exceptions_at_open),
+        }
         self._earlier_job_errors: list[BaseException] = []
         _detectors[self.file_id] = self
 
@@ -143,8 +162,8 @@ class FailureDetector:
         errors = [
             error
             for error in exceptions
-            if id(error) not in earlier_ids
-            and vars(error).get(_ID_ATTRIBUTE) not in self._submitter_exception_ids
+            if _get_raise_id(error) not in self._earlier_raise_ids
+            and (id(error) not in earlier_ids or _is_propagating(error))
         ]
         ignored_ids = set(map(id, self._earlier_job_errors if self.has_writes else ()))
         errors += [

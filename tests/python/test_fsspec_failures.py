@@ -100,6 +100,7 @@ def test_crash_discards_a_native_stream(file_system, path):
         ("raise SystemExit('message')", b"old"),
         ("signal.signal(15, lambda *_: sys.exit(143)); signal.raise_signal(15)", b"old"),
         ("sys.excepthook = lambda *_: file.close(); raise KeyError", b"old"),
+        ("def hook(*error): del error; file.close()\nsys.excepthook = hook; 1 / 0", b"old"),
         ("sys.exit(0)", b"new"),
         ("sys.exit()", b"new"),
         ("with contextlib.suppress(SystemExit): exec('sys.exit(1)')", b"new"),
@@ -588,3 +589,62 @@ def test_handler_saves_a_file_through_a_pool(file_system, path, has_later_error)
         with pytest.raises(EOFError) if has_later_error else contextlib.nullcontext():
             asyncio.run(save_file())
     assert file_system.cat(path) == (b"old" if has_later_error else b"new")
+
+
+@pytest.mark.parametrize("is_pool_task", [False, True])
+@pytest.mark.parametrize("has_with_block", [False, True])
+def test_handled_exception_that_is_raised_again_discards_the_file(
+    file_system, path, is_pool_task, has_with_block
+):
+    def save_result(future):
+        if has_with_block:
+            with fsspec.open(f"tidepool://{path}", "wb") as file:
+                file.write(b"prefix")
+                file.write(future.result())
+        else:
+            file = file_system.open(path, "wb")
+            try:
+                file.write(b"prefix")
+                file.write(future.result())
+            finally:
+                file.close()
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit({}.pop, "key")
+        try:
+            future.result()
+        except KeyError:
+            with pytest.raises(KeyError):
+                pool.submit(save_result, future).result() if is_pool_task else save_result(future)
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("mode", ["wb", "w"])
+def test_handler_commits_a_report_of_its_exception(file_system, path, mode):
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit({}.pop, "key")
+    try:
+        future.result()
+    except KeyError:
+        with fsspec.open(f"tidepool://{path}", mode) as file:
+            try:
+                future.result()
+            except KeyError:
+                file.write(b"report" if mode == "wb" else "report")
+    assert file_system.cat(path) == b"report"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "atexit.register(save_file)",
+        "threading.Thread(target=lambda: (threading.main_thread().join(), save_file())).start()",
+    ],
+)
+def test_first_use_after_the_main_thread_has_ended(file_system, path, statement):
+    program = (
+        "import atexit, sys, threading, fsspec\n"
+        "save_file = lambda: fsspec.filesystem('tidepool').pipe(sys.argv[1], b'new')\n"
+    )
+    subprocess.check_call([sys.executable, "-c", program + statement, path])
+    assert file_system.cat(path) == b"new"

@@ -12,7 +12,6 @@ import socket
 import struct
 import tempfile
 from collections.abc import Callable, Iterable
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -176,7 +175,7 @@ def install_process_hooks(list_tokens: Callable[[], list[TransactionToken]]) -> 
         return functools.partial(_run_task, tokens, function) if tokens else function
 
     install_thread_hooks()  # First, so that `ThreadPool` does not inherit the wrappers of `Pool`.
-    wrap_executor_tasks(ProcessPoolExecutor, bind_tokens)
+    wrap_executor_tasks("ProcessPoolExecutor", bind_tokens)
     for name in _list_process_packages():
         wrap_pool_tasks(importlib.import_module(f"{name}.pool").Pool, bind_tokens)
         process_type = importlib.import_module(f"{name}.process").BaseProcess
