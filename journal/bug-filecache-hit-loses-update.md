@@ -4,6 +4,5 @@
 - **Symptom.** A value that derived from a copy which an earlier process had cached replaced a later change.
 - **Cause.** A hit does not read the target, so no read was recorded.
 - **Fix.** A hit records the `ETag` of its cache entry as the content that was read, which may be outdated.
-- **Cost.** A process's first hit for a version number or name asks for the dataset's highest number. During an outage, it waits for
-  `metadata_timeout` and then succeeds.
+- **Cost.** A process's first hit for a version number [asks for](bug-filecache-hit-waits-for-metadata.md) the dataset's highest number.
 - **Test.** `test_file_cache_hit_counts_as_a_read` in `test_fsspec_read_tracking.py`.

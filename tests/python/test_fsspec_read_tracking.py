@@ -675,3 +675,33 @@ def test_constant_assignment_after_gathered_assignments(url, attempt_count):
 
     asyncio.run(assign_elements(array.async_array))
     assert array[:].tolist() == [2, 3, 2, 1]
+
+
+@pytest.mark.parametrize("version", ["", "@1"])
+def test_file_cache_hit_above_a_layer_counts_as_a_read(
+    url, publish_objects, read_cached_copy, version
+):
+    content = read_cached_copy(f"dir://a::{url}{version}")
+    publish_objects({"a": b"concurrent"}).close()
+    with pytest.raises(ConflictError):
+        write_url(f"{url}/a", content + b" derived")
+    assert read_url(f"{url}/a") == b"concurrent"
+
+
+def test_numbered_file_cache_hit_does_not_wait_for_the_service(
+    cluster, url, read_cached_copy, tmp_path
+):
+    read_cached_copy(f"{url}@1/a")
+    config = tmp_path / "client.toml"
+    settings = TidepoolFileSystem().client.config_path.read_text()
+    config.write_text(f'metadata_timeout = "{10 * TIMEOUT_SECONDS}s"\n{settings}')
+    options = {"filecache": {"cache_storage": str(tmp_path)}, "tidepool": {"config": str(config)}}
+    program = (
+        f"import fsspec; print(fsspec.open('filecache::{url}@1/a', **{options}).open().read())"
+    )
+    with contextlib.ExitStack() as stack:
+        for process in cluster.get_processes("meta"):
+            process.pause()
+            stack.callback(process.resume)
+        output = subprocess.check_output([sys.executable, "-c", program], timeout=TIMEOUT_SECONDS)
+    assert output == b"b'old'\n"

@@ -11,6 +11,7 @@ import os
 import pickle
 import subprocess
 import sys
+import tarfile
 import zipfile
 from pathlib import Path
 
@@ -441,17 +442,18 @@ def test_file_cache_opens_several_files_of_the_newest_version(dataset, publish_o
 def test_file_cache_stores_the_key_of_the_downloaded_content(
     dataset, publish_objects, tmp_path, monkeypatch
 ):
-    get_file = (file_system_type := fsspec.get_filesystem_class("tidepool")).get_file
+    open_file = (file_system_type := fsspec.get_filesystem_class("tidepool"))._open
 
-    def publish_after_download(*arguments, **options):
-        get_file(*arguments, **options)
+    def publish_after_open(*arguments, **options):
+        file = open_file(*arguments, **options)
         publish_objects({"a": b"new"})
+        return file
 
     publish_objects({"a": b"old"})
     url = f"filecache::tidepool://{dataset}/a"
     options = {"cache_storage": str(tmp_path), "check_files": True}
     with monkeypatch.context() as patch:
-        patch.setattr(file_system_type, "get_file", publish_after_download)
+        patch.setattr(file_system_type, "_open", publish_after_open)
         with fsspec.open_files([url], filecache=options) as (file,):
             assert file.read() == b"old"
     assert read_url(url, filecache=options) == b"new"
@@ -507,6 +509,7 @@ def create_archive(content):
         "simplecache::zip://member::tidepool://{}@{}/a.zip",
         "simplecache::dir://member::tidepool://{}@{}",
         "filecache::zip://member::tidepool://{}/a.zip",
+        "filecache::zip://member::filecache::tidepool://{}/a.zip",
     ],
 )
 def test_cache_detects_a_changed_archive(dataset, publish_objects, tmp_path, template):
@@ -530,3 +533,94 @@ def test_simple_cache_above_another_layer_is_refused(
     with pytest.raises(tidepool.InvalidArgumentError, match="directly before"):
         read_url(f"simplecache::{url}", simplecache=options | {"same_names": same_names})
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("same_names", [False, True])
+@pytest.mark.parametrize("is_archive", [False, True])
+def test_file_cache_never_rewrites_an_open_copy(
+    dataset, publish_objects, tmp_path, is_archive, same_names
+):
+    url = f"filecache::{'zip://member::' if is_archive else ''}tidepool://{dataset}/a"
+    encode = create_archive if is_archive else gzip.compress
+    options = {"cache_storage": str(tmp_path), "same_names": same_names}
+    options["compression"] = None if is_archive else "gzip"
+    publish_objects({"a": encode(b"old")})
+    with fsspec.open(url, filecache=options) as file:
+        publish_objects({"a": encode(b"new")})
+        assert read_url(url, filecache=options) == b"new"
+        assert file.read() == b"old"
+
+
+@pytest.mark.parametrize("compression", ["gz", "bz2"])
+def test_file_cache_reuses_the_member_of_a_compressed_tar(
+    dataset, publish_objects, tmp_path, compression
+):
+    buffer = io.BytesIO()
+    with tarfile.open(fileobj=buffer, mode=f"w:{compression}") as archive:
+        archive.addfile(tarfile.TarInfo("member"))
+    publish_objects({"a": buffer.getvalue()})
+    url = f"filecache::tar://member::tidepool://{dataset}@1/a"
+    options = {"filecache": {"cache_storage": str(tmp_path)}}
+    options["tar"] = {"compression": compression.replace("gz", "gzip")}
+    with fsspec.open(url, **options) as file:
+        Path(file.name).write_bytes(b"marker")
+        assert read_url(url, **options) == b"marker"
+
+
+@pytest.mark.parametrize("same_names", [False, True])
+def test_file_cache_verifies_the_content_of_a_copy(dataset, publish_objects, tmp_path, same_names):
+    def create_cache():
+        options = {"cache_storage": str(tmp_path), "same_names": same_names}
+        return fsspec.filesystem(
+            "filecache", target_protocol="tidepool", skip_instance_cache=True, **options
+        )
+
+    path = f"{dataset}/a"
+    publish_objects({"a": b"old"})
+    assert (first_cache := create_cache()).cat(path) == b"old"
+    publish_objects({"a": b"new"})
+    with pytest.raises(FileNotFoundError):
+        (second_cache := create_cache()).cat([path, f"{dataset}/missing"])
+    assert second_cache.cat(path) == b"new"
+    assert first_cache.cat(path) == b"old"
+
+
+def test_file_cache_miss_keeps_the_version(dataset, publish_objects):
+    publish_objects({"a": b"12", "b": b"34"})
+    cache, directory = fsspec.url_to_fs(f"filecache::tidepool://{dataset}")
+    paths = cache.ls(directory, detail=False)
+    publish_objects({"a": b"1", "b": b"2", "c": b"34"})
+    assert [cache.cat_file(path) for path in paths] == [b"12", b"34"]
+
+
+@pytest.mark.parametrize("version", ["", "@1"])
+def test_file_cache_removes_copies_on_request(dataset, publish_objects, tmp_path, version):
+    publish_objects({"a": b"1", "b": b"2"})
+    url, options = f"filecache::tidepool://{dataset}{version}", {"cache_storage": str(tmp_path)}
+    cache, root = fsspec.url_to_fs(url, filecache=options)
+    paths = [Path(fsspec.open_local(f"{url}/{key}", filecache=options)) for key in "ab"]
+    cache.load_cache()
+    cache.pop_from_cache(f"{root}/a")
+    assert [path.exists() for path in paths] == [False, True]
+    cache.clear_expired_cache(expiry_time=-1)
+    assert not paths[1].exists()
+
+
+@pytest.mark.parametrize("layer", ["simplecache", "filecache"])
+def test_cache_above_an_archive_instance_detects_changes(dataset, publish_objects, tmp_path, layer):
+    for content in (b"old", b"new"):
+        publish_objects({"a.zip": create_archive(content)})
+        archive = fsspec.filesystem("zip", fo=f"tidepool://{dataset}/a.zip")
+        cache = fsspec.filesystem(layer, fs=archive, cache_storage=str(tmp_path))
+        assert cache.cat("member") == content
+
+
+def test_named_simple_cache_above_an_archive_instance_is_refused(
+    dataset, publish_objects, tmp_path
+):
+    publish_objects({"a.zip": create_archive(b"old")})
+    archive = fsspec.filesystem("zip", fo=f"tidepool://{dataset}/a.zip")
+    options = {"fs": archive, "cache_storage": str(tmp_path), "same_names": True}
+    with pytest.raises(tidepool.InvalidArgumentError, match="or use filecache"):
+        fsspec.filesystem("simplecache", **options).cat_file("member")
+    assert fsspec.filesystem("filecache", **options).cat_file("member") == b"old"

@@ -5,6 +5,7 @@ import functools
 import math
 import os
 import secrets
+import threading
 import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -52,6 +53,8 @@ from tidepool.version import Version
 
 type Entry = dict[str, Any]
 
+_CACHE_HIT_TIMEOUT_SECONDS = 3
+
 
 class _View(NamedTuple):
     version: Version
@@ -67,8 +70,20 @@ def _fetch_latest_number(client: Client, dataset: str) -> int:
 
 @functools.lru_cache(maxsize=1024)
 def _get_cached_latest_number(client: Client, dataset: str, _version: str) -> int:
-    """Return the latest number at this process's first cache hit for a version."""
-    return _fetch_latest_number(client, dataset)
+    """Return the latest number at this process's first cache hit for a version.
+
+    A hit needs no metadata service, so after a short timeout this returns 0, as for an error.
+    """
+    numbers = [0]
+    thread = threading.Thread(
+        target=lambda: numbers.append(_fetch_latest_number(client, dataset)), daemon=True
+    )
+    try:
+        thread.start()
+    except RuntimeError:  # The main thread has ended.
+        return _fetch_latest_number(client, dataset)
+    thread.join(_CACHE_HIT_TIMEOUT_SECONDS)
+    return numbers[-1]
 
 
 def _describe_directory(name: str) -> Entry:
@@ -223,12 +238,10 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         self._get_access(location).add_numbered_read(UNKNOWN, number)
 
     def _record_cached_read(self, path: str, etag: str) -> None:
-        """Record that a local cache has served the content `etag`, which may be outdated."""
+        """Record that a local cache has served the content `etag` for a numbered `path`."""
         location = self._parse_path(path)
         access, fingerprint = self._get_access(location), parse_etag(etag)
-        if location.version == "latest":
-            access.add_read(fingerprint)
-        elif location.root in self.client._resolved_versions:
+        if location.root in self.client._resolved_versions:
             access.add_numbered_read(fingerprint, int(location.version))
         else:
             number = _get_cached_latest_number(self.client, location.dataset, location.version)

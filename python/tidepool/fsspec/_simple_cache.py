@@ -12,12 +12,9 @@ import glob
 import hashlib
 import os
 import re
-import secrets
-import shutil
 import sys
-import time
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -25,53 +22,28 @@ from fsspec.implementations.cache_mapper import AbstractCacheMapper, HashCacheMa
 from fsspec.implementations.cached import SimpleCacheFileSystem
 
 from tidepool.errors import InvalidArgumentError, NotFoundError
+from tidepool.fsspec._cache_copies import (
+    ETAG_ATTRIBUTE,
+    add_attribute,
+    download_copy,
+    find_archive_etag,
+    generate_temporary_name,
+    get_attribute,
+    remove_unused_copies,
+)
 from tidepool.fsspec._layers import create_name_conflict_error
 from tidepool.fsspec._reader import ReadOnlyFileSystem
 
-_ETAG_ATTRIBUTE = "user.tidepool.etag"
 _PATH_ATTRIBUTE = "user.tidepool.path"  # Of a copy that a numbered path has read by its plain name.
-_UNUSED_COPY_LIFETIME_SECONDS = 60
-
-
-def _generate_temporary_name() -> str:
-    return f".tidepool-{secrets.token_hex(8)}"
-
-
-def _download_copy(cache: Any, path: str, local_path: Path, etag: str) -> bool:
-    """Return `False` if the content no longer has `etag`: another thread can move the view."""
-    local_path.parent.mkdir(parents=True, exist_ok=True)
-    temporary_path = local_path.with_name(_generate_temporary_name())
-    try:
-        with cache.fs.open(path, compression=cache.compression) as file:
-            if cache.fs.info(path)["ETag"] != etag:
-                return False
-            with temporary_path.open("wb") as local_file:
-                shutil.copyfileobj(file, local_file)
-        _add_attribute(temporary_path, _ETAG_ATTRIBUTE, etag)
-        temporary_path.replace(local_path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    return True
-
-
-def _add_attribute(local_path: Path, name: str, value: str) -> None:
-    with contextlib.suppress(OSError):
-        os.setxattr(local_path, name, value.encode(), os.XATTR_CREATE)
-
-
-def _get_attribute(local_path: Path, name: str) -> str | None:
-    with contextlib.suppress(OSError):
-        return os.getxattr(local_path, name).decode()
-    return None
 
 
 def _has_etag(local_path: Path, etag: str) -> bool:
-    return _get_attribute(local_path, _ETAG_ATTRIBUTE) == etag
+    return get_attribute(local_path, ETAG_ATTRIBUTE) == etag
 
 
 def _link_copy(source_path: Path, target_path: Path, etag: str) -> bool:
     """Make `target_path` a hard link of `source_path` if that has `etag`. Return whether it is."""
-    temporary_path = target_path.with_name(_generate_temporary_name())
+    temporary_path = target_path.with_name(generate_temporary_name())
     try:
         target_path.parent.mkdir(parents=True, exist_ok=True)
         temporary_path.hardlink_to(source_path)
@@ -85,25 +57,12 @@ def _link_copy(source_path: Path, target_path: Path, etag: str) -> bool:
     return has_etag
 
 
-def _remove_unused_copies(current_path: Path, paths: Iterable[Path]) -> None:
-    """Mark `current_path` as used, and remove those of the file's other `paths` that expired."""
-    with contextlib.suppress(OSError):
-        os.utime(current_path)
-    for path in paths:
-        with contextlib.suppress(OSError):
-            if (
-                path != current_path
-                and time.time() - path.stat().st_mtime > _UNUSED_COPY_LIFETIME_SECONDS
-            ):
-                path.unlink()
-
-
 def _update_hashed_copy(cache: Any, path: str, name: str, etag: str) -> str | None:
     """Return the name of a copy with `etag`, or None if the view has moved."""
     copy_name = f"{name}.contents/" + etag.strip('"')
     local_path = Path(cache.storage[-1], copy_name)
-    _remove_unused_copies(local_path, local_path.parent.glob("[!.]*"))
-    is_current = _has_etag(local_path, etag) or _download_copy(cache, path, local_path, etag)
+    remove_unused_copies(local_path, local_path.parent.glob("[!.]*"))
+    is_current = _has_etag(local_path, etag) or download_copy(cache, path, local_path, etag)
     return copy_name if is_current else None
 
 
@@ -122,14 +81,14 @@ def _update_named_copy(cache: Any, path: str, name: str, etag: str, content_id: 
     if not (
         _has_etag(local_path, etag)
         or _link_copy(shared_path, local_path, etag)
-        or _download_copy(cache, path, local_path, etag)
+        or download_copy(cache, path, local_path, etag)
     ):
         return None
-    is_kept = _has_etag(shared_path, etag) or _get_attribute(shared_path, _PATH_ATTRIBUTE)
+    is_kept = _has_etag(shared_path, etag) or get_attribute(shared_path, _PATH_ATTRIBUTE)
     if not (is_kept or _link_copy(local_path, shared_path, etag)):
         shared_path.unlink(missing_ok=True)
     copies = Path(cache.storage[-1], parent_name).glob(f"*/{glob.escape(name)}")
-    _remove_unused_copies(local_path, copies)
+    remove_unused_copies(local_path, copies)
     return copy_name
 
 
@@ -153,13 +112,13 @@ def _update_copy(cache: Any, path: str, name: str, *, is_hashed: bool) -> str | 
 
 def _create_or_compare_copy(cache: Any, path: str, local_path: Path, etag: str) -> None:
     """Store `path` as `local_path`, which other readers may use and is therefore never replaced."""
-    temporary_path = Path(cache.storage[-1], _generate_temporary_name())
+    temporary_path = Path(cache.storage[-1], generate_temporary_name())
     try:
-        _download_copy(cache, path, temporary_path, etag)
+        download_copy(cache, path, temporary_path, etag)
         if local_path.exists() or not _create_link(temporary_path, local_path):
             if not filecmp.cmp(temporary_path, local_path, shallow=False):
                 raise create_name_conflict_error(path, local_path)
-            _add_attribute(local_path, _ETAG_ATTRIBUTE, etag)
+            add_attribute(local_path, ETAG_ATTRIBUTE, etag)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -184,7 +143,7 @@ def _create_numbered_copy(cache: Any, path: str, name: str, *, is_hashed: bool) 
     try:
         cache.fs._resolve_read(path)
     except NotFoundError:
-        if not (is_hit or _get_attribute(local_path, _PATH_ATTRIBUTE) == path):
+        if not (is_hit or get_attribute(local_path, _PATH_ATTRIBUTE) == path):
             return None
         cache.fs._record_deleted_read(path)  # A copy outlives its version.
         return name
@@ -194,7 +153,7 @@ def _create_numbered_copy(cache: Any, path: str, name: str, *, is_hashed: bool) 
         return None
     if not _has_etag(local_path, etag := cache.fs.info(path)["ETag"]):
         _create_or_compare_copy(cache, path, local_path, etag)
-    _add_attribute(local_path, _PATH_ATTRIBUTE, path)
+    add_attribute(local_path, _PATH_ATTRIBUTE, path)
     return name
 
 
@@ -207,14 +166,14 @@ class _UpdatingMapper(AbstractCacheMapper):
         frame = sys._getframe(1)
         if frame.f_code.co_name != "_check_file":
             # The layer writes to this name in place, which would change each link of a copy.
-            return name if frame.f_code.co_name == "hash_name" else _generate_temporary_name()
+            return name if frame.f_code.co_name == "hash_name" else generate_temporary_name()
         cache = frame.f_locals["self"]
         is_numbered = path.partition("/")[0].partition("@")[2].isdigit()
         find_copy = _create_numbered_copy if is_numbered else _update_copy
         copy_name = find_copy(cache, path, name, is_hashed=type(self._mapper) is HashCacheMapper)
         if copy_name is None and cache.fs.isdir(path):
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
-        return copy_name or _generate_temporary_name()
+        return copy_name or generate_temporary_name()
 
     def __eq__(self, other: object) -> bool:
         return bool(self._mapper == getattr(other, "_mapper", other))
@@ -269,6 +228,14 @@ def _wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
                 cache._mapper = _UpdatingMapper(cache._mapper)
             elif _can_name_chain(cache):
                 cache._mapper = _ChainMapper(repr(cache.kwargs))
+            elif etag := find_archive_etag(cache.fs):
+                if type(cache._mapper) is HashCacheMapper:
+                    cache._mapper = _ChainMapper(etag)
+                elif cache.storage_options.get("cache_storage", "TMP") != "TMP":
+                    raise InvalidArgumentError(
+                        "simplecache above an archive would return its copies for other versions "
+                        "too: omit same_names and cache_mapper, or use filecache"
+                    )
         return method(cache, *arguments, **options)
 
     return call_method

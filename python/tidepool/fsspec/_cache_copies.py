@@ -1,0 +1,81 @@
+"""The local files of `simplecache::` and `filecache::`, and the identity of their content."""
+
+import contextlib
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from fsspec.archive import AbstractArchiveFileSystem
+
+from tidepool.files import ObjectReader
+
+ETAG_ATTRIBUTE = "user.tidepool.etag"
+_UNUSED_COPY_LIFETIME_SECONDS = 60
+
+
+def generate_temporary_name() -> str:
+    return f".tidepool-{secrets.token_hex(8)}"
+
+
+def add_attribute(local_path: Path, name: str, value: str) -> None:
+    with contextlib.suppress(OSError):
+        os.setxattr(local_path, name, value.encode(), os.XATTR_CREATE)
+
+
+def get_attribute(path_or_descriptor: Path | int, name: str) -> str | None:
+    with contextlib.suppress(OSError):
+        return os.getxattr(path_or_descriptor, name).decode()
+    return None
+
+
+def download_copy(
+    cache: Any, path: str, local_path: Path, etag: str, get_etag: Callable[[], str] | None = None
+) -> bool:
+    """Return `False` if the content no longer has `etag`: another thread can move the view."""
+    local_path.parent.mkdir(parents=True, exist_ok=True)
+    temporary_path = local_path.with_name(generate_temporary_name())
+    try:
+        with cache.fs.open(path, compression=cache.compression) as file:
+            if (get_etag() if get_etag else cache.fs.info(path)["ETag"]) != etag:
+                return False
+            with temporary_path.open("wb") as local_file:
+                shutil.copyfileobj(file, local_file)
+        add_attribute(temporary_path, ETAG_ATTRIBUTE, etag)
+        temporary_path.replace(local_path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    return True
+
+
+def remove_unused_copies(current_path: Path, paths: Iterable[Path]) -> None:
+    """Mark `current_path` as used, and remove those of the file's other `paths` that expired."""
+    with contextlib.suppress(OSError):
+        os.utime(current_path)
+    for path in paths:
+        with contextlib.suppress(OSError):
+            if (
+                path != current_path
+                and time.time() - path.stat().st_mtime > _UNUSED_COPY_LIFETIME_SECONDS
+            ):
+                path.unlink()
+
+
+def find_archive_etag(archive: Any) -> str | None:
+    """If `archive` has opened a Tidepool object or a copy of one, identify that content."""
+    if not isinstance(archive, AbstractArchiveFileSystem):
+        return None
+    file: Any = getattr(archive, "fo", None)
+    open_file: Any = getattr(archive, "of", None)
+    # These are the files below a decompressor.
+    file = (getattr(open_file, "fobjects", None) or [getattr(file, "fileobj", file)])[0]
+    if isinstance(file, ObjectReader):
+        return repr(file)
+    if outer_etag := find_archive_etag(getattr(open_file, "fs", None)):
+        return f"{outer_etag}/{open_file.path}"
+    with contextlib.suppress(AttributeError, OSError, ValueError):  # It has no descriptor.
+        return getattr(file, "_tidepool_etag", None) or get_attribute(file.fileno(), ETAG_ATTRIBUTE)
+    return None

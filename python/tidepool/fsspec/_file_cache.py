@@ -1,0 +1,240 @@
+"""The reads of a `filecache::` whose content comes from Tidepool, directly or through other layers.
+
+fsspec writes a copy in place, and stores its identity apart from it. Here a copy is created only by
+a rename, and has its identity in its name, or in an extended attribute if the name is prescribed.
+The layer's entries only date the copies, and identify those of numbered paths.
+"""
+
+import contextlib
+import errno
+import functools
+import io
+import os
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.cache_mapper import HashCacheMapper
+from fsspec.implementations.cached import WholeFileCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
+
+from tidepool.fsspec._cache_copies import (
+    ETAG_ATTRIBUTE,
+    download_copy,
+    find_archive_etag,
+    get_attribute,
+    remove_unused_copies,
+)
+from tidepool.fsspec._layers import create_name_conflict_error, creates_tidepool_target
+from tidepool.fsspec._reader import ReadOnlyFileSystem
+
+_hash_text = HashCacheMapper()
+
+
+class _Source(NamedTuple):
+    """A file below the layers that pass its content through."""
+
+    file_system: Any
+    path: str
+
+    @property
+    def is_object(self) -> bool:
+        return isinstance(self.file_system, ReadOnlyFileSystem)
+
+    @property
+    def is_numbered(self) -> bool:
+        return self.is_object and self.file_system._parse_path(self.path).version.isdigit()
+
+    def fetch_etag(self) -> str:
+        """Identify the content in the instance's version."""
+        if not self.is_object:
+            self.file_system.info(self.path)  # A tar archive's `open` would raise `KeyError`.
+            if archive_etag := find_archive_etag(self.file_system):
+                return f"{archive_etag}/{self.path}"
+            return str(self.file_system.ukey(self.path))
+        if (etag := self.file_system.info(self.path).get("ETag")) is None:
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), self.path)
+        return str(etag)
+
+
+def _list_layers(cache: Any) -> list[Any]:
+    """Return the file systems from `cache` to the first that does not pass its reads through."""
+    layers = [cache]
+    while isinstance(layers[-1], DirFileSystem | WholeFileCacheFileSystem):
+        layers.append(layers[-1].fs)
+    return layers
+
+
+def _find_source(cache: Any, path: str) -> _Source:
+    *layers, target = _list_layers(cache)
+    for layer in layers:
+        if isinstance(layer, DirFileSystem):
+            path = layer._join(path)
+    return _Source(target, target._strip_protocol(path))
+
+
+def _is_above_tidepool(cache: Any) -> bool:
+    if cache.protocol != "filecache":
+        return False
+    target = _list_layers(cache)[-1]
+    is_archive = find_archive_etag(target) is not None
+    return isinstance(target, ReadOnlyFileSystem) or is_archive or creates_tidepool_target(cache)
+
+
+def _open_local_file(local_path: Path, etag: str, *, needs_attribute: bool) -> Any:
+    """Return None if `local_path` is missing, or has other content than `etag`."""
+    try:
+        file: Any = local_path.open("rb")
+    except FileNotFoundError:
+        return None
+    stored_etag = get_attribute(file.fileno(), ETAG_ATTRIBUTE)
+    if stored_etag != etag and (needs_attribute or stored_etag is not None):
+        file.close()
+        return None
+    file._tidepool_etag = etag
+    return file
+
+
+class _CopyReader:
+    """Opens copies for one call of the layer."""
+
+    def __init__(self, cache: Any) -> None:
+        self._cache = cache
+        self._is_hashed = type(cache._mapper) is HashCacheMapper
+        self.has_new_entries = False
+
+    def open_copy(self, path: str) -> Any:
+        path = self._cache._strip_protocol(path)
+        source, file = _find_source(self._cache, path), None
+        if source.is_object and self._cache.check_files:
+            with contextlib.suppress(FileNotFoundError):
+                source.file_system.ukey(source.path)  # Moves the view.
+        elif source.is_numbered and (file := self._open_entry(source.path, etag=None)):
+            source.file_system._record_cached_read(source.path, file._tidepool_etag)
+        while file is None:
+            file = self._open_current_copy(path, source)
+        file.original = path  # An archive infers its compression from this name.
+        return file
+
+    def _open_entry(self, key: str, etag: str | None, *, needs_attribute: bool = False) -> Any:
+        options = SimpleNamespace(check_files=False, expiry=self._cache.expiry)
+        if not (hit := self._cache._metadata.check_file(key, options)):
+            return None
+        entry, local_path = hit
+        if not needs_attribute and etag not in (None, entry["uid"]):
+            return None
+        return _open_local_file(
+            Path(local_path), etag or entry["uid"], needs_attribute=needs_attribute
+        )
+
+    def _open_current_copy(self, path: str, source: _Source) -> Any:
+        """Return None if another thread has moved the view or replaced the copy."""
+        cache = self._cache
+        if source.is_object:
+            source.file_system._resolve_read(source.path)  # A later write expects a hit too.
+        etag, key = source.fetch_etag(), source.path
+        name = cache._mapper(key if self._is_hashed else path)
+        if self._is_hashed and not source.is_numbered:
+            # A member's path does not name its archive.
+            directory = name if source.is_object else _hash_text(f"{cache.kwargs}{key}")
+            key = name = f"{directory}.copies/{_hash_text(f'{etag}{cache.compression}')}"
+            local_path = Path(cache.storage[-1], name)
+            remove_unused_copies(local_path, local_path.parent.glob("[!.]*"))
+        needs_attribute = not (self._is_hashed or source.is_numbered)
+        if file := self._open_entry(key, etag, needs_attribute=needs_attribute):
+            return file
+        local_path = Path(cache.storage[-1], name)
+        if not self._is_hashed and local_path.exists():
+            for other_key, entry in list(cache._metadata.cached_files[-1].items()):
+                if entry["fn"] == name and other_key != key and entry["uid"] != etag:
+                    raise create_name_conflict_error(path, local_path)
+        if not download_copy(cache, path, local_path, etag, source.fetch_etag):
+            return None
+        entry = {"original": path, "fn": name, "blocks": True, "time": time.time(), "uid": etag}
+        cache._metadata.update_file(key, entry)
+        self.has_new_entries = True
+        return _open_local_file(local_path, etag, needs_attribute=False)
+
+
+@contextlib.contextmanager
+def _create_reader(cache: Any) -> Iterator[_CopyReader]:
+    cache._check_cache()
+    reader = _CopyReader(cache)
+    try:
+        yield reader
+    finally:
+        if reader.has_new_entries:
+            cache.save_cache()
+
+
+def _open_file(method: Any, cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
+    if mode != "rb":
+        return method(cache, path, mode, **options)
+    with _create_reader(cache) as reader:
+        return reader.open_copy(path)
+
+
+def _open_files(method: Any, cache: Any, open_files: Any, **options: Any) -> Any:
+    if "r" not in open_files.mode or "+" in open_files.mode:
+        return method(cache, open_files, **options)
+    with _create_reader(cache) as reader:
+        files = [reader.open_copy(item.path) for item in open_files]
+    return files if "b" in open_files.mode else list(map(io.TextIOWrapper, files))
+
+
+def _read_files(
+    _method: Any,
+    cache: Any,
+    path: Any,
+    recursive: bool = False,
+    on_error: str = "raise",
+    callback: Any = DEFAULT_CALLBACK,
+    **options: Any,
+) -> Any:
+    paths = cache.expand_path(path, recursive=recursive, maxdepth=options.get("maxdepth"))
+    callback.set_size(len(paths))
+    results: dict[str, bytes | Exception] = {}
+    with _create_reader(cache) as reader:
+        for item in paths:
+            try:
+                with reader.open_copy(item) as file:
+                    results[item] = file.read()
+            except Exception as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    results[item] = error
+            callback.relative_update(1)
+    is_single_file = isinstance(path, str) and not recursive and len(paths) == 1
+    content = results.get(paths[0]) if is_single_file else None
+    return content if isinstance(content, bytes) else results
+
+
+def _remove_copies(method: Any, cache: Any, path: str) -> None:
+    method(cache, path)
+    path = cache._strip_protocol(path)
+    for entry in list(cache._metadata.cached_files[-1].values()):
+        if entry.get("original") == path:
+            Path(cache.storage[-1], entry["fn"]).unlink(missing_ok=True)
+
+
+def _replace_method(name: str, replacement: Callable[..., Any]) -> None:
+    method = getattr(WholeFileCacheFileSystem, name)
+
+    @functools.wraps(method)
+    def call_method(cache: Any, *arguments: Any, **options: Any) -> Any:
+        if _is_above_tidepool(cache):
+            return replacement(method, cache, *arguments, **options)
+        return method(cache, *arguments, **options)
+
+    setattr(WholeFileCacheFileSystem, name, call_method)
+
+
+def install_file_cache_hooks() -> None:
+    _replace_method("_open", _open_file)
+    _replace_method("open_many", _open_files)
+    _replace_method("cat", _read_files)
+    _replace_method("pop_from_cache", _remove_copies)
