@@ -1,4 +1,4 @@
-# Failovers duplicated reads on a saturated S3 link (the overloads remain open)
+# Failovers duplicated reads on a saturated S3 link
 
 - **Found by:** a model-run trace of every S3 read in the [MinIO overloads](bug-s3-overload-starves-a-host.md).
 - **Symptom:** In two failing runs of the slow link, the background jobs had 17.0 and 21.6 reads in progress on average, of which
@@ -55,7 +55,9 @@ The limits are 30 s, 30 s, 15 s and 2. Violations are bold. The starved store di
 | That, with segments of 2,800 bytes | Link | 111 | 68, 105 | 12.1 | 20.6 | 4.1 | 1.1 |  |
 | That, with segments of 4 KiB | Link | 111 | 70, 104 | 12.6 | 19.3 | 3.6 | 1.4 |  |
 
-## What remains
+## What remained
+
+[bug-s3-overload-unequal-shares.md](bug-s3-overload-unequal-shares.md) has the later fixes and runs.
 
 - **A job without a backlog can lose its reserve.** The later parts of a long read arrive late, and probably also the reads that waited
   for a checksum table. Five in one flow of the regional node move the flow to small receive windows, until none is late. Reads of

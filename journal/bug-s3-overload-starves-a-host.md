@@ -78,4 +78,4 @@ Each seed ran once.
 
 ## What remains
 
-[Later traces](bug-s3-overload-duplicates-reads.md#what-remains) show the causes of both failures.
+[Later traces](bug-s3-overload-duplicates-reads.md#what-remained) show the causes of both failures.

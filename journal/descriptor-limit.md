@@ -16,3 +16,7 @@ A single threshold at which everything waits was the first design. It was droppe
 connections until the read ends, so with enough paused nodes the read could never connect to the source. Refusing every RPC
 connection was the second, and would have refused the heartbeats of a pin. The test reads with 64 descriptors from 40 hosts,
 running and paused. The paused case fails on commit 059ee5d.
+
+Each open version also holds one descriptor for its [pin marker](shared-pins.md), as it does in e71df29. Under a limit of 1,024, both
+releases opened, read and dropped 3,000 versions without a leak, and used 300 descriptors for 300 open fsspec files. Both read
+from 1,500 versions that stayed open, after which the program could open no file of its own.
