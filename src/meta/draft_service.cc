@@ -244,8 +244,11 @@ Task<Result<std::optional<AttemptRecord>>> DraftService::FindErasedAttemptOfToke
   const Result<VersionRecord> version = co_await ReadSourceRecord<VersionRecord>(
       context_.source, GetUsedTokenPath(request.dataset, request.name, request.token));
   if (version) co_return MakeUsedTokenError(request, version->number);
-  if (version.error().code == ErrorCode::kNotFound) co_return std::nullopt;
-  co_return std::unexpected(version.error());
+  if (version.error().code != ErrorCode::kNotFound) co_return std::unexpected(version.error());
+  // An empty or old disk lacks the token too.
+  const Status checked = co_await context_.stamps.CheckControlEndpoint();
+  if (!checked) co_return std::unexpected(checked.error());
+  co_return std::nullopt;
 }
 
 Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,

@@ -1,5 +1,6 @@
 #include "meta/epoch_services.h"
 
+#include <algorithm>
 #include <type_traits>
 #include <utility>
 
@@ -237,7 +238,11 @@ Task<Status> EpochServices::EraseOldTombstones() {
   Status status;
   for (const DatasetStatePtr& state : std::exchange(previous_states_, {})) {
     // A full source must not stop the other erasures. The next pass repeats the save.
-    const Status saved = co_await SaveUsedTokens(context.source, *state);
+    Status saved = co_await SaveUsedTokens(context.source, *state);
+    // The tokens may have been written to another disk.
+    if (saved &&
+        std::ranges::any_of(state->GetRecords<VersionRecord>(), &VersionRecord::IsTombstone))
+      saved = co_await context.stamps.CheckControlEndpoint();
     if (status && saved) status = co_await EraseTombstones<VersionRecord>(context.datasets, *state);
     if (status) status = co_await EraseTombstones<DraftRecord>(context.datasets, *state);
     if (status) status = co_await EraseTombstones<NamedPinRecord>(context.datasets, *state);

@@ -3,6 +3,7 @@
 #include "source/source_identity.h"
 
 #include "meta/catalog_keys.h"
+#include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -403,6 +404,25 @@ TEST_F(SourceIdentityTest, AcceptedLossEndsTheRefusalOfTwoHistories) {
   Require(second.Recover(/*accepts_loss=*/true));
   etcd.Restart({});
   EXPECT_THAT(Run(second.Recover()), IsOk());
+}
+
+TEST_F(SourceIdentityTest, UsedTokenIsNeitherSavedNorMissedOnAnOldDisk) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  const DraftInfo draft = Require(second.BeginDraft(request));
+  Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+  Delete(Commit(draft).value().number);
+  Collect();
+  const SimInode::Entries old_disk = CopyEntries(disk);
+  for (int count = 0; count < 2; ++count) {
+    std::swap(GetDisk(), disk);
+    simulator.RunFor(3 * kTombstoneLifetime);
+  }
+  EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
+  GetDisk() = old_disk;
+  EXPECT_THAT(Run(second.BeginDraft({.dataset = kDataset, .name = "step", .token = "run-2"})),
+              FailsWith(ErrorCode::kUnavailable));
 }
 
 TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {
