@@ -37,10 +37,18 @@ bool DatasetState::HasPendingChanges() const {
 }
 
 bool DatasetState::IsApplyingRetention() const {
-  return head.retention.is_pending ||
-         std::ranges::any_of(GetRecords<VersionRecord>(), [](const VersionRecord& version) {
-           return version.state == VersionState::kDeleting && version.delete_request_id.empty();
-         });
+  if (head.retention.is_pending) return true;
+  RetentionCounter counter(head.retention.retain_count);
+  bool has_deletion = false;
+  bool exceeds_retention = false;
+  for (const VersionRecord& version : GetRecords<VersionRecord>() | std::views::reverse) {
+    if (!version.IsVisible()) continue;
+    exceeds_retention |= !counter.AddVersion(version.is_partial, version.draft);
+    if (version.state != VersionState::kDeleting) continue;
+    if (version.delete_request_id.empty()) return true;
+    has_deletion = true;
+  }
+  return has_deletion && exceeds_retention;
 }
 
 const VersionRecord* DatasetState::FindVersion(uint64_t number) const {

@@ -63,7 +63,8 @@ class DatasetState {
   // Fails with kNotFound if no version was ever committed.
   [[nodiscard]] Status CheckExists() const;
   [[nodiscard]] bool HasPendingChanges() const;
-  // Returns whether the retention setting, or a deletion that it has started, is pending.
+  // Returns whether the retention setting, or a deletion that it has started, is pending. While
+  // the visible versions exceed the retention, a requested deletion counts too.
   [[nodiscard]] bool IsApplyingRetention() const;
   [[nodiscard]] const VersionRecord* FindVersion(uint64_t number) const;
   // Returns the visible version `number`, or the newest one for kLatestVersion. A `draft` name

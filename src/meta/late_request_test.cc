@@ -306,6 +306,23 @@ TEST(RetentionRaceTest, LaterDeletionDoesNotRescueAnExpiredVersion) {
   }
 }
 
+TEST_F(LateRequestTest, CommitCompletesTheRequestedDeletionOfAnExpiredVersion) {
+  for (const char* name : {"a", "b"}) Publish(name);
+  Require(client.SetRetention(kDataset, 2));
+  const DraftInfo draft = PrepareDraft("c", kLatestVersion);
+  for (MetaNode& meta : metas) meta.breakpoint.held_key_part = "/datasets/";
+  const auto commit = Start(first.Commit(kDataset, draft.attempt, {"main"}));
+  simulator.RunFor(200ms);
+  const auto deletion = Start(second.DeleteVersion(kDataset, 1));
+  simulator.RunFor(200ms);
+  for (const size_t index : {0, 1}) {
+    metas[index].breakpoint.held_key_part.clear();
+    metas[index].breakpoint.Resume();
+    EXPECT_THAT(index == 0 ? DiscardValue(Await(commit)) : Await(deletion), IsOk());
+    EXPECT_THAT(ListVersionNumbers(), ElementsAre(2, 3));
+  }
+}
+
 TEST_F(LateRequestTest, EqualRetentionSettingsShareTheirRecords) {
   Publish("step");
   std::vector<std::shared_ptr<std::optional<Status>>> settings(64);
