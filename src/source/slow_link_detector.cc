@@ -39,9 +39,11 @@ void SlowLinkDetector::RecordProgress(Progress progress, Duration base_latency, 
   if (!was_slow) expiry_time_ = now + kMaxSlowDuration;
 }
 
-// A connection receives one window in each round trip.
+// A connection receives one window in each round trip. The kernel rounds a limited window down to
+// whole segments, which can halve it.
 bool SlowLinkDetector::IsLinkSlow(Duration base_latency, TimePoint now) const {
-  return now < expiry_time_ && window_duration_ > base_latency + kMinQueueDelay;
+  const Duration idle_duration = (is_small_window_measured_ ? 2 : 1) * base_latency;
+  return now < expiry_time_ && window_duration_ > idle_duration + kMinQueueDelay;
 }
 
 double SlowLinkDetector::GetSmallWindowRate(Duration base_latency, TimePoint now) const {

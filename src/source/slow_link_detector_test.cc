@@ -39,6 +39,13 @@ TEST_F(SlowLinkDetectorTest, TheLinkIsSlowUntilItsQueueIsGone) {
   EXPECT_FALSE(ReceiveBody(GetSmallWindowRate(base_latency_), /*has_small_window=*/true));
 }
 
+TEST_F(SlowLinkDetectorTest, AWindowOfOneSegmentDoesNotKeepAnIdleLinkSlow) {
+  constexpr double kSegmentSize = 1448;
+  base_latency_ = 40ms;
+  ASSERT_TRUE(ReceiveBody(10 * kKiB, /*has_small_window=*/false));
+  EXPECT_FALSE(ReceiveBody(kSegmentSize / ToSeconds(base_latency_), /*has_small_window=*/true));
+}
+
 TEST_F(SlowLinkDetectorTest, ARateThatASmallWindowCannotReachIsNotSlow) {
   base_latency_ = 100ms;
   EXPECT_FALSE(ReceiveBody(GetSmallWindowRate(90ms), /*has_small_window=*/false));
