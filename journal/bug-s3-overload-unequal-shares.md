@@ -22,7 +22,7 @@
 ## Final runs
 
 **The starved store passed 12 of 12 runs, and the slow link 11 of 12.** Seeds 301 to 312 were chosen beforehand, and each ran once on
-the final code, two at a time on a shared machine of 32 cores. The load is the one-minute average at the start and at the end. The
+this fix, two at a time on a shared machine of 32 cores. The load is the one-minute average at the start and at the end. The
 limits are 30 s, 30 s, 15 s and 2, unchanged. The only violation of any rule is bold.
 
 | Fault | Seed | Load | Flood's wait (s) | Background wait (s) | Low-rate latency (s) | Mean / minimum |
@@ -51,6 +51,9 @@ limits are 30 s, 30 s, 15 s and 2, unchanged. The only violation of any rule is 
 | Starved | 310 | 63, 94 | 5.8 | 9.0 | 7.8 | 1.8 |
 | Starved | 311 | 94, 66 | 11.7 | 4.9 | 4.9 | 1.1 |
 | Starved | 312 | 66, 66 | 6.0 | 5.5 | 7.9 | 1.4 |
+
+A [later correction](bug-limited-window-keeps-idle-link-slow.md) raised one threshold by the base latency, which is small in this test.
+Only the slow link ran again, with seeds 313 and 314 at a load of 64 to 124. Both passed, with background waits of 18.7 and 25.6 s.
 
 ## Trials on the slow link
 
