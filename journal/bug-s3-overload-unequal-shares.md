@@ -14,7 +14,8 @@
   constant after a standing delay, and the target falls as the window rises.
 - **Cost:** A demand read changes its connection when the link becomes slow or fast, and twice when that verdict expires every 30 s.
   `StarvationDetector` does not replace limited connections. After a standing delay, a backlog's window needs up to 128 reads or 15 s
-  to return to eight. The target at the smallest window is 0.97 s in place of 0.64 s.
+  to return to eight: 4 to 8 s after a pause of a store with a latency of 450 ms, a tester measured 7 to 11 reads/s in place of 21 to 45.
+  The target at the smallest window is 0.97 s in place of 0.64 s.
 - **Test:** `S3ConcurrencyTest.OnASlowLinkALargerDemandReadHasALargerReceiveWindow` and
   `CongestionWindowTest.HostsGetSimilarSharesOfAStoreWhoseDelayIsNearTheTarget`. The third cause has no test of its own.
   `test_overload_rules_hold_with_an_s3_source` is still expected to fail, and runs only with `--runxfail`.
