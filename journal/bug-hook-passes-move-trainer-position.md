@@ -6,7 +6,7 @@
 - **Cause:** A hook's pass moved the loader's position and took its workers, and the trainer undid the move later. Everything in between
   saw the moved position, and step methods were not recognized as callers.
 - **Fix:** A pass that a hook or a step method starts on a loader in use is detached: it has its own cursor and temporary workers, so
-  there is nothing to undo. A kept iterator also becomes detached once the trainer uses or moves its loader. Snapshots remain for loaders
+  there is nothing to undo. A kept iterator also becomes detached once the trainer uses its loader, or a validation moves it. Snapshots remain for loaders
   that the trainer does not use yet, and restoring one applies a later `set_epoch` again.
 - **Rejected:** Treating step methods as hooks for all loaders. `next(iter(validation_loader))` in `training_step`, as in bilevel
   optimization, would give the same batch in each step.

@@ -211,9 +211,13 @@ class ResumeHooks:
             self._set_wrapped_epochs(trainer)
             self._record_batch(trainer, trainer.current_epoch)
 
-    def list_active_loaders(self, trainer: Any) -> list[Any]:
-        """Return the training loaders, and those of an evaluation in progress."""
+    def list_active_loaders(self, trainer: Any, *, includes_validation: bool) -> list[Any]:
+        """Return the training loaders, and those of an evaluation in progress.
+
+        `includes_validation` adds the validation loaders between two validations.
+        """
         name = _EVALUATION_LOADERS.get(getattr(trainer.state.stage, "value", ""))
+        name = name or ("val_dataloaders" if includes_validation else None)
         loaders = self._flatten_loaders(getattr(trainer, name)) if name else []
         return [*self._list_loaders(trainer), *loaders]
 
@@ -427,14 +431,14 @@ def is_starting(trainer: Any) -> bool:
     return any(not callback.has_started for callback in _list_callbacks(trainer))
 
 
-def list_active_loaders() -> list[Any]:
+def list_active_loaders(*, includes_validation: bool = False) -> list[Any]:
     """Return the loaders of all running trainers that have the callback."""
     return [
         loader
         for trainer in list(_used_trainers)
         if trainer.state.status == "running"
         for callback in _list_callbacks(trainer)
-        for loader in callback.list_active_loaders(trainer)
+        for loader in callback.list_active_loaders(trainer, includes_validation=includes_validation)
     ]
 
 

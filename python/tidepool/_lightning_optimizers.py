@@ -75,4 +75,4 @@ def _compute_checksum(parameter: Any) -> tuple[int, Any]:
     if type(elements) is not torch.Tensor or elements.element_size() == 1:  # It may lack `sum`.
         return parameter._version, torch.zeros(())
     dtype = torch.float32 if elements.dtype in (torch.float16, torch.bfloat16) else None
-    return parameter._version, elements.sum(dtype=dtype)
+    return parameter._version, elements.sum(dtype=dtype).nan_to_num()  # NaN differs from itself.

@@ -638,3 +638,107 @@ def test_passes_in_the_sanity_check_consume_nothing(version, epochs, tmp_path):
     )
     create_trainer(tmp_path, max_epochs=1).fit(model, training, validation)
     assert model.batches == epochs[0]
+
+
+def cycle_loader(loader):
+    while True:
+        yield from loader
+
+
+@pytest.mark.parametrize("is_new_loader", [False, True])
+def test_passes_of_validation_steps_continue_each_other(version, epochs, tmp_path, is_new_loader):
+    dataset, model, batches = TokenWindowDataset(version, 1), RecordingModel(), []
+    training, validation = DataLoader(dataset, 4), DataLoader(TokenWindowDataset(version, 1), 4)
+
+    def read_support_batch():
+        batches.extend(take_batches(DataLoader(dataset, 4) if is_new_loader else training, 1))
+
+    call_in_step(model, "validation_step", read_support_batch)
+    trainer = create_trainer(tmp_path, max_epochs=2, num_sanity_val_steps=0, limit_val_batches=3)
+    trainer.fit(model, training, validation)
+    assert batches == epochs[1][:3] + epochs[2][:3]
+    assert model.batches == epochs[0] + epochs[1]
+
+
+@pytest.mark.parametrize("method_name", ["training_step", "on_train_batch_start"])
+def test_cycled_training_loader_delivers_whole_epochs(version, epochs, tmp_path, method_name):
+    loader, model, batches = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel(), []
+    iterator = cycle_loader(loader)
+
+    def read_batches(*_):
+        batches.extend(take_batches(iterator, 3))
+
+    if method_name == "training_step":
+        call_in_step(model, method_name, read_batches)
+    else:
+        setattr(model, method_name, read_batches)
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert batches == list(itertools.chain(*epochs))[1 : 1 + 6 * len(epochs[0])]
+    assert model.batches == epochs[0] + epochs[1]
+
+
+def test_training_step_consumes_a_pass_that_a_hook_has_started(version, epochs, tmp_path):
+    replay, model, batches = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel(), []
+    create_trainer(tmp_path, max_steps=1).fit(RecordingModel(), replay)
+
+    def start_replay():
+        model.iterator = iter(replay)
+        batches.extend(take_batches(model.iterator, 1))
+
+    model.on_train_epoch_start = start_replay
+    call_in_step(model, "training_step", lambda: batches.extend(take_batches(model.iterator, 1)))
+    trainer = create_trainer(tmp_path, max_epochs=2, limit_train_batches=1)
+    trainer.fit(model, DataLoader(TokenWindowDataset(version, 1), 4))
+    assert batches == epochs[0][1:5]
+
+
+def test_iterator_of_an_auxiliary_loader_raises_after_set_epoch(version, tmp_path):
+    training, auxiliary = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
+    model, iterator = RecordingModel(), iter(auxiliary)
+    model.on_train_epoch_start = lambda: auxiliary.sampler.set_epoch(model.current_epoch)
+    call_in_step(model, "training_step", lambda: next(iterator))
+    with pytest.raises(tidepool.ConflictError, match=r"call iter\(loader\) again"):
+        create_trainer(tmp_path, max_epochs=2, limit_train_batches=2).fit(model, training)
+
+
+def test_example_batch_after_a_resume_at_the_end_of_an_epoch(version, epochs, tmp_path):
+    path = tmp_path / "validation.ckpt"
+
+    def fit_model(callback, epoch_count, **options):
+        loaders = [DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2)]
+        trainer = create_trainer(tmp_path, max_epochs=epoch_count, callbacks=[callback])
+        trainer.fit(model := RecordingModel(), *loaders, **options)
+        return model.batches
+
+    saver, reader = Callback(), Callback()
+    saver.on_validation_end = lambda trainer, _: trainer.save_checkpoint(path)
+    reader.on_train_epoch_end = lambda trainer, _: next(iter(trainer.train_dataloader))
+    fit_model(saver, 1)
+    assert fit_model(reader, 2, ckpt_path=path) == epochs[1]
+
+
+@pytest.mark.parametrize(
+    "is_copy",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=tidepool.ConflictError,
+                reason="the validation takes the persistent workers",
+            ),
+        ),
+    ],
+)
+def test_training_step_cycles_a_validation_loader_with_persistent_workers(
+    version, epochs, tmp_path, is_copy
+):
+    options = {"num_workers": 1, "persistent_workers": True}
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    validation = DataLoader(dataset, 4, **options)
+    iterator = cycle_loader(DataLoader(copy.copy(dataset), 4, **options) if is_copy else validation)
+    call_in_step(model, "training_step", lambda: next(iterator))
+    trainer = create_trainer(tmp_path, max_epochs=1, val_check_interval=2)
+    trainer.fit(model, DataLoader(TokenWindowDataset(version, 1), 4), validation)
+    assert model.batches == epochs[0]

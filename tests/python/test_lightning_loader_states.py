@@ -191,6 +191,34 @@ def test_update_without_an_optimizer_step_is_not_repeated(
     assert model.counts.tolist() == [1] * SIZES["web"]
 
 
+@pytest.mark.parametrize(
+    "parameter_kind",
+    [
+        "nan_sum",
+        pytest.param(
+            "clamped",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="clamp_ counts as an optimizer step"
+            ),
+        ),
+    ],
+)
+def test_resume_before_the_first_manual_step_omits_nothing(version, tmp_path, parameter_kind):
+    def create_model(stop_batch_count=None):
+        model = ManualModel("wrapped_optimizer", stop_batch_count)
+        model.bounds = torch.nn.Parameter(torch.tensor([-torch.inf, torch.inf]))
+        if parameter_kind == "clamped":
+            model.on_after_backward = lambda: model.bounds.detach().clamp_(0, 1)
+        return model
+
+    trainer, path = create_trainer(tmp_path, max_epochs=1), tmp_path / "stopped.ckpt"
+    trainer.fit(create_model(stop_batch_count=2), create_loader(version, 5))
+    trainer.save_checkpoint(path)
+    model = create_model()
+    create_trainer(tmp_path, max_epochs=1).fit(model, create_loader(version, 5), ckpt_path=path)
+    assert model.counts.tolist() == [1] * SIZES["web"]
+
+
 def test_checkpoint_before_the_last_step_repeats_the_accumulated_batches(version, tmp_path):
     trainer, path = create_trainer(tmp_path, max_epochs=1), tmp_path / "last-batch.ckpt"
     model = ManualModel("wrapped_optimizer")

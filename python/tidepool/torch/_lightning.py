@@ -37,6 +37,9 @@ class _Snapshot(NamedTuple):
 
 # By position, which a loader that Lightning has rebuilt shares with the user's loader.
 _snapshots: weakref.WeakKeyDictionary[Progress, _Snapshot] = weakref.WeakKeyDictionary()
+# The trainer's cursor at the latest request for a detached batch, and the pass of that request.
+_LatestPasses = weakref.WeakKeyDictionary[Progress, tuple[Cursor, Pass]]
+_latest_hook_passes, _latest_step_passes = _LatestPasses(), _LatestPasses()
 
 
 class TrainerSampler(torch.utils.data.Sampler[int]):
@@ -116,9 +119,11 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         is_from_module = self._is_called_by_module()
         if is_from_module and self._is_active():
             self.rewind_inspection()
-            return None if self.is_exhausted else self._sampler.start_detached_pass()
-        is_inspection = is_from_module and self._is_inspected()
-        if self.has_callback or (is_inspection and self._may_belong_to_trainer()):
+            return self._sampler.start_detached_pass(self._find_detached_start())
+        is_from_hook = is_from_module and not _is_called_by_step()
+        is_temporary = is_from_module and self._is_new_loader_of_trainer()
+        is_inspection = is_from_hook or is_temporary
+        if self.has_callback or (is_from_hook and self._may_belong_to_trainer()):
             self.rewind_inspection()
         snapshot = _snapshots.get(self._sampler.get_progress())  # A new loader inherits it.
         previous = copy.copy(self._sampler.get_progress())
@@ -133,6 +138,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         else:
             _snapshots[progress] = _Snapshot(previous, self._is_evaluating)
         current.is_inspection, current.is_from_module = is_inspection, is_from_module
+        current.is_temporary = is_temporary
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if not (self._is_evaluating or progress.tuning_start):
             progress.training_epoch = start.epoch
@@ -151,15 +157,19 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         """Keep the batches of hooks out of the trainer's position, and verify that of `current`."""
         progress = self._sampler.get_progress()
         current.is_from_module = current.is_from_module and self._is_called_by_module()
-        is_moved_by_trainer = (
-            progress.has_trainer and not progress.is_explicit and progress.cursor != current.cursor
-        )
+        is_moved = not progress.is_explicit and progress.cursor != current.cursor
         current.is_detached = current.is_from_module and (
-            current.is_detached or is_moved_by_trainer or self._is_active()
+            current.is_detached or self._is_active(includes_validation=is_moved)
         )
+        is_consumed = current.is_from_module and not current.is_temporary and _is_called_by_step()
+        if not current.is_detached:  # A later validation may return to the same cursor.
+            _latest_hook_passes.pop(progress, None)
+            _latest_step_passes.pop(progress, None)
         if current.is_detached:
             current.is_inspection = True
-        elif current.is_inspection and current.is_from_module:
+            passes = _latest_step_passes if _is_called_by_step() else _latest_hook_passes
+            passes[progress] = progress.cursor, current
+        elif current.is_inspection and current.is_from_module and not is_consumed:
             snapshot = _snapshots.get(progress) or _Snapshot(
                 copy.copy(progress), self._is_evaluating
             )
@@ -173,23 +183,28 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             _snapshots.pop(progress, None)
         self._sampler.require_current(current)
 
-    def _is_active(self) -> bool:
+    def _find_detached_start(self) -> Cursor | None:
+        """Return where the previous detached pass stopped, or None for the trainer's cursor.
+
+        While that cursor is unchanged, a step method continues any pass, and a hook a finished one.
+        """
+        progress, is_step = self._sampler.get_progress(), _is_called_by_step()
+        latest = (_latest_step_passes if is_step else _latest_hook_passes).get(progress)
+        if not latest or latest[0] != progress.cursor or _is_early_hook():
+            return None
+        previous = latest[1]
+        return previous.cursor if is_step or not previous.get_remainder().count_batches() else None
+
+    def _is_active(self, *, includes_validation: bool = False) -> bool:
         """Return whether a running trainer trains, or currently evaluates, on this position."""
         progress = self._sampler.get_progress() if self._sampler.has_progress() else None
         return any(
             item is self or item._sampler.get_progress() is progress
-            for item in _list_active_samplers()
+            for item in _list_active_samplers(includes_validation=includes_validation)
         )
 
-    def _is_inspected(self) -> bool:
-        """Return whether a trainer that takes this position later must undo the module's pass.
-
-        A step method consumes its batches, except in the sanity check, or from a new loader of the
-        trainer's dataset.
-        """
-        frame = _find_lightning_caller()
-        if not frame or frame.f_code.co_name != _STEP_CALLER or _is_early_hook():
-            return True
+    def _is_new_loader_of_trainer(self) -> bool:
+        """Return whether this loader is unread, and has the dataset of an active loader."""
         return not self._sampler.has_progress() and any(
             item._sampler.dataset is self._sampler.dataset for item in _list_active_samplers()
         )
@@ -346,8 +361,15 @@ def _is_early_hook() -> bool:
     return frame is not None and is_starting(frame.f_locals.get("trainer"))
 
 
-def _list_active_samplers() -> list[TrainerSampler]:
-    return [item for item in map(find_sampler, list_active_loaders()) if item is not None]
+def _is_called_by_step() -> bool:
+    """Return whether the caller is a step method. Those of the sanity check count as hooks."""
+    frame = _find_lightning_caller()
+    return frame is not None and frame.f_code.co_name == _STEP_CALLER and not _is_early_hook()
+
+
+def _list_active_samplers(*, includes_validation: bool = False) -> list[TrainerSampler]:
+    loaders = list_active_loaders(includes_validation=includes_validation)
+    return [item for item in map(find_sampler, loaders) if item is not None]
 
 
 def _restart_copied_epoch(progress: Progress) -> None:

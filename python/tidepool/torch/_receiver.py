@@ -43,7 +43,8 @@ class BatchReceiver[Batch]:
         if not self._stop_thread.alive:
             raise ConflictError(
                 "a later pass has taken over the workers of this one: with "
-                "persistent_workers=True, use one iterator of a loader at a time"
+                "persistent_workers=True, use one iterator of a loader at a time, or create "
+                "another loader of a copy.copy of the dataset"
             )
         result = self._results.get()
         if isinstance(result, BaseException):

@@ -27,6 +27,7 @@ class Pass:
     batch_count: int = 0
     is_inspection: bool = False  # A Lightning hook has requested each of its batches.
     is_from_module: bool = False  # A hook or a step method under Lightning has started it.
+    is_temporary: bool = False  # It is the first pass of a new loader of a trainer's dataset.
     is_detached: bool = False  # It neither moves nor follows the loader's position.
 
     def get_remainder(self) -> Schedule:
@@ -110,9 +111,11 @@ class Sampler:
         progress.move_cursor(schedule.start)
         return Pass(progress.order, schedule, schedule.start)
 
-    def start_detached_pass(self) -> Pass | None:
-        """Return a pass that starts like the next one, and leaves the position unchanged."""
+    def start_detached_pass(self, start: Cursor | None) -> Pass | None:
+        """Return a pass from `start`, or else from the position, which it leaves unchanged."""
         schedule, progress = self.create_schedule(), self.get_progress()
+        if start is not None:
+            progress = Progress(progress.order, start)
         self.dataset.verify_ranks(schedule.world_size)
         if progress.is_pass_skipped:
             return None
