@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "meta/catalog_keys.h"
+#include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
 #include "meta/source_stamps.h"
 #include "source/source_identity.h"
@@ -388,6 +389,22 @@ TEST_F(ControlEndpointTest, MigrationExcludesNodesThatReadOnlyTheFirstClusterFor
   StartMetas();
   ExpectWholeCatalog();
   EXPECT_THAT(etcd.data.entries.at(kClusterKey).value, HasSubstr(R"("format":2)"));
+}
+
+TEST_F(ControlEndpointTest, EndedEpochDoesNotClaimAnEndpoint) {
+  StopMetas();
+  EpochRecord epoch = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{});
+  MemoryCatalog catalog(store_process, etcd);
+  EpochServices services(store_process, config, catalog, *source, epoch);
+  const std::string prefix = GetEndpointKey(1, "roster/");
+  for (const std::string& key : Require(ListSourceKeys(*source, prefix)))
+    Require(source->Delete(key));
+  ++epoch.number;
+  Require(WriteSourceRecord(*source, GetEpochPath(epoch.number), epoch));
+
+  EXPECT_THAT(Run(services.context.stamps.PollEndpointRoster(1, config.etcd)),
+              FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Require(ListSourceKeys(*source, prefix)), testing::IsEmpty());
 }
 
 TEST_F(ControlEndpointTest, RetriedUploadWaitsForTheRightDisk) {

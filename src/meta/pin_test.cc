@@ -489,6 +489,23 @@ TEST_F(PinTest, OnlyTheOwnerOrAnAdministratorReleasesAPin) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(PinTest, OnlyTheOwnerEndsASession) {
+  SimProcess& process = client_machine.AddProcess();
+  MemoryCatalog catalog(process, etcd);
+  EpochServices services(process, config, catalog, *source, *Require(ReadCurrentEpoch(*source)));
+  const PeerIdentity owner{.roles = {Role::kReader}, .name = "owner"};
+  const PeerIdentity other{.roles = {Role::kReader}, .name = "other"};
+  const std::string id = "0123456789abcdef";
+  Require(services.process_pins.OpenVersion(
+      {.dataset = kDataset, .id = id + "-1", .host = "laptop", .is_direct = true, .holders = {{}}},
+      owner));
+
+  Require(services.freezer.EndSession({.session_id = id}, other));
+  EXPECT_NE(services.context.roster.current().FindSession(id), nullptr);
+  Require(services.freezer.EndSession({.session_id = id}, owner));
+  EXPECT_EQ(services.context.roster.current().FindSession(id), nullptr);
+}
+
 TEST(PinRaceTest, OpenRacingDeleteAndCollectionGetsAnIntactVersionOrNotFound) {
   for (const char* named_pin : {"", "run"}) {
     std::set<bool> outcomes;

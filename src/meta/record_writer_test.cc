@@ -1,3 +1,4 @@
+#include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
 #include "source/source_identity.h"
 
@@ -58,6 +59,79 @@ TEST_F(RecordWriterTest, TombstoneStaysUntilTheSourceHasItsAttemptToken) {
   simulator.RunFor(30min);
   for (MetaNode& node : metas) node.breakpoint.max_object_count.reset();
   EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(RecordWriterTest, CommitPrecedesMoreDeletionsThanOneTransactionHolds) {
+  for (size_t index = 0; index < kMaxKeysPerTransaction; ++index) Publish("step");
+  const DraftInfo draft = PrepareDraft("last", kLatestVersion);
+  const VersionRecord last{.number = kMaxKeysPerTransaction + 1};
+  for (MetaNode& node : metas) node.breakpoint.held_key_part = "/versions/" + last.GetId();
+  Start(first.Commit(kDataset, draft.attempt, {"main"}));
+  simulator.RunFor(500ms);
+  for (uint64_t number = 1; number < last.number; ++number)
+    Start(first.DeleteVersion(kDataset, number));
+  simulator.RunFor(500ms);
+  StartMeta(1);  // Its first roll-forward has every change.
+  simulator.RunFor(10s);
+  EXPECT_THAT(ListVersionNumbers(), testing::SizeIs(kMaxKeysPerTransaction));
+}
+
+// Version 1 is visible. The commits of 2 and 3, a pin and a retention setting are pending.
+class ListedChangesTest : public ClusterTest {
+ protected:
+  ListedChangesTest() {
+    Publish("a");
+    const std::array drafts = {PrepareDraft("b"), PrepareDraft("c")};
+    for (MetaNode& node : metas) node.breakpoint.held_key_part = "/datasets/";
+    for (const DraftInfo& draft : drafts) Start(first.Commit(kDataset, draft.attempt, {"main"}));
+    Start(first.CreatePin(kDataset, 1, "job"));
+    Start(first.SetRetention(kDataset, 1));
+    simulator.RunFor(500ms);
+    EXPECT_EQ(ReadState()->head.last_version, 3);
+  }
+
+  Status FinalizeCommit(uint64_t number) {
+    const VersionRecord version{.number = number, .state = VersionState::kLive};
+    return Run(services.context.records.FinalizeListedChanges(kDataset,
+                                                              {GetRecordPath(kDataset, version)}));
+  }
+
+  DatasetStatePtr ReadState() { return Require(services.context.datasets.ReadState(kDataset)); }
+
+  SimProcess& process = client_machine.AddProcess();
+  MemoryCatalog catalog{process, etcd};
+  EpochRecord epoch = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{});
+  EpochServices services{process, config, catalog, *source, epoch};
+};
+
+TEST_F(ListedChangesTest, UnlistedChangesStayPending) {
+  EXPECT_THAT(FinalizeCommit(2), IsOk());
+  EXPECT_THAT(ListVersionNumbers(), testing::ElementsAre(1, 2));
+  const DatasetStatePtr state = ReadState();
+  EXPECT_TRUE(state->head.retention.is_pending);
+  EXPECT_NE(state->FindLastRecord<NamedPinRecord>(&NamedPinRecord::IsPending), nullptr);
+  EXPECT_NE(state->head.unstamped_count, 0);
+}
+
+TEST_F(ListedChangesTest, CommitAfterAnUnlistedOneStaysPending) {
+  EXPECT_THAT(FinalizeCommit(3), IsOk());
+  EXPECT_THAT(ListVersionNumbers(), testing::ElementsAre(1));
+}
+
+TEST_F(ListedChangesTest, ListingOfADiskWithoutTheStampIsRefused) {
+  for (const std::string& stamp : Require(ListSourceKeys(*source, GetEndpointKey(0, epoch.id))))
+    Require(source->Delete(stamp));
+  EXPECT_THAT(FinalizeCommit(2), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(ListVersionNumbers(), testing::ElementsAre(1));
+}
+
+TEST_F(ListedChangesTest, ListingAfterTheStartOfARecoveryIsRefused) {
+  for (MetaNode& node : metas) node.service.reset();
+  RosterStore roster(*source, nullptr);
+  Require(roster.Update([&](Roster& next) {
+    return std::exchange(next.header.epoch_number, epoch.number + 1) <= epoch.number;
+  }));
+  EXPECT_THAT(FinalizeCommit(2), FailsWith(ErrorCode::kUnavailable));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "control/meta_channel.h"
 #include "control/protocol.h"
+#include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -143,6 +144,44 @@ TEST(RollbackRaceTest, RecordOfALostRetentionIsNotTakenForAnotherSetting) {
   }
   EXPECT_THAT(cluster.Await(result), FailsWith(ErrorCode::kUnavailable));
   EXPECT_TRUE(cluster.Require(cluster.second.GetClusterStatus()).needs_recovery);
+}
+
+// The same for a version number.
+TEST(RollbackRaceTest, RecordOfALostCommitIsNotTakenForAnotherVersion) {
+  TestCluster cluster;
+  const std::array drafts = {cluster.PrepareDraft("a"), cluster.PrepareDraft("b")};
+  CatalogData snapshot = cluster.etcd.data;
+  for (TestCluster::MetaNode& node : cluster.metas) node.breakpoint.held_key_part = "/versions/";
+  cluster.Start(CommitDraft(cluster.first, drafts[0]));
+  cluster.simulator.RunFor(300ms);
+  snapshot.revision = cluster.etcd.data.revision;
+  cluster.etcd.Restart(snapshot);
+  const auto result = cluster.Start(CommitDraft(cluster.second, drafts[1]));
+  for (TestCluster::MetaNode& node : cluster.metas) {
+    cluster.simulator.RunFor(300ms);
+    node.breakpoint.held_key_part.clear();
+    node.breakpoint.Resume();
+  }
+  EXPECT_THAT(cluster.Await(result), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_TRUE(cluster.Require(cluster.second.GetClusterStatus()).needs_recovery);
+}
+
+TEST_F(ClusterTest, RecordOfALostPinIsNotTakenForAnotherVersion) {
+  for (const char* name : {"a", "b"}) Publish(name);
+  metas[1].service.reset();
+  metas[0].breakpoint.held_key_part = "/pins/";
+  const auto result = Start(CreateNamedPin(first, 2));
+  simulator.RunFor(300ms);
+  const auto entry = etcd.data.entries.lower_bound(GetRecordKey(kDataset, NamedPinRecord::kKind));
+  NamedPinRecord lost = DecodeRecord<NamedPinRecord>(entry->second.value).value();
+  lost.state = NamedPinState::kActive;
+  lost.version = 1;
+  const EpochRecord epoch = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{});
+  Require(WriteSourceRecord(*source, GetRecordPath(kDataset, lost).Format(epoch), lost));
+  metas[0].breakpoint.held_key_part.clear();
+  metas[0].breakpoint.Resume();
+  EXPECT_THAT(Await(result), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_TRUE(Require(first.GetClusterStatus()).needs_recovery);
 }
 
 TEST(RollbackRaceTest, ListNeverMissesAnAcknowledgedCommit) {

@@ -1,5 +1,6 @@
 #include "control/meta_channel.h"
 #include "control/pin_markers.h"
+#include "control/pin_session.h"
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -115,6 +116,32 @@ TEST_F(SharedPinTest, ReleasedPinInAnOutdatedStateFileIsNotShared) {
   SetMetadataPaused(false);
   simulator.RunFor(15s);
   EXPECT_THAT(Run(OpenCopy(worker, original)), FailsWith(ErrorCode::kNotFound));
+}
+
+TEST_F(SharedPinTest, MarkedPinOutlivesAStateThatCountsItAsReleased) {
+  Require(parent.Close(kDataset, original.pin));
+  host.StopNode();
+  MetaChannel service(host.process, host.rpc, addresses, 10s);
+  const PinMarkers markers(host.process, host.processes);
+  const PinSession::Options options{
+      .host = "host", .boot_ids = {host.processes.boot_id}, .markers = &markers};
+  for (const PinRole role : {PinRole::kHolder, PinRole::kSharer}) {
+    PinSession session(host.process, service, options);
+    const wire::HolderT holder = EncodeHolder(host.processes.GetOwnIdentity(), "");
+    const std::string pin =
+        Require(session.Open({.dataset = kDataset, .version = 1, .holders = {holder}})).pin;
+    Marker marker = host.processes.AddMarker(ComputeMarkerId(pin, role)).value();
+    wire::HostPinsT state = session.ExportState();
+    state.groups.clear();
+    PinSession restarted(host.process, service, options);
+    restarted.ImportState(state, markers);
+    for (const size_t expected_count : {1, 0}) {
+      Require(restarted.Synchronize());
+      simulator.RunFor(1s);
+      EXPECT_THAT(ListPins(), SizeIs(expected_count));
+      marker.reset();
+    }
+  }
 }
 
 TEST_F(SharedPinTest, CopyOutlivesAListingThatSkipsItsMarker) {
