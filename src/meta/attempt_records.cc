@@ -46,19 +46,21 @@ Task<Status> SaveAttempt(SourceStore& source, const std::string& dataset, DraftR
       {.needs_identity = true});
 }
 
-Task<Result<std::optional<AttemptRecord>>> ReadErasedAttempt(SourceStore& source,
+Task<Result<std::optional<AttemptRecord>>> ReadErasedAttempt(ServiceContext& context,
                                                              DatasetStatePtr state,
                                                              const VersionRecord* version) {
   if (version == nullptr || version->token.empty() ||
       state->FindRecord<DraftRecord>(version->attempt) != nullptr)
     co_return std::nullopt;
   Result<AttemptRecord> record = co_await ReadSourceRecord<AttemptRecord>(
-      source, GetAttemptPath(state->name, version->attempt, version->writers_digest));
+      context.source, GetAttemptPath(state->name, version->attempt, version->writers_digest));
   if (record) co_return *std::move(record);
-  if (record.error().code == ErrorCode::kNotFound ||
-      record.error().code == ErrorCode::kMalformedData)
-    co_return std::nullopt;
-  co_return std::unexpected(record.error());
+  if (record.error().code != ErrorCode::kNotFound &&
+      record.error().code != ErrorCode::kMalformedData)
+    co_return std::unexpected(record.error());
+  const Status checked = co_await context.stamps.CheckControlEndpoint();
+  if (!checked) co_return std::unexpected(checked.error());
+  co_return std::nullopt;
 }
 
 bool HasEqualWriter(const AttemptRecord& record, const wire::WriterRequestT& request) {

@@ -10,7 +10,7 @@
 
 #include "control/control_generated.h"
 #include "meta/dataset_state.h"
-#include "source/source_store.h"
+#include "meta/service_context.h"
 
 namespace tidepool {
 
@@ -21,8 +21,8 @@ Task<Status> SaveAttempt(SourceStore& source, const std::string& dataset, DraftR
                          const std::map<std::string, wire::WriterRequestT>& writers);
 
 // Returns nothing if `version` is null, `state` still has its draft, or the source lacks an intact
-// record. `version` is of `state`.
-Task<Result<std::optional<AttemptRecord>>> ReadErasedAttempt(SourceStore& source,
+// record. `version` is of `state`. Fails with kUnavailable if an empty or old disk lacks it.
+Task<Result<std::optional<AttemptRecord>>> ReadErasedAttempt(ServiceContext& context,
                                                              DatasetStatePtr state,
                                                              const VersionRecord* version);
 

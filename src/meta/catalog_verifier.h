@@ -28,13 +28,13 @@ class CatalogVerifier final : public DatasetVerifier {
   // Marks the catalog as outdated, and fails, if the source has a record of `dataset` that the
   // catalog lacks.
   Task<Status> CompareDataset(std::string dataset);
+  Task<Status> CompareAllDatasets();
 
  private:
   using GenerationBatcher = Batcher<Generation, void>;
 
   Task<Status> VerifyBatch(const std::string& dataset, const GenerationBatcher::Batch& batch);
   Task<Status> VerifyEpoch(const GenerationBatcher::Batch& batch);
-  Task<Status> CompareAllDatasets();
   Task<Result<std::vector<RecordPath>>> ListRecords(std::string dataset);
 
   Clock& clock_;

@@ -214,19 +214,22 @@ void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::strin
   transaction.SetRecordState(std::move(draft), DraftState::kAborted);
 }
 
-Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state) {
+bool IsTokenOnlyInDraft(const DatasetState& state, const VersionRecord& version) {
+  const auto* draft = state.FindRecord<DraftRecord>(version.attempt);
+  return version.token.empty() && draft != nullptr && !draft->has_random_token;
+}
+
+Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state,
+                            SourcePutOptions options) {
   std::vector<Task<Status>> writes;
   const auto save_token = [&](const VersionRecord& version, const std::string& token) {
-    writes.push_back(
-        WriteSourceRecord(source, GetUsedTokenPath(state.name, version.draft, token), version));
+    writes.push_back(WriteSourceRecord(source, GetUsedTokenPath(state.name, version.draft, token),
+                                       version, options));
   };
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
     if (version.IsTombstone() && !version.token.empty()) save_token(version, version.token);
-    // A stored version may lack the token that its draft still has.
-    const auto* draft = state.FindRecord<DraftRecord>(version.attempt);
-    if (version.token.empty() && draft != nullptr && !draft->has_random_token &&
-        version.state != VersionState::kCommitting)
-      save_token(version, draft->token);
+    if (IsTokenOnlyInDraft(state, version) && version.state != VersionState::kCommitting)
+      save_token(version, state.FindRecord<DraftRecord>(version.attempt)->token);
   }
   co_return co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                          [&](size_t index) { return std::move(writes[index]); });
@@ -240,7 +243,7 @@ Task<Result<std::optional<AttemptRecord>>> DraftService::FindErasedAttemptOfToke
   if ((*state)->head.last_version == 0 || FindDraftOfToken(**state, request) != nullptr)
     co_return std::nullopt;
   if (const VersionRecord* version = FindVersionOfToken(**state, request); !IsCollected(version))
-    co_return co_await ReadErasedAttempt(context_.source, *state, version);
+    co_return co_await ReadErasedAttempt(context_, *state, version);
   const Result<VersionRecord> version = co_await ReadSourceRecord<VersionRecord>(
       context_.source, GetUsedTokenPath(request.dataset, request.name, request.token));
   if (version) co_return MakeUsedTokenError(request, version->number);
@@ -320,8 +323,8 @@ Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
   if (!state) co_return std::unexpected(state.error());
   const auto* record = (*state)->FindRecord<DraftRecord>(request.attempt);
-  const Result<std::optional<AttemptRecord>> found = co_await ReadErasedAttempt(
-      context_.source, *state, FindVersionOfAttempt(**state, request.attempt));
+  const Result<std::optional<AttemptRecord>> found =
+      co_await ReadErasedAttempt(context_, *state, FindVersionOfAttempt(**state, request.attempt));
   if (!found) co_return std::unexpected(found.error());
   if (const std::optional<AttemptRecord>& erased = *found) {
     record = &erased->draft;
@@ -384,8 +387,8 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
 
 Task<Result<bool>> DraftService::IsErasedFinish(const wire::WriterRequestT& request) {
   const DatasetStatePtr state = context_.cache.GetState(request.dataset);
-  const auto erased = co_await ReadErasedAttempt(context_.source, state,
-                                                 FindVersionOfAttempt(*state, request.attempt));
+  const auto erased =
+      co_await ReadErasedAttempt(context_, state, FindVersionOfAttempt(*state, request.attempt));
   co_return erased.transform([&](const std::optional<AttemptRecord>& record) {
     return record && HasEqualWriter(*record, request);
   });

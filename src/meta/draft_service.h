@@ -26,8 +26,11 @@ Result<ManifestTotals> GetFragmentTotals(std::string_view fragment);
 wire::WriterRequestT DecodeWriter(std::string_view attempt, const std::string& value);
 void AbortAttempt(DatasetTransaction& transaction, DraftRecord draft, std::string reason);
 
+// Returns whether `version` was stored without the chosen token that its draft still has.
+bool IsTokenOnlyInDraft(const DatasetState& state, const VersionRecord& version);
 // Records the tokens of committed attempts in the source, before the catalog forgets them.
-Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state);
+Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state,
+                            SourcePutOptions options = {});
 
 // Drafts, from their first writer to their commit. See MetaClient for the operations.
 class DraftService {

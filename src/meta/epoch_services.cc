@@ -67,8 +67,8 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
     tasks_.Spawn(
         RunPeriodically("backfill", kBackfillRetryInterval, [this] { return BackfillSource(); }));
   }
-  tasks_.Spawn(RunPeriodically("source check", kSourceCheckInterval,
-                               [this] { return context.stamps.CheckSource(); }));
+  tasks_.Spawn(
+      RunPeriodically("source check", kSourceCheckInterval, [this] { return CheckSource(); }));
   tasks_.Spawn(RunPeriodically("verification", kGenerationPollInterval,
                                [this] { return context.verifier.VerifyAll(); }));
   tasks_.Spawn(RunPeriodically("pin round", kGenerationPollInterval,
@@ -118,6 +118,15 @@ Task<Status> EpochServices::CheckCatalogIsNotACopy() {
   // Only a refusal prevents the start: a node must also start while the source is full.
   if (GetErrorCode(status) != ErrorCode::kConflict) co_return {};
   co_return co_await context.catalog.MarkOutdated("it is a copy: " + status.error().message);
+}
+
+Task<Status> EpochServices::CheckSource() {
+  const uint64_t mismatch_count = context.stamps.mismatch_count();
+  Status status = co_await context.stamps.CheckSource();
+  if (!status || mismatch_count == compared_mismatch_count_) co_return status;
+  status = co_await context.verifier.CompareAllDatasets();
+  if (status) compared_mismatch_count_ = mismatch_count;
+  co_return status;
 }
 
 Task<Status> EpochServices::BackfillSource() {
@@ -238,13 +247,16 @@ Task<Status> EpochServices::EraseOldTombstones() {
   Status status;
   for (const DatasetStatePtr& state : std::exchange(previous_states_, {})) {
     // A full source must not stop the other erasures. The next pass repeats the save.
-    Status saved = co_await SaveUsedTokens(context.source, *state);
+    Status saved = co_await SaveUsedTokens(context.source, *state, {.needs_identity = true});
+    const auto versions = state->GetRecords<VersionRecord>();
+    const bool has_draft_token =
+        std::ranges::any_of(versions, std::bind_front(IsTokenOnlyInDraft, std::cref(*state)));
     // The tokens may have been written to another disk.
-    if (saved &&
-        std::ranges::any_of(state->GetRecords<VersionRecord>(), &VersionRecord::IsTombstone))
+    if (saved && (has_draft_token || std::ranges::any_of(versions, &VersionRecord::IsTombstone)))
       saved = co_await context.stamps.CheckControlEndpoint();
     if (status && saved) status = co_await EraseTombstones<VersionRecord>(context.datasets, *state);
-    if (status) status = co_await EraseTombstones<DraftRecord>(context.datasets, *state);
+    if (status && (saved || !has_draft_token))
+      status = co_await EraseTombstones<DraftRecord>(context.datasets, *state);
     if (status) status = co_await EraseTombstones<NamedPinRecord>(context.datasets, *state);
   }
   Result<std::vector<DatasetStatePtr>> states = co_await context.datasets.ReadAllStates();

@@ -51,6 +51,9 @@ class EpochServices {
  private:
   // Marks the catalog as outdated if it is a copy of one that serves the source.
   Task<Status> CheckCatalogIsNotACopy();
+  // After a wrong disk, also compares the catalog with the source again, because that disk may have
+  // lacked the records that show a rollback of the catalog.
+  Task<Status> CheckSource();
   // Once in each epoch, stores what a recovery or an earlier release has not: the record index, the
   // checksums of records and the tokens of committed attempts.
   Task<Status> BackfillSource();
@@ -67,6 +70,7 @@ class EpochServices {
   std::vector<DatasetStatePtr> previous_states_;
   TimePoint start_time_;
   size_t failed_poll_count_ = 0;  // Consecutive ones.
+  uint64_t compared_mismatch_count_ = 0;
   bool is_backfilled_ = false;
   TaskGroup tasks_;
 };

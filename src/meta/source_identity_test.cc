@@ -425,6 +425,64 @@ TEST_F(SourceIdentityTest, UsedTokenIsNeitherSavedNorMissedOnAnOldDisk) {
               FailsWith(ErrorCode::kUnavailable));
 }
 
+TEST_F(SourceIdentityTest, TokenThatOnlyADraftHasOutlastsAnOldDisk) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  const DraftInfo draft = Require(second.BeginDraft(request));
+  Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+  const VersionRecord version{.number = Commit(draft).value().number};
+  // Release e71df29 stored no token in a version.
+  std::string& value = etcd.data.entries.at(GetKeyOfRecord(kDataset, version)).value;
+  VersionRecord stored = DecodeRecord<VersionRecord>(value).value();
+  stored.token.clear();
+  value = EncodeRecord(stored);
+  RestartMetas();
+
+  std::swap(GetDisk(), disk);
+  simulator.RunFor(3 * kTombstoneLifetime);
+  EXPECT_THAT(Require(ListSourceKeys(*source, "control/used-tokens/")), testing::IsEmpty());
+  std::swap(GetDisk(), disk);
+  simulator.RunFor(3 * kTombstoneLifetime);
+  EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(SourceIdentityTest, RepetitionOfACommitIsRetryableOnAnOldDisk) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  const DraftInfo draft = Require(second.BeginDraft(request));
+  const ManifestRoot fragment = WriteFragment(draft, "step");
+  Require(second.FinishWriter(kDataset, draft.attempt, "main", fragment));
+  ASSERT_THAT(Commit(draft), IsOk());
+  simulator.RunFor(3 * kTombstoneLifetime);
+  const auto expect_outcome = [&](const auto& matcher) {
+    EXPECT_THAT(Run(second.BeginDraft(request)), matcher);
+    EXPECT_THAT(Run(second.JoinDraft(kDataset, draft.attempt)), matcher);
+    EXPECT_THAT(Run(second.FinishWriter(kDataset, draft.attempt, "main", fragment)), matcher);
+  };
+  std::swap(GetDisk(), disk);
+  expect_outcome(FailsWith(ErrorCode::kUnavailable));
+  std::swap(GetDisk(), disk);
+  expect_outcome(IsOk());
+}
+
+TEST_F(SourceIdentityTest, RollbackThatAnOldDiskHidesIsFoundOnTheCurrentDisk) {
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  Publish("a");
+  const CatalogData snapshot = etcd.data;
+  Publish("b");
+  for (MetaNode& node : metas) node.service.reset();
+  etcd.Restart(snapshot);
+  std::swap(GetDisk(), disk);
+  RestartMetas();
+  std::swap(GetDisk(), disk);
+  simulator.RunFor(10s);
+  EXPECT_THAT(Run(second.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+  Require(second.Recover());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+}
+
 TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {
   Publish("a");
   Publish("b");

@@ -217,6 +217,7 @@ Task<Status> SourceStamps::CheckState(const State& state) {
 Status SourceStamps::RecordCheck(const Status& status) {
   const bool is_answered = status || !status.error().IsRetryable();
   if (is_answered) last_check_ = status;
+  if (is_answered && !status) ++mismatch_count_;
   availability_ = is_answered ? Status() : status;
   return MakeMismatchRetryable(status);
 }

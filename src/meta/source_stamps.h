@@ -43,6 +43,8 @@ class SourceStamps {
   [[nodiscard]] SourceIdentity GetIdentityCovering(const std::string& stamp) const;
   // The last check that the source answered.
   [[nodiscard]] const Status& last_check() const { return last_check_; }
+  // Counts the checks of all endpoints that the source answered with a failure.
+  [[nodiscard]] uint64_t mismatch_count() const { return mismatch_count_; }
   // Fails if an endpoint did not answer the last check.
   [[nodiscard]] const Status& availability() const { return availability_; }
 
@@ -79,6 +81,7 @@ class SourceStamps {
   std::map<size_t, RosterStore> endpoint_rosters_;  // By index, without the control endpoint.
   std::set<size_t> described_indexes_;              // Whose rosters have got this node's addresses.
   Status last_check_;
+  uint64_t mismatch_count_ = 0;
   Status availability_;
   TaskGroup cleanup_task_;
   Batcher<bool, void> batcher_;
