@@ -10,7 +10,7 @@ import traceback
 import weakref
 from concurrent.futures import CancelledError, Future
 from dataclasses import dataclass
-from types import FrameType
+from types import FrameType, TracebackType
 
 from tidepool import _native
 from tidepool._call_stack import is_exception_hook, list_arguments, register_monitor
@@ -90,7 +90,9 @@ def _list_write_failures() -> list[_WriteFailure]:
     if not detectors:
         return []
     exceptions = _list_exceptions()
-    errors = {item.file_id: item.select_exception(exceptions) for item in detectors}
+    errors = {
+        item.file_id: item.select_exception(exceptions, is_submitter=True) for item in detectors
+    }
     callback_error_ids = {
         id(_find_callback_error(frame)) for frame, _ in traceback.walk_stack(sys._getframe())
     }
@@ -107,21 +109,36 @@ def _list_write_failures() -> list[_WriteFailure]:
 _write_failures = DelegatedSet(_list_write_failures)
 
 
-def _get_raise_id(error: BaseException) -> int:
-    """Return an id of `error` and its traceback, which changes if `error` is raised again."""
+def _get_raise_id(error: BaseException) -> tuple[int, int]:
+    """Return an id of `error`, and a hash that changes if any thread raises `error` again."""
     entries = [(id(frame), line) for frame, line in traceback.walk_tb(error.__traceback__)]
-    return hash((vars(error).setdefault(_ID_ATTRIBUTE, secrets.randbits(63)), *entries))
+    return vars(error).setdefault(_ID_ATTRIBUTE, secrets.randbits(63)), hash(tuple(entries))
 
 
-def _is_propagating(error: BaseException) -> bool:
-    """Return whether the caller may be cleaning up after `error`. Only `with` can rule that out."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
+def _list_traceback_entries(error: BaseException) -> list[TracebackType]:
+    entries, entry = [], error.__traceback__
+    while entry is not None:
+        entries.append(entry)
+        entry = entry.tb_next
+    return entries
+
+
+def _is_leaving_block(error: BaseException, earlier_entries: set[TracebackType]) -> bool:
+    """Return whether `error` was raised again in the `with` block that the caller is ending.
+
+    Each thread that receives `error` adds to its traceback, so only the block's callers count.
+    """
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
+    for index, frame in enumerate(frames):
         if frame.f_code.co_name in ("__exit__", "__aexit__"):
-            return any(item is error or item is ... for item in list_arguments(frame))
-    return error is sys.exception()
+            return any(item is error or item is ... for item in list_arguments(frame)) and any(
+                entry not in earlier_entries and entry.tb_frame in frames[index + 1 :]
+                for entry in _list_traceback_entries(error)
+            )
+    return False
 
 
-def _list_handled_ids() -> list[int]:
+def _list_handled_ids() -> list[tuple[int, int]]:
     """Return the raise ids of the exceptions that the caller and its submitters are handling."""
     ids = list(_handled_ids.get_items())
     if (error := sys.exception()) is not None:
@@ -129,7 +146,7 @@ def _list_handled_ids() -> list[int]:
     return ids
 
 
-_handled_ids: DelegatedSet[int] = DelegatedSet(_list_handled_ids)
+_handled_ids: DelegatedSet[tuple[int, int]] = DelegatedSet(_list_handled_ids)
 
 
 class FailureDetector:
@@ -140,6 +157,9 @@ class FailureDetector:
         self.file_id = next(_file_ids)
         self.has_writes = False
         self._exceptions_at_open = _list_exceptions()
+        self._earlier_entries = {
+            entry for error in self._exceptions_at_open for entry in _list_traceback_entries(error)
+        }
         self._earlier_raise_ids = {
             *_handled_ids.get_items(),
             *map(_get_raise_id, self._exceptions_at_open),
@@ -156,14 +176,21 @@ class FailureDetector:
                 if item.file_id == self.file_id and item.is_from_callback
             ]
 
-    def select_exception(self, exceptions: list[BaseException]) -> BaseException | None:
+    def select_exception(
+        self, exceptions: list[BaseException], *, is_submitter: bool = False
+    ) -> BaseException | None:
         """Return an exception since the `open`, among `exceptions` or of the caller's submitter."""
         earlier_ids = set(map(id, self._exceptions_at_open))
+        if is_submitter:  # It may still be in the handler that submitted the `open`.
+            error_ids = {error_id for error_id, _ in self._earlier_raise_ids}
+            earlier_ids.update(
+                id(item) for item in exceptions if _get_raise_id(item)[0] in error_ids
+            )
         errors = [
             error
             for error in exceptions
             if _get_raise_id(error) not in self._earlier_raise_ids
-            and (id(error) not in earlier_ids or _is_propagating(error))
+            and (id(error) not in earlier_ids or _is_leaving_block(error, self._earlier_entries))
         ]
         ignored_ids = set(map(id, self._earlier_job_errors if self.has_writes else ()))
         errors += [

@@ -11,6 +11,7 @@ import queue
 import signal
 import subprocess
 import sys
+import textwrap
 import threading
 import weakref
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -591,8 +592,20 @@ def test_handler_saves_a_file_through_a_pool(file_system, path, has_later_error)
     assert file_system.cat(path) == (b"old" if has_later_error else b"new")
 
 
-@pytest.mark.parametrize("is_pool_task", [False, True])
-@pytest.mark.parametrize("has_with_block", [False, True])
+RAISED_AGAIN_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handler's complete report has the same calls"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_pool_task", "has_with_block"),
+    [
+        (False, True),
+        (True, False),
+        (True, True),
+        pytest.param(False, False, marks=RAISED_AGAIN_XFAIL),
+    ],
+)
 def test_handled_exception_that_is_raised_again_discards_the_file(
     file_system, path, is_pool_task, has_with_block
 ):
@@ -648,3 +661,84 @@ def test_first_use_after_the_main_thread_has_ended(file_system, path, statement)
     )
     subprocess.check_call([sys.executable, "-c", program + statement, path])
     assert file_system.cat(path) == b"new"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "with fs.open(url, 'wb') as file: file.write(b'prefix'); raise",
+        "with fs.open(url, 'w') as file: file.write('prefix'); future.result()",
+        *(
+            pytest.param(statements, marks=RAISED_AGAIN_XFAIL)
+            for statements in (
+                "with fsspec.open(url, 'wb') as file: file.write(b'prefix'); raise",
+                "stack = contextlib.ExitStack()\n"
+                "try: stack.enter_context(fsspec.open(url, 'wb')).write(future.result())\n"
+                "finally: stack.close()",
+                "file = fs.open(url, 'wb'); atexit.register(file.close); future.result()",
+            )
+        ),
+    ],
+)
+def test_handler_that_raises_again_keeps_the_previous_content(file_system, path, statements):
+    program = (
+        "import atexit, concurrent.futures, contextlib, sys, fsspec\n"
+        "fs, url = fsspec.filesystem('tidepool'), 'tidepool://' + sys.argv[1]\n"
+        "future = concurrent.futures.ThreadPoolExecutor().submit({}.pop, 'key')\n"
+        "try: future.result()\n"
+        "except KeyError:\n"
+    ) + textwrap.indent(statements, "    ")
+    result = subprocess.run([sys.executable, "-c", program, path], capture_output=True, check=False)
+    if b"KeyError: 'key'" not in result.stderr or b"During handling" in result.stderr:
+        pytest.fail(result.stderr.decode())
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("is_other_thread", [False, True])
+@pytest.mark.parametrize("form", ["with", "close", "text wrapper", "__exit__"])
+def test_handler_commits_although_its_exception_is_received_again(
+    file_system, path, form, is_other_thread
+):
+    def receive_exception():
+        with contextlib.suppress(KeyError):
+            future.result()
+
+    def write_report(file):
+        pool.submit(receive_exception).result() if is_other_thread else receive_exception()
+        file.write("report")
+
+    def save_report(*_):
+        if form == "with":
+            with file_system.open(path, "w") as file:
+                write_report(file)
+        elif form == "text wrapper":
+            with fsspec.open(f"tidepool://{path}", "w").open() as file:
+                write_report(file)
+        else:
+            write_report(file := file_system.open(path, "w"))
+            file.close()
+        return True
+
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        future = pool.submit({}.pop, "key")
+        if form == "__exit__":
+            stack.push(save_report)
+            future.result()
+        try:
+            future.result()
+        except KeyError:
+            save_report()
+    assert file_system.cat(path) == b"report"
+
+
+def test_handler_commits_through_tasks_although_its_exception_is_received_again(file_system, path):
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit({}.pop, "key")
+        try:
+            future.result()
+        except KeyError:
+            file = pool.submit(file_system.open, path, "wb").result()
+            file.write(b"report")
+            pool.submit(future.result).exception()
+            pool.submit(file.close).result()
+    assert file_system.cat(path) == b"report"

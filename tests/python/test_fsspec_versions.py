@@ -9,6 +9,7 @@ import itertools
 import multiprocessing
 import os
 import pickle
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -510,6 +511,7 @@ def create_archive(content):
         "simplecache::dir://member::tidepool://{}@{}",
         "filecache::zip://member::tidepool://{}/a.zip",
         "filecache::zip://member::filecache::tidepool://{}/a.zip",
+        "filecache::zip://member::simplecache::tidepool://{}/a.zip",
     ],
 )
 def test_cache_detects_a_changed_archive(dataset, publish_objects, tmp_path, template):
@@ -624,3 +626,41 @@ def test_named_simple_cache_above_an_archive_instance_is_refused(
     with pytest.raises(tidepool.InvalidArgumentError, match="or use filecache"):
         fsspec.filesystem("simplecache", **options).cat_file("member")
     assert fsspec.filesystem("filecache", **options).cat_file("member") == b"old"
+
+
+def test_named_file_cache_replaces_an_entry_that_fsspec_stored(dataset, publish_objects, tmp_path):
+    publish_objects({"a": b"new"})
+    (tmp_path / "a").write_bytes(b"old")
+    options = {"cache_storage": str(tmp_path / "cache"), "same_names": True}
+    assert read_url(f"filecache::dir://a::file://{tmp_path}", filecache=options) == b"old"
+    assert read_url(f"filecache::dir://a::tidepool://{dataset}@1", filecache=options) == b"new"
+
+
+def test_file_cache_detects_a_changed_local_copy_of_an_archive(dataset, publish_objects, tmp_path):
+    publish_objects({"a.zip": create_archive(b"original")})
+    local_path = tmp_path / "a.zip"
+    shutil.copy2(fsspec.open_local(f"filecache::tidepool://{dataset}@1/a.zip"), local_path)
+    options = {"cache_storage": str(tmp_path), "check_files": True, "skip_instance_cache": True}
+    for content in (b"first", b"second"):
+        local_path.write_bytes(create_archive(content))
+        assert (
+            read_url(f"filecache::zip://member::file://{local_path}", filecache=options) == content
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry does not name its archive")
+def test_named_file_cache_keeps_the_member_of_another_archive(dataset, publish_objects, tmp_path):
+    publish_objects({name: create_archive(name) for name in "ab"})
+    url = f"filecache::zip://member::tidepool://{dataset}@1"
+    options = {"cache_storage": str(tmp_path), "same_names": True}
+    local_path = Path(fsspec.open_local(f"{url}/a", filecache=options))
+    with contextlib.suppress(tidepool.InvalidArgumentError):
+        fsspec.open_local(f"{url}/b", filecache=options)
+    assert local_path.read_bytes() == b"a"
+
+
+@pytest.mark.parametrize("prefix", ["", "filecache::"])
+def test_block_cache_is_refused(dataset, publish_objects, prefix):
+    publish_objects({"a": b"old"})
+    with pytest.raises(tidepool.InvalidArgumentError, match="remove that layer"):
+        read_url(f"{prefix}blockcache::tidepool://{dataset}/a")

@@ -76,6 +76,5 @@ def find_archive_etag(archive: Any) -> str | None:
         return repr(file)
     if outer_etag := find_archive_etag(getattr(open_file, "fs", None)):
         return f"{outer_etag}/{open_file.path}"
-    with contextlib.suppress(AttributeError, OSError, ValueError):  # It has no descriptor.
-        return getattr(file, "_tidepool_etag", None) or get_attribute(file.fileno(), ETAG_ATTRIBUTE)
-    return None
+    # A cache sets this. An extended attribute can be on a user's copy, which may have changed.
+    return getattr(file, "_tidepool_etag", None)

@@ -18,9 +18,10 @@ from typing import Any, NamedTuple
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.cache_mapper import HashCacheMapper
-from fsspec.implementations.cached import WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
+from tidepool.errors import InvalidArgumentError
 from tidepool.fsspec._cache_copies import (
     ETAG_ATTRIBUTE,
     download_copy,
@@ -149,7 +150,8 @@ class _CopyReader:
         local_path = Path(cache.storage[-1], name)
         if not self._is_hashed and local_path.exists():
             for other_key, entry in list(cache._metadata.cached_files[-1].items()):
-                if entry["fn"] == name and other_key != key and entry["uid"] != etag:
+                # fsspec's own key is `path`, which differs from `key` above `dir://`.
+                if entry["fn"] == name and other_key not in (key, path) and entry["uid"] != etag:
                     raise create_name_conflict_error(path, local_path)
         if not download_copy(cache, path, local_path, etag, source.fetch_etag):
             return None
@@ -233,7 +235,26 @@ def _replace_method(name: str, replacement: Callable[..., Any]) -> None:
     setattr(WholeFileCacheFileSystem, name, call_method)
 
 
+def _refuse_block_cache() -> None:
+    """`blockcache::` needs an `AbstractBufferedFile`, and would raise `AttributeError`."""
+    open_file = CachingFileSystem._open
+
+    @functools.wraps(open_file)
+    def open_unless_tidepool(
+        cache: Any, path: str, mode: str = "rb", *rest: Any, **options: Any
+    ) -> Any:
+        if "r" in mode and isinstance(_list_layers(cache.fs)[-1], ReadOnlyFileSystem):
+            raise InvalidArgumentError(
+                f"cannot read {path!r} through blockcache::, which is not supported: remove that "
+                "layer, since Tidepool caches blocks itself"
+            )
+        return open_file(cache, path, mode, *rest, **options)
+
+    CachingFileSystem._open = open_unless_tidepool
+
+
 def install_file_cache_hooks() -> None:
+    _refuse_block_cache()
     _replace_method("_open", _open_file)
     _replace_method("open_many", _open_files)
     _replace_method("cat", _read_files)

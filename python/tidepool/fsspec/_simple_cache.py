@@ -10,6 +10,7 @@ import filecmp
 import functools
 import glob
 import hashlib
+import io
 import os
 import re
 import sys
@@ -236,7 +237,11 @@ def _wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
                         "simplecache above an archive would return its copies for other versions "
                         "too: omit same_names and cache_mapper, or use filecache"
                     )
-        return method(cache, *arguments, **options)
+        result = method(cache, *arguments, **options)
+        for file in result if isinstance(result, list) else [result]:
+            if isinstance(file, io.BufferedReader):  # For `find_archive_etag`.
+                vars(file)["_tidepool_etag"] = get_attribute(file.fileno(), ETAG_ATTRIBUTE)
+        return result
 
     return call_method
 

@@ -129,3 +129,6 @@ class WritableTextFile(io.TextIOWrapper):
         self.flush()
         cast("WritableFile", self.buffer).__enter__()
         return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()  # The failure detection needs this frame, which the native method lacks.
