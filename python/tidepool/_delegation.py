@@ -7,6 +7,7 @@ journal/fsspec-delegation.md has the alternatives.
 
 import asyncio
 import concurrent.futures
+import contextlib
 import functools
 import inspect
 import itertools
@@ -18,6 +19,10 @@ from contextvars import ContextVar
 from multiprocessing.pool import ThreadPool
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
+
+# A first draft must need no import, since the process may have dropped its privileges by then.
+with contextlib.suppress(RuntimeError):  # The main thread has ended.
+    import concurrent.futures.thread
 
 type Function = Callable[..., Any]
 
