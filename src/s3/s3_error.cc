@@ -27,6 +27,7 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kOverloaded, 503, "SlowDown"},
     {ErrorCode::kUnavailable, 503, "ServiceUnavailable"},
     {ErrorCode::kDeadlineExceeded, 503, "ServiceUnavailable"},
+    {ErrorCode::kCancelled, 503, "ServiceUnavailable"},  // The server is stopping.
     {ErrorCode::kStorageFull, 507, "InsufficientStorage"},
     // A missing bucket is a configuration error, and must not look like a missing object.
     {ErrorCode::kInvalidArgument, 404, "NoSuchBucket"},

@@ -72,6 +72,10 @@ TEST(S3ErrorTest, PreservesErrorCodes) {
   }
 }
 
+TEST(S3ErrorTest, ReportsAnInterruptedRequestAsUnavailable) {
+  EXPECT_EQ(S3Error(Error{ErrorCode::kCancelled, "interrupted"}).ToResponse().status, 503);
+}
+
 TEST(S3ErrorTest, DistinguishesAMissingBucketFromAMissingKey) {
   EXPECT_EQ(S3Error(404, "NoSuchBucket", "").ToError().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(S3Error::ParseResponse(404, "").ToError().code, ErrorCode::kNotFound);
