@@ -1,5 +1,6 @@
 #include "source/slow_link_detector.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/units.h"
@@ -12,6 +13,10 @@ constexpr Duration kIntervalDuration = 500ms;
 // An interval with fewer bytes counts only if its bodies were arriving during half of it.
 constexpr size_t kMinIntervalSize = 64 * kKiB;
 constexpr Duration kMinQueueDelay = 4ms;
+// On an idle link, a small window can take up to this many round trips. A shorter duration may have
+// no queue as its cause, so ordinary connections are measured again after kMaxAmbiguousDuration.
+constexpr int kMaxIdleRoundTripCount = 5;
+constexpr Duration kMaxAmbiguousDuration = 5s;
 // The base latency may be unknown or outdated, so ordinary connections are then measured again.
 constexpr Duration kMaxSlowDuration = 30s;
 
@@ -36,12 +41,19 @@ void SlowLinkDetector::RecordProgress(Progress progress, Duration base_latency, 
   if (total.byte_count < kMinIntervalSize && total.duration < kIntervalDuration / 2) return;
   window_duration_ = total.duration * kSmallReceiveWindow / static_cast<int64_t>(total.byte_count);
   is_small_window_measured_ = was_slow;
-  if (!was_slow) expiry_time_ = now + kMaxSlowDuration;
+  if (!was_slow) {
+    unlimited_window_duration_ = window_duration_;
+    expiry_time_ = now + kMaxSlowDuration;
+  } else if (window_duration_ < kMaxIdleRoundTripCount * base_latency) {
+    expiry_time_ = std::min(expiry_time_, now + kMaxAmbiguousDuration);
+  }
 }
 
 // A connection receives one window in each round trip. The kernel rounds a limited window down to
 // whole segments, which can halve it.
 bool SlowLinkDetector::IsLinkSlow(Duration base_latency, TimePoint now) const {
+  // The base latency may have been unknown when the link became slow.
+  if (unlimited_window_duration_ <= base_latency + kMinQueueDelay) return false;
   const Duration idle_duration = (is_small_window_measured_ ? 2 : 1) * base_latency;
   return now < expiry_time_ && window_duration_ > idle_duration + kMinQueueDelay;
 }

@@ -37,6 +37,7 @@ class SlowLinkDetector {
       interval_total_;  // Of the bodies with a small window if the link is slow, else the others.
   // The time in which a connection received the bytes of one small window, in the last interval.
   Duration window_duration_{};
+  Duration unlimited_window_duration_{};   // The latest one of connections without a limit.
   bool is_small_window_measured_ = false;  // In the last interval.
   TimePoint expiry_time_ = TimePoint::min();
 };

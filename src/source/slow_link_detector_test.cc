@@ -46,6 +46,12 @@ TEST_F(SlowLinkDetectorTest, AWindowOfOneSegmentDoesNotKeepAnIdleLinkSlow) {
   EXPECT_FALSE(ReceiveBody(kSegmentSize / ToSeconds(base_latency_), /*has_small_window=*/true));
 }
 
+TEST_F(SlowLinkDetectorTest, AWindowOfAFewRoundTripsKeepsTheLinkSlowOnlyForSeconds) {
+  base_latency_ = 40ms;
+  ASSERT_TRUE(ReceiveBody(10 * kKiB, /*has_small_window=*/false));
+  EXPECT_FALSE(ReceiveBody(GetSmallWindowRate(3 * base_latency_), /*has_small_window=*/true, 7s));
+}
+
 TEST_F(SlowLinkDetectorTest, ARateThatASmallWindowCannotReachIsNotSlow) {
   base_latency_ = 100ms;
   EXPECT_FALSE(ReceiveBody(GetSmallWindowRate(90ms), /*has_small_window=*/false));
@@ -55,6 +61,13 @@ TEST_F(SlowLinkDetectorTest, ABaseLatencyThatBecomesKnownAppliesAtOnce) {
   base_latency_ = 0s;
   ASSERT_TRUE(ReceiveBody(GetSmallWindowRate(90ms), /*has_small_window=*/false));
   EXPECT_FALSE(detector_.IsLinkSlow(100ms, now_));
+}
+
+TEST_F(SlowLinkDetectorTest, SmallWindowsDoNotConfirmAVerdictThatTheBaseLatencyRefutes) {
+  base_latency_ = 0s;
+  ASSERT_TRUE(ReceiveBody(100 * kKiB, /*has_small_window=*/false));
+  ASSERT_TRUE(ReceiveBody(GetSmallWindowRate(500ms), /*has_small_window=*/true));
+  EXPECT_FALSE(detector_.IsLinkSlow(200ms, now_));
 }
 
 TEST_F(SlowLinkDetectorTest, ASilentStoreIsNotASlowLink) {
