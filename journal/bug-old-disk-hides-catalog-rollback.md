@@ -9,4 +9,5 @@
   old as the catalog, causes no new comparison. A collection always compares first, so it frees nothing in either case.
 - **Rejected:** Refusing the comparison on an old disk would stop every open after a restart of a metadata node, although the catalog is intact.
 - **Cost:** One listing of the records after a wrong disk.
-- **Test:** `RollbackThatAnOldDiskHidesIsFoundOnTheCurrentDisk`.
+- **Test:** `RollbackThatAnOldDiskHidesIsFoundOnTheCurrentDisk`, and for the limit `RollbackThatAnEquallyOldDiskHidesIsFoundOnTheCurrentDisk`, which
+  is expected to fail. While both disks are equally old, nothing that a restarted metadata node can read shows the later changes.

@@ -2,6 +2,8 @@
 
 #include "source/source_identity.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
@@ -481,6 +483,23 @@ TEST_F(SourceIdentityTest, RollbackThatAnOldDiskHidesIsFoundOnTheCurrentDisk) {
   EXPECT_THAT(Run(second.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
   Require(second.Recover());
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+}
+
+// Expected to fail: see "Known issues" in README.md.
+TEST_F(SourceIdentityTest, RollbackThatAnEquallyOldDiskHidesIsFoundOnTheCurrentDisk) {
+  Publish("a");
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  const CatalogData snapshot = etcd.data;
+  Publish("b");
+  for (MetaNode& node : metas) node.service.reset();
+  etcd.Restart(snapshot);
+  std::swap(GetDisk(), disk);
+  RestartMetas();
+  std::swap(GetDisk(), disk);
+  simulator.RunFor(10s);
+  const auto versions = Run(second.ListVersions(kDataset));
+  const bool is_stale = versions && versions->size() == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
 TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {
