@@ -14,8 +14,11 @@
 - **Rejected:** Refusing new drafts on every full source needs a probe of each endpoint, and misses the drafts that are already open.
 - **A regression:** The first fix also kept that eighth from `gc`, which then could not free the very draft that had filled the disk. The
   model-run tester `tcatalog` found that, and the attempts' directories. The record of a draft with blobs may now use the whole reserve.
+- **Further regressions:** The model-run tester `trecovery` found that the refusal of drafts also prevented the fence of an attempt whose blobs
+  filled the disk, and the removal of stalled uploads. A draft that fences another now begins, and the refusal removes those files.
+  `gc` also reported 0 B if its stamp did not fit before the sweep. It now repeats that stamp afterwards.
 - **Cost:** Blobs are refused below 1,024 free inodes, and aborts below 2 MiB or 128 inodes. On a full disk, a paused upload is repeated.
   Named pins can still use the whole reserve, because a pending one would block its dataset's deletions.
 - **Tests:** `test_full_source.py`, `DraftRecordsLeaveSpaceForDeletions`, `OnlyADraftWithBlobsUsesTheLastSpaceOfTheSource`,
-  `AbortOnAFullSourceIsRetryableAndItsRecordIsEmpty` and
+  `CollectionWithoutSpaceForItsStampReturnsItsReport`, `AbortOnAFullSourceIsRetryableAndItsRecordIsEmpty` and
   `FullDiskRemovesTheTemporaryFilesOfStalledUploads`.

@@ -56,7 +56,10 @@ Task<Status> CheckSpaceForAttemptDirectory(ServiceContext& context) {
   if (!mode) co_return {};
   DirectoryStore store(context.runtime, context.config.source.directory);
   const Status status = co_await store.CheckFreeSpace(kDatasetsPrefix);
-  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? status : Status();
+  if (GetErrorCode(status) != ErrorCode::kStorageFull) co_return {};
+  // No upload follows the refusal, so none would free this space for the client's retry.
+  co_await store.RemoveStalledUploads();
+  co_return status;
 }
 
 Task<Result<bool>> CreateAttemptDirectory(ServiceContext& context, std::string dataset,

@@ -150,6 +150,7 @@ Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode,
   report.version_count += plan->versions.size();
   report.draft_count += plan->attempts.size();
   if (mode == CollectionMode::kDryRun) co_return {};
+  if (Status status = co_await WritePlanStamp(*plan); !status) co_return status;
   if (Status status = co_await FinishPlan(*plan); !status) co_return status;
   co_return plan->postponement;
 }
@@ -259,12 +260,18 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   status = co_await WritePlanRecords(plan);
   if (!status) co_return std::unexpected(status.error());
   if (plan.postponement) status = co_await context_.records.RollForward(dataset);
-  // A recovery must notice an old first endpoint, whose versions lack blobs on the others.
-  if (status && !plan.versions.empty() && context_.config.source.CountEndpoints() > 1)
-    status = co_await context_.stamps.AdvanceStamp(/*changes_blobs=*/true);
   // The pending changes may need the space that the sweep frees.
   if (GetErrorCode(status) == ErrorCode::kStorageFull) std::swap(status, plan.postponement);
+  plan.needs_stamp = !plan.versions.empty() && context_.config.source.CountEndpoints() > 1;
+  if (status) status = co_await WritePlanStamp(plan);
   co_return status.transform([&] { return std::move(plan); });
+}
+
+Task<Status> Collector::WritePlanStamp(Plan& plan) {
+  if (!plan.needs_stamp) co_return {};
+  const Status status = co_await context_.stamps.AdvanceStamp(/*changes_blobs=*/true);
+  plan.needs_stamp = !status;
+  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? Status() : status;
 }
 
 Task<Status> Collector::WritePlanRecords(Plan& plan) {

@@ -47,6 +47,7 @@ class Collector {
     std::set<uint64_t> versions;
     std::set<std::string> attempts;
     Status postponement;  // kStorageFull if a full source leaves a part to the next collection.
+    bool needs_stamp = false;
   };
 
   struct DraftProgress {
@@ -66,6 +67,9 @@ class Collector {
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
   // If the source is full, it reduces `plan` to the versions and attempts that got their records.
   Task<Status> WritePlanRecords(Plan& plan);
+  // The stamp shows a recovery that an old first endpoint has versions whose blobs are gone. If the
+  // source is full, it succeeds and leaves `plan.needs_stamp` set for a call after the sweep.
+  Task<Status> WritePlanStamp(Plan& plan);
   Task<Status> DeleteGarbage(const Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
   Task<Status> SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,

@@ -275,6 +275,14 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAFirstEndpointThatLacksACollection) {
   EXPECT_THAT(Run(StartOtherCluster(source_addresses).Recover()), FailsWith(ErrorCode::kConflict));
 }
 
+TEST_F(ControlEndpointTest, CollectionWithoutSpaceForItsStampReturnsItsReport) {
+  for (const char* name : {"e", "f", "g", "h"}) Delete(Publish(name));
+  simulator.RunFor(2s);
+  // The records of the five collected versions fit, but no stamp does.
+  metas[1].breakpoint.max_object_count = Require(ListSourceKeys(*source, "")).size() + 5;
+  EXPECT_EQ(Collect().version_count, 5);
+}
+
 TEST_F(ControlEndpointTest, LaterPinsDoNotHideACommitThatTheFirstEndpointLacks) {
   const std::vector<Address> source_addresses = CopyFirstEndpoint();
   Publish("e");

@@ -283,8 +283,9 @@ Task<Result<wire::DraftT>> DraftService::BeginDraft(wire::DraftRequestT request,
     if (previous != nullptr && request.names_fenced_attempt &&
         request.fenced_attempt != previous->attempt)
       return wire::DraftT{.open_attempt = previous->attempt};
-    if (const Status space = source_space ? context_.space.CheckSpaceForDraft() : source_space;
-        !space)
+    // The blobs of `previous` may fill the source, and only its fence lets collection free them.
+    if (!source_space && previous == nullptr) return std::unexpected(source_space.error());
+    if (const Status space = context_.space.CheckSpaceForDraft(); !space)
       return std::unexpected(space.error());
     std::string attempt =
         FormatAttemptPrefix(context_.epoch().number, transaction.state().head.attempt_count + 1);

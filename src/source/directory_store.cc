@@ -144,8 +144,7 @@ Task<Status> DirectoryStore::Upload::CreateFileOnce() {
 }
 
 Task<Status> DirectoryStore::Upload::ReclaimSpaceIfFull(Status status) {
-  if (HasErrorCode(status, ErrorCode::kStorageFull))
-    co_await store_.RemoveIdleUploads(kStalledUploadAge);
+  if (HasErrorCode(status, ErrorCode::kStorageFull)) co_await store_.RemoveStalledUploads();
   co_return status;
 }
 
@@ -287,6 +286,8 @@ Task<Status> DirectoryStore::CheckFreeSpace(std::string_view key) {
                       "{:?} would have less than {} of free space, or too few inodes", root_,
                       FormatSize(reserved_size));
 }
+
+Task<> DirectoryStore::RemoveStalledUploads() { return RemoveIdleUploads(kStalledUploadAge); }
 
 Task<Status> DirectoryStore::PrepareForWrites() {
   const Permit permit = co_await prepare_lock_.Acquire();

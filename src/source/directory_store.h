@@ -63,6 +63,9 @@ class DirectoryStore final : public SourceBackend {
   // Fails with kStorageFull if `key` would take the space that is reserved for deletions.
   Task<Status> CheckFreeSpace(std::string_view key);
 
+  // Removes the temporary files of uploads that are idle for kStalledUploadAge.
+  Task<> RemoveStalledUploads();
+
   // Durably creates the root, and removes the temporary files of writers that crashed.
   Task<Status> PrepareForWrites();
 

@@ -52,11 +52,18 @@ def test_source_without_inodes_is_freed_by_a_deletion(start_cluster):
         assert cluster.run_json("gc")["version_count"] == 1
 
 
-def test_full_shared_directory_refuses_a_draft_before_its_directory(start_cluster, tmp_path):
+@pytest.fixture
+def shared_source(tmp_path):
     source = tmp_path / "source"
     source.mkdir()
     source.chmod(0o3750)
-    cluster = start_cluster("--source", source, "--set=client.metadata_timeout=3s", host_count=0)
+    return source
+
+
+def test_full_shared_directory_refuses_a_draft_before_its_directory(start_cluster, shared_source):
+    cluster = start_cluster(
+        "--source", shared_source, "--set=client.metadata_timeout=3s", host_count=0
+    )
     client = tidepool.Client(cluster.client_config)
     cluster.stop("--only", "meta")
 
@@ -65,5 +72,40 @@ def test_full_shared_directory_refuses_a_draft_before_its_directory(start_cluste
             client.publish("logs")
         return "free space" in str(error.value)
 
-    with run_on_tmpfs(cluster.processes["meta-0"], source, "size=8m,mode=3750"):
+    with run_on_tmpfs(cluster.processes["meta-0"], shared_source, "size=8m,mode=3750"):
         wait_until(is_draft_refused)
+
+
+def try_begin_draft(client, **options):
+    try:
+        client.publish("logs", **options)
+    except tidepool.RetryableError:
+        return False
+    return True
+
+
+def test_full_shared_directory_accepts_a_draft_that_fences_another(start_cluster, shared_source):
+    cluster = start_cluster(
+        "--source", shared_source, "--set=client.metadata_timeout=3s", host_count=0
+    )
+    client = tidepool.Client(cluster.client_config)
+    previous = client.publish("logs", draft="run", attempt_token="1")
+    previous.write("log", b"content")
+    cluster.stop("--only", "meta")
+    with run_on_tmpfs(cluster.processes["meta-0"], shared_source, "size=8m,mode=3750"):
+        wait_until(lambda: try_begin_draft(client, draft="run", attempt_token="2"))
+        with pytest.raises(tidepool.ConflictError):
+            previous.commit()
+
+
+def test_refused_draft_removes_the_files_of_stalled_uploads(start_cluster, shared_source):
+    cluster = start_cluster(
+        "--source", shared_source, "--set=client.metadata_timeout=3s", host_count=0
+    )
+    client = tidepool.Client(cluster.client_config)
+    cluster.stop("--only", "meta")
+    write_upload = "head -c 16M /dev/zero > .tidepool-uploads/stalled"
+    with run_on_tmpfs(
+        cluster.processes["meta-0"], shared_source, "size=24m,mode=3750", write_upload
+    ):
+        wait_until(lambda: try_begin_draft(client))
