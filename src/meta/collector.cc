@@ -269,7 +269,7 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
 
 Task<Status> Collector::WritePlanStamp(Plan& plan) {
   if (!plan.needs_stamp) co_return {};
-  const Status status = co_await context_.stamps.AdvanceStamp(/*changes_blobs=*/true);
+  const Status status = co_await context_.stamps.AdvanceStamp();
   plan.needs_stamp = !status;
   co_return GetErrorCode(status) == ErrorCode::kStorageFull ? Status() : status;
 }

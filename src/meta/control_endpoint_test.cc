@@ -255,7 +255,7 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst) {
   EXPECT_THAT(report.error().message, HasSubstr("has changes that the first endpoint"));
 }
 
-TEST_F(ControlEndpointTest, RecoveryAcceptsACopyThatOverlapsChangesWithoutBlobs) {
+TEST_F(ControlEndpointTest, CopyThatOverlapsChangesWithoutBlobsIsRecoveredWithAcceptedLoss) {
   simulator.RunFor(2s);
   std::vector<Address> source_addresses = CopyFirstEndpoint();
   for (const char* name : {"x", "y", "z"}) Require(second.CreatePin(kDataset, 3, name));
@@ -263,7 +263,10 @@ TEST_F(ControlEndpointTest, RecoveryAcceptsACopyThatOverlapsChangesWithoutBlobs)
   Delete(4);
   for (size_t index = 1; index < kEndpointCount; ++index)
     source_addresses[index] = CopyEndpoint(index);
-  EXPECT_EQ(Require(StartOtherCluster(source_addresses).Recover()).version_count, 3);
+  MetaClient& client = StartOtherCluster(source_addresses);
+  // The stamps of these changes may also confirm a concurrent commit of another metadata node.
+  EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
+  EXPECT_EQ(Require(client.Recover(/*accepts_loss=*/true)).version_count, 3);
 }
 
 TEST_F(ControlEndpointTest, RecoveryRefusesAFirstEndpointThatLacksACollection) {

@@ -228,10 +228,7 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
       co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                    [&](size_t index) { return std::move(writes[index]); });
   if (!status) co_return status;
-  const bool has_commit =
-      std::ranges::contains(changes.versions, VersionState::kLive, &VersionRecord::state);
-  std::array steps = {stamps_.AdvanceStamp(has_commit),
-                      IndexUnlessFull(source_, catalog_.epoch(), paths)};
+  std::array steps = {stamps_.AdvanceStamp(), IndexUnlessFull(source_, catalog_.epoch(), paths)};
   const Status stamped = co_await ForEachConcurrently(
       steps.size(), steps.size(), [&](size_t index) { return std::move(steps[index]); });
   if (!stamped) co_return stamped;

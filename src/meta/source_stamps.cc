@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "http/syntax.h"
 #include "meta/catalog_keys.h"
 #include "meta/source_records.h"
 #include "meta/takeover.h"
@@ -35,10 +34,7 @@ SourceStamps::SourceStamps(Runtime& runtime, const SourceConfig& config, EpochCa
       cache_(cache),
       source_(source),
       identity_{catalog.epoch().cluster_id, config.CountEndpoints()},
-      batcher_({}, [this](const auto&, const auto& batch) {
-        return AdvanceUntilConfirmed(
-            std::ranges::any_of(batch, [](const auto& entry) { return entry->request; }));
-      }) {
+      batcher_({}, [this](const auto&, const auto&) { return AdvanceUntilConfirmed(); }) {
   for (size_t index = kControlEndpointIndex + 1; index < config.CountEndpoints(); ++index)
     endpoint_rosters_.try_emplace(
         index, source, [this, index] { return CheckEndpointStamp(index); }, index);
@@ -224,11 +220,11 @@ Status SourceStamps::RecordCheck(const Status& status) {
 
 // The first stamp after the call may have been written earlier by another node. Its successor was
 // not, so no node needs more than two attempts.
-Task<Status> SourceStamps::AdvanceUntilConfirmed(bool changes_blobs) {
+Task<Status> SourceStamps::AdvanceUntilConfirmed() {
   Result<State> state = co_await ReadState();
   if (!state) co_return std::unexpected(state.error());
   for (const uint64_t target_sequence = state->sequence + 2; state->sequence < target_sequence;) {
-    const Status status = co_await WriteNextStamp(*state, changes_blobs);
+    const Status status = co_await WriteNextStamp(*state);
     if (GetErrorCode(status) != ErrorCode::kAlreadyExists) co_return status;
     state = co_await ReadState();
     if (!state) co_return std::unexpected(state.error());
@@ -238,7 +234,7 @@ Task<Status> SourceStamps::AdvanceUntilConfirmed(bool changes_blobs) {
 }
 
 // Fails with kAlreadyExists if another node has advanced the stamp since `state`.
-Task<Status> SourceStamps::WriteNextStamp(const State& state, bool changes_blobs) {
+Task<Status> SourceStamps::WriteNextStamp(const State& state) {
   if (state.sequence == 0) {
     if (Status status = co_await AdoptSource(state.identity); !status) co_return status;
   }
@@ -247,7 +243,6 @@ Task<Status> SourceStamps::WriteNextStamp(const State& state, bool changes_blobs
   // The random part keeps a stamp that was written to an old disk from ever being named.
   next.stamp = std::format("{}/{}-{:016x}", catalog_.epoch().id, FormatSequenceNumber(sequence),
                            runtime_.random()());
-  if (!changes_blobs) next.stamp += std::format("_{}", GetCommitSequence(state.identity.stamp));
   const size_t endpoint_count = config_.CountEndpoints();
   bool has_failed_write = false;
   const auto stamp_endpoint = [&](size_t index) -> Task<Status> {
@@ -368,24 +363,12 @@ Task<Result<bool>> ExceedsStampLimit(SourceStore& source, size_t endpoint_index,
   });
 }
 
-uint64_t GetCommitSequence(std::string_view stamp) {
-  const size_t separator = stamp.find('_');
-  if (separator == std::string_view::npos) return ParseStamp(stamp).sequence;
-  return ParseDecimal(stamp.substr(separator + 1)).value_or(ParseStamp(stamp).sequence);
-}
-
-Task<Result<std::string>> FindLastStamp(SourceStore& source, size_t endpoint_index,
-                                        std::string epoch_id) {
+Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
+                                             std::string epoch_id) {
   const std::string prefix = GetEndpointKey(endpoint_index, "");
   const auto keys = co_await ListSourceKeys(source, prefix + epoch_id + "/");
   if (!keys) co_return std::unexpected(keys.error());
-  co_return keys->empty() ? std::string() : keys->back().substr(prefix.size());
-}
-
-Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
-                                             std::string epoch_id) {
-  co_return (co_await FindLastStamp(source, endpoint_index, std::move(epoch_id)))
-      .transform([](const std::string& stamp) { return ParseStamp(stamp).sequence; });
+  co_return keys->empty() ? 0 : ParseStamp(keys->back().substr(prefix.size())).sequence;
 }
 
 Task<Status> CheckSourceIsComplete(SourceStore& source, const SourceConfig& config) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <variant>
 
 #include "control/batcher.h"
 #include "meta/dataset_cache.h"
@@ -32,10 +33,7 @@ class SourceStamps {
 
   // Succeeds once the catalog names a stamp that was written after the call, to disks that had the
   // previous stamp. A disk that lacks an object written before the call then fails every check.
-  // `changes_blobs` is set if the stamp precedes the acknowledgement of a commit, or a sweep.
-  Task<Status> AdvanceStamp(bool changes_blobs = false) {
-    return batcher_.Submit({}, changes_blobs);
-  }
+  Task<Status> AdvanceStamp() { return batcher_.Submit({}, {}); }
 
   // The identity with the newest stamp that this node has read or written.
   [[nodiscard]] const SourceIdentity& identity() const { return identity_; }
@@ -66,8 +64,8 @@ class SourceStamps {
   Task<Status> ClaimEndpoint(RosterStore& roster, std::string stamp_limit = {});
   // Returns the error to report for the result of a check of all endpoints.
   Status RecordCheck(const Status& status);
-  Task<Status> AdvanceUntilConfirmed(bool changes_blobs);
-  Task<Status> WriteNextStamp(const State& state, bool changes_blobs);
+  Task<Status> AdvanceUntilConfirmed();
+  Task<Status> WriteNextStamp(const State& state);
   Task<Status> AdoptSource(const SourceIdentity& identity);
   Task<Status> CheckLatestVersions();
   Task<Status> ReplaceOldStamps(size_t endpoint_index, SourceIdentity successor);
@@ -84,20 +82,14 @@ class SourceStamps {
   uint64_t mismatch_count_ = 0;
   Status availability_;
   TaskGroup cleanup_task_;
-  Batcher<bool, void> batcher_;
+  Batcher<std::monostate, void> batcher_;
 };
 
 // Returns an empty string if the catalog names no stamp.
 Task<Result<std::string>> ReadCatalogStamp(Catalog& catalog);
 // `limit` is the `stamp_limit` of the endpoint's roster.
 Task<Result<bool>> ExceedsStampLimit(SourceStore& source, size_t endpoint_index, std::string limit);
-// Returns the sequence of the last stamp of a commit or sweep, up to `stamp`. Any other stamp is
-// named SEQUENCE-RANDOM_COMMIT_SEQUENCE, so every stamp of an earlier release counts as a commit's.
-uint64_t GetCommitSequence(std::string_view stamp);
-// Returns an empty string if the endpoint has no stamp of `epoch_id`.
-Task<Result<std::string>> FindLastStamp(SourceStore& source, size_t endpoint_index,
-                                        std::string epoch_id);
-// Returns the sequence of that stamp, or 0.
+// Returns 0 if the endpoint has no stamp of `epoch_id`.
 Task<Result<uint64_t>> FindLastStampSequence(SourceStore& source, size_t endpoint_index,
                                              std::string epoch_id);
 

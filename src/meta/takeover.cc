@@ -69,15 +69,11 @@ CatalogCondition MakeServingCondition(const EpochRecord& epoch) {
 }
 
 // Returns whether the endpoint has a later stamp of `epoch_id` than both the first endpoint and the
-// catalog. An interrupted change leaves a difference of one. With `counts_only_commits`, it ignores
-// the changes that add or free no blob, which a backup may overlap.
+// catalog. An interrupted change leaves a difference of one.
 Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_index,
-                                    std::string epoch_id, bool counts_only_commits) {
+                                    std::string epoch_id) {
   const Result<uint64_t> sequence =
-      (co_await FindLastStamp(takeover.source, endpoint_index, epoch_id))
-          .transform([&](const std::string& stamp) {
-            return counts_only_commits ? GetCommitSequence(stamp) : ParseStamp(stamp).sequence;
-          });
+      co_await FindLastStampSequence(takeover.source, endpoint_index, epoch_id);
   if (!sequence) co_return std::unexpected(sequence.error());
   const Result<uint64_t> control_sequence =
       co_await FindLastStampSequence(takeover.source, kControlEndpointIndex, epoch_id);
@@ -96,8 +92,7 @@ Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool a
   const wire::RosterT& owner = roster.current().header;
   const std::string owner_id =
       owner.round_epoch_id.empty() ? takeover.epoch.id : owner.round_epoch_id;
-  Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id,
-                                                    !allows_move && owner_id == takeover.epoch.id);
+  Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id);
   if (is_newer == false && !allows_move)
     is_newer = co_await ExceedsStampLimit(takeover.source, index, owner.stamp_limit);
   if (!is_newer) co_return DiscardValue(is_newer);

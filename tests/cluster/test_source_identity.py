@@ -176,6 +176,7 @@ def replace_in_configs(cluster, old_text, new_text, *roles):
         process.config_file.write_text(process.config_file.read_text().replace(old_text, new_text))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later stamps look foreign")
 def test_backup_of_two_endpoints_that_overlaps_pins_is_recovered(start_cluster, tmp_path):
     cluster, store = (start_cluster("--only", "source", host_count=0) for _ in range(2))
     first, second = (f"'{each.processes['source'].address}'" for each in (cluster, store))
