@@ -742,3 +742,67 @@ def test_training_step_cycles_a_validation_loader_with_persistent_workers(
     trainer = create_trainer(tmp_path, max_epochs=1, val_check_interval=2)
     trainer.fit(model, DataLoader(TokenWindowDataset(version, 1), 4), validation)
     assert model.batches == epochs[0]
+
+
+def test_set_epoch_in_a_hook_repeats_a_finished_pass(version, epochs, tmp_path):
+    training, validation = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
+    model, passes = RecordingModel(), []
+
+    def read_epoch_twice():
+        for _ in range(2):
+            validation.set_epoch(0)
+            passes.append(take_batches(validation))
+
+    model.validation_step = lambda batch: None
+    model.on_validation_epoch_end = read_epoch_twice
+    trainer = create_trainer(tmp_path, max_epochs=1, num_sanity_val_steps=0)
+    trainer.fit(model, training, validation)
+    assert passes == [epochs[0], epochs[0]]
+
+
+def test_loaded_state_in_a_step_method_repeats_a_pass(version, epochs, tmp_path):
+    training, validation = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
+    model, batches = RecordingModel(), []
+
+    def read_support_batch(batch):
+        state = training.state_dict()
+        batches.extend(take_batches(training, 1))
+        training.load_state_dict(state)
+
+    model.validation_step = read_support_batch
+    trainer = create_trainer(tmp_path, max_epochs=1, num_sanity_val_steps=0, limit_val_batches=3)
+    trainer.fit(model, training, validation)
+    assert batches == [epochs[1][0]] * 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the reloaded loader inherits the loaded state"
+)
+def test_state_of_an_example_loader_does_not_repeat_a_reloaded_epoch(version, epochs, tmp_path):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    examples = DataLoader(dataset, 4)
+
+    def read_example_batch():
+        state = examples.state_dict()
+        take_batches(examples, 1)
+        examples.load_state_dict(state)
+
+    model.train_dataloader = lambda: DataLoader(dataset, 4)
+    model.on_train_epoch_end = read_example_batch
+    create_trainer(tmp_path, max_epochs=3, reload_dataloaders_every_n_epochs=1).fit(model)
+    assert model.batches == epochs[0] + epochs[1] + epochs[2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the reloaded loader continues the support loader"
+)
+def test_support_loader_does_not_shorten_a_reloaded_epoch(version, epochs, tmp_path):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    iterator = cycle_loader(DataLoader(dataset, 4))
+    model.train_dataloader = lambda: DataLoader(dataset, 4)
+    model.val_dataloader = lambda: DataLoader(TokenWindowDataset(version, 1), 4)
+    model.validation_step = lambda batch: next(itertools.islice(iterator, 3, None))
+    options = {"num_sanity_val_steps": 0, "limit_val_batches": 3}
+    trainer = create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1, **options)
+    trainer.fit(model)
+    assert len(model.batches) == len(epochs[0] + epochs[1])

@@ -37,8 +37,8 @@ class _Snapshot(NamedTuple):
 
 # By position, which a loader that Lightning has rebuilt shares with the user's loader.
 _snapshots: weakref.WeakKeyDictionary[Progress, _Snapshot] = weakref.WeakKeyDictionary()
-# The trainer's cursor at the latest request for a detached batch, and the pass of that request.
-_LatestPasses = weakref.WeakKeyDictionary[Progress, tuple[Cursor, Pass]]
+# The cursor and `selection_count` at the latest request for a detached batch, and its pass.
+_LatestPasses = weakref.WeakKeyDictionary[Progress, tuple[Cursor, int, Pass]]
 _latest_hook_passes, _latest_step_passes = _LatestPasses(), _LatestPasses()
 
 
@@ -168,7 +168,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if current.is_detached:
             current.is_inspection = True
             passes = _latest_step_passes if _is_called_by_step() else _latest_hook_passes
-            passes[progress] = progress.cursor, current
+            passes[progress] = progress.cursor, progress.selection_count, current
         elif current.is_inspection and current.is_from_module and not is_consumed:
             snapshot = _snapshots.get(progress) or _Snapshot(
                 copy.copy(progress), self._is_evaluating
@@ -186,13 +186,16 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def _find_detached_start(self) -> Cursor | None:
         """Return where the previous detached pass stopped, or None for the trainer's cursor.
 
-        While that cursor is unchanged, a step method continues any pass, and a hook a finished one.
+        Until that cursor is moved or selected again, a step method continues any pass, and a hook a
+        finished one.
         """
         progress, is_step = self._sampler.get_progress(), _is_called_by_step()
         latest = (_latest_step_passes if is_step else _latest_hook_passes).get(progress)
-        if not latest or latest[0] != progress.cursor or _is_early_hook():
+        if not latest or latest[:2] != (progress.cursor, progress.selection_count):
             return None
-        previous = latest[1]
+        if _is_early_hook():
+            return None
+        previous = latest[2]
         return previous.cursor if is_step or not previous.get_remainder().count_batches() else None
 
     def _is_active(self, *, includes_validation: bool = False) -> bool:

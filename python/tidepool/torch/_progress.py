@@ -50,6 +50,7 @@ class Progress:
     wrapper_id: int | None = None  # Of the Fabric wrapper that set `counter`.
     is_copied: bool = False  # `cursor` is that of the dataset that `copy` duplicated.
     skipped_epoch: int | None = None  # The latest selected one that precedes the restored `cursor`.
+    selection_count: int = 0  # The calls of `load_state` and `select_epoch`.
 
     @property
     def epoch(self) -> int:
@@ -106,6 +107,7 @@ class Progress:
         self.order, cursor = self.order.parse_state(state)
         self.move_cursor(cursor)
         self.is_restored = True
+        self.selection_count += 1
 
     def select_epoch(self, epoch: int) -> None:
         """Move to `epoch`. Keep a position within it, and a restored position after it."""
@@ -117,6 +119,7 @@ class Progress:
         elif self.cursor.epoch != epoch or not self.get_next_cursor().position:
             self.move_cursor(Cursor(epoch))
         self.is_epoch_selected = not self.is_pass_skipped
+        self.selection_count += 1
 
     def set_start(self, schedule: Schedule) -> Schedule:
         """Return `schedule` from `cursor`, or from the next epoch if no batch remains."""
