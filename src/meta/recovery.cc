@@ -287,6 +287,15 @@ Task<Status> KeepPinHolders(const Takeover& takeover, const CatalogEntry& stored
   co_return GetErrorCode(status) == ErrorCode::kMalformedData ? Status() : status;
 }
 
+std::unexpected<Error> MakeAbandonedRosterError(const RosterStore& roster) {
+  return MakeError(ErrorCode::kConflict,
+                   "{:?} belongs to epoch {}, which the source lacks: finish the restore first. If "
+                   "that epoch is abandoned, delete this roster or run `tidepool recover "
+                   "--accept-loss`",
+                   roster.GetRosterPath(roster.current().number),
+                   roster.current().header.epoch_number);
+}
+
 // The recovery has chosen a history. After a failure, the next one may have to confirm it again.
 Task<> DeleteForeignCompletions(SourceStore& source) {
   const Result<std::vector<std::string>> keys = co_await ListForeignCompletions(source);
@@ -320,6 +329,11 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
   const Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
   if (!new_epoch) co_return std::unexpected(new_epoch.error());
+  // A roster of a later epoch would outdate the new catalog at once.
+  const wire::RosterT old_header = roster.current().header;
+  const bool is_roster_abandoned = old_header.epoch_number > new_epoch->number;
+  if (is_roster_abandoned && !request.accepts_loss)
+    co_return co_await ExplainRefusal(catalog, *stored, MakeAbandonedRosterError(roster).error());
   CatalogBuilder builder(source, *old_epoch, *new_epoch);
   status = co_await PrepareRecovery(catalog, source, builder, used_numbers, *stored,
                                     request.accepts_loss);
@@ -345,7 +359,10 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
 
   // No catalog acknowledges a change in the old epoch after this, so its records are complete.
   status = co_await roster.Update([&](Roster& next) {
-    if (next.header.epoch_number >= cluster.epoch.number) return false;
+    const bool is_abandoned = is_roster_abandoned &&
+                              next.header.epoch_number == old_header.epoch_number &&
+                              next.header.round_epoch_id == old_header.round_epoch_id;
+    if (next.header.epoch_number >= cluster.epoch.number && !is_abandoned) return false;
     next.header.epoch_number = cluster.epoch.number;
     return true;
   });

@@ -65,6 +65,7 @@ class RosterStore {
 
   // The last roster that was read. A reference into it is invalid after a suspension.
   [[nodiscard]] const Roster& current() const { return roster_; }
+  [[nodiscard]] std::string GetRosterPath(uint64_t number) const;
   // Returns the sessions of current() that have `boot_id`.
   std::span<const wire::SessionT* const> FindSessionsOfBoot(const std::string& boot_id);
 
@@ -78,7 +79,6 @@ class RosterStore {
  private:
   using ChangeBatcher = Batcher<Change, void>;
 
-  [[nodiscard]] std::string GetRosterPath(uint64_t number) const;
   Task<Status> ReadLatest();
   Task<Result<Roster>> ReadRoster(uint64_t number);
   Task<Status> ApplyChanges(const ChangeBatcher::Batch& batch);

@@ -398,6 +398,31 @@ TEST_F(SourceIdentityTest, BackupWithTwoHistoriesIsRefusedUntilOneIsDeleted) {
   EXPECT_TRUE(IsReadable(2));
 }
 
+TEST_F(SourceIdentityTest, RosterOfAnAbandonedEpochIsRefusedUntilItIsDeletedOrAccepted) {
+  Publish("a");
+  for (const bool accepts_loss : {false, true}) {
+    for (MetaNode& node : metas) node.service.reset();
+    RosterStore roster(*source);
+    Require(roster.Refresh());
+    const uint64_t abandoned_number = roster.current().header.epoch_number + 2;
+    Require(roster.Update([&](Roster& next) {
+      return std::exchange(next.header.epoch_number, abandoned_number) != abandoned_number;
+    }));
+    etcd.Restart({});
+    RestartMetas();
+
+    const Result<RecoveryReport> report = Run(second.Recover());
+    ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
+    const std::string key = Require(ListSourceKeys(*source, "control/roster/")).back();
+    EXPECT_THAT(report.error().message, HasSubstr(key));
+    if (!accepts_loss) Require(source->Delete(key));
+    Require(second.Recover(accepts_loss));
+    simulator.RunFor(5s);
+    EXPECT_TRUE(IsReadable(1));
+    EXPECT_TRUE(IsReadable(Publish(accepts_loss ? "c" : "b")));
+  }
+}
+
 TEST_F(SourceIdentityTest, AcceptedLossEndsTheRefusalOfTwoHistories) {
   Publish("a");
   Require(source->Put("control/index/1-abandoned/complete", {}, {}));
