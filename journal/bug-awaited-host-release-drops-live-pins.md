@@ -6,5 +6,7 @@
 - **Fix:** `--awaited` selects the meaning that keeps the pins. The manual, `status` and `gc` name that form.
 - **Rejected:** Refusing the release of a live direct pin. That is the documented purpose of `--host direct:HOSTNAME`, and nothing
   distinguishes a direct client that is slow from one that is gone.
+- **Open:** The command without the flag still has both meanings, and `test_plain_host_release_spares_a_reader_that_has_reported` is expected
+  to fail. Untried: refusing it while a client on that host is provably alive.
 - **Cost:** A script that ends waits must add the flag.
 - **Test:** `test_release_of_an_awaited_host_spares_a_reader_that_has_reported`.

@@ -5,6 +5,7 @@ import functools
 import itertools
 import json
 import shutil
+import subprocess
 
 import pytest
 
@@ -209,6 +210,18 @@ def test_release_of_an_awaited_host_spares_a_reader_that_has_reported(start_clus
         (pin,) = client.list_pins("tokens")
         host = pin.holder.split()[0]
         cluster.run("pin", "release", "--awaited", "--host", host, exit_code=3)
+        assert client.list_pins("tokens") != []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals declaring the host lost")
+def test_plain_host_release_spares_a_reader_that_has_reported(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.publish("tokens", {"key": b"value"})
+    client = tidepool.Client(cluster.client_config)
+    with client.open("tokens"):
+        (pin,) = client.list_pins("tokens")
+        command = [shutil.which("tidepool"), "pin", "release", "--host", pin.holder.split()[0]]
+        subprocess.run(command, env=cluster.environment, check=False)
         assert client.list_pins("tokens") != []
 
 
