@@ -1,19 +1,21 @@
 # Cost of the correctness fixes
 
-This compares the release e71df29 with 1c33f64, 171 commits later. Later commits were not measured, and no fix was timed by itself.
+This compares the release e71df29 with 7ba2504, 250 commits later. Later commits were not measured, and no fix was timed by itself.
 
-- **`tidepool get` of 3,000 files of 4 KiB takes 8.5 times as long:** 2.7 s instead of 0.32 s, and 3.1 s in the worst run. The likely
-  cause is [one serial `fsync` for each file](bug-get-names-file-before-sync.md), so the cost depends on the disk.
-- **Repeating a publish with `--base latest` takes 4.6 times as long.** It
+- **Repeating a publish with `--base latest` takes 5.1 times as long:** 1.7 s instead of 0.34 s for 2 GiB. It
   [reads every reused byte from the source](bug-publish-base-reuses-damaged-blob.md). Here the source was local and unthrottled,
   and had just written those bytes, so a remote source will cost more.
-- **Publishing fresh files takes 16% more CPU time in the command**, or 11% for small files, which is one tick of the CPU clock. The
-  likely cause is that they are [read twice](bug-publish-accepts-file-changed-through-mmap.md). The wall time of e71df29 varied from
-  2.5 to 6.4 s, so its ratio of 0.97 neither confirms nor refutes the 1.10 of the [earlier measurement](#earlier-measurement-of-9215e7e).
-- **A checkpoint publish in `training_job` took 2% longer.** The ranges are only 0.03 s apart, with two checkpoints in each run.
-- **In every other figure, the ranges of the two commits overlap.** Three runs neither establish nor exclude these increases of
-  the median: 4% in 200 small commits, although 100 took 6% less, and in `training_job`, 4% in CPU time, 2% in the first step and a
-  stall of 0.13% instead of 0.09%.
+- **`tidepool get` of 3,000 files of 4 KiB takes 3.6 times as long:** 1.2 s instead of 0.33 s. The likely cause is
+  [one serial `fsync` for each file](bug-get-names-file-before-sync.md), so the cost depends on the disk. The
+  [measurement of 1c33f64](#earlier-measurement-of-1c33f64) gave 8.5 times. Both commits make those calls, so the lower ratio is no
+  evidence of an improvement.
+- **Publishing 2 GiB of fresh files takes 10% longer, and 25% more CPU time in the command.** Small files take 14% more CPU time. The
+  likely cause is that files are [read twice](bug-publish-accepts-file-changed-through-mmap.md).
+- **A checkpoint publish in `training_job` took 5% longer.** The ranges overlap by 0.02 s, with two checkpoints in each run. It took
+  2% longer with 1c33f64, so a small cost is likely.
+- **In every other figure, the ranges of the two commits overlap**, including small commits and opens without a node. Three runs
+  neither establish nor exclude these increases of the median: 3% in the publish of small files, 2% in the stall of `small_reads`, and
+  in `training_job`, 3% in the first step and a stall of 0.12% instead of 0.11%.
 
 No figure of [the manual](../docs/performance.md) or the README was changed. They give no time for these commands or for small
 commits, and their figures for these scenarios have link limits, which this measurement lacks.
@@ -31,6 +33,8 @@ Each run started a new cluster with the defaults of `tidepool up`, on ext4 and w
    An untimed commit created each dataset.
 3. `tidepool publish` of 3,000 random, synchronized files of 4 KiB. After another untimed `sync`, `tidepool get` read that version for
    the first time, into a new directory. The copies were compared with the originals afterwards.
+4. 200 sequential opens and closes of the first version of step 1, from one Python process whose `client.toml` had no `node_socket`.
+   The first open includes the connection to the cluster.
 
 After `tidepool down`, the scenarios ran. The directory `bench/` is identical in both commits.
 
@@ -49,8 +53,47 @@ latency do not apply.
 
 ## Results
 
-Cells list every run in order. No scenario had a failed read, a wrong byte or a timeout, no publish failed, and every downloaded file
-equaled its original. Bold ranges do not overlap those of e71df29.
+Cells list every run in order. No scenario had a failed read, a wrong byte or a timeout, no publish failed, and every downloaded small
+file equaled its original. Bold ranges do not overlap those of e71df29.
+
+| Measurement | e71df29 | 7ba2504 | Ratio of medians |
+|---|---|---|--:|
+| `training_job`: stall, % | 0.108, 0.372, 0.087 | 0.090, 0.123, 0.117 | 1.08 |
+| First step, s | 5.57, 6.59, 5.46 | 5.82, 5.74, 5.69 | 1.03 |
+| Wall, s | 43.6, 44.5, 43.2 | 44.1, 43.9, 44.0 | 1.01 |
+| Source, MiB | 4,433, 4,526, 4,465 | 4,462, 4,225, 4,344 | 0.97 |
+| CPU, s/GiB | 4.718, 4.928, 4.530 | 4.685, 4.529, 4.605 | 0.98 |
+| Median checkpoint publish, s | 5.79, 5.62, 5.56 | 5.91, 5.77, 5.89 | 1.05 |
+| `restart_herd`: first step and wall, s | 8.46, 8.73, 9.41 | 8.56, 9.12, 8.80 | 1.01 |
+| Source, MiB | 512, 512, 512 | 512, 512, 512 | 1.00 |
+| CPU, s/GiB | 3.852, 3.916, 4.103 | 3.867, 3.949, 3.946 | 1.01 |
+| `small_reads`: CPU, ms/read | 1.997, 2.098, 2.108 | 2.025, 2.125, 2.159 | 1.01 |
+| Stall, % | 35.9, 36.2, 37.2 | 36.9, 36.4, 37.4 | 1.02 |
+| Median read, ms | 18.4, 18.5, 18.7 | 18.4, 18.6, 18.8 | 1.01 |
+| `publish` of fresh 2 GiB, s | 2.93, 2.71, 2.65 | **2.97, 3.10, 2.97** | 1.10 |
+| CPU of the command, s | 3.01, 2.78, 2.67 | **3.47, 3.59, 3.31** | 1.25 |
+| The same with `--base latest`, s | 0.426, 0.337, 0.327 | **1.654, 1.819, 1.733** | 5.14 |
+| CPU of the command, s | 0.92, 0.96, 0.91 | **2.39, 2.69, 2.49** | 2.72 |
+| 100 small commits, s | 5.02, 5.04, 4.82 | 5.73, 4.64, 4.93 | 0.98 |
+| 200 small commits, s | 10.09, 11.64, 8.91 | 11.41, 9.47, 9.68 | 0.96 |
+| `publish` of 3,000 files of 4 KiB, s | 0.119, 0.122, 0.123 | 0.126, 0.132, 0.123 | 1.03 |
+| CPU of the command, s | 0.088, 0.092, 0.094 | **0.102, 0.110, 0.105** | 1.14 |
+| `get` of those files, s | 0.321, 0.347, 0.328 | **1.293, 1.187, 1.181** | 3.62 |
+| CPU of the command, s | 0.271, 0.289, 0.281 | **0.651, 0.626, 0.642** | 2.28 |
+| 200 opens and closes without a node, s | 1.512, 1.599, 1.258 | 1.521, 1.172, 1.414 | 0.94 |
+| The first of them, ms | 14.2, 17.3, 12.6 | 14.3, 11.8, 17.5 | 1.01 |
+| Whole run: wait of the virtual CPUs for the host, s | 7, 126, 36 | 27, 36, 15 | |
+
+The last row shows contention from other tenants. The run with the longest wait also had the worst stall and first step in
+`training_job`.
+
+## Earlier measurement of 1c33f64
+
+1c33f64 is 171 commits after e71df29. The method and the type of machine were the same, without the opens. The commands were timed by
+another script, whose CPU times had a resolution of 0.01 s, so the 11% for small files is one tick. The wall time of e71df29's fresh
+publish varied too much for its ratio to show a cost.
+
+No scenario had a failed read, a wrong byte or a timeout, no publish failed, and every downloaded file equaled its original.
 
 | Measurement | e71df29 | 1c33f64 | Ratio of medians |
 |---|---|---|--:|
@@ -84,8 +127,9 @@ step in `training_job`, and its slowest `restart_herd`. The cause of the first p
 ## Earlier measurement of 9215e7e
 
 9215e7e is 63 commits after e71df29, before later fixes such as those of recovery and fsspec. The method and the type of machine were
-the same, without the 200 commits and the small files. However, the scenarios ran without `--loopback --ignore-link-limits`, in network
-namespaces with link limits, so their times are not comparable with those above.
+the same, without the 200 commits, the small files and the opens.
+However, the scenarios ran without `--loopback --ignore-link-limits`, in network namespaces with link limits, so their times are
+not comparable with those above.
 
 No scenario had a failed read, a wrong byte or a timeout, and no publish failed. Only the ranges of `publish` did not overlap. The
 increases of 9% in the first step of `training_job`, 7% in small commits and 2% in the CPU time of a small read were neither
