@@ -442,6 +442,11 @@ def list_active_loaders(*, includes_validation: bool = False) -> list[Any]:
     ]
 
 
+def list_training_loaders(trainer: Any) -> list[Any]:
+    """Return the training loaders of `trainer`, if it has the callback."""
+    return [loader for item in _list_callbacks(trainer) for loader in item._list_loaders(trainer)]
+
+
 def _list_callbacks(trainer: Any) -> list[ResumeHooks]:
     return [item for item in getattr(trainer, "callbacks", ()) if isinstance(item, ResumeHooks)]
 

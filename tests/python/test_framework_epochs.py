@@ -775,9 +775,6 @@ def test_loaded_state_in_a_step_method_repeats_a_pass(version, epochs, tmp_path)
     assert batches == [epochs[1][0]] * 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reloaded loader inherits the loaded state"
-)
 def test_state_of_an_example_loader_does_not_repeat_a_reloaded_epoch(version, epochs, tmp_path):
     dataset, model = TokenWindowDataset(version, 1), RecordingModel()
     examples = DataLoader(dataset, 4)
@@ -793,9 +790,6 @@ def test_state_of_an_example_loader_does_not_repeat_a_reloaded_epoch(version, ep
     assert model.batches == epochs[0] + epochs[1] + epochs[2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reloaded loader continues the support loader"
-)
 def test_support_loader_does_not_shorten_a_reloaded_epoch(version, epochs, tmp_path):
     dataset, model = TokenWindowDataset(version, 1), RecordingModel()
     iterator = cycle_loader(DataLoader(dataset, 4))
@@ -805,4 +799,24 @@ def test_support_loader_does_not_shorten_a_reloaded_epoch(version, epochs, tmp_p
     options = {"num_sanity_val_steps": 0, "limit_val_batches": 3}
     trainer = create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1, **options)
     trainer.fit(model)
-    assert len(model.batches) == len(epochs[0] + epochs[1])
+    assert model.batches == epochs[0] + epochs[1]
+
+
+@pytest.mark.parametrize("target", ["dataset", "replaced_loader", "new_loader"])
+def test_reloaded_loader_applies_a_loaded_state(version, epochs, tmp_path, target):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    state = dataset.state_dict() | {"epoch": 2}
+
+    def create_loader():
+        if model.current_epoch and target != "new_loader":
+            owner = dataset if target == "dataset" else trainer.train_dataloader
+            owner.load_state_dict(state)
+        loader = DataLoader(dataset, 4)
+        if model.current_epoch and target == "new_loader":
+            loader.load_state_dict(state)
+        return loader
+
+    model.train_dataloader = create_loader
+    trainer = create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1)
+    trainer.fit(model)
+    assert model.batches == epochs[0] + epochs[2]

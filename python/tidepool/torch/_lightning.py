@@ -10,13 +10,19 @@ from typing import Any, NamedTuple
 
 import torch.utils.data
 
-from tidepool._lightning_callback import is_starting, is_tuning, list_active_loaders
+from tidepool._lightning_callback import (
+    is_starting,
+    is_tuning,
+    list_active_loaders,
+    list_training_loaders,
+)
 from tidepool._lightning_loaders import find_sampler
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._mixture_order import MixtureOrder
 from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
 from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
+from tidepool.torch.resumable import OrderedDataset
 
 _LOOP_PACKAGES = ("lightning.pytorch.loops.", "pytorch_lightning.loops.")
 _HOOK_CALLERS = (
@@ -337,6 +343,20 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if position >= schedule.sample_count:
             return (schedule.count_batches() - 1) * stride
         return max(0, position - stride)
+
+
+def select_replaced_position(dataset: OrderedDataset[Any]) -> None:
+    """If Lightning is reloading its training loader of `dataset`, start new loaders after that one.
+
+    Another loader of `dataset` may have been read, or have received a state, more recently.
+    """
+    frame = _find_lightning_caller()
+    if not frame or frame.f_locals.get("hook_name") != "train_dataloader":
+        return
+    samplers = map(find_sampler, list_training_loaders(frame.f_locals.get("trainer")))
+    replaced = [item for item in samplers if item is not None and item._sampler.dataset is dataset]
+    if len(replaced) == 1:
+        dataset.progress_group.set_latest(replaced[0]._sampler.get_progress())
 
 
 def _find_fabric_wrapper_id() -> int | None:

@@ -16,7 +16,7 @@ from torch.utils.data import DistributedSampler
 
 from tidepool.errors import InvalidArgumentError
 from tidepool.torch._accelerate import BatchReader, JobBatchSampler, TaggedBatchSize
-from tidepool.torch._lightning import TrainerSampler
+from tidepool.torch._lightning import TrainerSampler, select_replaced_position
 from tidepool.torch._ranks import Ranks
 from tidepool.torch._receiver import BatchReceiver
 from tidepool.torch._sampler import Pass, Sampler
@@ -128,6 +128,7 @@ class DataLoader(torch.utils.data.DataLoader[Any]):
             raise InvalidArgumentError("in_order must be True for the position to be resumable")
         batch_size, drop_last = options.get("batch_size", 1), options.get("drop_last", False)
         worker_settings = options.get("num_workers", 0), options.get("prefetch_factor") or 2
+        select_replaced_position(dataset)
         self._sampler = Sampler(dataset, batch_size or 1, drop_last, *worker_settings)
         self._sampler.original, self._sampler.framework_ranks = original, framework_ranks
         self._trainer_sampler = TrainerSampler(self._sampler)
