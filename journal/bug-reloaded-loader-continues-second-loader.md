@@ -11,5 +11,6 @@
   `continue_loader` would be too late: by then, a state of the new loader is indistinguishable from an inherited one.
 - **Cost:** A state that is loaded into any other loader no longer reaches the reloaded one.
 - **Limits:** The rule needs exactly one replaced loader of the same dataset object, and a loader that is constructed within `train_dataloader`.
+  Otherwise the bug is open, and no fix has been tried: `test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader` is expected to fail.
 - **Tests:** `test_state_of_an_example_loader_does_not_repeat_a_reloaded_epoch` and `test_support_loader_does_not_shorten_a_reloaded_epoch` failed
   without the fix. `test_reloaded_loader_applies_a_loaded_state` covers the states that still apply.

@@ -820,3 +820,15 @@ def test_reloaded_loader_applies_a_loaded_state(version, epochs, tmp_path, targe
     trainer = create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1)
     trainer.fit(model)
     assert model.batches == epochs[0] + epochs[2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the loader is not created in train_dataloader"
+)
+def test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader(version, epochs, tmp_path):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    examples, *loaders = (DataLoader(dataset, 4) for _ in range(4))
+    model.train_dataloader = lambda: loaders[model.current_epoch]
+    model.on_train_epoch_end = lambda: examples.load_state_dict(examples.state_dict())
+    create_trainer(tmp_path, max_epochs=3, reload_dataloaders_every_n_epochs=1).fit(model)
+    assert model.batches == epochs[0] + epochs[1] + epochs[2]
