@@ -617,6 +617,22 @@ def test_cache_above_an_archive_instance_detects_changes(dataset, publish_object
         assert cache.cat("member") == content
 
 
+@pytest.mark.parametrize("outer_layer", ["", "simplecache::"])
+@pytest.mark.parametrize(("compression", "mode"), [("gzip", "gz"), ("bz2", "bz2"), ("xz", "xz")])
+def test_cache_above_a_compressed_tar_detects_changes(
+    dataset, publish_objects, tmp_path, outer_layer, compression, mode
+):
+    for content in (b"old", b"new"):
+        (tmp_path / "member").write_bytes(content)
+        with tarfile.open(tmp_path / "archive", f"w:{mode}") as tar:
+            tar.add(tmp_path / "member", "member")
+        publish_objects({"a": (tmp_path / "archive").read_bytes()})
+        with fsspec.open(f"{outer_layer}tidepool://{dataset}/a") as file:
+            archive = fsspec.filesystem("tar", fo=file, compression=compression)
+            options = {"fs": archive, "cache_storage": str(tmp_path / "cache")}
+            assert fsspec.filesystem("simplecache", **options).cat("member") == content
+
+
 def test_named_simple_cache_above_an_archive_instance_is_refused(
     dataset, publish_objects, tmp_path
 ):

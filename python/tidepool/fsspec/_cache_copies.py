@@ -70,8 +70,9 @@ def find_archive_etag(archive: Any) -> str | None:
         return None
     file: Any = getattr(archive, "fo", None)
     open_file: Any = getattr(archive, "of", None)
-    # These are the files below a decompressor.
-    file = (getattr(open_file, "fobjects", None) or [getattr(file, "fileobj", file)])[0]
+    # Below a decompressor, gzip names its file `fileobj`, and bz2, lzma and lz4 name it `_fp`.
+    file = getattr(file, "fileobj", None) or getattr(file, "_fp", file)
+    file = (getattr(open_file, "fobjects", None) or [file])[0]
     if isinstance(file, ObjectReader):
         return repr(file)
     if outer_etag := find_archive_etag(getattr(open_file, "fs", None)):
