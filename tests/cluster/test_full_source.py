@@ -1,6 +1,7 @@
 """A source on a small file system, which only the process that uses it has mounted."""
 
 import contextlib
+import json
 import subprocess
 
 import pytest
@@ -109,3 +110,20 @@ def test_refused_draft_removes_the_files_of_stalled_uploads(start_cluster, share
         cluster.processes["meta-0"], shared_source, "size=24m,mode=3750", write_upload
     ):
         wait_until(lambda: try_begin_draft(client))
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="gc retries a record")
+def test_fenced_attempts_do_not_block_gc_of_a_full_directory(start_cluster, shared_source):
+    settings = ["--set=all.source.retry_timeout=10m", "--set=meta.gc_interval=0s"]
+    cluster = start_cluster("--source", shared_source, *settings, host_count=0)
+    client = tidepool.Client(cluster.client_config)
+    drafts = [client.publish("logs", draft="run", attempt_token=str(index)) for index in range(2)]
+    cluster.stop("--only", "meta")
+    # The files leave about 100 inodes, which is below the reserve for the records of aborts.
+    use_inodes = "mkdir other; seq -f other/%g $(($(stat -f -c %d .) - 100)) | xargs touch"
+    mount_options = "nr_inodes=3000,mode=3750"
+    with run_on_tmpfs(cluster.processes["meta-0"], shared_source, mount_options, use_inodes):
+        wait_until(lambda: cluster.run("ls", exit_code=None).returncode == 0)
+        command = ["tidepool", "gc", "--json", "--config", cluster.client_config]
+        result = subprocess.run(command, capture_output=True, check=True, timeout=15)
+    assert json.loads(result.stdout)["draft_count"] == len(drafts) - 1

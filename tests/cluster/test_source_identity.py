@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import stat
 import subprocess
 import sys
@@ -250,3 +251,51 @@ def test_running_client_follows_a_moved_endpoint(start_cluster):
         cluster.start("--only", "source,meta")
 
         assert version.read("weights", timeout=120) == CONTENT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the abandoned roster is newer")
+def test_backup_with_two_histories_keeps_a_paused_readers_version(start_cluster, tmp_path):
+    source, snapshot, backup = (tmp_path / name for name in ("source", "snapshot", "backup"))
+    cluster = start_cluster("--source", source, host_count=0)
+
+    def copy_source(destination):
+        cluster.stop("--only", "meta")
+        shutil.copytree(source, destination, dirs_exist_ok=True)
+        cluster.start("--only", "meta")
+
+    cluster.publish("model", {"weights": b"first"})
+    copy_source(snapshot)
+    for _ in range(2):
+        cluster.run("recover")
+        cluster.publish("model", {"weights": b"abandoned"})
+    for _ in range(10):  # Each process without a node writes a roster.
+        cluster.run("cat", "model/weights")
+    copy_source(backup)
+    restore_without_catalog(cluster, snapshot, source)
+    number = cluster.publish("model", {"weights": b"current"})
+    program = (
+        "import sys, tidepool\n"
+        "version = tidepool.connect(sys.argv[1]).open('model')\n"
+        "print(flush=True)\n"
+        "input()\n"
+        "print(version.read('weights'))"
+    )
+    command = [sys.executable, "-c", program, cluster.client_config]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        try:
+            reader.stdout.readline()
+            reader.send_signal(signal.SIGSTOP)
+            cluster.run("delete", f"model@{number}")
+            copy_source(backup)
+            # The action that docs/recovery.md gives for two epochs with one number.
+            for path in (backup / "control/index").iterdir():
+                if not (source / "control/index" / path.name).exists():
+                    shutil.rmtree(path)
+            for path in (backup / "control/epochs").iterdir():
+                if not (source / "control/epochs" / path.name).exists():
+                    path.unlink()
+            restore_without_catalog(cluster, backup, source)
+            cluster.run("gc")
+        finally:
+            reader.send_signal(signal.SIGCONT)
+        assert b"current" in reader.communicate(b"\n")[0]
