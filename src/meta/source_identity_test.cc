@@ -527,6 +527,20 @@ TEST_F(SourceIdentityTest, RollbackThatAnEquallyOldDiskHidesIsFoundOnTheCurrentD
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
+// Expected to fail: saving a token advances no stamp.
+TEST_F(SourceIdentityTest, UsedTokenSurvivesADiskFromJustAfterItsCollection) {
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  const DraftInfo draft = Require(second.BeginDraft(request));
+  Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+  Delete(Commit(draft).value().number);
+  Collect();
+  const SimInode::Entries old_disk = CopyEntries(GetDisk());
+  simulator.RunFor(3 * kTombstoneLifetime);
+  GetDisk() = old_disk;
+  const bool is_begun = Run(second.BeginDraft(request)).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_begun), "is_begun");
+}
+
 TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {
   Publish("a");
   Publish("b");
