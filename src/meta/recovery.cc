@@ -287,6 +287,43 @@ Task<Status> KeepPinHolders(const Takeover& takeover, const CatalogEntry& stored
   co_return GetErrorCode(status) == ErrorCode::kMalformedData ? Status() : status;
 }
 
+// Returns whether `roster`, which was read after `epoch`, is of another history than that epoch. In
+// a backup that continued after a restore, its higher number hides the roster of `epoch`.
+Task<Result<bool>> IsRosterOfOtherHistory(SourceStore& source, const EpochRecord& epoch,
+                                          const wire::RosterT& roster) {
+  if (roster.round_epoch_id.empty() || roster.round_epoch_id == epoch.id) co_return false;
+  // A recovery writes the number of its epoch to the roster before it creates that epoch.
+  if (roster.epoch_number < epoch.number) co_return true;
+  // `epoch` may have started no round, and a concurrent recovery may have created a later epoch.
+  for (uint64_t number = roster.epoch_number; number > 0; --number) {
+    const auto record = co_await ReadSourceRecord<EpochRecord>(source, GetEpochPath(number));
+    if (!record && record.error().IsRetryable()) co_return std::unexpected(record.error());
+    if (record && record->id == roster.round_epoch_id) co_return false;
+  }
+  co_return true;
+}
+
+// Writes the next epoch's number to the roster. `old_header` is from the start of the recovery.
+Task<Status> ClaimNextEpoch(const Takeover& takeover, RosterStore& roster,
+                            const wire::RosterT& old_header) {
+  const uint64_t epoch_number = takeover.epoch.number + 1;
+  const Result<bool> has_unknown_holders =
+      co_await IsRosterOfOtherHistory(takeover.source, takeover.epoch, old_header);
+  if (!has_unknown_holders) co_return DiscardValue(has_unknown_holders);
+  co_return co_await roster.Update([&](Roster& next) {
+    const wire::SessionT* session = next.FindSession(kUnknownHoldersName);
+    const bool needs_wait = *has_unknown_holders && next.header.round_id == old_header.round_id &&
+                            (session == nullptr || session->state != wire::SessionState::Active);
+    if (needs_wait) next.AwaitUnknownHolders();
+    const bool is_abandoned = old_header.epoch_number > epoch_number &&
+                              next.header.epoch_number == old_header.epoch_number &&
+                              next.header.round_epoch_id == old_header.round_epoch_id;
+    if (next.header.epoch_number >= epoch_number && !is_abandoned) return needs_wait;
+    next.header.epoch_number = epoch_number;
+    return true;
+  });
+}
+
 std::unexpected<Error> MakeAbandonedRosterError(const RosterStore& roster) {
   return MakeError(ErrorCode::kConflict,
                    "{:?} belongs to epoch {}, which the source lacks: finish the restore first. If "
@@ -358,14 +395,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   if (!reply) co_return std::unexpected(reply.error());
 
   // No catalog acknowledges a change in the old epoch after this, so its records are complete.
-  status = co_await roster.Update([&](Roster& next) {
-    const bool is_abandoned = is_roster_abandoned &&
-                              next.header.epoch_number == old_header.epoch_number &&
-                              next.header.round_epoch_id == old_header.round_epoch_id;
-    if (next.header.epoch_number >= cluster.epoch.number && !is_abandoned) return false;
-    next.header.epoch_number = cluster.epoch.number;
-    return true;
-  });
+  status = co_await ClaimNextEpoch(takeover, roster, old_header);
   if (status) status = co_await builder.CopyRecords();
   if (!status) co_return std::unexpected(status.error());
   if (!*is_serving) co_await takeover.NotifyOwner(roster.current().header);

@@ -72,6 +72,36 @@ TEST_F(RecoveryTest, HolderThatOnlyACorruptRosterListsKeepsItsVersion) {
   EXPECT_EQ(Collect().version_count, 2);
 }
 
+TEST_F(RecoveryTest, RosterOfAnotherHistoryAwaitsUnknownHolders) {
+  Publish("a");
+  const auto recover_with_roster = [&](uint64_t epoch_number, const std::string& epoch_id) {
+    for (MetaNode& node : metas) node.service.reset();
+    RosterStore roster(*source);
+    Require(roster.Refresh());
+    Require(roster.Update([&, number = roster.current().number + 1](Roster& next) {
+      next.header.epoch_number = epoch_number;
+      next.header.round_epoch_id = epoch_id;
+      return next.number == number;
+    }));
+    RestoreCatalog({});
+    Require(client.Recover());
+    simulator.RunFor(1min);
+    return Require(client.GetClusterStatus()).awaited_hosts;
+  };
+  const std::string first_id = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{}).id;
+  Require(client.Recover());
+  // Epoch 2 has ended before its first round.
+  EXPECT_THAT(recover_with_roster(2, first_id), IsEmpty());
+  // The abandoned history continued epoch 1.
+  EXPECT_THAT(recover_with_roster(1, first_id), ElementsAre("unknown-holders"));
+  Require(client.ReleaseHost("unknown-holders", /*only_if_awaited=*/true));
+  // It has an epoch with the number of the current one, and then of the next one.
+  for (const uint64_t epoch_number : {4, 6}) {
+    EXPECT_THAT(recover_with_roster(epoch_number, "abandoned"), ElementsAre("unknown-holders"));
+    Require(client.ReleaseHost("unknown-holders", /*only_if_awaited=*/true));
+  }
+}
+
 TEST_F(RecoveryTest, RebuildsEverythingAcknowledgedFromAnEmptyCatalog) {
   for (const char* name : {"a", "b", "c", "d"}) Publish(name);
   Require(client.CreatePin(kDataset, 1, "kept"));

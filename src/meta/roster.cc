@@ -77,6 +77,11 @@ void Roster::SetSessionState(wire::SessionT& session, wire::SessionState state) 
   session.groups.clear();
 }
 
+void Roster::AwaitUnknownHolders() {
+  sessions[kUnknownHoldersName] = {
+      .id = kUnknownHoldersName, .host = kUnknownHoldersName, .change_number = number};
+}
+
 RosterStore::RosterStore(SourceStore& source, std::function<Task<Status>()> check_source,
                          size_t endpoint_index)
     : source_(source),
@@ -151,10 +156,7 @@ Task<Status> RosterStore::RefreshOrRepair() {
     if (roster) repaired = *std::move(roster);
   }
   repaired.number = number + 1;
-  if (prefix_ == kRosterPrefix) {
-    repaired.sessions[kUnknownHoldersName] = {
-        .id = kUnknownHoldersName, .host = kUnknownHoldersName, .change_number = repaired.number};
-  }
+  if (prefix_ == kRosterPrefix) repaired.AwaitUnknownHolders();
   if (Status status = co_await WriteRoster(std::move(repaired)); !status) co_return status;
   co_return co_await Refresh();
 }

@@ -23,7 +23,7 @@
 
 namespace tidepool {
 
-// The awaited host that stands for the sessions of a corrupt roster.
+// The awaited host that stands for the sessions of a corrupt or hidden roster.
 inline constexpr const char* kUnknownHoldersName = "unknown-holders";
 
 // Returns the name under which an operator sees a session or a pin group.
@@ -48,6 +48,8 @@ struct Roster {
   [[nodiscard]] std::vector<std::string> ListAwaitedHosts() const;
   // Also invalidates every decision that was based on the session's previous `change_number`.
   void SetSessionState(wire::SessionT& session, wire::SessionState state) const;
+  // Adds the awaited session kUnknownHoldersName, which only an operator dismisses.
+  void AwaitUnknownHolders();
 };
 
 // Reads and changes the roster in the source. Each change creates the object with the next number,

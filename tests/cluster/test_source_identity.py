@@ -253,8 +253,10 @@ def test_running_client_follows_a_moved_endpoint(start_cluster):
         assert version.read("weights", timeout=120) == CONTENT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the abandoned roster is newer")
-def test_backup_with_two_histories_keeps_a_paused_readers_version(start_cluster, tmp_path):
+@pytest.mark.parametrize("abandoned_epoch_count", [0, 2])
+def test_backup_with_two_histories_keeps_a_paused_readers_version(
+    start_cluster, tmp_path, abandoned_epoch_count
+):
     source, snapshot, backup = (tmp_path / name for name in ("source", "snapshot", "backup"))
     cluster = start_cluster("--source", source, host_count=0)
 
@@ -265,7 +267,7 @@ def test_backup_with_two_histories_keeps_a_paused_readers_version(start_cluster,
 
     cluster.publish("model", {"weights": b"first"})
     copy_source(snapshot)
-    for _ in range(2):
+    for _ in range(abandoned_epoch_count):
         cluster.run("recover")
         cluster.publish("model", {"weights": b"abandoned"})
     for _ in range(10):  # Each process without a node writes a roster.
