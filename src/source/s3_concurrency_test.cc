@@ -34,6 +34,7 @@ class RecordingRuntime final : public Runtime, private Network {
   }
 
   [[nodiscard]] int latest_receive_window() const { return latest_receive_window_; }
+  [[nodiscard]] int max_receive_window() const { return max_receive_window_; }
 
  private:
   Task<Result<std::unique_ptr<Stream>>> Connect(Address address, Security security) override {
@@ -42,6 +43,7 @@ class RecordingRuntime final : public Runtime, private Network {
   Task<Result<std::unique_ptr<Stream>>> ConnectWithOptions(Address address, Security security,
                                                            ConnectOptions options) override {
     latest_receive_window_ = options.receive_window;
+    max_receive_window_ = std::max(max_receive_window_, options.receive_window);
     return Connect(std::move(address), std::move(security));
   }
   Result<std::unique_ptr<Listener>> Listen(const Address& address, ListenOptions options) override {
@@ -50,6 +52,7 @@ class RecordingRuntime final : public Runtime, private Network {
 
   Runtime& runtime_;
   int latest_receive_window_ = 0;
+  int max_receive_window_ = 0;
 };
 
 class S3ConcurrencyTest : public ::testing::Test {
@@ -187,6 +190,20 @@ TEST_F(S3ConcurrencyTest, RecoversFromAVariableLatencyOfSeconds) {
   EXPECT_GT(MeasureReadRate(1min), 0.8 * kMaxConcurrency / ToSeconds(latency_));
 }
 
+TEST_F(S3ConcurrencyTest, RecoversFromAPauseOfADistantStoreWithinTheRecoveryBound) {
+  latency_ = 450ms;
+  for (const size_t added_reader_count : {16, 112}) {
+    StartReaders(added_reader_count);
+    simulator_.RunFor(10s);
+    const double initial_rate = MeasureReadRate(9s);
+    workers_.SetCapacity(0);
+    simulator_.RunFor(12s);
+    workers_.SetCapacity(SIZE_MAX / 2);
+    simulator_.RunFor(21s);
+    EXPECT_GT(MeasureReadRate(9s), 0.9 * initial_rate) << added_reader_count;
+  }
+}
+
 TEST_F(S3ConcurrencyTest, KeepsTheQueueOfASaturatedStoreShortAndTheStoreBusy) {
   workers_.SetCapacity(8);
   StartReaders(500);
@@ -230,6 +247,29 @@ TEST_F(S3ConcurrencyTest, OnASlowLinkALargerDemandReadHasALargerReceiveWindow) {
     EXPECT_GT(host_.latest_receive_window(), previous_window) << size;
     previous_window = host_.latest_receive_window();
   }
+}
+
+TEST_F(S3ConcurrencyTest, OnASlowLinkAPromotedPrefetchDoesNotKeepTheSmallReceiveWindow) {
+  latency_ = 10ms;
+  StartReaders(16);
+  simulator_.RunFor(200ms);
+  server_.machine().link().uplink.set_rate(64 * kKiB);
+  simulator_.RunFor(20s);
+  latency_ = 1s;
+  Demand demanded;
+  TaskGroup prefetch;
+  prefetch.Spawn([&]() -> Task<> {
+    // An overdue read leaves its flow only a part of the reserve.
+    const Urgency urgency{Priority::kPrefetch, 2, simulator_.clock().Now() - 2s};
+    std::ignore = co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(kMiB),
+                                        {.urgency = urgency, .demanded = &demanded});
+  });
+  simulator_.RunFor(100ms);
+  const int initial_window = host_.max_receive_window();
+  demanded.Advance(simulator_.clock().Now());
+  simulator_.RunFor(100ms);
+  // The other reads are smaller, so only this one can need a larger window than all earlier ones.
+  EXPECT_GT(host_.max_receive_window(), initial_window);
 }
 
 TEST_F(S3ConcurrencyTest, OtherJobsAndSmallReadsDoNotWaitForABacklog) {

@@ -8,7 +8,7 @@ import pytest
 import tidepool
 from tests.support.cluster import wait_until
 from tests.support.minio import ACCESS_KEY, SECRET_KEY
-from tests.support.trees import MIB, make_bytes, write_tree
+from tests.support.trees import KIB, MIB, make_bytes, write_tree
 
 CONTENT = make_bytes(12 * MIB)
 
@@ -62,19 +62,24 @@ def test_reads_that_wait_for_a_stopped_source_do_not_block_cached_reads_of_their
 
 
 @pytest.mark.parametrize(
-    "uncached_size",
+    ("uncached_size", "range_size"),
     [
-        MIB,
+        (MIB, MIB),
+        # A version prefetches 64 ranges at a time, and each expires after 3 s. The cached object
+        # therefore gets no slot, not even briefly, for 480 s.
         pytest.param(
-            80 * MIB,  # Exceeds the 64 chunks that a version prefetches concurrently.
+            80 * MIB,
+            8 * KIB,
             marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, reason="earlier prefetches hold every slot"
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="earlier prefetches hold every slot",
             ),
         ),
     ],
 )
 def test_prefetches_that_wait_for_a_stopped_source_do_not_block_cached_ones(
-    start_cluster, uncached_size
+    start_cluster, uncached_size, range_size
 ):
     cluster = start_cluster()
     cluster.publish("tokens", {"cached": CONTENT, "uncached": make_bytes(uncached_size)[::-1]})
@@ -89,7 +94,10 @@ def test_prefetches_that_wait_for_a_stopped_source_do_not_block_cached_ones(
         assert version.count_cached_bytes("uncached") == 0  # Also loads the checksum tables.
         initial_count = count_sent_bytes()
         cluster.processes["source"].kill()
-        version.prefetch(["uncached", "cached"], needed_in=0)
+        ranges = [
+            ("uncached", offset, range_size) for offset in range(0, uncached_size, range_size)
+        ]
+        version.prefetch([*ranges, "cached"], needed_in=0)
         with contextlib.suppress(AssertionError):
             wait_until(lambda: count_sent_bytes() > initial_count, timeout_s=20)
         prefetched_size = count_sent_bytes() - initial_count
