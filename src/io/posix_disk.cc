@@ -153,6 +153,10 @@ Status CreateDirectoryTree(const std::filesystem::path& path) {
     return CreateSharedDirectory(path, *mode);
   std::filesystem::create_directory(path, error);
   if (!error) return {};
+  // The mount point of a failed file system also gives EEXIST, and only stat names the cause.
+  if (struct stat status{}; error == std::errc::file_exists && stat(path.c_str(), &status) != 0) {
+    return CheckSystemCall(-1, "stat", path);
+  }
   return MakeSystemError(error.value(), std::format("cannot create '{}'", path.string()));
 }
 

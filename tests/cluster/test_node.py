@@ -3,6 +3,7 @@
 import functools
 import os
 import stat
+import subprocess
 
 import pytest
 
@@ -11,6 +12,11 @@ from tests.support.load import call_continuously
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(40 * MIB + 123, seed=1)
+UNSHARE = ["unshare", "--mount", "--map-root-user"]
+# Without a server, stat of the mount point fails, as on an XFS that has shut down.
+MOUNT_FAILED_FILE_SYSTEM = (
+    'mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 flash "$0" 3<>/dev/fuse'
+)
 
 
 def check_read(cluster, host=0):
@@ -95,3 +101,23 @@ def test_files_are_private_and_a_second_node_cannot_use_them(cluster):
         assert path.stat().st_mode & stat.S_IRWXO == 0, path
     result = run_tidepool(*host.command[1:], exit_code=5)
     assert "locked by another process" in result.stderr
+
+
+def test_node_starts_without_flash_whose_file_system_has_failed(start_cluster):
+    host = start_cluster(host_count=1).processes["host-0"]
+    host.stop()
+    flash_directory = host.directory / "flash"
+    if subprocess.run([*UNSHARE, "sh", "-c", MOUNT_FAILED_FILE_SYSTEM, flash_directory]).returncode:
+        pytest.skip("requires mount namespaces and FUSE")
+    script = f'{MOUNT_FAILED_FILE_SYSTEM} && exec "$@"'
+    command = [*UNSHARE, "sh", "-c", script, flash_directory, *host.command]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            lines = []
+            for line in process.stderr:
+                lines.append(line)
+                if "node started" in line:
+                    break
+        finally:
+            process.kill()
+    assert "node started" in lines[-1]
