@@ -29,6 +29,9 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kDeadlineExceeded, 503, "ServiceUnavailable"},
     {ErrorCode::kCancelled, 503, "ServiceUnavailable"},  // The server is stopping.
     {ErrorCode::kStorageFull, 507, "InsufficientStorage"},
+    // The bucket quotas of MinIO and Ceph.
+    {ErrorCode::kStorageFull, 400, "XMinioAdminBucketQuotaExceeded"},
+    {ErrorCode::kStorageFull, 403, "QuotaExceeded"},
     // A missing bucket is a configuration error, and must not look like a missing object.
     {ErrorCode::kInvalidArgument, 404, "NoSuchBucket"},
     {ErrorCode::kInvalidArgument, 501, "NotImplemented"},

@@ -11,6 +11,7 @@ import shutil
 import socket
 import socketserver
 import subprocess
+import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -22,7 +23,7 @@ from botocore.retries.standard import ThrottledRetryableChecker
 from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, fetch_response
 from tests.support.minio import ACCESS_KEY, REGION, SECRET_KEY, run_minio
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy, serve_in_background
-from tests.support.trees import MIB, make_bytes
+from tests.support.trees import MIB, make_bytes, write_tree
 
 CONTENT = make_bytes(MIB)
 TLS_INTERNAL_ERROR_ALERT = bytes([21, 3, 3, 0, 2, 2, 80])
@@ -332,3 +333,24 @@ def test_an_unresponsive_address_does_not_block_reads(
         report = json.loads(subprocess.check_output(command, env=environment, timeout=60))
         assert report["damaged_count"] == 0
         assert select.select([listener], [], [], 0)[0], "the address was not tried"
+
+
+def test_publish_to_a_bucket_at_its_quota_gives_a_retryable_error(start_cluster, minio, tmp_path):
+    """MinIO enforces a quota only after a scan of the bucket, so the proxy sends its response."""
+    is_full = threading.Event()
+
+    def refuse_upload(request):
+        is_refused = is_full.is_set() and request.command == "PUT" and "/model/" in request.path
+        is_blob = "/pool/datasets/" in request.path
+        return (400, "XMinioAdminBucketQuotaExceeded") if is_refused and is_blob else None
+
+    with run_s3_proxy(minio, refuse_upload) as environment:
+        source = f"s3://{create_public_bucket(minio)}/pool"
+        settings = ["--source", source, "--set=all.source.retry_timeout=1s"]
+        cluster = start_cluster(*settings, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": b"1"})
+        input_directory = write_tree(tmp_path, {"weights": b"2"})
+        is_full.set()
+        result = cluster.run("publish", "model", input_directory, exit_code=None)
+    assert "QuotaExceeded" in result.stderr
+    assert result.returncode == 75
