@@ -13,6 +13,7 @@ struct PinArguments {
   std::string host;
   bool only_stale = false;
   bool only_awaited = false;
+  bool is_forced = false;
 };
 
 Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
@@ -72,7 +73,9 @@ Status ReleasePins(const CommandContext& context, const PinArguments& arguments)
     });
   }
   if (!arguments.host.empty()) {
-    return context.client.ReleaseHost(arguments.host).transform([&] {
+    const Status status = arguments.is_forced ? context.client.ForceReleaseHost(arguments.host)
+                                              : context.client.ReleaseHost(arguments.host);
+    return status.transform([&] {
       PrintResult(context.is_json, {{"host", arguments.host}},
                   "Released the pins of " + arguments.host);
     });
@@ -122,17 +125,21 @@ void AddPinCommands(CLI::App& app) {
       release.add_option("DATASET", arguments->path, "The pinned DATASET[@VERSION]");
   release.add_option("NAME,--name", arguments->name, "The name that 'pin list' shows")
       ->needs(dataset);
-  CLI::Option* host =
+  CLI::Option* host = release
+                          .add_option("--host", arguments->host,
+                                      "Declare this host lost and release its stale pins")
+                          ->type_name("NAME")
+                          ->excludes(dataset);
+  CLI::Option* awaited =
       release
-          .add_option(
-              "--host", arguments->host,
-              "Declare this host lost and release its stale pins (direct:HOSTNAME: all its pins)")
-          ->type_name("NAME")
-          ->excludes(dataset);
+          .add_flag("--awaited", arguments->only_awaited,
+                    "Only end the wait for the host's report, and keep its listed pins")
+          ->needs(host);
   release
-      .add_flag("--awaited", arguments->only_awaited,
-                "Only end the wait for the host's report, and keep its listed pins")
-      ->needs(host);
+      .add_flag("--force", arguments->is_forced,
+                "For direct:HOSTNAME, also release the pins of processes that may be running")
+      ->needs(host)
+      ->excludes(awaited);
   pin.group(kVersionGroup);  // Set last, because subcommands inherit it.
 }
 

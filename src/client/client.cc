@@ -112,11 +112,18 @@ Result<PinInfo> Client::ReleasePin(std::string_view dataset, uint64_t version,
 }
 
 Status Client::ReleaseHost(std::string_view host) const {
-  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/false);
+  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/false,
+                  /*is_forced=*/false);
+}
+
+Status Client::ForceReleaseHost(std::string_view host) const {
+  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/false,
+                  /*is_forced=*/true);
 }
 
 Status Client::ReleaseAwaitedHost(std::string_view host) const {
-  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/true);
+  return CallMeta(*impl_, &MetaClient::ReleaseHost, host, /*only_if_awaited=*/true,
+                  /*is_forced=*/false);
 }
 
 Status Client::DeleteVersion(std::string_view dataset, uint64_t version) const {

@@ -612,7 +612,7 @@ Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
   co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
 }
 
-Task<Status> MetaClient::ReleaseHost(std::string host, bool only_if_awaited) {
+Task<Status> MetaClient::ReleaseHost(std::string host, bool only_if_awaited, bool is_forced) {
   // Decided here, so that the retry of a request for an awaited host cannot release its pins.
   const Result<ClusterStatus> status = co_await GetClusterStatus();
   if (!status) co_return std::unexpected(status.error());
@@ -627,7 +627,34 @@ Task<Status> MetaClient::ReleaseHost(std::string host, bool only_if_awaited) {
   if (!std::ranges::all_of(request->groups, &wire::PinGroupT::is_direct)) {
     if (Status confirmed = co_await ConfirmStaleGroups(*request); !confirmed) co_return confirmed;
   }
-  co_return DiscardValue(co_await service_->Call(kReleaseHost, *request));
+  Status confirmed;
+  if (!is_forced) confirmed = co_await ConfirmEndedGroups(*request);
+  // The service would prepare a request without groups again.
+  if (!confirmed && request->groups.empty()) co_return confirmed;
+  const Status released = DiscardValue(co_await service_->Call(kReleaseHost, *request));
+  co_return released ? confirmed : released;
+}
+
+Task<Status> MetaClient::ConfirmEndedGroups(wire::HostRequestT& request) {
+  if (std::ranges::none_of(request.groups, &wire::PinGroupT::is_direct)) co_return {};
+  std::optional<PinMarkers> markers;
+  if (options_.processes != nullptr) {
+    if (!co_await markers.emplace(runtime_, *options_.processes).Refresh()) markers.reset();
+  }
+  const auto has_ended = [&](const wire::HolderT& holder) {
+    return markers && holder.boot_id == options_.process.boot_id && markers->HasClientEnded(holder);
+  };
+  const size_t kept_count = std::erase_if(request.groups, [&](const wire::PinGroupT& group) {
+    // The previous release lists no holders.
+    return group.is_direct &&
+           (group.holders.empty() || !std::ranges::all_of(group.holders, has_ended));
+  });
+  if (kept_count == 0) co_return {};
+  co_return MakeError(ErrorCode::kConflict,
+                      "host {:?} is not awaited, and keeps the pins of processes that may be "
+                      "running: if every process that `tidepool pin list` shows for it is gone, "
+                      "run `tidepool pin release --force --host {}`",
+                      request.host, request.host);
 }
 
 MetaChannel MetaClient::MakeServerChannel(const Address& address) {

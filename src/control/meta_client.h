@@ -128,7 +128,8 @@ class MetaClient {
   // If `host` is in ClusterStatus::awaited_hosts, removes it from there and keeps the pins that
   // its live processes have registered again. Otherwise releases the process pins of `host`,
   // except those that its running node observes, or fails with kNotFound if `only_if_awaited`.
-  Task<Status> ReleaseHost(std::string host, bool only_if_awaited = false);
+  // Without `is_forced`, a direct pin whose holder may be running stays, and causes kConflict.
+  Task<Status> ReleaseHost(std::string host, bool only_if_awaited = false, bool is_forced = false);
   // Every metadata node receives every heartbeat, so one reply is complete.
   Task<Result<ClusterStatus>> GetClusterStatus();
 
@@ -160,6 +161,9 @@ class MetaClient {
   MetaChannel MakeServerChannel(const Address& address);
   // Removes the groups from `request` that any metadata node does not find stale. All must answer.
   Task<Status> ConfirmStaleGroups(wire::HostRequestT& request);
+  // Removes the direct groups from `request` unless this machine proves that their holders have
+  // ended. Fails if it removes any.
+  Task<Status> ConfirmEndedGroups(wire::HostRequestT& request);
 
   Runtime& runtime_;
   RpcClient& rpc_;

@@ -155,6 +155,7 @@ Task<Result<wire::HostRequestT>> HostPinService::PrepareHostRelease(wire::HostRe
                                     .id = group.id,
                                     .version = group.version,
                                     .is_direct = group.is_direct});
+          if (group.is_direct) request.groups.back().holders = group.holders;
         } else {
           has_live_pins = true;
         }

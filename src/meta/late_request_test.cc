@@ -67,7 +67,10 @@ TEST(LateDuplicateTest, HostReleaseSparesALaterPin) {
       EXPECT_THAT(status, IsOk());
       cluster.Require(cluster.second.Open({kDataset}));
     };
-    if (!DelayDuplicateAtStep(cluster, step_count, client.ReleaseHost("direct:client"), open_again))
+    if (!DelayDuplicateAtStep(
+            cluster, step_count,
+            client.ReleaseHost("direct:client", /*only_if_awaited=*/false, /*is_forced=*/true),
+            open_again))
       break;
     EXPECT_EQ(cluster.ListPins().size(), 1) << step_count;
   }

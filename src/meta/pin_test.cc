@@ -193,9 +193,19 @@ TEST_F(PinTest, AnyNumberOfClosesApplyWhenTheNodeReturns) {
 TEST_F(PinTest, PinThatAnOperatorHasReleasedIsNotRegisteredAgain) {
   Require(client.ReleasePin(kDataset, Require(reader.Open({kDataset})).pin));
   Require(first.Open({kDataset}));
-  Require(client.ReleaseHost("direct:client"));
+  Require(client.ReleaseHost("direct:client", /*only_if_awaited=*/false, /*is_forced=*/true));
   etcd.Restart(etcd.data);
   simulator.RunFor(20s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(PinTest, ReleaseOfAnotherMachinesDirectPinsMustBeForced) {
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset}));
+  simulator.network().Block("laptop", "*");
+  simulator.RunFor(1min);
+  EXPECT_THAT(Run(reader.ReleaseHost("direct:laptop")), FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(ListPins(), SizeIs(1));
+  Require(reader.ReleaseHost("direct:laptop", /*only_if_awaited=*/false, /*is_forced=*/true));
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
@@ -207,7 +217,7 @@ TEST_F(PinTest, KeysOfReleasedPinsAreErasedAfterTheirVersionIsCollected) {
   };
   Require(client.ReleasePin(kDataset, Require(reader.Open({kDataset})).pin));
   Require(first.Open({kDataset}));
-  Require(client.ReleaseHost("direct:client"));
+  Require(client.ReleaseHost("direct:client", /*only_if_awaited=*/false, /*is_forced=*/true));
   simulator.RunFor(2 * kTombstoneLifetime);
   EXPECT_EQ(count_keys(), 2);
   Delete(1);
@@ -382,7 +392,9 @@ TEST_F(PinTest, HostReleaseRequiresAnAnswerOfEveryMetadataNode) {
   EXPECT_THAT(Require(first.ListPins({})), SizeIs(1));
 
   Require(client.Open({kDataset}));  // Heartbeats say nothing about direct pins.
-  EXPECT_THAT(Run(client.ReleaseHost("direct:client")), IsOk());
+  EXPECT_THAT(
+      Run(client.ReleaseHost("direct:client", /*only_if_awaited=*/false, /*is_forced=*/true)),
+      IsOk());
 }
 
 TEST_F(PinTest, NamedPinIsListedOnlyOnceTheSourceHasItsRecord) {

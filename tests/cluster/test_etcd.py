@@ -6,6 +6,7 @@ import itertools
 import json
 import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -213,16 +214,42 @@ def test_release_of_an_awaited_host_spares_a_reader_that_has_reported(start_clus
         assert client.list_pins("tokens") != []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals declaring the host lost")
 def test_plain_host_release_spares_a_reader_that_has_reported(start_cluster):
     cluster = start_cluster(host_count=0)
     cluster.publish("tokens", {"key": b"value"})
     client = tidepool.Client(cluster.client_config)
     with client.open("tokens"):
         (pin,) = client.list_pins("tokens")
-        command = [shutil.which("tidepool"), "pin", "release", "--host", pin.holder.split()[0]]
-        subprocess.run(command, env=cluster.environment, check=False)
-        assert client.list_pins("tokens") != []
+        host = pin.holder.split()[0]
+        result = cluster.run("pin", "release", "--host", host, exit_code=5)
+        assert f"pin release --force --host {host}" in result.stderr
+        assert [kept.name for kept in client.list_pins("tokens")] == [pin.name]
+
+        cluster.run("pin", "release", "--force", "--host", host)
+        assert client.list_pins("tokens") == []
+
+
+def test_plain_host_release_frees_the_pins_of_exited_local_readers(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.stop("--only", "regional")
+    cluster.publish("tokens", {"key": b"value"})
+    client = tidepool.Client(cluster.client_config)
+    program = (
+        "import os, sys, tidepool; v = tidepool.connect(sys.argv[1]).open('tokens'); os._exit(0)"
+    )
+    command = [sys.executable, "-c", program, cluster.client_config]
+    with client.open("tokens"):
+        (pin,) = client.list_pins("tokens")
+        host = pin.holder.split()[0]
+        subprocess.run(command, check=True)
+        assert len(client.list_pins("tokens")) == 2
+        cluster.run("pin", "release", "--host", host, exit_code=5)
+        assert [kept.name for kept in client.list_pins("tokens")] == [pin.name]
+    cluster.wait_for_pin_count("tokens", 0)
+
+    subprocess.run(command, check=True)
+    cluster.run("pin", "release", "--host", host)
+    assert client.list_pins("tokens") == []
 
 
 def test_finished_read_without_a_node_does_not_block_collection_after_a_restart(start_cluster):
