@@ -259,8 +259,10 @@ Task<Status> RecordWriter::WriteDraft(std::string dataset, DraftRecord draft, bo
   // the stage kAborted, and DirectoryStore keeps a reserve from the other stage.
   draft.state = uses_reserve ? DraftState::kAborted : DraftState::kCollected;
   const std::string path = GetRecordPath(std::move(dataset), draft).Format(catalog_.epoch());
-  const Status status = co_await source_.Put(
-      path, {}, {.urgency = {.priority = Priority::kDemand}, .needs_identity = true});
+  const Status status = co_await source_.Put(path, {},
+                                             {.urgency = {.priority = Priority::kDemand},
+                                              .needs_identity = true,
+                                              .waits_for_space = false});
   if (GetErrorCode(status) != ErrorCode::kStorageFull) co_return status;
   const Result<SourceObject> existing = co_await source_.Stat({.key = path});
   co_return existing ? Status() : status;

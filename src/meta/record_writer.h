@@ -31,7 +31,8 @@ class RecordWriter {
 
   // Each writes a record in its present state.
   Task<Status> WriteVersion(std::string dataset, VersionRecord version);
-  // With `uses_reserve`, the record may take the last space of a full source.
+  // With `uses_reserve`, the record may take the last space of a full source. It does not wait for
+  // space, because the record may exist, and collection may have to free that space.
   Task<Status> WriteDraft(std::string dataset, DraftRecord draft, bool uses_reserve = false);
 
  private:

@@ -85,6 +85,7 @@ class RetryingSourceStore final : public SourceStore {
     if (!target) co_return std::unexpected(target.error());
     int attempt_count = 0;
     bool may_have_restarted = false;
+    Status refusal;
     Status status = co_await target->endpoint->writes.RunWithRetries(
         MakeBoundedPolicy(options.urgency), [&]() -> Task<Status> {
           ++attempt_count;
@@ -95,8 +96,12 @@ class RetryingSourceStore final : public SourceStore {
           const Status written = co_await target->backend().Put(target->key, parts, options);
           may_have_restarted =
               GetErrorCode(written) != ErrorCode::kOverloaded && router_->config().url.empty();
-          co_return written;
+          if (options.waits_for_space || GetErrorCode(written) != ErrorCode::kStorageFull)
+            co_return written;
+          refusal = written;
+          co_return {};
         });
+    if (status) status = refusal;
     // An attempt whose response was lost may have created the object. `tidepool source` also
     // reports an existing object when the caller's role may not overwrite it.
     const bool may_be_repeated = attempt_count > 1 || !options.if_absent;

@@ -63,6 +63,8 @@ struct SourcePutOptions {
   Urgency urgency = {.priority = Priority::kPublish};
   // Each attempt first checks that the endpoint has the identity from SetIdentity.
   bool needs_identity = false;
+  // If false, kStorageFull is returned without a retry.
+  bool waits_for_space = true;
   // Set by AddWriteProbes. A store that rejects a wrong checksum gives kChecksumMismatch.
   UploadChecksum checksum = UploadChecksum::kCrc64;
   bool declares_wrong_checksum = false;

@@ -112,7 +112,6 @@ def test_refused_draft_removes_the_files_of_stalled_uploads(start_cluster, share
         wait_until(lambda: try_begin_draft(client))
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="gc retries a record")
 def test_fenced_attempts_do_not_block_gc_of_a_full_directory(start_cluster, shared_source):
     settings = ["--set=all.source.retry_timeout=10m", "--set=meta.gc_interval=0s"]
     cluster = start_cluster("--source", shared_source, *settings, host_count=0)
