@@ -120,13 +120,21 @@ Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
                 [&](const auto& entry) { return !open_attempts.contains(entry.first); });
   wire::CollectReplyT report;
   Status result;
+  std::vector<std::string> collected_datasets;
   for (const std::string& dataset : datasets) {
+    const uint64_t version_count = report.version_count;
     const Status status =
         co_await CollectDataset(dataset, mode, datasets_to_sweep->contains(dataset), report);
     if (result && !status)
       result = AddContext(status.error(), std::format("cannot collect dataset '{}'", dataset));
+    if (report.version_count != version_count) collected_datasets.push_back(dataset);
   }
   if (mode != CollectionMode::kDryRun) freed_bytes_ += report.freed_bytes;
+  // After a failure, the erasure of the tombstones does this. Its stamp could overlap a backup.
+  for (const std::string& dataset : collected_datasets) {
+    if (!result || mode == CollectionMode::kDryRun) break;
+    if (!co_await SaveAndStampUsedTokens(context_, dataset)) break;
+  }
   co_return result.transform([&] { return report; });
 }
 

@@ -38,6 +38,21 @@ std::string GetUsedTokenPath(std::string_view dataset, const std::string& name,
                      EncodeHex(ComputeSha256(AsBytes(name + '\n' + token))));
 }
 
+// Returns the versions whose tokens the source may lack, by the paths of those tokens.
+std::map<std::string, const VersionRecord*> FindUnstampedTokens(const DatasetState& state) {
+  std::map<std::string, const VersionRecord*> versions;
+  const auto add_token = [&](const VersionRecord& version, const std::string& token) {
+    versions[GetUsedTokenPath(state.name, version.draft, token)] = &version;
+  };
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
+    if (version.IsTombstone() && !version.token.empty() && !version.is_token_stamped)
+      add_token(version, version.token);
+    if (IsTokenOnlyInDraft(state, version) && version.state != VersionState::kCommitting)
+      add_token(version, state.FindRecord<DraftRecord>(version.attempt)->token);
+  }
+  return versions;
+}
+
 std::unexpected<Error> MakeUsedTokenError(const wire::DraftRequestT& request, uint64_t version) {
   return MakeError(ErrorCode::kConflict,
                    "draft '{}' with the attempt token {:?} was already committed as {}@{}: use "
@@ -221,18 +236,37 @@ bool IsTokenOnlyInDraft(const DatasetState& state, const VersionRecord& version)
 
 Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state,
                             SourcePutOptions options) {
-  std::vector<Task<Status>> writes;
-  const auto save_token = [&](const VersionRecord& version, const std::string& token) {
-    writes.push_back(WriteSourceRecord(source, GetUsedTokenPath(state.name, version.draft, token),
-                                       version, options));
-  };
-  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
-    if (version.IsTombstone() && !version.token.empty()) save_token(version, version.token);
-    if (IsTokenOnlyInDraft(state, version) && version.state != VersionState::kCommitting)
-      save_token(version, state.FindRecord<DraftRecord>(version.attempt)->token);
+  const std::vector tokens(std::from_range, FindUnstampedTokens(state));
+  co_return co_await ForEachConcurrently(
+      tokens.size(), kSourceRecordConcurrency, [&](size_t index) {
+        return WriteSourceRecord(source, tokens[index].first, *tokens[index].second, options);
+      });
+}
+
+Task<Status> SaveAndStampUsedTokens(ServiceContext& context, std::string dataset) {
+  const Result<DatasetStatePtr> state = co_await context.datasets.ReadState(dataset);
+  if (!state) co_return std::unexpected(state.error());
+  const std::vector tokens(std::from_range, FindUnstampedTokens(**state));
+  if (tokens.empty()) co_return {};
+  Status status = co_await SaveUsedTokens(context.source, **state,
+                                          {.needs_identity = true, .waits_for_space = false});
+  if (status) status = co_await context.stamps.AdvanceStamp();
+  if (!status) co_return status;
+  // The tokens may have been written to another disk than the stamp.
+  status = co_await ForEachConcurrently(
+      tokens.size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {
+        co_return DiscardValue(co_await context.source.Stat({.key = tokens[index].first}));
+      });
+  if (!status) co_return status;
+  std::vector<std::string> ids;
+  for (const VersionRecord* version : tokens | std::views::values) {
+    if (!version->token.empty()) ids.push_back(version->GetId());
   }
-  co_return co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
-                                         [&](size_t index) { return std::move(writes[index]); });
+  co_return co_await context.datasets.UpdateEachRecord<VersionRecord>(
+      dataset, std::move(ids), [](DatasetTransaction& transaction, VersionRecord version) {
+        version.is_token_stamped = version.IsTombstone();
+        transaction.PutRecord(version);
+      });
 }
 
 Task<Result<std::optional<AttemptRecord>>> DraftService::FindErasedAttemptOfToken(

@@ -31,6 +31,8 @@ bool IsTokenOnlyInDraft(const DatasetState& state, const VersionRecord& version)
 // Records the tokens of committed attempts in the source, before the catalog forgets them.
 Task<Status> SaveUsedTokens(SourceStore& source, const DatasetState& state,
                             SourcePutOptions options = {});
+// Also advances the stamp, so that a disk without one of those tokens fails every later check.
+Task<Status> SaveAndStampUsedTokens(ServiceContext& context, std::string dataset);
 
 // Drafts, from their first writer to their commit. See MetaClient for the operations.
 class DraftService {

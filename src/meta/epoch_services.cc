@@ -121,11 +121,19 @@ Task<Status> EpochServices::CheckCatalogIsNotACopy() {
 }
 
 Task<Status> EpochServices::CheckSource() {
-  const uint64_t mismatch_count = context.stamps.mismatch_count();
-  Status status = co_await context.stamps.CheckSource();
-  if (!status || mismatch_count == compared_mismatch_count_) co_return status;
-  status = co_await context.verifier.CompareAllDatasets();
-  if (status) compared_mismatch_count_ = mismatch_count;
+  SourceComparison next{context.catalog.latest_generation(), context.stamps.mismatch_count()};
+  if (Status status = co_await context.stamps.CheckSource(); !status) co_return status;
+  const bool is_same_period = next.generation == last_comparison_.generation &&
+                              next.mismatch_count == last_comparison_.mismatch_count &&
+                              !last_comparison_.stamp_keys.empty();
+  if (is_same_period && last_comparison_.is_final) co_return {};
+  Result<std::vector<std::string>> stamp_keys = co_await context.stamps.ListNewestStamps();
+  if (!stamp_keys) co_return DiscardValue(stamp_keys);
+  if (is_same_period && *stamp_keys == last_comparison_.stamp_keys) co_return {};
+  next.is_final = is_same_period && stamp_keys->front() != last_comparison_.stamp_keys.front();
+  next.stamp_keys = *std::move(stamp_keys);
+  const Status status = co_await context.verifier.CompareAllDatasets();
+  if (status) last_comparison_ = std::move(next);
   co_return status;
 }
 
@@ -246,14 +254,13 @@ Task<Status> EpochServices::RollForwardAll() {
 Task<Status> EpochServices::EraseOldTombstones() {
   Status status;
   for (const DatasetStatePtr& state : std::exchange(previous_states_, {})) {
-    // A full source must not stop the other erasures. The next pass repeats the save.
-    Status saved = co_await SaveUsedTokens(context.source, *state, {.needs_identity = true});
     const auto versions = state->GetRecords<VersionRecord>();
     const bool has_draft_token =
         std::ranges::any_of(versions, std::bind_front(IsTokenOnlyInDraft, std::cref(*state)));
-    // The tokens may have been written to another disk.
-    if (saved && (has_draft_token || std::ranges::any_of(versions, &VersionRecord::IsTombstone)))
-      saved = co_await context.stamps.CheckControlEndpoint();
+    // A full source must not stop the other erasures. The next pass repeats the save.
+    Status saved;
+    if (has_draft_token || std::ranges::any_of(versions, &VersionRecord::IsTombstone))
+      saved = co_await SaveAndStampUsedTokens(context, state->name);
     if (status && saved) status = co_await EraseTombstones<VersionRecord>(context.datasets, *state);
     if (status && (saved || !has_draft_token))
       status = co_await EraseTombstones<DraftRecord>(context.datasets, *state);

@@ -49,10 +49,19 @@ class EpochServices {
   Collector collector{context, rounds};
 
  private:
+  // The conditions under which CheckSource has compared the catalog with the source.
+  struct SourceComparison {
+    Generation generation = 0;
+    uint64_t mismatch_count = 0;
+    std::vector<std::string> stamp_keys;  // See SourceStamps::ListNewestStamps.
+    // The catalog has named a new stamp since, which no disk from before its rollback has.
+    bool is_final = false;
+  };
+
   // Marks the catalog as outdated if it is a copy of one that serves the source.
   Task<Status> CheckCatalogIsNotACopy();
-  // After a wrong disk, also compares the catalog with the source again, because that disk may have
-  // lacked the records that show a rollback of the catalog.
+  // Also compares the catalog with the source again whenever another disk may be attached, because
+  // an old disk lacks the records that show a rollback of the catalog.
   Task<Status> CheckSource();
   // Once in each epoch, stores what a recovery or an earlier release has not: the record index, the
   // checksums of records and the tokens of committed attempts.
@@ -70,7 +79,7 @@ class EpochServices {
   std::vector<DatasetStatePtr> previous_states_;
   TimePoint start_time_;
   size_t failed_poll_count_ = 0;  // Consecutive ones.
-  uint64_t compared_mismatch_count_ = 0;
+  SourceComparison last_comparison_;
   bool is_backfilled_ = false;
   TaskGroup tasks_;
 };

@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, at
                                                 writers_digest, manifest_root_base64, object_count,
                                                 total_bytes, is_checkpoint, published_at_ms,
                                                 delete_request_id, late_pin_count, round_id,
-                                                is_partial, creator, stamp, token)
+                                                is_partial, creator, stamp, token, is_token_stamped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, name, token,
                                                 base_version, is_checkpoint, created_at_ms,
                                                 abort_reason, owner, expected_version,

@@ -58,6 +58,8 @@ struct VersionRecord {
   // visible, and is empty or of an earlier epoch after a recovery.
   std::string stamp;
   std::string token;  // Of its attempt. Empty if no later call can have that token.
+  // Set in a tombstone once the source has the record of `token`, and a stamp that follows it.
+  bool is_token_stamped = false;
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {

@@ -2,8 +2,6 @@
 
 #include "source/source_identity.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
 #include "meta/meta_testing.h"
@@ -41,6 +39,12 @@ class SourceIdentityTest : public ClusterTest {
     return Run(second.Commit(kDataset, draft.attempt, {"main"}));
   }
 
+  void PublishAndDelete(const DraftRequest& request) {
+    const DraftInfo draft = Require(second.BeginDraft(request));
+    Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
+    Delete(Commit(draft).value().number);
+  }
+
   SourceIdentity OpenIdentity(MetaClient& reader, uint64_t version) {
     return ApplySourceLocation({}, Require(reader.Open({kDataset, version})).source)->identity;
   }
@@ -49,6 +53,20 @@ class SourceIdentityTest : public ClusterTest {
     StartMeta(0);
     StartMeta(1);
     simulator.RunFor(1s);
+  }
+
+  // Runs etcd and the source on their disks from before `change`, and then attaches the source's
+  // current disk again.
+  void RestartOnEquallyOldDisksAndReturn(const std::function<void()>& change) {
+    SimInode::Entries disk = CopyEntries(GetDisk());
+    const CatalogData snapshot = etcd.data;
+    change();
+    for (MetaNode& node : metas) node.service.reset();
+    etcd.Restart(snapshot);
+    std::swap(GetDisk(), disk);
+    RestartMetas();
+    simulator.RunFor(1min);
+    std::swap(GetDisk(), disk);
   }
 
   std::vector<std::string> ListHostsAwaitedAfterRecovery() {
@@ -510,35 +528,61 @@ TEST_F(SourceIdentityTest, RollbackThatAnOldDiskHidesIsFoundOnTheCurrentDisk) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
 }
 
-// Expected to fail: see "Known issues" in README.md.
 TEST_F(SourceIdentityTest, RollbackThatAnEquallyOldDiskHidesIsFoundOnTheCurrentDisk) {
   Publish("a");
-  SimInode::Entries disk = CopyEntries(GetDisk());
-  const CatalogData snapshot = etcd.data;
-  Publish("b");
-  for (MetaNode& node : metas) node.service.reset();
-  etcd.Restart(snapshot);
-  std::swap(GetDisk(), disk);
-  RestartMetas();
-  std::swap(GetDisk(), disk);
+  RestartOnEquallyOldDisksAndReturn([&] { Publish("b"); });
   simulator.RunFor(10s);
-  const auto versions = Run(second.ListVersions(kDataset));
-  const bool is_stale = versions && versions->size() == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+  EXPECT_THAT(Run(second.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+  Require(second.Recover());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
 }
 
-// Expected to fail: saving a token advances no stamp.
+TEST_F(SourceIdentityTest, LaterStampsDoNotHideARollbackAfterTheCurrentDiskReturns) {
+  Publish("a");
+  Publish("b");
+  RestartOnEquallyOldDisksAndReturn([&] { Delete(2); });
+  std::ignore = Run(second.CreatePin(kDataset, 1, "kept"));
+  simulator.RunFor(10s);
+  EXPECT_THAT(Run(second.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+  Require(second.Recover());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1));
+}
+
 TEST_F(SourceIdentityTest, UsedTokenSurvivesADiskFromJustAfterItsCollection) {
   const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
-  const DraftInfo draft = Require(second.BeginDraft(request));
-  Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "step")));
-  Delete(Commit(draft).value().number);
+  PublishAndDelete(request);
   Collect();
   const SimInode::Entries old_disk = CopyEntries(GetDisk());
   simulator.RunFor(3 * kTombstoneLifetime);
   GetDisk() = old_disk;
-  const bool is_begun = Run(second.BeginDraft(request)).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_begun), "is_begun");
+  // kUnavailable would show a stamp that an idle cluster has written.
+  EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(SourceIdentityTest, UsedTokenSurvivesADiskFromJustBeforeItsCollection) {
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  PublishAndDelete(request);
+  const SimInode::Entries old_disk = CopyEntries(GetDisk());
+  Collect();
+  simulator.RunFor(3 * kTombstoneLifetime);
+  GetDisk() = old_disk;
+  EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kUnavailable));
+  Require(second.Recover());
+  EXPECT_EQ(Require(second.BeginDraft(request)).committed_version, 1);
+}
+
+TEST_F(SourceIdentityTest, ErasureStampsATokenThatItsCollectionCouldNotSave) {
+  const DraftRequest request{.dataset = kDataset, .name = "step", .token = "run-1"};
+  PublishAndDelete(request);
+  // A file in the position of their directory fails the writes of tokens.
+  Require(source->Put("control/used-tokens", {}, {}));
+  EXPECT_EQ(Collect().version_count, 1);
+  Require(source->Delete("control/used-tokens"));
+  SimInode::Entries disk = CopyEntries(GetDisk());
+  simulator.RunFor(3 * kTombstoneLifetime);
+  EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kConflict));
+  std::swap(GetDisk(), disk);
+  EXPECT_THAT(Run(second.BeginDraft(request)), FailsWith(ErrorCode::kUnavailable));
 }
 
 TEST_F(SourceIdentityTest, BackupFromBeforeADeletionAndARecoveryIsComplete) {

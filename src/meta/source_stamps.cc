@@ -164,6 +164,18 @@ Task<Status> SourceStamps::PollEndpointRoster(size_t endpoint_index, const EtcdC
   co_return status;
 }
 
+Task<Result<std::vector<std::string>>> SourceStamps::ListNewestStamps() {
+  const Result<State> state = co_await ReadState();
+  if (!state) co_return std::unexpected(state.error());
+  std::vector keys{GetEndpointKey(kControlEndpointIndex, state->identity.stamp)};
+  SourceListing listing{.prefix = GetEndpointKey(kControlEndpointIndex, catalog_.epoch().id + "/"),
+                        .start_after = keys.front()};
+  const Result<std::vector<SourceObject>> page = co_await source_.List(listing);
+  if (!page) co_return std::unexpected(page.error());
+  for (const SourceObject& object : *page) keys.push_back(object.key);
+  co_return keys;
+}
+
 SourceIdentity SourceStamps::GetIdentityCovering(const std::string& stamp) const {
   SourceIdentity identity = identity_;
   if (ParseStamp(stamp).epoch_id == catalog_.epoch().id && !IsEarlierStamp(stamp, identity.stamp))

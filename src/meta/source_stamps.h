@@ -35,6 +35,10 @@ class SourceStamps {
   // previous stamp. A disk that lacks an object written before the call then fails every check.
   Task<Status> AdvanceStamp() { return batcher_.Submit({}, {}); }
 
+  // Returns the catalog's stamp, followed by the first later stamps on the control endpoint. Of two
+  // disks that pass the checks, one has further stamps if it has further changes.
+  Task<Result<std::vector<std::string>>> ListNewestStamps();
+
   // The identity with the newest stamp that this node has read or written.
   [[nodiscard]] const SourceIdentity& identity() const { return identity_; }
   // Like identity(), but with `stamp` if that is a later one of this epoch.
