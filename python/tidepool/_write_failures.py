@@ -86,10 +86,12 @@ class _WriteFailure:
 
 def _list_write_failures() -> list[_WriteFailure]:
     """Return the open files that a `close` by the caller would discard, with the reasons."""
-    detectors = [detector for item in _detectors.valuerefs() if (detector := item())]
-    if not detectors:
+    if not _detectors:
         return []
     exceptions = _list_exceptions()
+    if not (exceptions or _write_failures.get_items()):
+        return []  # Each submission calls this, so it must not visit every open file.
+    detectors = [detector for item in _detectors.valuerefs() if (detector := item())]
     errors = {
         item.file_id: item.select_exception(exceptions, is_submitter=True) for item in detectors
     }

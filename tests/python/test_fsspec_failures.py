@@ -742,3 +742,15 @@ def test_handler_commits_through_tasks_although_its_exception_is_received_again(
             pool.submit(future.result).exception()
             pool.submit(file.close).result()
     assert file_system.cat(path) == b"report"
+
+
+def test_submission_without_an_exception_visits_no_open_file(client, dataset, monkeypatch):
+    with client.publish(dataset) as draft, draft.open("a"), ThreadPoolExecutor(1) as pool:
+        visited_files = []
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                "tidepool._write_failures.FailureDetector.select_exception",
+                lambda detector, *_, **__: visited_files.append(detector),
+            )
+            pool.submit(int).result()
+    assert not visited_files
