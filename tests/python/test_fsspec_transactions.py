@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import io
 import multiprocessing
 import pickle
 import queue
@@ -21,8 +22,9 @@ import pyarrow as pa
 import pyarrow.dataset
 import pytest
 import zarr
+from fsspec.compression import compr
 
-from tidepool import InvalidArgumentError
+from tidepool import ConflictError, InvalidArgumentError
 
 TIMEOUT_SECONDS = 120
 
@@ -337,3 +339,56 @@ def test_direct_call_of_a_signal_handler_joins_the_transaction(file_system, url,
     with roll_back(file_system):
         save_file()
     assert read_files(url) == [b"old", b"old"]
+
+
+@pytest.mark.parametrize("is_chained", [False, True])
+def test_directory_layer_commits_or_rolls_back(client, dataset, file_system, url, is_chained):
+    if is_chained:
+        layer, _ = fsspec.url_to_fs(f"dir://::{url}")
+    else:
+        layer = fsspec.filesystem("dir", path=dataset, fs=file_system)
+    with roll_back(layer), ThreadPoolExecutor(1) as pool:
+        layer.pipe("a", b"new")
+        pool.submit(layer.pipe, "b", b"new").result()
+        assert layer.cat("b") == b"new"
+    assert read_files(url) == [b"old", b"old"]
+    layer.start_transaction()
+    try:
+        for key in "ab":
+            layer.pipe(key, b"new")
+    finally:
+        layer.end_transaction()
+    assert read_files(url) == [b"new", b"new"]
+    assert len(client.list_versions(dataset)) == 2
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_cache_layer_commits_or_rolls_back_a_removal(url, protocol):
+    layer, root = fsspec.url_to_fs(f"{protocol}::{url}")
+    with roll_back(layer):
+        layer.rm(f"{root}/a")
+    assert read_files(url) == [b"old", b"old"]
+    with layer.transaction:
+        layer.rm(f"{root}/a")
+    assert fsspec.filesystem("tidepool").find(root) == [f"{root}/b"]
+
+
+def test_layer_above_another_store_keeps_its_transaction(tmp_path):
+    layer, path = fsspec.url_to_fs(f"simplecache::file://{tmp_path}/a")
+    with layer.transaction:
+        layer.pipe(path, b"new")
+        assert not (tmp_path / "a").exists()
+    assert (tmp_path / "a").read_bytes() == b"new"
+
+
+def test_compressor_that_closes_its_file_does_not_bypass_a_conflict(file_system, url, monkeypatch):
+    # Like the stream of `zstandard`, this one closes the file below it.
+    monkeypatch.setitem(compr, "buffered", lambda file, mode: io.BufferedWriter(file))
+    with file_system.transaction:
+        file = file_system.open(f"{url}/a", "wb", compression="buffered")
+        file.write(b"refused")
+        file_system.pipe(f"{url}/a", b"new")
+        with pytest.raises(ConflictError):
+            file.close()
+        file_system.pipe(f"{url}/b", b"new", compression="buffered")
+    assert read_files(url) == [b"new", b"new"]

@@ -21,6 +21,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import torch
+from fsspec.compression import compr
 from fsspec.generic import rsync
 from fsspec.implementations.cache_mapper import HashCacheMapper
 
@@ -633,6 +634,44 @@ def test_cache_above_a_compressed_tar_detects_changes(
             assert fsspec.filesystem("simplecache", **options).cat("member") == content
 
 
+def test_cache_identifies_an_archive_below_any_decompressor(
+    dataset, publish_objects, tmp_path, monkeypatch
+):
+    monkeypatch.setitem(compr, "in-memory", lambda file: io.BytesIO(gzip.decompress(file.read())))
+    for content in (b"old", b"new"):
+        (tmp_path / "member").write_bytes(content)
+        with tarfile.open(tmp_path / "archive", "w:gz") as tar:
+            tar.add(tmp_path / "member", "member")
+        with publish_objects({"a": (tmp_path / "archive").read_bytes()}).open("a") as file:
+            archive = fsspec.filesystem("tar", fo=file, compression="in-memory")
+            for layer in ("simplecache", "filecache"):
+                options = {"fs": archive, "cache_storage": str(tmp_path / layer)}
+                assert fsspec.filesystem(layer, **options).cat("member") == content
+
+
+@pytest.mark.parametrize("layer", ["simplecache", "filecache"])
+def test_cache_above_a_buffered_archive_detects_changes(dataset, publish_objects, tmp_path, layer):
+    for content in (b"old", b"new"):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+            writer.writestr("member", content)
+        publish_objects({"a.zip": buffer.getvalue()})
+        with fsspec.open(f"tidepool://{dataset}/a.zip") as file:
+            source = io.BufferedReader(file, 1 << 20)
+            archive = fsspec.filesystem("zip", fo=source, skip_instance_cache=True)
+            options = {"cache_storage": str(tmp_path), "skip_instance_cache": True}
+            assert fsspec.filesystem(layer, fs=archive, **options).cat_file("member") == content
+
+
+@pytest.mark.parametrize("suffix", ["gz", "bz2", "xz"])
+def test_tar_url_infers_compression_from_the_key(dataset, publish_objects, tmp_path, suffix):
+    (tmp_path / "member").write_bytes(b"content")
+    with tarfile.open(tmp_path / "archive", f"w:{suffix}") as tar:
+        tar.add(tmp_path / "member", "member")
+    publish_objects({f"a.tar.{suffix}": (tmp_path / "archive").read_bytes()})
+    with fsspec.open(f"tar://member::tidepool://{dataset}/a.tar.{suffix}") as file:
+        assert file.read() == b"content"
+
+
 def test_named_simple_cache_above_an_archive_instance_is_refused(
     dataset, publish_objects, tmp_path
 ):
@@ -664,15 +703,94 @@ def test_file_cache_detects_a_changed_local_copy_of_an_archive(dataset, publish_
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry does not name its archive")
-def test_named_file_cache_keeps_the_member_of_another_archive(dataset, publish_objects, tmp_path):
+@pytest.mark.parametrize("is_file_object", [False, True])
+def test_named_file_cache_keeps_the_member_of_another_archive(
+    dataset, publish_objects, tmp_path, is_file_object
+):
+    def read_member(key):
+        url = f"tidepool://{dataset}/{key}"
+        archive = fsspec.filesystem("zip", fo=fsspec.open(url).open() if is_file_object else url)
+        options = {"fs": archive, "cache_storage": str(tmp_path), "same_names": True}
+        return fsspec.filesystem("filecache", **options).cat_file("member")
+
+    if not is_file_object:  # Only a path shows that a later version is the same archive.
+        publish_objects({"a": create_archive(b"old")})
+        assert read_member("a") == b"old"
+    contents = {"a": b"new", "equal": b"new", "other": b"other"}
+    publish_objects({key: create_archive(content) for key, content in contents.items()})
+    assert [read_member(key) for key in ("a", "equal", "a")] == [b"new"] * 3
+    with pytest.raises(tidepool.InvalidArgumentError, match="another cache_storage"):
+        read_member("other")
+    assert (tmp_path / "member").read_bytes() == b"new"
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["cache", "member"]
+
+
+@pytest.mark.parametrize("second_path", ["@1/b", "@2/a"])
+def test_local_path_of_a_member_is_not_replaced(dataset, publish_objects, tmp_path, second_path):
     publish_objects({name: create_archive(name) for name in "ab"})
-    url = f"filecache::zip://member::tidepool://{dataset}@1"
+    publish_objects({"a": create_archive("new")})
+    url = f"filecache::zip://member::tidepool://{dataset}"
     options = {"cache_storage": str(tmp_path), "same_names": True}
-    local_path = Path(fsspec.open_local(f"{url}/a", filecache=options))
-    with contextlib.suppress(tidepool.InvalidArgumentError):
-        fsspec.open_local(f"{url}/b", filecache=options)
+    local_path = Path(fsspec.open_local(f"{url}@1/a", filecache=options))
+    with pytest.raises(tidepool.InvalidArgumentError, match="another cache_storage"):
+        fsspec.open_local(url + second_path, filecache=options)
     assert local_path.read_bytes() == b"a"
+
+
+@pytest.mark.parametrize(
+    "template", ["zip://member::tidepool://{}@1/a.zip", "dir://member::tidepool://{}@1"]
+)
+def test_failed_download_through_a_layer_leaves_no_copy(
+    dataset, publish_objects, tmp_path, template
+):
+    content = gzip.compress(bytes(12 << 20))[:-100]
+    publish_objects({"a.zip": create_archive(content), "member": content})
+    options = {"cache_storage": str(tmp_path), "compression": "gzip"}
+    for _ in range(2):
+        with pytest.raises(EOFError):
+            read_url(f"simplecache::{template.format(dataset)}", simplecache=options)
+
+
+def test_unreadable_member_leaves_no_copy(dataset, publish_objects, tmp_path):
+    publish_objects({"a.zip": create_archive(b"content").replace(b"content", b"corrupt")})
+    archive = fsspec.filesystem("zip", fo=f"tidepool://{dataset}/a.zip")
+    cache = fsspec.filesystem("simplecache", fs=archive, cache_storage=str(tmp_path))
+    for _ in range(2):
+        with pytest.raises(zipfile.BadZipFile):
+            cache.cat_file("member")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "simplecache::tidepool://{}/member",
+        "filecache::tidepool://{}/member",
+        "filecache::dir://member::tidepool://{}",
+        "filecache::zip://member::simplecache::tidepool://{}/a.zip",
+    ],
+)
+def test_first_request_of_a_cache_releases_its_pin(client, dataset, publish_objects, template):
+    publish_objects({"a.zip": create_archive(b"old"), "member": b"old"}).close()
+    local_path = Path(fsspec.open_local(template.format(dataset)))
+    gc.collect()
+    wait_until(lambda: not client.list_pins(dataset))
+    assert local_path.read_bytes() == b"old"
+    assert fsspec.open_local(template.format(dataset)) == str(local_path)
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache", "dir"])
+def test_layer_releases_the_pin_of_a_passed_instance(client, dataset, publish_objects, protocol):
+    publish_objects({"a": b"old"}).close()
+    target = fsspec.filesystem("tidepool")
+    options, path = ({"path": dataset}, "a") if protocol == "dir" else ({}, f"{dataset}/a")
+    for _ in range(2):
+        layer = fsspec.filesystem(protocol, fs=target, **options)
+        assert layer.fs is target
+        assert pickle.loads(pickle.dumps(layer)).cat_file(path) == b"old"
+        assert layer.cat_file(path) == b"old"
+    del layer, target
+    gc.collect()
+    wait_until(lambda: not client.list_pins(dataset))
 
 
 @pytest.mark.parametrize("prefix", ["", "filecache::"])

@@ -1,6 +1,7 @@
 """The local files of `simplecache::` and `filecache::`, and the identity of their content."""
 
 import contextlib
+import io
 import os
 import secrets
 import shutil
@@ -64,15 +65,25 @@ def remove_unused_copies(current_path: Path, paths: Iterable[Path]) -> None:
                 path.unlink()
 
 
+def _unwrap_file(file: Any) -> Any:
+    """Return the file below the buffers and decompressors of the standard library."""
+    # A subclass of `BufferedReader`, such as a tar member, can have only a part of its file.
+    if type(file) is io.BufferedReader and not hasattr(file, "_tidepool_etag"):
+        return _unwrap_file(file.raw)
+    inner_file = getattr(file, "fileobj", None) or getattr(file, "_fp", None)
+    return file if inner_file is None else _unwrap_file(inner_file)
+
+
 def find_archive_etag(archive: Any) -> str | None:
     """If `archive` has opened a Tidepool object or a copy of one, identify that content."""
     if not isinstance(archive, AbstractArchiveFileSystem):
         return None
-    file: Any = getattr(archive, "fo", None)
+    # The constructor's argument is below the archive's own decompressor, which may hide it.
+    arguments = archive.storage_options.get("fo"), *archive.storage_args[:1]
+    files = (item for item in arguments if isinstance(item, io.IOBase))
+    file: Any = next(files, getattr(archive, "fo", None))
     open_file: Any = getattr(archive, "of", None)
-    # Below a decompressor, gzip names its file `fileobj`, and bz2, lzma and lz4 name it `_fp`.
-    file = getattr(file, "fileobj", None) or getattr(file, "_fp", file)
-    file = (getattr(open_file, "fobjects", None) or [file])[0]
+    file = _unwrap_file((getattr(open_file, "fobjects", None) or [file])[0])
     if isinstance(file, ObjectReader):
         return repr(file)
     if outer_etag := find_archive_etag(getattr(open_file, "fs", None)):

@@ -7,6 +7,7 @@ The layer's entries only date the copies, and identify those of numbered paths.
 
 import contextlib
 import errno
+import filecmp
 import functools
 import io
 import os
@@ -17,6 +18,7 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.core import OpenFile
 from fsspec.implementations.cache_mapper import HashCacheMapper
 from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
@@ -26,10 +28,11 @@ from tidepool.fsspec._cache_copies import (
     ETAG_ATTRIBUTE,
     download_copy,
     find_archive_etag,
+    generate_temporary_name,
     get_attribute,
     remove_unused_copies,
 )
-from tidepool.fsspec._layers import create_name_conflict_error, creates_tidepool_target
+from tidepool.fsspec._layers import create_name_conflict_error, is_above_tidepool, list_layers
 from tidepool.fsspec._reader import ReadOnlyFileSystem
 
 _hash_text = HashCacheMapper()
@@ -61,28 +64,25 @@ class _Source(NamedTuple):
         return str(etag)
 
 
-def _list_layers(cache: Any) -> list[Any]:
-    """Return the file systems from `cache` to the first that does not pass its reads through."""
-    layers = [cache]
-    while isinstance(layers[-1], DirFileSystem | WholeFileCacheFileSystem):
-        layers.append(layers[-1].fs)
-    return layers
-
-
 def _find_source(cache: Any, path: str) -> _Source:
-    *layers, target = _list_layers(cache)
+    *layers, target = list_layers(cache)
     for layer in layers:
         if isinstance(layer, DirFileSystem):
             path = layer._join(path)
     return _Source(target, target._strip_protocol(path))
 
 
-def _is_above_tidepool(cache: Any) -> bool:
-    if cache.protocol != "filecache":
-        return False
-    target = _list_layers(cache)[-1]
-    is_archive = find_archive_etag(target) is not None
-    return isinstance(target, ReadOnlyFileSystem) or is_archive or creates_tidepool_target(cache)
+def _get_archive_path(archive: Any) -> str:
+    """Return a prefix that identifies `archive`, or "" if it is no archive in Tidepool.
+
+    A file object has no path that shows whether it follows `latest`, so its content identifies it.
+    """
+    if not (etag := find_archive_etag(archive)):
+        return ""
+    if not isinstance(open_file := getattr(archive, "of", None), OpenFile):
+        return f"{etag}::"
+    source = _find_source(open_file.fs, open_file.path)
+    return f"{_get_archive_path(source.file_system)}{source.path}::"
 
 
 def _open_local_file(local_path: Path, etag: str, *, needs_attribute: bool) -> Any:
@@ -131,6 +131,14 @@ class _CopyReader:
             Path(local_path), etag or entry["uid"], needs_attribute=needs_attribute
         )
 
+    def _has_content(self, local_path: Path, path: str) -> bool:
+        temporary_path = local_path.with_name(generate_temporary_name())
+        try:
+            download_copy(self._cache, path, temporary_path, path, lambda: path)
+            return filecmp.cmp(temporary_path, local_path, shallow=False)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
     def _open_current_copy(self, path: str, source: _Source) -> Any:
         """Return None if another thread has moved the view or replaced the copy."""
         cache = self._cache
@@ -144,15 +152,22 @@ class _CopyReader:
             key = name = f"{directory}.copies/{_hash_text(f'{etag}{cache.compression}')}"
             local_path = Path(cache.storage[-1], name)
             remove_unused_copies(local_path, local_path.parent.glob("[!.]*"))
+        elif not self._is_hashed:
+            key = _get_archive_path(source.file_system) + key
         needs_attribute = not (self._is_hashed or source.is_numbered)
         if file := self._open_entry(key, etag, needs_attribute=needs_attribute):
             return file
         local_path = Path(cache.storage[-1], name)
         if not self._is_hashed and local_path.exists():
-            for other_key, entry in list(cache._metadata.cached_files[-1].items()):
-                # fsspec's own key is `path`, which differs from `key` above `dir://`.
-                if entry["fn"] == name and other_key not in (key, path) and entry["uid"] != etag:
-                    raise create_name_conflict_error(path, local_path)
+            # fsspec's own key is `path`, which differs from `key` above `dir://` or an archive.
+            own_keys = key, path, source.path
+            is_taken = any(
+                entry["fn"] == name and other_key not in own_keys and entry["uid"] != etag
+                for other_key, entry in list(cache._metadata.cached_files[-1].items())
+            )
+            # A member's `etag` is that of its archive, so it differs for equal content too.
+            if is_taken and (source.is_object or not self._has_content(local_path, path)):
+                raise create_name_conflict_error(path, local_path)
         if not download_copy(cache, path, local_path, etag, source.fetch_etag):
             return None
         entry = {"original": path, "fn": name, "blocks": True, "time": time.time(), "uid": etag}
@@ -228,7 +243,7 @@ def _replace_method(name: str, replacement: Callable[..., Any]) -> None:
 
     @functools.wraps(method)
     def call_method(cache: Any, *arguments: Any, **options: Any) -> Any:
-        if _is_above_tidepool(cache):
+        if cache.protocol == "filecache" and is_above_tidepool(cache):
             return replacement(method, cache, *arguments, **options)
         return method(cache, *arguments, **options)
 
@@ -243,7 +258,7 @@ def _refuse_block_cache() -> None:
     def open_unless_tidepool(
         cache: Any, path: str, mode: str = "rb", *rest: Any, **options: Any
     ) -> Any:
-        if "r" in mode and isinstance(_list_layers(cache.fs)[-1], ReadOnlyFileSystem):
+        if "r" in mode and isinstance(list_layers(cache.fs)[-1], ReadOnlyFileSystem):
             raise InvalidArgumentError(
                 f"cannot read {path!r} through blockcache::, which is not supported: remove that "
                 "layer, since Tidepool caches blocks itself"

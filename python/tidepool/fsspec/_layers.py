@@ -4,6 +4,9 @@ import contextlib
 import copy
 import copyreg
 import functools
+import operator
+import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +15,8 @@ from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheF
 from fsspec.implementations.dirfs import DirFileSystem
 
 from tidepool.errors import InvalidArgumentError, NotFoundError
+from tidepool.fsspec._cache_copies import find_archive_etag
+from tidepool.fsspec._reader import ReadOnlyFileSystem
 
 
 def create_name_conflict_error(path: str, local_path: Path) -> InvalidArgumentError:
@@ -29,6 +34,20 @@ def creates_tidepool_target(layer: Any) -> bool:
             return True
         options = options.get("target_options")
     return False
+
+
+def list_layers(layer: Any) -> list[Any]:
+    """Return the file systems from `layer` to the first that does not pass its calls through."""
+    layers = [layer]
+    while isinstance(layers[-1], DirFileSystem | WholeFileCacheFileSystem):
+        layers.append(layers[-1].fs)
+    return layers
+
+
+def is_above_tidepool(layer: Any) -> bool:
+    target = list_layers(layer)[-1]
+    is_archive = find_archive_etag(target) is not None
+    return isinstance(target, ReadOnlyFileSystem) or is_archive or creates_tidepool_target(layer)
 
 
 def _copy_layer(layer: Any, target: Any) -> Any:
@@ -53,19 +72,75 @@ def _reduce_layer(layer: Any) -> Any:
     return _restore_layer, (*reduction, layer.fs)
 
 
+class _CacheTemplate:
+    """The state of a cache without its target, which holds pins. It owns a temporary directory."""
+
+    def __init__(self, cache: Any, previous: object) -> None:
+        self._previous = previous  # Its local paths may still be in use.
+        for reference in weakref.getweakrefs(cache):
+            finalizer = reference.__callback__
+            if isinstance(finalizer, weakref.finalize) and (call := finalizer.detach()):
+                _, function, arguments, options = call
+                weakref.finalize(self, function, *arguments, **options)
+        # fsspec's own function references `cache`.
+        strip_layer, strip_target = type(cache)._strip_protocol, cache.fs._strip_protocol
+        cache._strip_protocol = lambda path: strip_target(strip_layer(path))
+        cache._tidepool_template = self  # Each copy keeps the temporary directory too.
+        self._cache = _copy_layer(cache, None)
+        self._get_target: Callable[[], Any] | None = None
+        if cache.storage_options.get("fs") is not None:
+            self._cache.storage_options = cache.storage_options | {"fs": None}
+            self._get_target = weakref.ref(cache.fs)
+
+    @property
+    def is_expired(self) -> bool:
+        """Whether the passed target is freed. A new one at its address has the same token."""
+        return self._get_target is not None and self._get_target() is None
+
+    def create_cache(self) -> Any:
+        cache = _copy_layer(self._cache, None)
+        if self._get_target:
+            cache.fs = self._get_target()
+            cache.storage_options = cache.storage_options | {"fs": cache.fs}
+        else:
+            cache.fs = fsspec.filesystem(cache.target_protocol, **cache.kwargs)
+        return cache
+
+
 class _LayerInstances(dict[str, Any]):
     """fsspec reuses a layer for equal arguments. Each request must resolve `latest` by itself."""
 
     def __setitem__(self, token: str, layer: Any) -> None:
-        # A cache owns its temporary directory, which must outlive each request.
-        if type(layer) is not DirFileSystem or not creates_tidepool_target(layer):
+        if not is_above_tidepool(layer):
             super().__setitem__(token, layer)
+        elif type(layer) is not DirFileSystem:
+            super().__setitem__(token, _CacheTemplate(layer, self.get(token)))
+
+    def __contains__(self, token: Any) -> bool:
+        entry = self.get(token)
+        return not entry.is_expired if type(entry) is _CacheTemplate else entry is not None
 
     def __getitem__(self, token: str) -> Any:
-        layer = super().__getitem__(token)
-        if not creates_tidepool_target(layer):
-            return layer
-        return _copy_layer(layer, fsspec.filesystem(layer.target_protocol, **layer.kwargs))
+        entry = super().__getitem__(token)
+        return entry.create_cache() if type(entry) is _CacheTemplate else entry
+
+
+def _forward_transactions(layer_type: Any) -> None:
+    """A layer passes changes to its target, which ignores a transaction of the layer's own."""
+
+    def wrap_method(method: Callable[[Any], Any], call_target: Callable[[Any], Any]) -> Any:
+        @functools.wraps(method)
+        def call_method(layer: Any) -> Any:
+            target = list_layers(layer)[-1]
+            return call_target(target) if isinstance(target, ReadOnlyFileSystem) else method(layer)
+
+        return call_method
+
+    getter = wrap_method(layer_type.transaction.fget, operator.attrgetter("transaction"))
+    layer_type.transaction = property(getter)
+    for name in ("start_transaction", "end_transaction"):
+        method = wrap_method(getattr(layer_type, name), operator.methodcaller(name))
+        setattr(layer_type, name, method)
 
 
 def _wrap_open_many() -> None:
@@ -93,6 +168,8 @@ def _wrap_open_many() -> None:
 
 def install_layer_hooks() -> None:
     _wrap_open_many()
+    _forward_transactions(WholeFileCacheFileSystem)
+    _forward_transactions(DirFileSystem)
     for layer_type in (SimpleCacheFileSystem, WholeFileCacheFileSystem, DirFileSystem):
         copyreg.pickle(layer_type, _reduce_layer)
         if type(layer_type._cache) is dict:

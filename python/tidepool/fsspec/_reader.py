@@ -501,7 +501,9 @@ class ReadOnlyFileSystem(AbstractFileSystem):
         if is_replaceable and self._parse_path(path).version == "latest":
             refuse_distributed_load(version.info.path)
         require_consistent_load(self._parse_path(path).root, version, key)
-        return version.open(stored_key)
+        file = version.open(stored_key)
+        vars(file)["original"] = key  # `tar://` infers its compression from this name.
+        return file
 
     def invalidate_cache(self, path: str | None = None) -> None:
         """Release the pins of the dataset of `path`, or all, and resolve `latest` again."""

@@ -19,6 +19,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from fsspec.archive import AbstractArchiveFileSystem
 from fsspec.implementations.cache_mapper import AbstractCacheMapper, HashCacheMapper
 from fsspec.implementations.cached import SimpleCacheFileSystem
 
@@ -32,7 +33,7 @@ from tidepool.fsspec._cache_copies import (
     get_attribute,
     remove_unused_copies,
 )
-from tidepool.fsspec._layers import create_name_conflict_error
+from tidepool.fsspec._layers import create_name_conflict_error, list_layers
 from tidepool.fsspec._reader import ReadOnlyFileSystem
 
 _PATH_ATTRIBUTE = "user.tidepool.path"  # Of a copy that a numbered path has read by its plain name.
@@ -183,6 +184,16 @@ class _UpdatingMapper(AbstractCacheMapper):
         return hash(self._mapper)
 
 
+def _create_chain_copy(cache: Any, path: str, name: str) -> None:
+    """Download a missing copy. The layer would write in place, and keep a prefix after an error."""
+    # Other targets, such as `reference://`, may be asynchronous.
+    if not isinstance(list_layers(cache)[-1], ReadOnlyFileSystem | AbstractArchiveFileSystem):
+        return
+    candidates = [Path(directory, name) for directory in cache.storage]
+    if not any(map(Path.exists, candidates)) and cache.fs.isfile(path):
+        download_copy(cache, path, candidates[-1], name, lambda: name)
+
+
 class _ChainMapper(AbstractCacheMapper):
     """For a layer above another one, whose paths name neither the dataset nor the version."""
 
@@ -190,7 +201,10 @@ class _ChainMapper(AbstractCacheMapper):
         self._target_options = target_options
 
     def __call__(self, path: str) -> str:
-        return str(HashCacheMapper()(self._target_options + path))
+        name = str(HashCacheMapper()(self._target_options + path))
+        if (frame := sys._getframe(1)).f_code.co_name == "_check_file":
+            _create_chain_copy(frame.f_locals["self"], path, name)
+        return name
 
 
 def _can_name_chain(cache: Any) -> bool:

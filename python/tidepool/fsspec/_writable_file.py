@@ -95,19 +95,25 @@ class WritableFile(DiscardableFile):
     def _commit_content(self) -> None:
         self._require_not_discarded()
         self._has_ended = True
-        with self._commit_scope, self._writer:
-            if self._stream is not self._writer:
-                self._stream.close()
-            with self._close_scope:
+        try:
+            with self._commit_scope, self._writer, self._close_scope:
+                if self._stream is not self._writer:
+                    self._stream.close()  # That of `zstandard` also closes `_writer`.
                 self._writer.close()
+        finally:
+            self._discard_content()
+
+    def _discard_content(self) -> None:
+        """Release the writer and its compressor. An object that `close` has added remains."""
+        self._writer.discard()
+        with contextlib.suppress(ValueError):  # A compressor fails to write its trailer.
+            self._stream.close()
 
     def abort_write(self) -> None:
         """Discard the content, and make each later `write` and `close` raise."""
         if not self._has_ended:
             self._has_ended = True
-            self._writer.discard()
-            with contextlib.suppress(ValueError):  # A compressor fails to write its trailer.
-                self._stream.close()
+            self._discard_content()
             self._commit_scope.__exit__(BaseException, None, None)
 
     def discard(self) -> None:
