@@ -122,6 +122,11 @@ Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
   co_return ParseEntryKeys(*keys);
 }
 
+Task<Result<std::vector<RecordPath>>> ListIndexEntries(SourceStore& source,
+                                                       const EpochRecord& epoch) {
+  co_return (co_await ListSourceKeys(source, GetIndexKey(epoch, ""))).transform(ParseEntryKeys);
+}
+
 Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number) {
   co_return (co_await ListSourceKeys(source, GetIndexPrefix(epoch_number)))
       .transform(ParseEntryKeys);

@@ -31,6 +31,10 @@ Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const Dat
 Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
                                                       const EpochRecord& epoch);
 
+// Returns the entries of `epoch`, whether or not its index is complete.
+Task<Result<std::vector<RecordPath>>> ListIndexEntries(SourceStore& source,
+                                                       const EpochRecord& epoch);
+
 // Returns the entries of every epoch with `epoch_number`, whether or not its index is complete.
 Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number);
 

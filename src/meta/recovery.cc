@@ -36,6 +36,19 @@ class CatalogBuilder {
         [&](size_t index) { return CopyRecord((*paths)[index], old_datasets); });
   }
 
+  // Follows CopyRecords(). It replaces each record of `indexed_paths` that the source lacks, so
+  // that the record which it has superseded does not take effect again.
+  Task<Status> ReplaceLostRecords(const std::vector<RecordPath>& indexed_paths) {
+    for (const RecordPath& path : indexed_paths) {
+      const std::optional<DatasetRecord> record = MakeReplacement(path);
+      if (!record) continue;
+      records_[{path.dataset, path.kind, path.id}] = {path.stage, *record};
+      const Status status = co_await WriteDatasetRecord(source_, path.Format(new_epoch_), *record);
+      if (!status) co_return status;
+    }
+    co_return {};
+  }
+
   Task<Status> DeleteCopies() {
     const auto keys = co_await ListSourceKeys(source_, GetDatasetRecordsPrefix(new_epoch_));
     if (!keys) co_return std::unexpected(keys.error());
@@ -82,6 +95,21 @@ class CatalogBuilder {
     if (!verified) co_return std::unexpected(verified.error());
     records_[{path.dataset, path.kind, path.id}] = {path.stage, verified->record};
     co_return co_await WriteDatasetRecord(source_, path.Format(new_epoch_), verified->record);
+  }
+
+  [[nodiscard]] std::optional<DatasetRecord> MakeReplacement(const RecordPath& path) const {
+    if (HasCopied(path)) return std::nullopt;
+    // Only the setting that keeps all versions cannot delete more than the lost one.
+    if (path.kind == RetentionRecord::kKind)
+      return RetentionRecord{.sequence = ParseDecimal(path.id).value_or(0)};
+    const auto entry = records_.find({path.dataset, path.kind, path.id});
+    if (entry == records_.end()) return std::nullopt;
+    DatasetRecord record = entry->second.record;
+    if (auto* pin = std::get_if<NamedPinRecord>(&record))
+      pin->state = static_cast<NamedPinState>(path.stage);
+    if (auto* version = std::get_if<VersionRecord>(&record))
+      version->state = static_cast<VersionState>(path.stage);
+    return record;
   }
 
   void AddRecord(const std::string& dataset, VersionRecord version) {
@@ -215,8 +243,8 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
                              UsedNumbers& used_numbers, const CatalogEntry& stored,
                              bool accepts_loss) {
   // It is read before the records, because the old epoch may still add to both.
-  Result<std::vector<RecordPath>> indexed_paths;
-  if (!accepts_loss) indexed_paths = co_await ReadRecordIndex(source, builder.old_epoch());
+  const auto read_index = accepts_loss ? ListIndexEntries : ReadRecordIndex;
+  const auto indexed_paths = co_await read_index(source, builder.old_epoch());
   if (!indexed_paths) co_return std::unexpected(indexed_paths.error());
   DatasetCache old_datasets(catalog);
   const Result<std::vector<DatasetStatePtr>> old_states = co_await old_datasets.ReadAllStates();
@@ -230,6 +258,7 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
   Status status;
   if (!is_same_epoch && !accepts_loss) status = co_await CheckSourceHasOneHistory(source);
   if (status) status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
+  if (status && accepts_loss) status = co_await builder.ReplaceLostRecords(*indexed_paths);
   if (GetErrorCode(status) == ErrorCode::kStorageFull)
     co_return AddContext(status.error(),
                          "a recovery needs space for a copy of the source's records");

@@ -153,6 +153,33 @@ def test_accept_loss_omits_only_the_missing_record(cluster, source, has_catalog)
     assert cluster.list_versions("model") == [2, 4]
 
 
+@pytest.mark.parametrize("has_catalog", [True, False])
+def test_accept_loss_applies_no_superseded_record(cluster, source, has_catalog):
+    cluster.run("pin", "release", "model", "run")
+    cluster.run("pin", "create", "model@3", "run")
+    cluster.run("retention", "model", "--keep", "2")
+    cluster.run("retention", "model", "--keep", "all")
+    for content in (b"4", b"5"):
+        cluster.publish("model", {"weights": content})
+    cluster.run("pin", "create", "model@5", "held")  # It prevents a record of the collection.
+    cluster.run("delete", "model@5")
+    wait_for_index(source)
+    if not has_catalog:
+        erase_catalog(cluster)
+        cluster.start()
+    for pattern in ("pins/*.3", "retention/*", "versions/*5.3"):
+        max(source.glob(f"control/*/datasets/model/{pattern}")).unlink()
+
+    cluster.run("recover", "--accept-loss")
+
+    cluster.publish("model", {"weights": b"6"})  # It completes the pending retention setting.
+    for _ in range(2):
+        pins = cluster.run_json("pin", "list", "model")
+        assert [pin["version"] for pin in pins if pin["name"] == "run"] == [3]
+        assert cluster.list_versions("model") == [2, 3, 4, 6]
+        cluster.run("recover")
+
+
 @pytest.mark.parametrize("command", ["delete model@2", "retention model --keep 1"])
 def test_pending_change_does_not_reach_a_restored_backup(start_cluster, source, tmp_path, command):
     cluster = start_cluster("--source", source, host_count=0)
