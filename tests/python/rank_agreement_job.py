@@ -1,6 +1,6 @@
 """A rank that prints, as JSON, the tokens or the error of each scenario.
 
-Usage: rank_agreement_job.py DATASET arguments|retention|copy|dispatch|hook
+Usage: rank_agreement_job.py DATASET arguments|retention|copy|dispatch|stateful|hook
 """
 
 import copy
@@ -72,6 +72,29 @@ def skip_dispatched_batches():
     return list(map(int, accelerator.skip_first_batches(loader, 3)))
 
 
+def resume_from_the_last_batch():
+    import accelerate
+
+    def prepare_loader(dispatch_batches):
+        configuration = accelerate.DataLoaderConfiguration(
+            dispatch_batches=dispatch_batches, use_stateful_dataloader=True
+        )
+        accelerator = accelerate.Accelerator(cpu=True, dataloader_config=configuration)
+        return accelerator.prepare(DataLoader(create_dataset()))
+
+    def read_resumed_pass(dispatch_batches):
+        loader, resumed = prepare_loader(dispatch_batches), prepare_loader(dispatch_batches)
+        try:
+            states = [loader.state_dict() for _ in loader]
+        except tidepool.InvalidArgumentError as error:
+            return str(error)
+        dist.broadcast_object_list(states, src=1)  # In `save_state`, all ranks write one file.
+        resumed.load_state_dict(states[-1])
+        return list(map(int, resumed))
+
+    return list(map(read_resumed_pass, (True, False)))
+
+
 def resume_after_examples_in_hook():
     import lightning
 
@@ -94,6 +117,7 @@ scenarios = {
     "retention": open_around_publish,
     "copy": resume_after_reading_copy,
     "dispatch": skip_dispatched_batches,
+    "stateful": resume_from_the_last_batch,
     "hook": resume_after_examples_in_hook,
 }
 print(json.dumps(scenarios[scenario]()))

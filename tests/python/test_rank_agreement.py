@@ -63,6 +63,15 @@ def test_dispatching_loader_skips_the_batches_of_every_rank(version, start_ranks
     assert run_job(start_ranks, version.dataset, "dispatch") == expected
 
 
+def test_stateful_loader_resumes_from_the_last_batch_unless_it_dispatches(version, start_ranks):
+    loader = DataLoader(TokenWindowDataset(version, 1))
+    loader.set_epoch(1)
+    expected = list(map(int, loader))
+    for rank, (message, tokens) in enumerate(run_job(start_ranks, version.dataset, "stateful")):
+        assert "dispatch_batches=False" in message
+        assert tokens == expected[rank::2]
+
+
 @pytest.fixture
 def enter_rank(monkeypatch):
     """A context manager that runs one rank of two on a store that outlives it, as in torchrun."""

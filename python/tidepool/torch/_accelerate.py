@@ -106,6 +106,7 @@ class BatchReader(Dataset[Any]):
     def set_epoch(self, epoch: int) -> None:
         """Accelerate calls this before each pass, with a counter that restarts at 0."""
         if (loader := _find_prepared_loader(self)) is not None:
+            _require_resumable_loader(loader)
             self.is_iterated_directly = False
             self.process_count = getattr(loader.batch_sampler, "num_processes", None)
         self.epoch_requests.record_call(epoch, is_applied=self.is_iterated_directly)
@@ -257,6 +258,18 @@ def _find_prepared_loader(reader: BatchReader) -> Any:
     module = sys.modules.get("accelerate.state")
     loader = module.GradientState().active_dataloader if module else None
     return loader if getattr(loader, "dataset", None) is reader else None
+
+
+def _require_resumable_loader(loader: Any) -> None:
+    """Refuse a stateful dispatcher, whose state is inexact on rank 0 and stale on other ranks."""
+    is_dispatcher = isinstance(loader, sys.modules["accelerate.data_loader"].DataLoaderDispatcher)
+    if is_dispatcher and loader.use_stateful_dataloader and loader.state.num_processes > 1:
+        raise InvalidArgumentError(
+            "with dispatch_batches=True and several processes, the state of "
+            "use_stateful_dataloader=True would repeat or omit samples: set "
+            "dispatch_batches=False, or set use_stateful_dataloader=False and resume with "
+            "set_epoch and skip_first_batches"
+        )
 
 
 def _count_unskipped_requests(loader: Any) -> int:
