@@ -578,3 +578,22 @@ def test_save_during_a_metadata_outage_is_retryable(start_cluster, is_async):
     with pytest.raises(dcp.CheckpointException) as raised:
         save_state(state_dict={"weight": torch.ones(3)}, storage_writer=writer)
     assert isinstance(raised.value.failures[0][0], tidepool.RetryableError)
+
+
+def test_abort_of_a_refused_save_times_out_during_a_metadata_outage(start_cluster, monkeypatch):
+    cluster = start_cluster("--set", "client.metadata_timeout=1h", host_count=1)
+
+    def refuse_save_and_stop_service(_):
+        cluster.stop("--only", "meta")
+        raise tidepool.ConflictError("another process published")
+
+    monkeypatch.setattr(
+        _checkpoint_conflicts.ConflictCheck, "require_no_other_commit", refuse_save_and_stop_service
+    )
+    writer = CheckpointWriter("checkpoints", config=cluster.client_config)
+    future = dcp.async_save({"step": 1}, storage_writer=writer)
+    try:
+        error = future.exception(timeout=120)
+    finally:
+        cluster.start("--only", "meta")
+    assert isinstance(error.failures[0][0], tidepool.ConflictError)
