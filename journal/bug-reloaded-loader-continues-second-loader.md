@@ -10,7 +10,11 @@
   (`select_replaced_position`). A state that is loaded into the dataset, the replaced loader or the new loader still applies.
   `continue_loader` would be too late: by then, a state of the new loader is indistinguishable from an inherited one.
 - **Cost:** A state that is loaded into any other loader no longer reaches the reloaded one.
-- **Limits:** The rule needs exactly one replaced loader of the same dataset object, and a loader that is constructed within `train_dataloader`.
-  Otherwise the bug is open, and no fix has been tried: `test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader` is expected to fail.
+- **Second fix:** That rule needed exactly one replaced loader, and a loader that is constructed within `train_dataloader`. The callback now keeps
+  each dataset's latest training positions for the whole fit, and also selects one when the trainer receives an unread loader.
+- **Open:** A loader of a new `copy.copy` of the dataset. A copy starts at its original's position, on which the trainer has never trained, so
+  a second loader's state equals one that the program has loaded for the training.
+  `test_state_of_an_example_loader_does_not_reach_a_reloaded_copy` is expected to fail.
 - **Tests:** `test_state_of_an_example_loader_does_not_repeat_a_reloaded_epoch` and `test_support_loader_does_not_shorten_a_reloaded_epoch` failed
   without the fix. `test_reloaded_loader_applies_a_loaded_state` covers the states that still apply.
+  `test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader` and `test_reloaded_loaders_ignore_an_example_loader` failed without the second fix.

@@ -9,6 +9,8 @@
   state from after the first evaluation would not have it. Repeating the epoch under `torch.no_grad()`: a job that collects
   activations also reads so, and would repeat an epoch. Refusing the empty pass: a loop that resumes at its saved epoch makes one in
   training and in validation, and is correct today. Both programs pass the same state and epoch, so any result is wrong for one.
+  Refusing it only under `torch.no_grad()` would still stop that loop's validation at every such resume, and a finished inference job that
+  selects epoch 0 to repeat nothing.
 - **Cost:** The README lists the first pass, and the changelog has the upgrade step.
 - **Test:** `test_restored_loader_repeats_an_epoch_that_is_selected_again` in `test_framework_epochs.py`. Its first pass is
   expected to fail.

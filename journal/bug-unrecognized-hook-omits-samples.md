@@ -7,9 +7,12 @@
   Lightning's, and sees only the current thread.
 - **Fix:** It compares the whole package name. A running trainer reads an unwrapped loader only on its own thread, so a pass of
   such a loader whose stack shows no Lightning is a hook's too.
-- **Open:** A hook's thread that reads a wrapped loader. A wrapper's prefetch thread starts the trainer's own pass with the same
-  stack, also while the trainer is in a hook, and undoing that pass would repeat samples.
+- **Second fix:** A wrapper's prefetch thread starts the trainer's own pass with the same stack as a hook's thread, also while the trainer is
+  in a hook. So a thread's pass is undone only afterwards: when Lightning's loop starts the next pass itself, and has trained on no batch since.
+- **Open:** A wrapper that has a thread of its own. Undoing the earlier of two threads' passes would repeat samples if the wrapper starts several
+  passes for its queue. Also a hook's thread that reads within an epoch's last batch, and a checkpoint between its read in `on_train_start` and the
+  end of the first batch, which has the position after the example.
 - **Cost:** None.
 - **Test:** `test_indirect_example_batch_consumes_nothing`, `test_example_batch_in_a_thread_leaves_the_validation_whole` and
   `test_thread_of_a_wrapper_is_no_hook` in `test_framework_epochs.py`. `test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing`
-  is expected to fail.
+  covers the second fix, and is expected to fail for `PrefetchingLoader`.

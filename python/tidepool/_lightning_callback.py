@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import copy
 import importlib
+import traceback
 import weakref
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -30,8 +31,10 @@ from tidepool.errors import ConflictError, InvalidArgumentError
 
 if TYPE_CHECKING:
     from tidepool.torch._lightning import TrainerSampler
+    from tidepool.torch._progress import Progress, ProgressGroup
 
 _CHECKPOINT_KEY = "tidepool_resume_point"
+_GRADIENTS_KEY = "tidepool_gradients"
 _EVALUATION_LOADERS = {  # The trainer's attribute for each stage.
     "sanity_check": "val_dataloaders",
     "validate": "val_dataloaders",
@@ -54,7 +57,7 @@ class _ResumePoint(NamedTuple):
     layouts: Sequence[list[int]] = ()  # The world size and the batch size.
     states: Sequence[dict[str, Any]] = ()
     epoch_offsets: Sequence[int] = ()  # The loader's epoch minus the trainer's.
-    # The later batches whose gradients were only accumulated, which a checkpoint does not store.
+    # The later batches whose gradients were only accumulated, and which a resume reads again.
     accumulated_batch_count: int = 0
     has_fetched_batch: bool = False  # Without `cursors`: the states are one batch after this point.
 
@@ -64,6 +67,7 @@ class _Restore(NamedTuple):
 
     point: _ResumePoint
     loop_state: dict[str, Any]  # As saved.
+    gradients: dict[int, Any] | None = None  # The unapplied ones at `point`, by parameter index.
 
     @property
     def is_epoch_processed(self) -> bool:
@@ -115,6 +119,10 @@ class ResumeHooks:
 
     def __init__(self, package_name: str) -> None:
         self.has_started = False  # The current run has begun to train or to evaluate.
+        # For each dataset, the positions of its latest training loaders in the current fit.
+        self.training_positions: weakref.WeakKeyDictionary[ProgressGroup, list[Progress]] = (
+            weakref.WeakKeyDictionary()
+        )
         self._package_name = package_name
         self._restore: _Restore | None = None
         self._samplers: list[TrainerSampler] = []
@@ -134,6 +142,7 @@ class ResumeHooks:
 
     def teardown(self, *_: Any, **_options: Any) -> None:
         self.has_started = False
+        self.training_positions.clear()
         self._manual_steps.detach_optimizers()
 
     def on_exception(self, *_: Any) -> None:
@@ -161,7 +170,13 @@ class ResumeHooks:
                     sampler.continue_loader(state, trainer.current_epoch)
         self._record_point(trainer, _ResumePoint(trainer.current_epoch))
 
+    def on_before_backward(self, trainer: Any, *_: Any) -> None:
+        if self._has_whole_gradients(trainer):
+            self._manual_steps.prepare_backward()
+
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
+        for sampler in self._samplers:
+            sampler.keep_thread_pass()
         self._record_step(trainer, trainer.current_epoch)
 
     def on_train_epoch_end(self, *_: Any) -> None:
@@ -169,13 +184,20 @@ class ResumeHooks:
             sampler.is_exhausted = False
 
     def on_save_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
+        gradients = None
         if self._restore:
             checkpoint["loops"]["fit_loop"] = self._restore.loop_state
             checkpoint[_CHECKPOINT_KEY] = self._restore.point._asdict()
+            gradients = self._restore.gradients
         elif self._samplers:
             if _get_step_counts(trainer) != self._step_counts:  # Before `on_train_batch_end`.
                 self._record_step(trainer, self._point.epoch)
             checkpoint[_CHECKPOINT_KEY] = self._point._asdict()
+            gradients = self._manual_steps.copy_gradients()
+            if gradients and self._may_clear_gradients(trainer):
+                gradients = None
+        if gradients:
+            checkpoint[_GRADIENTS_KEY] = gradients
 
     def on_load_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
         if trainer.state.fn != "fit" or "loops" not in checkpoint:
@@ -187,7 +209,7 @@ class ResumeHooks:
         if self._samplers and saved:  # A tuner has run within the fit: no `on_train_start` follows.
             self._rewind_loaders(_Restore(_ResumePoint(**saved), loop_state))
         elif point := _ResumePoint(**saved) if saved else _infer_point(loop_state):
-            self._restore = _Restore(point, loop_state)
+            self._restore = _Restore(point, loop_state, checkpoint.get(_GRADIENTS_KEY))
             checkpoint["loops"]["fit_loop"] = self._restore.create_loop_state()
 
     def on_train_start(self, trainer: Any, *_: Any) -> None:
@@ -204,6 +226,8 @@ class ResumeHooks:
                 "ahead if another training loader has no length: set limit_train_batches to an int"
             )
         self._load_states(trainer, restore)
+        if restore.gradients and self._has_whole_gradients(trainer):
+            self._manual_steps.load_gradients(restore.gradients)
         if restore.starts_epoch:
             self._record_point(trainer, _ResumePoint(trainer.current_epoch))
         else:
@@ -220,6 +244,26 @@ class ResumeHooks:
         name = name or ("val_dataloaders" if includes_validation else None)
         loaders = self._flatten_loaders(getattr(trainer, name)) if name else []
         return [*self._list_loaders(trainer), *loaders]
+
+    def _has_whole_gradients(self, trainer: Any) -> bool:
+        """Return whether a module with manual optimization has all gradients on one device."""
+        if not self._samplers or trainer.lightning_module.automatic_optimization:
+            return False
+        strategies = importlib.import_module(f"{self._package_name}.strategies")
+        return isinstance(trainer.strategy, strategies.SingleDeviceStrategy)
+
+    def _may_clear_gradients(self, trainer: Any) -> bool:
+        """Return whether code that follows this checkpoint, and that a resume skips, may do so."""
+        hooks = ["on_train_epoch_end"] if _is_before_module_epoch_end() else []
+        if _Restore(self._point, trainer.fit_loop.state_dict()).is_in_batch_end_hook:
+            if self._point.is_last_batch:
+                if trainer.enable_validation:
+                    return True
+                hooks += ["on_train_batch_end", "on_train_epoch_end"]
+            elif not self._manual_steps.has_added_gradients:
+                hooks.append("on_train_batch_end")
+        helpers = importlib.import_module(f"{self._package_name}.utilities.model_helpers")
+        return any(helpers.is_overridden(hook, trainer.lightning_module) for hook in hooks)
 
     def _list_loaders(self, trainer: Any) -> list[Any]:
         return self._flatten_loaders(trainer.train_dataloader)
@@ -276,6 +320,7 @@ class ResumeHooks:
         for loader in self._list_loaders(trainer):
             if (sampler := find_sampler(loader)) is not None:
                 sampler.has_callback = True
+                sampler.follow_replaced_loader(trainer)
                 sampler.rewind_inspection()
                 self._samplers.append(sampler)
                 self._loaders.append(loader)
@@ -310,6 +355,10 @@ class ResumeHooks:
             states=list(map(read_state, self._loaders, self._samplers)),
             epoch_offsets=[sampler.get_epoch_offset() for sampler in self._samplers],
         )
+        positions: dict[ProgressGroup, list[Progress]] = {}
+        for group, progress in filter(None, (item.get_own_position() for item in self._samplers)):
+            positions.setdefault(group, []).append(progress)
+        self.training_positions.update(positions)
         self._step_counts = _get_step_counts(trainer)
         self._manual_steps.reset_state()
 
@@ -447,8 +496,27 @@ def list_training_loaders(trainer: Any) -> list[Any]:
     return [loader for item in _list_callbacks(trainer) for loader in item._list_loaders(trainer)]
 
 
+def list_training_positions(trainer: Any, group: ProgressGroup) -> list[Progress]:
+    """Return the positions in `group` on which the current fit of `trainer` has last trained."""
+    return [
+        progress
+        for callback in _list_callbacks(trainer)
+        for progress in callback.training_positions.get(group, ())
+    ]
+
+
 def _list_callbacks(trainer: Any) -> list[ResumeHooks]:
     return [item for item in getattr(trainer, "callbacks", ()) if isinstance(item, ResumeHooks)]
+
+
+def _is_before_module_epoch_end() -> bool:
+    """Return whether the caller is the module's `on_train_epoch_end`, or an earlier one."""
+    return any(
+        frame.f_code.co_name in ("_call_callback_hooks", "_call_lightning_module_hook")
+        and frame.f_locals.get("hook_name") == "on_train_epoch_end"
+        and not frame.f_locals.get("monitoring_callbacks")
+        for frame, _ in traceback.walk_stack(None)
+    )
 
 
 def _get_batch_progress(trainer: Any) -> Any:

@@ -489,13 +489,41 @@ def test_thread_of_a_wrapper_is_no_hook(version, epochs, tmp_path):
     assert model.batches == epochs[0] + epochs[1] + epochs[2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles the wrapper's thread")
-def test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing(version, epochs, tmp_path):
-    loader = ForwardingLoader(DataLoader(TokenWindowDataset(version, 1), 4))
+@pytest.mark.parametrize(
+    ("wrapper_class", "hook"),
+    [
+        (ForwardingLoader, "on_train_start"),
+        (ForwardingLoader, "on_train_epoch_start"),
+        (ForwardingLoader, "on_train_epoch_end"),
+        pytest.param(
+            PrefetchingLoader,
+            "on_train_epoch_start",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it resembles the wrapper's thread"
+            ),
+        ),
+    ],
+)
+def test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing(
+    version, epochs, tmp_path, wrapper_class, hook
+):
+    loader = wrapper_class(DataLoader(TokenWindowDataset(version, 1), 4))
     model = RecordingModel()
-    model.on_train_epoch_start = lambda: read_example_in_thread(loader)
-    create_trainer(tmp_path, max_epochs=1).fit(model, loader)
-    assert model.batches == epochs[0]
+    setattr(model, hook, lambda: [read_example_in_thread(loader) for _ in range(2)])
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+
+
+def test_trained_batches_of_a_thread_are_not_repeated(version, epochs, tmp_path):
+    class SwitchingLoader(PrefetchingLoader):
+        def __iter__(self):
+            return iter(self.loader) if model.current_epoch else super().__iter__()
+
+    loader, model = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel()
+    create_trainer(tmp_path, max_epochs=2, limit_train_batches=2).fit(
+        model, SwitchingLoader(loader)
+    )
+    assert model.batches == epochs[0][:4]
 
 
 def test_example_batch_in_a_thread_leaves_the_validation_whole(version, tmp_path):
@@ -822,9 +850,6 @@ def test_reloaded_loader_applies_a_loaded_state(version, epochs, tmp_path, targe
     assert model.batches == epochs[0] + epochs[2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the loader is not created in train_dataloader"
-)
 def test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader(version, epochs, tmp_path):
     dataset, model = TokenWindowDataset(version, 1), RecordingModel()
     examples, *loaders = (DataLoader(dataset, 4) for _ in range(4))
@@ -832,3 +857,51 @@ def test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader(version, ep
     model.on_train_epoch_end = lambda: examples.load_state_dict(examples.state_dict())
     create_trainer(tmp_path, max_epochs=3, reload_dataloaders_every_n_epochs=1).fit(model)
     assert model.batches == epochs[0] + epochs[1] + epochs[2]
+
+
+@pytest.mark.parametrize("is_prebuilt", [False, True])
+@pytest.mark.parametrize("layout", ["wrapped", "alternating", "pair"])
+def test_reloaded_loaders_ignore_an_example_loader(version, tmp_path, layout, is_prebuilt):
+    def read_batches(has_examples):
+        datasets, model = [TokenWindowDataset(version, 1) for _ in range(2)], RecordingModel()
+        examples = DataLoader(datasets[0], 4)
+        initial_state = examples.state_dict()
+
+        def create_loaders(epoch):
+            if layout == "pair":
+                return [DataLoader(datasets[0], 4) for _ in range(2)]
+            if layout == "wrapped":
+                return ForwardingLoader(DataLoader(datasets[0], 4))
+            return DataLoader(datasets[epoch % 2], 4)
+
+        get_loaders = list(map(create_loaders, range(3))).__getitem__ if is_prebuilt else None
+        model.train_dataloader = lambda: (get_loaders or create_loaders)(model.current_epoch)
+        if layout == "pair":
+            model.on_before_batch_transfer = lambda batch, _: torch.cat(batch)
+        if has_examples:
+            model.on_train_epoch_end = lambda: examples.load_state_dict(
+                initial_state | {"epoch": 5}
+            )
+        create_trainer(tmp_path, max_epochs=3, reload_dataloaders_every_n_epochs=1).fit(model)
+        return model.batches
+
+    assert read_batches(has_examples=True) == read_batches(has_examples=False)
+
+
+def test_prebuilt_loader_applies_a_state_of_its_dataset(version, epochs, tmp_path):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    loaders = [DataLoader(dataset, 4) for _ in range(2)]
+    model.train_dataloader = lambda: loaders[model.current_epoch]
+    model.on_train_epoch_end = lambda: dataset.load_state_dict(create_state(version, 3, 0))
+    create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1).fit(model)
+    assert model.batches == epochs[0] + epochs[3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has its original's position")
+def test_state_of_an_example_loader_does_not_reach_a_reloaded_copy(version, epochs, tmp_path):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    examples = DataLoader(dataset, 4)
+    model.train_dataloader = lambda: DataLoader(copy.copy(dataset), 4)
+    model.on_train_epoch_end = lambda: examples.load_state_dict(create_state(version, 1, 8))
+    create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1).fit(model)
+    assert model.batches == epochs[0] + epochs[1]

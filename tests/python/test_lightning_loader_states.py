@@ -191,18 +191,7 @@ def test_update_without_an_optimizer_step_is_not_repeated(
     assert model.counts.tolist() == [1] * SIZES["web"]
 
 
-@pytest.mark.parametrize(
-    "parameter_kind",
-    [
-        "nan_sum",
-        pytest.param(
-            "clamped",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="clamp_ counts as an optimizer step"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("parameter_kind", ["nan_sum", "clamped"])
 def test_resume_before_the_first_manual_step_omits_nothing(version, tmp_path, parameter_kind):
     def create_model(stop_batch_count=None):
         model = ManualModel("wrapped_optimizer", stop_batch_count)
@@ -230,7 +219,6 @@ def test_checkpoint_before_the_last_step_repeats_the_accumulated_batches(version
     assert model.counts.tolist() == [1] * SIZES["web"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint has no gradients")
 def test_manual_accumulation_across_epochs_resumes(version, tmp_path):
     def count_gradients(epoch_count, checkpoint_path=None):
         model = ManualModel("wrapped_optimizer")
@@ -242,6 +230,116 @@ def test_manual_accumulation_across_epochs_resumes(version, tmp_path):
     expected_counts = count_gradients(2)
     count_gradients(1)
     assert count_gradients(2, tmp_path / "epoch-1.ckpt") == expected_counts
+
+
+class ClampingModel(ManualModel):
+    def on_before_backward(self, loss):
+        self.counts.detach().clamp_(min=0)
+
+
+class DiscardingModel(ManualModel):
+    def on_train_epoch_start(self):
+        self.zero_grad()
+
+
+class EpochEndDiscardingModel(ManualModel):
+    def on_train_epoch_end(self):
+        self.zero_grad()
+
+
+class LoggingModel(ClampingModel):
+    def on_train_batch_end(self, *_):
+        self.log("batch_count", float(len(self.batch_indexes)))
+
+    def on_train_epoch_end(self):
+        self.log("epoch_index", float(self.current_epoch))
+
+
+class ValidatingModel(ManualModel):
+    """Lightning clears the gradients before each validation."""
+
+    def val_dataloader(self):
+        return [0]
+
+    def validation_step(self, batch):
+        pass
+
+
+class LateClearingModel(ManualModel):
+    """Applies each batch without an optimizer, and clears the gradients after all callbacks."""
+
+    def training_step(self, batch, batch_index):
+        self.manual_backward(-self.counts[batch - FIRST_TOKENS["web"]].sum())
+        self.counts.data.sub_(self.counts.grad)
+
+    def on_train_batch_end(self, *_):
+        self.zero_grad()
+
+
+def find_inexact_resumes(version, output_directory, model_class, hook, **options):
+    """Return the indexes of the calls of `hook` whose checkpoint leads to other weights."""
+    paths = []
+
+    def save_checkpoint(trainer, *_):
+        paths.append(output_directory / f"{len(paths)}.ckpt")
+        trainer.save_checkpoint(paths[-1])
+
+    def count_gradients(path=None, **hooks):
+        model = model_class("wrapped_optimizer")
+        callbacks = [lightning.pytorch.callbacks.LambdaCallback(**hooks)]
+        trainer = create_trainer(
+            output_directory,
+            max_epochs=2,
+            callbacks=callbacks,
+            enable_checkpointing=False,
+            **options,
+        )
+        trainer.fit(model, create_loader(version, 6), ckpt_path=path)
+        return model.counts.tolist()
+
+    expected_counts = count_gradients(**{hook: save_checkpoint})
+    assert paths
+    return [index for index, path in enumerate(paths) if count_gradients(path) != expected_counts]
+
+
+@pytest.mark.parametrize("model_class", [ManualModel, ClampingModel, DiscardingModel])
+@pytest.mark.parametrize("hook", [*STEP_HOOKS, "on_train_batch_start", "on_after_backward"])
+def test_resume_restores_unapplied_gradients(version, tmp_path, model_class, hook):
+    assert find_inexact_resumes(version, tmp_path, model_class, hook) == []
+
+
+@pytest.mark.parametrize(
+    "model_class", [EpochEndDiscardingModel, ValidatingModel, LateClearingModel]
+)
+@pytest.mark.parametrize("hook", STEP_HOOKS)
+def test_resume_does_not_restore_cleared_gradients(version, tmp_path, model_class, hook):
+    assert find_inexact_resumes(version, tmp_path, model_class, hook) == []
+
+
+def test_resume_restores_gradients_that_the_hook_of_the_module_has_kept(version, tmp_path):
+    indexes = find_inexact_resumes(version, tmp_path, LoggingModel, "on_train_batch_end")
+    assert set(indexes) <= {0, 4}  # The first and the last batch of epoch 0.
+
+
+def test_model_checkpoint_stores_gradients_after_the_hooks_of_the_module(version, tmp_path):
+    def count_gradients(output_directory, path=None):
+        checkpoint = lightning.pytorch.callbacks.ModelCheckpoint(output_directory, save_top_k=-1)
+        model = LoggingModel("wrapped_optimizer")
+        trainer = create_trainer(tmp_path, max_epochs=2, callbacks=[checkpoint])
+        trainer.fit(model, create_loader(version, 6), ckpt_path=path)
+        return model.counts.tolist()
+
+    expected_counts = count_gradients(tmp_path / "first")
+    (path,) = (tmp_path / "first").glob("epoch=0-*")
+    assert count_gradients(tmp_path / "resumed", path) == expected_counts
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a later hook may clear the gradients"
+)
+@pytest.mark.parametrize("hook", ["on_train_batch_end", "on_train_epoch_end"])
+def test_resume_restores_gradients_from_before_a_hook_of_the_module(version, tmp_path, hook):
+    assert find_inexact_resumes(version, tmp_path, LoggingModel, hook) == []
 
 
 @pytest.mark.parametrize("batch_sizes", [[15, 6], [10, 8]])

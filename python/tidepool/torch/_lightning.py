@@ -15,11 +15,12 @@ from tidepool._lightning_callback import (
     is_tuning,
     list_active_loaders,
     list_training_loaders,
+    list_training_positions,
 )
 from tidepool._lightning_loaders import find_sampler
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.torch._mixture_order import MixtureOrder
-from tidepool.torch._progress import EpochCounter, Progress, fabric_wrappers
+from tidepool.torch._progress import EpochCounter, Progress, ProgressGroup, fabric_wrappers
 from tidepool.torch._sampler import Pass, Sampler
 from tidepool.torch._schedule import Cursor
 from tidepool.torch.resumable import OrderedDataset
@@ -39,6 +40,14 @@ class _Snapshot(NamedTuple):
     progress: Progress
     is_evaluating: bool
     is_early: bool = True  # Each of those passes preceded the training or evaluation of its run.
+
+
+class _ThreadPass(NamedTuple):
+    """A pass that another thread has started since the trainer's last batch."""
+
+    start: Cursor  # Of the first one, if several have continued each other.
+    selection_count: int
+    current: Pass
 
 
 # By position, which a loader that Lightning has rebuilt shares with the user's loader.
@@ -61,6 +70,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         self._sampler = sampler
         self._is_resuming_epoch = self._is_evaluating = False
         self._requires_callback = False
+        self._thread_pass: _ThreadPass | None = None
 
     def __len__(self) -> int:
         return len(self._sampler.dataset)
@@ -76,6 +86,8 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         passes of each wrapper from 0, so its new counter continues the previous one, unless that
         one only inspected a batch, which one rank alone may do.
         """
+        if frame := _find_lightning_caller():
+            self.follow_replaced_loader(frame.f_locals.get("trainer"))
         self.rewind_inspection()
         is_new = not self._sampler.has_progress()
         progress = self._sampler.acquire_progress(is_replaced=True)
@@ -103,6 +115,17 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         progress.counter = EpochCounter(epoch, previous.offset if previous else 0, pass_start)
         self._is_resuming_epoch = False
 
+    def follow_replaced_loader(self, trainer: Any) -> None:
+        """Start an unread training loader after the previous one, wherever it was constructed."""
+        if not self._sampler.has_progress() and self in _list_training_samplers(trainer):
+            _select_training_position(trainer, self._sampler.dataset.progress_group)
+
+    def get_own_position(self) -> tuple[ProgressGroup, Progress] | None:
+        """Return the position with its group, or None until the loader has one."""
+        if not self._sampler.has_progress():
+            return None
+        return self._sampler.dataset.progress_group, self._sampler.get_progress()
+
     def rewind_inspection(self) -> None:
         """Undo the passes that hooks have started since the trainer's last batch."""
         progress = self._sampler.get_progress()
@@ -126,6 +149,9 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         if is_from_module and self._is_active():
             self.rewind_inspection()
             return self._sampler.start_detached_pass(self._find_detached_start())
+        thread_start, is_from_lightning = self._take_thread_start(), bool(_find_lightning_caller())
+        if thread_start is not None and is_from_lightning and not is_from_module:
+            self.move_cursor(*thread_start)  # The wrapper needs no thread, so that was a hook's.
         is_from_hook = is_from_module and not _is_called_by_step()
         is_temporary = is_from_module and self._is_new_loader_of_trainer()
         is_inspection = is_from_hook or is_temporary
@@ -145,6 +171,10 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             _snapshots[progress] = _Snapshot(previous, self._is_evaluating)
         current.is_inspection, current.is_from_module = is_inspection, is_from_module
         current.is_temporary = is_temporary
+        if not is_from_lightning and self._is_active():
+            self._thread_pass = _ThreadPass(
+                thread_start or start, progress.selection_count, current
+            )
         progress.tuning_start = (progress.tuning_start or start) if is_tuning() else None
         if not (self._is_evaluating or progress.tuning_start):
             progress.training_epoch = start.epoch
@@ -188,6 +218,17 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             current.is_inspection = False
             _snapshots.pop(progress, None)
         self._sampler.require_current(current)
+
+    def keep_thread_pass(self) -> None:
+        """Record that the trainer has trained on a batch, which a thread may have read."""
+        self._thread_pass = None
+
+    def _take_thread_start(self) -> Cursor | None:
+        """Return the start of `_thread_pass`, unless the position has changed since that pass."""
+        progress, latest, self._thread_pass = self._sampler.get_progress(), self._thread_pass, None
+        if not latest or progress.selection_count != latest.selection_count:
+            return None
+        return latest.start if progress.cursor == latest.current.cursor else None
 
     def _find_detached_start(self) -> Cursor | None:
         """Return where the previous detached pass stopped, or None for the trainer's cursor.
@@ -351,12 +392,21 @@ def select_replaced_position(dataset: OrderedDataset[Any]) -> None:
     Another loader of `dataset` may have been read, or have received a state, more recently.
     """
     frame = _find_lightning_caller()
-    if not frame or frame.f_locals.get("hook_name") != "train_dataloader":
+    if frame and frame.f_locals.get("hook_name") == "train_dataloader":
+        _select_training_position(frame.f_locals.get("trainer"), dataset.progress_group)
+
+
+def _select_training_position(trainer: Any, group: ProgressGroup) -> None:
+    """Make a position of `trainer` the latest one of `group`, if this fit has trained on it."""
+    if not (positions := list_training_positions(trainer, group)):
         return
-    samplers = map(find_sampler, list_training_loaders(frame.f_locals.get("trainer")))
-    replaced = [item for item in samplers if item is not None and item._sampler.dataset is dataset]
-    if len(replaced) == 1:
-        dataset.progress_group.set_latest(replaced[0]._sampler.get_progress())
+    current = filter(None, (item.get_own_position() for item in _list_training_samplers(trainer)))
+    if group.latest not in [*positions, *(progress for _, progress in current)]:
+        group.set_latest(positions[-1])
+
+
+def _list_training_samplers(trainer: Any) -> list[TrainerSampler]:
+    return [item for item in map(find_sampler, list_training_loaders(trainer)) if item is not None]
 
 
 def _find_fabric_wrapper_id() -> int | None:
