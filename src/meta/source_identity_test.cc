@@ -111,6 +111,20 @@ TEST_F(SourceIdentityTest, OldDiskRefusesChangesUntilTheCurrentDiskReturns) {
   EXPECT_EQ(Publish("d"), 3);
 }
 
+TEST_F(SourceIdentityTest, CommitOnAnUnmountedDiskIsRetryable) {
+  Publish("a");
+  const DraftInfo draft = Require(second.BeginDraft({.dataset = kDataset}));
+  // The commit reads no page of such a small fragment, so its first request is a write.
+  Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "b", 1)));
+  SimInode::Entries disk = std::exchange(GetDisk(), {});
+  const Result<VersionInfo> refused = Commit(draft);
+  ASSERT_FALSE(refused);
+  EXPECT_TRUE(refused.error().IsRetryable()) << refused.error().message;
+  EXPECT_THAT(GetDisk(), testing::IsEmpty());
+  GetDisk() = std::move(disk);
+  EXPECT_EQ(Commit(draft).value().number, 2);
+}
+
 TEST_F(SourceIdentityTest, RecoveryAcceptsAnOldDisk) {
   Publish("a");
   const SimInode::Entries disk = CopyEntries(GetDisk());

@@ -44,8 +44,10 @@ uint64_t GetReservedSize(std::string_view root, std::string_view key) {
 // Fails below the mount point of an unmounted disk, where no upload may succeed.
 Task<Status> FindIdentityDirectory(Disk& disk, std::string root) {
   if (co_await disk.GetInfo(std::format("{}/{}", root, kEndpointsPrefix))) co_return {};
-  co_return DiscardValue(
-      co_await disk.GetInfo(std::format("{}/{}/{}", root, kSourceBucket, kEndpointsPrefix)));
+  if (co_await disk.GetInfo(std::format("{}/{}/{}", root, kSourceBucket, kEndpointsPrefix)))
+    co_return {};
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{:?} lacks the identity record: its disk is empty or not mounted", root);
 }
 
 bool HasErrorCode(const Status& status, ErrorCode code) {
@@ -136,7 +138,8 @@ Task<Status> DirectoryStore::Upload::CreateFileOnce() {
   if (GetErrorCode(file) == ErrorCode::kNotFound) {
     Status status = co_await FindIdentityDirectory(disk, store_.root_);
     if (status) status = co_await disk.CreateDirectories(GetParentPath(path_));
-    if (status) file = co_await disk.Open(path_, options);
+    if (!status) co_return status;
+    file = co_await disk.Open(path_, options);
   }
   if (!file) co_return std::unexpected(file.error());
   file_ = std::move(*file);
