@@ -354,6 +354,63 @@ def test_cycled_and_reloaded_loaders_resume(version, tmp_path, batch_sizes):
     )
 
 
+class StateLoadingModel(Model):
+    """Loads the state of its checkpoint into each loader, or else that of the previous loader."""
+
+    def __init__(self, create_dataset, loads_previous_state):
+        super().__init__(None)
+        self.create_dataset, self.loads_previous_state = create_dataset, loads_previous_state
+        self.loader = self.loader_state = None
+
+    def train_dataloader(self):
+        if self.loader and self.loads_previous_state:
+            self.loader_state = self.loader.state_dict()
+        self.loader = DataLoader(self.create_dataset(), 5)
+        if self.loader_state:
+            self.loader.load_state_dict(self.loader_state)
+        return self.loader
+
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["loader_state"] = self.loader.state_dict()
+
+    def on_load_checkpoint(self, checkpoint):
+        self.loader_state = checkpoint["loader_state"]
+
+
+SHORT_EPOCH_OPTIONS = {"limit_train_batches": 2, "reload_dataloaders_every_n_epochs": 1}
+IGNORED_STATE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the trainer's later epoch overrides the state"
+)
+
+
+def test_outdated_state_does_not_move_a_reloaded_loader(version, tmp_path):
+    assert_resumes_from_every_hook(
+        lambda: StateLoadingModel(lambda: create_source(version, "web"), False),
+        tmp_path,
+        STEP_HOOKS,
+        **SHORT_EPOCH_OPTIONS,
+    )
+
+
+@IGNORED_STATE_XFAIL
+def test_reloaded_loader_of_a_new_dataset_continues_its_state(version, tmp_path):
+    model = StateLoadingModel(lambda: create_source(version, "web"), True)
+    fit_model(model, tmp_path, **SHORT_EPOCH_OPTIONS)
+    assert len({token for _, tokens in model.steps for token in tokens}) == SIZES["web"]
+
+
+@IGNORED_STATE_XFAIL
+def test_reloaded_loader_continues_its_state_after_a_resume(version, tmp_path):
+    def create_model():
+        dataset = create_source(version, "web")
+        return StateLoadingModel(lambda: dataset, True)
+
+    first, resumed = create_model(), create_model()
+    checkpoints = fit_model(first, tmp_path, hooks=["on_train_epoch_end"], **SHORT_EPOCH_OPTIONS)
+    fit_model(resumed, tmp_path / "resumed", checkpoints[0], **SHORT_EPOCH_OPTIONS)
+    assert resumed.steps == first.steps[2:]
+
+
 def test_loader_that_is_ahead_of_the_trainer_resumes(version, tmp_path):
     def create_model():
         loader = create_loader(version)
