@@ -228,8 +228,9 @@ The 168 cases of `test_fsspec_conflicts.py` and `test_fsspec_read_tracking.py` r
 | No exemption for a new instance, a removal or a lookup, and no refusal of a cache's upload | 26 |
 
 Two tests passed without the code that they were written for. Concurrent increments conflicted only because their writes overlapped, and the
-transaction without disk space could raise before its commit. Both now fail without it. Two cases were never seen to fail:
-`test_overlapping_appends`, whose conflict is the service's, and the second attempt of `test_constant_assignment_after_gathered_assignments`.
+transaction without disk space could raise before its commit. Both now fail without it. `test_overlapping_appends` has the
+service's conflict, and fails without `CheckUnchanged` for written keys in `commit_validation.cc`. The second attempt of
+`test_constant_assignment_after_gathered_assignments` was never seen to fail.
 
 ## The call stack
 

@@ -373,6 +373,18 @@ def test_cache_layer_commits_or_rolls_back_a_removal(url, protocol):
     assert fsspec.filesystem("tidepool").find(root) == [f"{root}/b"]
 
 
+def test_asynchronous_wrapper_commits_or_rolls_back(client, dataset, url):
+    array = zarr.create_array(f"{url}/array", data=np.zeros(4), chunks=(1,))
+    version_count = len(client.list_versions(dataset))
+    with roll_back(array.store.fs):
+        array[:] = 1
+    assert not zarr.open_array(f"{url}/array")[:].any()
+    with array.store.fs.transaction:
+        array[:] = 2
+    assert list(zarr.open_array(f"{url}/array")[:]) == [2] * 4
+    assert len(client.list_versions(dataset)) == version_count + 1
+
+
 def test_layer_above_another_store_keeps_its_transaction(tmp_path):
     layer, path = fsspec.url_to_fs(f"simplecache::file://{tmp_path}/a")
     with layer.transaction:

@@ -538,6 +538,22 @@ def test_simple_cache_above_another_layer_is_refused(
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("inner_layer", ["simplecache", "filecache"])
+@pytest.mark.parametrize(
+    "template",
+    ["zip://member::{}/a.zip", "dir://member::{}", "{}/member"],
+)
+def test_simple_cache_above_a_cache_hit_is_refused(dataset, publish_objects, inner_layer, template):
+    publish_objects({"a.zip": create_archive(b"old"), "member": b"old"})
+    for root in (f"{inner_layer}::tidepool://{dataset}{suffix}" for suffix in ("", "@1")):
+        for key in ("a.zip", "member"):
+            read_url(f"{root}/{key}")
+    root = f"{inner_layer}::tidepool://{dataset}"
+    with pytest.raises(tidepool.InvalidArgumentError, match="directly before"):
+        read_url(f"simplecache::{template.format(root)}")
+    assert read_url(f"simplecache::{template.format(root + '@1')}") == b"old"
+
+
 @pytest.mark.parametrize("same_names", [False, True])
 @pytest.mark.parametrize("is_archive", [False, True])
 def test_file_cache_never_rewrites_an_open_copy(

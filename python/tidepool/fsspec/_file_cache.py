@@ -34,6 +34,7 @@ from tidepool.fsspec._cache_copies import (
 )
 from tidepool.fsspec._layers import create_name_conflict_error, is_above_tidepool, list_layers
 from tidepool.fsspec._reader import ReadOnlyFileSystem
+from tidepool.fsspec._simple_cache import refuse_indirect_cache
 
 _hash_text = HashCacheMapper()
 
@@ -110,6 +111,8 @@ class _CopyReader:
     def open_copy(self, path: str) -> Any:
         path = self._cache._strip_protocol(path)
         source, file = _find_source(self._cache, path), None
+        if source.is_object:  # A hit does not open the target's file.
+            refuse_indirect_cache(source.file_system, source.path)
         if source.is_object and self._cache.check_files:
             with contextlib.suppress(FileNotFoundError):
                 source.file_system.ukey(source.path)  # Moves the view.

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import fsspec
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
@@ -132,6 +133,8 @@ def _forward_transactions(layer_type: Any) -> None:
         @functools.wraps(method)
         def call_method(layer: Any) -> Any:
             target = list_layers(layer)[-1]
+            while isinstance(target, AsyncFileSystemWrapper):
+                target = list_layers(target.sync_fs)[-1]
             return call_target(target) if isinstance(target, ReadOnlyFileSystem) else method(layer)
 
         return call_method
@@ -168,8 +171,8 @@ def _wrap_open_many() -> None:
 
 def install_layer_hooks() -> None:
     _wrap_open_many()
-    _forward_transactions(WholeFileCacheFileSystem)
-    _forward_transactions(DirFileSystem)
+    for layer_type in (WholeFileCacheFileSystem, DirFileSystem, AsyncFileSystemWrapper):
+        _forward_transactions(layer_type)
     for layer_type in (SimpleCacheFileSystem, WholeFileCacheFileSystem, DirFileSystem):
         copyreg.pickle(layer_type, _reduce_layer)
         if type(layer_type._cache) is dict:

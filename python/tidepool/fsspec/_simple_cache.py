@@ -170,6 +170,7 @@ class _UpdatingMapper(AbstractCacheMapper):
             # The layer writes to this name in place, which would change each link of a copy.
             return name if frame.f_code.co_name == "hash_name" else generate_temporary_name()
         cache = frame.f_locals["self"]
+        refuse_indirect_cache(cache.fs, path)  # A hit does not open the target's file.
         is_numbered = path.partition("/")[0].partition("@")[2].isdigit()
         find_copy = _create_numbered_copy if is_numbered else _update_copy
         copy_name = find_copy(cache, path, name, is_hashed=type(self._mapper) is HashCacheMapper)
