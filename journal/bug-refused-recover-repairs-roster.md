@@ -1,8 +1,13 @@
-# A refused `recover` replaces a corrupt roster (open)
+# A refused `recover` left a running cluster waiting for `unknown-holders`
 
 - **Found by:** a model-run reading of [the repair](bug-corrupt-roster-blocks-recovery.md).
-- **Symptom:** The cluster that refused the recovery awaits `unknown-holders`, and keeps its deleted versions until an operator releases that. Nothing is lost.
-- **Cause:** `recover` asks a running cluster by writing the next roster, which must be derived from an intact one.
-- **Not fixed:** The refusal is the answer to that write, so the repair cannot follow it. Without `unknown-holders`, the write would drop the holders
-  that only the corrupt roster lists. A request in another object would not reach the nodes of earlier releases.
-- **Test:** `RefusedRecoveryLeavesACorruptRosterUnchanged`, an expected failure.
+- **Symptom:** The cluster that refused the recovery awaited `unknown-holders`, and kept its deleted versions until an operator released that. Nothing was lost.
+- **Cause:** `recover` asks a running cluster by writing the next roster, which must be derived from an intact one. The refusal is the answer to
+  that write, so the repair cannot follow it.
+- **Fix:** The repair marks itself with `repair_number`, and `recover` leaves it unchanged for a few seconds. A metadata node that read the corrupt
+  roster before the damage writes its copy as the next one. That write is conditional, so it undoes no later change.
+- **Rejected:** Deleting the corrupt roster, which a running node writes again: an interruption would leave no trace of the omitted holders.
+  A request in another object would not reach the nodes of earlier releases.
+- **Cost:** A recovery that repairs a roster takes up to 8 s longer. If a running node has never read that roster intact, the cluster needs the
+  repair, and may await `unknown-holders`.
+- **Test:** `RunningClusterRestoresACorruptRosterAfterARefusedRecovery`.

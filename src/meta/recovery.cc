@@ -181,7 +181,7 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
 Task<Result<bool>> IsServingCatalog(const Takeover& takeover, const CatalogEntry& stored,
                                     RosterStore& roster) {
   const EpochRecord& epoch = takeover.epoch;
-  if (const Status status = co_await roster.RefreshOrRepair(); !status)
+  if (const Status status = co_await takeover.ReadOrRepairRoster(roster); !status)
     co_return std::unexpected(status.error());
   if (stored.value != EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})) co_return false;
   // The original of a copy or of a restored snapshot may still be running.

@@ -273,16 +273,22 @@ TEST_F(TwoClusterTest, RecoveryRefusesTheSourceOfARunningCluster) {
   EXPECT_TRUE(IsReadable(Publish("b")));
 }
 
-// Expected to fail: see "Known issues" in README.md.
-TEST_F(TwoClusterTest, RefusedRecoveryLeavesACorruptRosterUnchanged) {
+TEST_F(TwoClusterTest, RunningClusterRestoresACorruptRosterAfterARefusedRecovery) {
   AddHost("host");
   simulator.RunFor(5s);
+  Require(AddClient(simulator.AddMachine("laptop"), {.metadata = addresses}).Open({kDataset}));
+  simulator.network().Block("laptop", "*");
+  simulator.RunFor(1500ms);  // Only the newest roster has that client, which is not yet frozen.
   const std::string path = Require(ListSourceKeys(*source, "control/roster/")).back();
   Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
   ASSERT_THAT(Run(other_client.Recover()), FailsWith(ErrorCode::kConflict));
   ASSERT_TRUE(IsReadable(Publish("b")));
-  const std::vector<std::string> awaited_hosts = Require(second.GetClusterStatus()).awaited_hosts;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(awaited_hosts, IsEmpty()), "unknown-holders");
+  EXPECT_THAT(Require(second.GetClusterStatus()).awaited_hosts, IsEmpty());
+
+  RestoreCatalog({});
+  Require(client.Recover());
+  simulator.RunFor(1min);
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, ElementsAre("direct:laptop"));
 }
 
 TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {

@@ -128,6 +128,13 @@ Task<Status> RosterStore::ReadLatest() {
   }
   Result<Roster> roster = co_await ReadRoster(number);
   if (!roster) co_return DiscardValue(roster);
+  // This process has read the corrupt roster before the damage, and nothing has changed since.
+  if (check_source_ && roster_.number != 0 && number == roster_.number + 1 &&
+      roster->header.repair_number == number) {
+    Roster intact = roster_;
+    intact.number = number + 1;
+    if (co_await WriteRoster(std::move(intact))) co_return co_await ReadLatest();
+  }
   // Another cluster, and also a copy of this one, writes only rosters of its own rounds.
   if (check_source_ && roster_.number != 0 &&
       (roster->header.round_id != roster_.header.round_id ||
@@ -156,6 +163,7 @@ Task<Status> RosterStore::RefreshOrRepair() {
     if (roster) repaired = *std::move(roster);
   }
   repaired.number = number + 1;
+  repaired.header.repair_number = repaired.number;
   if (prefix_ == kRosterPrefix) repaired.AwaitUnknownHolders();
   if (Status status = co_await WriteRoster(std::move(repaired)); !status) co_return status;
   co_return co_await Refresh();

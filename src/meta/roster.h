@@ -74,7 +74,8 @@ class RosterStore {
   // On success, current() includes every change that was written before the call.
   Task<Status> Refresh() { return reads_.Submit({}, {}); }
   // Like Refresh(), but supersedes a corrupt roster with the last intact one and
-  // kUnknownHoldersName.
+  // kUnknownHoldersName. Until the next change, a metadata node that has an intact copy of the
+  // corrupt roster supersedes the repair with that copy.
   Task<Status> RefreshOrRepair();
   Task<Status> Update(Change change) { return updates_.Submit({}, std::move(change)); }
 

@@ -113,6 +113,19 @@ Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool a
 
 }  // namespace
 
+Task<Status> Takeover::ReadOrRepairRoster(RosterStore& roster) const {
+  Clock& clock = runtime.clock();
+  Status status = co_await roster.RefreshOrRepair();
+  const TimePoint deadline = clock.Now() + kTakeoverTimeout;
+  while (status && roster.current().number != 0 &&
+         roster.current().number == roster.current().header.repair_number &&
+         clock.Now() < deadline) {
+    co_await clock.Sleep(kRosterPollInterval / 4);
+    status = co_await roster.Refresh();
+  }
+  co_return status;
+}
+
 Task<bool> Takeover::HasEtcdMoved(wire::RosterT roster) const {
   if (roster.round_epoch_id != epoch.id || roster.round_endpoints == config.etcd.endpoints)
     co_return false;
@@ -124,7 +137,7 @@ Task<Status> Takeover::RequestEndpoints(bool is_serving) const {
   const size_t endpoint_count = config.source.CountEndpoints();
   const auto request_endpoint = [&](size_t index) -> Task<Status> {
     RosterStore roster(source, {}, index);
-    Status status = co_await roster.RefreshOrRepair();
+    Status status = co_await ReadOrRepairRoster(roster);
     const std::string owner_id =
         index == kControlEndpointIndex ? epoch.id : roster.current().header.round_epoch_id;
     if (!status || owner_id.empty() || (is_serving && owner_id == epoch.id)) co_return status;

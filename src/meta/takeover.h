@@ -16,6 +16,9 @@ inline constexpr Duration kRosterPollInterval = 1s;
 inline constexpr Duration kTakeoverTimeout = 4 * kRosterPollInterval;
 
 struct Takeover {
+  // Runs `roster.RefreshOrRepair()`. After a repair, it waits up to kTakeoverTimeout for a running
+  // metadata node to write its intact copy.
+  [[nodiscard]] Task<Status> ReadOrRepairRoster(RosterStore& roster) const;
   // Returns whether the pin round of `roster` has other etcd endpoints and processes than
   // `catalog`, which was then moved or copied.
   [[nodiscard]] Task<bool> HasEtcdMoved(wire::RosterT roster) const;
