@@ -76,7 +76,7 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
     if (const Status status = co_await CheckSourceIsUnused(source); !status)
       co_return std::unexpected(status.error());
     EpochRecord initial{.cluster_id = GenerateId(random)};
-    initial.attempt_suffix = initial.cluster_id.substr(0, kAttemptSuffixLength);
+    initial.attempt_suffix = MakeAttemptSuffix(initial.cluster_id);
     const Result<EpochRecord> epoch = co_await MakeNextEpoch(catalog, initial, random);
     if (!epoch) co_return std::unexpected(epoch.error());
     co_return ClusterRecord{ClusterState::kActivating, *epoch};
@@ -101,6 +101,10 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
 }
 
 }  // namespace
+
+std::string MakeAttemptSuffix(const std::string& cluster_id) {
+  return cluster_id.substr(0, kAttemptSuffixLength);
+}
 
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random) {

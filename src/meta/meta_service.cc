@@ -8,6 +8,7 @@
 #include "control/cluster_identity.h"
 #include "http/monitoring.h"
 #include "io/event_loop.h"
+#include "meta/epoch_repair.h"
 #include "meta/epoch_services.h"
 #include "meta/recovery.h"
 #include "meta/request_guard.h"
@@ -283,6 +284,10 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT req
     co_return std::unexpected(status.error());
   if (const Status status = co_await MakeMigration().RunForRecovery(); !status)
     co_return std::unexpected(status.error());
+  if (request.accepts_loss) {
+    if (const Status status = co_await RestoreLostEpochRecord(*catalog_, *source_); !status)
+      co_return std::unexpected(status.error());
+  }
   const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(*source_);
   if (!previous) co_return std::unexpected(previous.error());
   const EpochRecord old_epoch = previous->value_or(EpochRecord{});

@@ -66,9 +66,8 @@ Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
 }
 
 Task<Status> CheckEpochIsLatest(SourceStore& source, const EpochRecord& epoch) {
-  const auto keys = co_await ListSourceKeys(source, GetIndexPrefix(epoch.number + 1));
-  const auto is_completion = [](const std::string& key) { return key.ends_with(kCompletionName); };
-  if (!keys || std::ranges::none_of(*keys, is_completion)) co_return DiscardValue(keys);
+  const auto ids = co_await ListIndexedEpochIds(source, epoch.number + 1);
+  if (!ids || ids->empty()) co_return DiscardValue(ids);
   co_return MakeIncompleteSourceError(GetEpochPath(epoch.number + 1));
 }
 
@@ -130,6 +129,19 @@ Task<Result<std::vector<RecordPath>>> ListIndexEntries(SourceStore& source,
 Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number) {
   co_return (co_await ListSourceKeys(source, GetIndexPrefix(epoch_number)))
       .transform(ParseEntryKeys);
+}
+
+Task<Result<std::vector<std::string>>> ListIndexedEpochIds(SourceStore& source,
+                                                           uint64_t epoch_number) {
+  const std::string prefix = GetIndexPrefix(epoch_number);
+  const auto keys = co_await ListSourceKeys(source, prefix);
+  if (!keys) co_return keys;
+  std::vector<std::string> ids;
+  for (const std::string& key : *keys) {
+    if (key.ends_with(kCompletionName))
+      ids.push_back(key.substr(prefix.size(), key.rfind('/') - prefix.size()));
+  }
+  co_return ids;
 }
 
 Task<Result<std::vector<std::string>>> ListForeignCompletions(SourceStore& source) {

@@ -38,6 +38,10 @@ Task<Result<std::vector<RecordPath>>> ListIndexEntries(SourceStore& source,
 // Returns the entries of every epoch with `epoch_number`, whether or not its index is complete.
 Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number);
 
+// Returns the ids of the epochs with `epoch_number` whose index is complete.
+Task<Result<std::vector<std::string>>> ListIndexedEpochIds(SourceStore& source,
+                                                           uint64_t epoch_number);
+
 // Returns the "complete" entries whose epoch number belongs to another epoch. An incremental backup
 // has those if it continued after a restore of an earlier epoch.
 Task<Result<std::vector<std::string>>> ListForeignCompletions(SourceStore& source);

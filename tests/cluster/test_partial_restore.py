@@ -138,6 +138,28 @@ def test_previous_epoch_restores_a_backup_that_was_taken_during_a_recovery(clust
 
 
 @pytest.mark.parametrize("has_catalog", [True, False])
+@pytest.mark.parametrize("epoch_number", [1, 2])
+def test_accept_loss_restores_a_lost_epoch_record(cluster, source, epoch_number, has_catalog):
+    if epoch_number == 2:
+        cluster.run("recover")
+    cluster.publish("model", {"weights": b"4"})
+    wait_for_index(source, epoch_number)
+    if not has_catalog:
+        erase_catalog(cluster)
+        cluster.start()
+    epoch_path = source / f"control/epochs/{epoch_number:012}"
+    expected_record = json.loads(epoch_path.read_text())
+    epoch_path.unlink()
+
+    cluster.run("recover", "--accept-loss")
+
+    cluster.run("gc")
+    assert cluster.list_versions("model") == [2, 3, 4]
+    assert cluster.run("cat", "model/weights").stdout == b"4"
+    assert json.loads(epoch_path.read_text()) == expected_record
+
+
+@pytest.mark.parametrize("has_catalog", [True, False])
 def test_accept_loss_omits_only_the_missing_record(cluster, source, has_catalog):
     if not has_catalog:
         erase_catalog(cluster)

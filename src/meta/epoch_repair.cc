@@ -1,0 +1,84 @@
+#include "meta/epoch_repair.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "meta/catalog_keys.h"
+#include "meta/epoch_catalog.h"
+#include "meta/record_index.h"
+#include "meta/record_verification.h"
+#include "source/source_identity.h"
+
+namespace tidepool {
+namespace {
+
+// A backup that overlapped a recovery can have the index of an epoch without its records.
+bool ContainsRecords(const std::vector<RecordPath>& paths,
+                     const std::vector<RecordPath>& earlier_paths) {
+  std::map<std::array<std::string, 3>, int> stages;  // By dataset, kind and id.
+  for (const RecordPath& path : paths) stages[{path.dataset, path.kind, path.id}] = path.stage;
+  return std::ranges::all_of(earlier_paths, [&](const RecordPath& path) {
+    const auto entry = stages.find({path.dataset, path.kind, path.id});
+    return entry != stages.end() && entry->second >= path.stage;
+  });
+}
+
+// Only the attempt ids show whether an earlier release has created the cluster without a suffix.
+Task<Result<std::string>> FindAttemptSuffix(SourceStore& source, const EpochRecord& epoch,
+                                            const std::vector<RecordPath>& paths) {
+  const std::string suffix = MakeAttemptSuffix(epoch.cluster_id);
+  for (const RecordPath& path : paths) {
+    if (path.kind != VersionRecord::kKind) continue;
+    const auto version = co_await ReadSourceRecord<VersionRecord>(source, path.Format(epoch));
+    if (!version) co_return std::unexpected(version.error());
+    if (!version->attempt.empty()) co_return version->attempt.ends_with(suffix) ? suffix : "";
+  }
+  co_return suffix;
+}
+
+// Returns the cluster id, number and id of the epoch after `previous`, if the index names only one.
+Task<Result<std::optional<EpochRecord>>> FindSuccessor(SourceStore& source,
+                                                       const EpochRecord& previous) {
+  const auto ids = co_await ListIndexedEpochIds(source, previous.number + 1);
+  if (!ids) co_return std::unexpected(ids.error());
+  if (ids->size() != 1) co_return std::nullopt;
+  // In a source with two histories, the operator has deleted the record of an abandoned epoch.
+  const Result<std::vector<std::string>> foreign_keys = co_await ListForeignCompletions(source);
+  if (!foreign_keys) co_return std::unexpected(foreign_keys.error());
+  const auto identity = co_await ReadEndpointIdentity(source, kControlEndpointIndex);
+  if (!identity) co_return std::unexpected(identity.error());
+  if (!foreign_keys->empty() || !*identity) co_return std::nullopt;
+  co_return EpochRecord{(*identity)->cluster_id, previous.number + 1, ids->front()};
+}
+
+}  // namespace
+
+Task<Status> RestoreLostEpochRecord(Catalog& catalog, SourceStore& source) {
+  const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(source);
+  if (!previous) co_return DiscardValue(previous);
+  const auto successor = co_await FindSuccessor(source, previous->value_or(EpochRecord{}));
+  if (!successor || !*successor) co_return DiscardValue(successor);
+  EpochRecord epoch = **successor;
+  const Result<std::vector<RecordPath>> paths = co_await ListRecoveredPaths(source, epoch);
+  if (!paths) co_return DiscardValue(paths);
+  if (*previous) {
+    const auto earlier_paths = co_await ListRecoveredPaths(source, **previous);
+    if (!earlier_paths || !ContainsRecords(*paths, *earlier_paths))
+      co_return DiscardValue(earlier_paths);
+  }
+  const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
+  if (!stored) co_return DiscardValue(stored);
+  const EpochRecord known =
+      DecodeRecord<ClusterRecord>(stored->value).value_or(ClusterRecord{}).epoch;
+  if (known.id == epoch.id) {
+    epoch = known;
+  } else {
+    const Result<std::string> suffix = co_await FindAttemptSuffix(source, epoch, *paths);
+    if (!suffix) co_return DiscardValue(suffix);
+    epoch.attempt_suffix = *suffix;
+  }
+  co_return DiscardValue(co_await CreateSourceRecord(source, GetEpochPath(epoch.number), epoch));
+}
+
+}  // namespace tidepool

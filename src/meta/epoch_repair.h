@@ -1,0 +1,12 @@
+#pragma once
+
+#include "meta/catalog.h"
+#include "source/source_store.h"
+
+namespace tidepool {
+
+// Writes the record of the epoch after the source's highest one again, if the index names that
+// epoch and it has every dataset record of its predecessor. Otherwise it changes nothing.
+Task<Status> RestoreLostEpochRecord(Catalog& catalog, SourceStore& source);
+
+}  // namespace tidepool
