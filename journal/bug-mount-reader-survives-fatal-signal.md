@@ -9,6 +9,9 @@
 - **Failed attempt:** For requests without a process id, FUSE_INTERRUPT ended the wait with `EINTR`. That needs libfuse's `intr` option,
   and `FUSE_CAP_ASYNC_DIO` off for direct reads. Every reader could then be killed. But an interrupt does not name its signal: after a
   caught SIGALRM with `SA_RESTART`, `os.path.exists` returned `False` for an existing file. That wrong answer is worse than the wait.
+- **Rejected:** From the kernel's source, not by trial. A reply cannot restart the call, because the kernel refuses `ERESTARTSYS` from a
+  server. `FUSE_NOTIFY_RESEND` comes too late: a killed reader checks once whether its request is still queued, and then waits
+  uninterruptibly. Only a reply ends that wait, and the only reply without data is an error, which a live reader would get too.
 - **Cost:** None.
 - **Test:** `test_mount.py::test_blocked_reader_can_be_killed`, and `test_blocked_reader_outside_the_pid_namespace_can_be_killed`,
   which is expected to fail.

@@ -7,9 +7,11 @@
   was also reissued only once.
 - **Fix:** Partial: reissues repeat, each after the silence has tripled, within the budget of 5% of the responses. The bound of 1
   s remains unmet.
-- **Rejected:** By reasoning, not by trial: a repeat after 1 s whatever the latency would duplicate every request to an overloaded
-  store, and such requests were most of the load in s3-overload.md. TCP keepalives do not see a request that a proxy or the store
-  has dropped.
+- **Failed attempt:** A repeat after 0.95 s, whatever the latency. In simulation, eight readers of a store with a latency of 1.5 s then
+  sent 640 requests in a minute in place of 320, and such duplicates were most of the load in s3-overload.md. Within the budget they sent
+  351, so live requests used all of it, and a lost one competes with them. Both variants failed four existing tests, among them
+  `AQueueAboveTheIdleTimeoutCausesNoRetryAndNoSilence`. Since the two cases look the same, any rule that meets the bound doubles the load.
+- **Rejected:** TCP keepalives do not see a request that a proxy or the store has dropped.
 - **Cost:** None beyond that budget.
 - **Test:** `S3BackendTest.ALostReissueIsRepeated`. `test_a_lost_request_to_a_slow_store_is_repeated_within_the_failover_bound` is
   expected to fail.
