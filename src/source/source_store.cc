@@ -19,6 +19,12 @@ constexpr Duration kIdentityRetryDelay = 1s;
 constexpr Duration kWrongSourceTimeout = 30s;
 constexpr int kMaxGetAttemptCount = 64;
 
+// An S3 store on an empty disk lacks the bucket, which gives kInvalidArgument.
+bool MayBeWrongDisk(const Status& status) {
+  return GetErrorCode(status) == ErrorCode::kNotFound ||
+         GetErrorCode(status) == ErrorCode::kInvalidArgument;
+}
+
 // A key in the backend that holds it.
 struct Target {
   SourceEndpoint* endpoint;
@@ -54,8 +60,8 @@ class RetryingSourceStore final : public SourceStore {
       const Status status =
           co_await ReadRange(blob, offset, destinations, {options.urgency, options.demanded},
                              report_progress, options.silence_start);
-      if (GetErrorCode(status) != ErrorCode::kNotFound || !blob.store.empty() ||
-          identity_.cluster_id.empty() || is_source_confirmed) {
+      if (!MayBeWrongDisk(status) || !blob.store.empty() || identity_.cluster_id.empty() ||
+          is_source_confirmed) {
         co_return status;
       }
       // The right disk may have returned since the read, so that is repeated in either case.
@@ -64,6 +70,8 @@ class RetryingSourceStore final : public SourceStore {
           *this, config, identity_, GetEndpointIndex(blob.key, config.CountEndpoints()));
       is_source_confirmed = check.has_value();
       if (check) continue;
+      // The store rejects every request, as it does for a wrong region.
+      if (check.error().code == ErrorCode::kInvalidArgument) co_return status;
       if (remaining_count-- <= 0) {
         co_return MakeError(ErrorCode::kUnavailable, "blob {:?} is missing, and {}", blob.key,
                             check.error().message);
@@ -93,7 +101,7 @@ class RetryingSourceStore final : public SourceStore {
             const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
             if (!checked && checked.error().IsRetryable()) co_return checked;
           }
-          const Status written = co_await target->backend().Put(target->key, parts, options);
+          const Status written = co_await AttemptPut(*target, key, parts, options);
           may_have_restarted =
               GetErrorCode(written) != ErrorCode::kOverloaded && router_->config().url.empty();
           if (options.waits_for_space || GetErrorCode(written) != ErrorCode::kStorageFull)
@@ -193,6 +201,18 @@ class RetryingSourceStore final : public SourceStore {
 
   [[nodiscard]] RequestPolicy MakeBoundedPolicy(Urgency urgency = {}) const {
     return {.urgency = urgency, .retry_timeout = router_->config().retry_timeout};
+  }
+
+  // An S3 store on an empty disk rejects the write, because it lacks the bucket.
+  Task<Status> AttemptPut(const Target& target, const std::string& key,
+                          const std::vector<Buffer>& parts, SourcePutOptions options) {
+    const Status written = co_await target.backend().Put(target.key, parts, options);
+    if (GetErrorCode(written) != ErrorCode::kInvalidArgument || identity_.stamp.empty())
+      co_return written;
+    const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
+    if (!checked) co_return checked.error().IsRetryable() ? checked : written;
+    // The right disk may have returned since the write.
+    co_return co_await target.backend().Put(target.key, parts, options);
   }
 
   // Precedes an attempt, because a retry may reach a server that has restarted on another disk.

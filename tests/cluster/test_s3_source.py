@@ -13,6 +13,7 @@ import socketserver
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -20,7 +21,8 @@ import boto3
 import pytest
 from botocore.retries.standard import ThrottledRetryableChecker
 
-from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, fetch_response
+import tidepool
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, fetch_response, wait_until
 from tests.support.minio import ACCESS_KEY, REGION, SECRET_KEY, run_minio
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy, serve_in_background
 from tests.support.trees import MIB, make_bytes, write_tree
@@ -354,3 +356,44 @@ def test_publish_to_a_bucket_at_its_quota_gives_a_retryable_error(start_cluster,
         result = cluster.run("publish", "model", input_directory, exit_code=None)
     assert "QuotaExceeded" in result.stderr
     assert result.returncode == 75
+
+
+@pytest.mark.parametrize(
+    ("operation", "request_pattern"),
+    [("read", "GET .*/datasets/"), ("commit", "PUT .*/endpoints/")],
+)
+def test_calls_wait_for_a_store_that_has_restarted_on_an_empty_disk(
+    start_cluster, minio, monkeypatch, operation, request_pattern
+):
+    is_empty, refused_paths = threading.Event(), []
+
+    def hide_bucket(request):
+        if not is_empty.is_set():
+            return None
+        if re.match(request_pattern, f"{request.command} {request.path}"):
+            refused_paths.append(request.path)
+        # Without a body, the response for a missing bucket equals that for a missing key.
+        request.path += ".absent"
+        return None if request.command == "HEAD" else (404, "NoSuchBucket")
+
+    with run_s3_proxy(minio, hide_bucket) as environment, ThreadPoolExecutor() as executor:
+        source = f"s3://{create_public_bucket(minio)}/pool"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("tokens", {"shard": CONTENT})
+        for node in cluster.get_processes("regional"):
+            node.kill()
+        for name, value in environment.items():
+            monkeypatch.setenv(name, value)
+        client = tidepool.Client(cluster.client_config)
+        with client.open("tokens") as version:
+            draft = client.publish("model")
+            draft.write("weights", CONTENT)
+            draft.finish()
+            is_empty.set()
+            if operation == "read":
+                call = executor.submit(lambda: version.read("shard") == CONTENT)
+            else:
+                call = executor.submit(lambda: draft.commit().number == 1)
+            wait_until(lambda: len(refused_paths) >= 3 or call.done())
+            is_empty.clear()
+            assert call.result()
