@@ -1,6 +1,6 @@
 # A pending save hid the version of its draft name
 
-**Found by** the model-run tester `files`.
+**Found by** a model-run tester.
 
 **Symptom.** During an upload, `exists("model@last/.metadata")` was false in the saving process.
 

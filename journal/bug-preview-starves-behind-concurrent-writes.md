@@ -1,6 +1,6 @@
 # `preview` and `copy` waited for another thread's later writes
 
-- **Found by:** the model-run tester `core`.
+- **Found by:** a model-run tester.
 - **Symptom:** A copy of one byte returned only when the other thread stopped writing.
 - **Cause:** A flush waited until no upload was pending.
 - **Fix:** It waits only for the uploads that began before it.

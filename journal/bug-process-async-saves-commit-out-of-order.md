@@ -1,6 +1,6 @@
 # Process-based saves committed out of order
 
-**Found by** the model-run tester `files`.
+**Found by** a model-run tester.
 
 **Symptom.** Of two overlapping saves with `AsyncCheckpointerType.PROCESS`, the older became `latest`, and retention
 deleted the newer.

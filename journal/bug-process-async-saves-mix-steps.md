@@ -1,6 +1,6 @@
 # Process-based saves mixed two steps
 
-**Found by** the model-run tester `files`.
+**Found by** a model-run tester.
 
 **Symptom.** Two overlapping saves each published one rank's first step and the other's second.
 
