@@ -11,6 +11,8 @@
 #include <random>
 #include <ranges>
 
+#include "client/directory_scanner.h"
+
 namespace tidepool {
 namespace {
 
@@ -93,7 +95,7 @@ Result<OutputFile> OutputFile::Create(const std::filesystem::path& directory,
 OutputFile::OutputFile(std::filesystem::path path, FileDescriptor parent)
     : path_(std::move(path)), parent_(std::move(parent)) {
   static thread_local std::mt19937_64 generator(std::random_device{}());
-  temporary_name_ = std::format(".tidepool-{:016x}.tmp", generator());
+  temporary_name_ = FormatTemporaryFileName(generator());
 }
 
 OutputFile::~OutputFile() {

@@ -1,6 +1,7 @@
 #include "client/directory_scanner.h"
 
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 #include <ranges>
 #include <utility>
@@ -20,6 +21,13 @@ Result<std::string> ResolveDirectory(const std::string& directory) {
   return (path / "").string();
 }
 
+bool IsTemporaryFileName(std::string_view name) {
+  uint64_t id = 0;
+  const std::string_view suffix = name.substr(name.find('-') + 1);
+  std::from_chars(suffix.data(), suffix.data() + suffix.size(), id, 16);
+  return name == FormatTemporaryFileName(id);
+}
+
 Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
   if (entry.info.type == FileType::kOther) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -27,6 +35,12 @@ Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
   }
   if (entry.name == kUploadDirectoryName) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is part of a Tidepool source tier", path);
+  }
+  if (IsTemporaryFileName(entry.name)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} is the temporary file of a killed or running 'tidepool get': let that "
+                     "download complete, and remove the file if it remains",
+                     path);
   }
   return {};
 }
@@ -112,6 +126,10 @@ struct DirectoryScan {
 };
 
 }  // namespace
+
+std::string FormatTemporaryFileName(uint64_t id) {
+  return std::format(".tidepool-{:016x}.tmp", id);
+}
 
 Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string key_prefix,
                            DirectoryVisitor visitor) {

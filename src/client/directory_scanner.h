@@ -1,6 +1,7 @@
 // The one definition of which files a directory contributes to a version.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -20,6 +21,9 @@ struct DirectoryVisitor {
   std::function<void(const InputFile&)> count_file;
   std::function<Task<Status>(InputFile)> visit_file;
 };
+
+// Returns the name of a file that is still being downloaded. A scan refuses every such name.
+std::string FormatTemporaryFileName(uint64_t id);
 
 // Visits the regular files below `directory` in byte order of their keys, which are `key_prefix`
 // plus the relative path. Symbolic links are followed. Nothing is omitted: a special file, a broken

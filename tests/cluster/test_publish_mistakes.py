@@ -1,6 +1,7 @@
 """Mistakes in a publish, an import or a download fail with their cause, or do no harm."""
 
 import os
+import signal
 
 import pytest
 
@@ -93,6 +94,24 @@ def test_no_entry_is_omitted(cluster, dataset, tmp_path, command, name, create_e
     assert result.returncode > 0
     assert f"directory/{name}" in result.stderr
     cluster.run("ls", dataset, exit_code=3)
+
+
+@pytest.mark.parametrize("command", ["publish", "import"])
+def test_temporary_file_of_a_killed_get_is_refused(cluster, dataset, tmp_path, command):
+    output_directory = tmp_path / "output"
+    objects = {".tidepool-notes.tmp": b"1", "weights": make_bytes(2 * MIB)}
+    cluster.publish(dataset, objects)
+    # The first write beyond the limit kills the process.
+    prefix = ["prlimit", f"--fsize={MIB}", "--core=0"]
+    cluster.run("get", dataset, output_directory, command_prefix=prefix, exit_code=-signal.SIGXFSZ)
+    cluster.run("get", dataset, output_directory)
+    (path,) = (path for path in output_directory.iterdir() if path.name not in objects)
+
+    assert path.name in cluster.run(command, dataset, output_directory, exit_code=2).stderr
+    assert cluster.list_versions(dataset) == [1]
+    path.unlink()
+    cluster.run(command, dataset, output_directory)
+    assert cluster.download(f"{dataset}@2", tmp_path / "copy") == objects
 
 
 @pytest.mark.parametrize("command", ["publish", "import"])
