@@ -1,5 +1,6 @@
 # tidepool init deploy/kubernetes/credentials --host '*.etcd.tidepool.svc.cluster.local'
 # kubectl apply --kustomize deploy/kubernetes
+# Before you apply a new release, stop the metadata pods: see "Rolling restart" in docs/operations.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: tidepool
