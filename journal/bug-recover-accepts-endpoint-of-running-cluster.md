@@ -18,3 +18,4 @@
 - **Tests:** RecoveryRefusesAnyEndpointOfARunningCluster, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver,
   RecoveryRefusesAnEndpointOfAStoppedCluster, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst,
   CopyDoesNotCollectAfterAnEarlierReleaseHasStampedItsEndpoint, test_copy_spares_an_endpoint_of_a_stopped_cluster.
+  CopyFreesNoBlobOfAnIdleClusterOfAnEarlierRelease is expected to fail.
