@@ -39,6 +39,9 @@ Task<Result<EpochRecord>> ActivateAndReadEpoch(SourceStore& source, const Cluste
   if (cluster.state == ClusterState::kActivating &&
       previous.cluster_id == cluster.epoch.cluster_id &&
       previous.number + 1 == cluster.epoch.number) {
+    const Result<bool> is_prepared = co_await IsEpochPrepared(source, cluster.epoch);
+    if (!is_prepared) co_return std::unexpected(is_prepared.error());
+    if (!*is_prepared) co_return previous;
     const auto created =
         co_await CreateSourceRecord(source, GetEpochPath(cluster.epoch.number), cluster.epoch);
     if (!created) co_return created;
@@ -89,7 +92,11 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
   const uint64_t pending_count = cluster->state < ClusterState::kReady ? 1 : 0;
   if (source_epoch.number + pending_count < cluster->epoch.number)
     co_return MakeError(ErrorCode::kConflict, "{}", kOldSourceMessage);
-  if (cluster->state == ClusterState::kRecovering) {
+  Result<bool> is_prepared = true;
+  if (cluster->state == ClusterState::kActivating && source_epoch == cluster->epoch)
+    is_prepared = co_await IsEpochPrepared(source, source_epoch);
+  if (!is_prepared) co_return std::unexpected(is_prepared.error());
+  if (cluster->state == ClusterState::kRecovering || !*is_prepared) {
     co_return MakeError(ErrorCode::kConflict, "a recovery of the catalog has not finished");
   }
   if (cluster->state == ClusterState::kOutdated || source_epoch != cluster->epoch) {
@@ -115,6 +122,17 @@ Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord prev
       *unlogged_count == 0 ? 0 : std::max(*unlogged_count, previous.unlogged_revision_count);
   co_return EpochRecord{previous.cluster_id, previous.number + 1, GenerateId(random), baseline,
                         previous.attempt_suffix};
+}
+
+std::string GetRecoveryMarkerPath(const EpochRecord& epoch) {
+  return std::format("control/{}/recovery", epoch.id);
+}
+
+Task<Result<bool>> IsEpochPrepared(SourceStore& source, const EpochRecord& epoch) {
+  if (epoch.number == 1) co_return true;
+  const Result<SourceObject> marker = co_await source.Stat({.key = GetRecoveryMarkerPath(epoch)});
+  if (GetErrorCode(marker) == ErrorCode::kNotFound) co_return false;
+  co_return marker.transform([](const SourceObject&) { return true; });
 }
 
 Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& source,

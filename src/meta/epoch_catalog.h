@@ -25,6 +25,12 @@ std::string MakeAttemptSuffix(const std::string& cluster_id);
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random);
 
+// A recovery writes this object before it reads any record. Its epoch becomes active only on a disk
+// that has the object, because another disk may have records that the recovery has not read.
+std::string GetRecoveryMarkerPath(const EpochRecord& epoch);
+// The first epoch needs no marker.
+Task<Result<bool>> IsEpochPrepared(SourceStore& source, const EpochRecord& epoch);
+
 // Returns the epoch on which `catalog` and `source` agree, or kConflict if they differ. It
 // initializes a cluster if both are empty, and completes an interrupted activation.
 Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& source,

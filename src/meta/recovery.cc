@@ -16,6 +16,7 @@
 #include "meta/record_verification.h"
 #include "meta/session_freezer.h"
 #include "meta/takeover.h"
+#include "source/source_identity.h"
 
 namespace tidepool {
 namespace {
@@ -25,6 +26,16 @@ class CatalogBuilder {
  public:
   CatalogBuilder(SourceStore& source, EpochRecord old_epoch, EpochRecord new_epoch)
       : source_(source), old_epoch_(std::move(old_epoch)), new_epoch_(std::move(new_epoch)) {}
+
+  // Precedes every read of a record. See GetRecoveryMarkerPath.
+  Task<Status> MarkDisk() {
+    const Status status = co_await source_.Put(GetRecoveryMarkerPath(new_epoch_), {},
+                                               {.urgency = {.priority = Priority::kDemand}});
+    if (!status) co_return AddContext(status.error(), "a recovery must write to the source");
+    const Result<std::optional<EpochRecord>> epoch = co_await ReadCurrentEpoch(source_);
+    if (!epoch || *epoch == old_epoch_) co_return DiscardValue(epoch);
+    co_return MakeError(ErrorCode::kUnavailable, "the source's epoch changed during the recovery");
+  }
 
   // Copies the records that no earlier call has copied. `old_datasets` has the catalog of the old
   // epoch, or is null.
@@ -50,6 +61,7 @@ class CatalogBuilder {
   }
 
   Task<Status> DeleteCopies() {
+    std::ignore = co_await source_.Delete(GetRecoveryMarkerPath(new_epoch_));
     const auto keys = co_await ListSourceKeys(source_, GetDatasetRecordsPrefix(new_epoch_));
     if (!keys) co_return std::unexpected(keys.error());
     co_return co_await ForEachConcurrently(
@@ -177,6 +189,28 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
   return *source_epoch;
 }
 
+// Fails if the next epoch would not accept the source, or `epoch` never had its records there.
+Task<Status> CheckEpochMatchesDisk(SourceStore& source, const CatalogEntry& stored,
+                                   const EpochRecord& epoch) {
+  const auto identity = co_await ReadEndpointIdentity(source, kControlEndpointIndex);
+  if (!identity) co_return DiscardValue(identity);
+  if (*identity && (*identity)->cluster_id != epoch.cluster_id) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "{} has cluster_id {}, and {} has {}: restore the former from a backup, or "
+                        "correct its cluster_id",
+                        GetEndpointKey(kControlEndpointIndex, "identity"), (*identity)->cluster_id,
+                        GetEpochPath(epoch.number), epoch.cluster_id);
+  }
+  if (stored.value != EncodeRecord(ClusterRecord{ClusterState::kActivating, epoch})) co_return {};
+  const Result<bool> is_prepared = co_await IsEpochPrepared(source, epoch);
+  if (is_prepared != false) co_return DiscardValue(is_prepared);
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "an interrupted recovery has prepared {} on another disk: delete that object, "
+      "and run `tidepool recover` again",
+      GetEpochPath(epoch.number));
+}
+
 // Returns whether the catalog with the cluster record `stored` is the one that serves the epoch.
 Task<Result<bool>> IsServingCatalog(const Takeover& takeover, const CatalogEntry& stored,
                                     RosterStore& roster) {
@@ -242,6 +276,7 @@ Task<Status> CollectIndexedNumbers(SourceStore& source, const EpochRecord& epoch
 Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, CatalogBuilder& builder,
                              UsedNumbers& used_numbers, const CatalogEntry& stored,
                              bool accepts_loss) {
+  if (Status marked = co_await builder.MarkDisk(); !marked) co_return marked;
   // It is read before the records, because the old epoch may still add to both.
   const auto read_index = accepts_loss ? ListIndexEntries : ReadRecordIndex;
   const auto indexed_paths = co_await read_index(source, builder.old_epoch());
@@ -384,11 +419,13 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   if (!old_epoch) co_return std::unexpected(old_epoch.error());
   if (request.epoch_number.value_or(old_epoch->number) != old_epoch->number)
     co_return wire::RecoverReplyT{.epoch_number = old_epoch->number};
+  Status status = co_await CheckEpochMatchesDisk(source, *stored, *old_epoch);
+  if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
   const Takeover takeover{runtime, config, catalog, source, *old_epoch};
   RosterStore roster(source);
   const Result<bool> is_serving = co_await IsServingCatalog(takeover, *stored, roster);
   if (!is_serving) co_return std::unexpected(is_serving.error());
-  Status status = co_await takeover.RequestEndpoints(*is_serving);
+  status = co_await takeover.RequestEndpoints(*is_serving);
   if (status && !*is_serving)
     status = co_await takeover.CheckOwnerReachesSource(roster.current().header);
   if (status && !request.accepts_loss) status = co_await takeover.CheckEndpointsMatch();

@@ -705,6 +705,37 @@ TEST(SourceIdentityRaceTest, BackupThatReplacesAFullDiskDuringACollectionKeepsIt
   }
 }
 
+TEST(SourceIdentityRaceTest, DiskThatReturnsDuringARecoveryKeepsItsVersions) {
+  for (size_t step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    TestCluster cluster;
+    SimInode::Entries& disk = cluster.source_machine.file_system().Find("/source").value()->entries;
+    cluster.Publish("a");
+    cluster.simulator.RunFor(3s);
+    SimInode::Entries other_disk = CopyEntries(disk);
+    cluster.Publish("b");
+    const std::vector<std::string> blobs = cluster.ListBlobs();
+    cluster.etcd.Restart({});
+    cluster.simulator.RunFor(5s);
+    std::swap(disk, other_disk);
+    const auto attach_current_disk = [&] { std::swap(disk, other_disk); };
+    if (!cluster.InterleaveAtStep(step, cluster.first.Recover(), attach_current_disk)) break;
+    cluster.simulator.RunFor(15s);
+    std::ignore = cluster.Run(cluster.second.CollectGarbage(false));
+    ASSERT_EQ(cluster.ListBlobs(), blobs);
+
+    Result<RecoveryReport> report = cluster.Run(cluster.second.Recover());
+    if (!report && report.error().message.contains("delete that object")) {
+      cluster.Require(cluster.source->Delete(GetEpochPath(2)));
+      report = cluster.Run(cluster.second.Recover());
+    }
+    // The new epoch may have written its index to the current disk.
+    if (!report) report = cluster.Run(cluster.second.Recover(/*accepts_loss=*/true));
+    ASSERT_THAT(report, IsOk());
+    ASSERT_THAT(cluster.ListVersionNumbers(), ElementsAre(1, 2));
+  }
+}
+
 TEST_F(SourceIdentityTest, InterruptedRecoveryActivatesNoEpochOnAnOldDisk) {
   Publish("a");
   const SimInode::Entries old_disk = CopyEntries(GetDisk());

@@ -301,3 +301,20 @@ def test_backup_with_two_histories_keeps_a_paused_readers_version(
         finally:
             reader.send_signal(signal.SIGCONT)
         assert b"current" in reader.communicate(b"\n")[0]
+
+
+def test_recover_refuses_a_damaged_identity(start_cluster, tmp_path):
+    source = tmp_path / "source"
+    cluster = start_cluster("--source", source, host_count=0)
+    cluster.publish("model", {"weights": b"1"})
+    cluster_id = cluster.run_json("status")["cluster_id"]
+    path = source / "control/endpoints/0/identity"
+    content = path.read_text()
+    path.write_text(content.replace(cluster_id, "0" * len(cluster_id)))
+
+    assert "control/endpoints/0/identity" in cluster.run("recover", exit_code=5).stderr
+    assert cluster.run("cat", "model/weights").stdout == b"1"
+
+    path.write_text(content)
+    cluster.run("recover")
+    assert cluster.publish("model", {"weights": b"2"}) == 2
