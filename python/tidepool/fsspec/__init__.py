@@ -3,6 +3,7 @@
 from tidepool.fsspec._file_cache import install_file_cache_hooks
 from tidepool.fsspec._layers import install_layer_hooks
 from tidepool.fsspec._simple_cache import install_simple_cache_hooks
+from tidepool.fsspec._wrapped_writes import install_wrapped_write_hooks
 from tidepool.fsspec._writer import TidepoolFileSystem
 
 __all__ = ["TidepoolFileSystem"]
@@ -10,3 +11,4 @@ __all__ = ["TidepoolFileSystem"]
 install_file_cache_hooks()  # First, since the layer hooks wrap its `open_many`.
 install_layer_hooks()
 install_simple_cache_hooks()
+install_wrapped_write_hooks()

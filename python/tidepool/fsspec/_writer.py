@@ -48,6 +48,7 @@ from tidepool.fsspec._reader import ReadOnlyFileSystem, is_normalized_path
 from tidepool.fsspec._simple_cache import refuse_indirect_cache
 from tidepool.fsspec._unsafe_callers import refuse_cache_upload
 from tidepool.fsspec._worker_processes import TransactionToken, refuse_worker_write
+from tidepool.fsspec._wrapped_writes import require_closable_archive
 from tidepool.fsspec._writable_file import WritableFile, WritableTextFile
 from tidepool.version import Version
 
@@ -272,6 +273,7 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             return super()._open(path)
         if mode not in _CHANGE_MODES:
             raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
+        require_closable_archive(path)
         shared = self._join_pending_commit()
         if not (shared or options.get("autocommit", True)):
             raise InvalidArgumentError("autocommit=False requires a transaction")

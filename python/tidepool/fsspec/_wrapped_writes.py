@@ -1,0 +1,157 @@
+"""Passes an explicit `close` through fsspec's wrappers, which leave their file to a finalizer."""
+
+import functools
+import itertools
+import sys
+import traceback
+from typing import Any
+
+from fsspec.core import OpenFile
+from fsspec.implementations.cached import WholeFileCacheFileSystem
+from fsspec.implementations.zip import ZipFileSystem
+
+from tidepool._buffers import BufferLike, get_buffer
+from tidepool._finalizers import call_natively
+from tidepool.errors import InvalidArgumentError
+from tidepool.files import DiscardableFile
+from tidepool.fsspec._layers import list_layers
+from tidepool.fsspec._reader import ReadOnlyFileSystem
+from tidepool.fsspec._writable_file import WritableFile
+
+
+def _create_archive_error(path: str) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"cannot write the archive {path!r} through this chain, because only a finalizer would "
+        "close it: create it with fsspec.filesystem('zip', fo='tidepool://...', mode='w'), write "
+        "its members, and call its close"
+    )
+
+
+def require_closable_archive(path: str) -> None:
+    """If a `ZipFileSystem` is opening `path` for writing, require a call that will close it."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    constructor = ZipFileSystem.__init__.__code__
+    if (frame := next((item for item in frames if item.f_code is constructor), None)) is None:
+        return
+    callers = itertools.takewhile(
+        lambda item: item.f_globals.get("__name__", "").startswith("fsspec."), frames
+    )
+    names = [item.f_code.co_name for item in callers]
+    if names[-1:] == ["open"] and "__init__" not in names:  # `fsspec.open` of a chained URL.
+        frame.f_locals["self"]._tidepool_has_single_member = True
+    elif not {"__call__", "filesystem"}.issuperset(names):  # The caller receives the instance.
+        raise _create_archive_error(path)
+
+
+def _list_write_layers(open_file: Any) -> list[Any]:
+    """If `open_file` is an `OpenFile` that writes to Tidepool, return its file systems."""
+    if not isinstance(open_file, OpenFile) or "r" in open_file.mode:
+        return []
+    layers = list_layers(open_file.fs)
+    return layers if isinstance(layers[-1], ReadOnlyFileSystem) else []
+
+
+def _has_cache(layers: list[Any]) -> bool:
+    return any(isinstance(layer, WholeFileCacheFileSystem) for layer in layers)
+
+
+class _SingleMemberFile(DiscardableFile):
+    """The member that a chained URL names. Its `close` commits the archive."""
+
+    def __init__(self, archive: Any, member: Any) -> None:
+        super().__init__()
+        self._failures.stop_tracking()  # The archive's file decides.
+        self._archive = archive
+        self._file = archive.of.fobjects[0]
+        self._member = member
+        self._position = 0
+
+    def tell(self) -> int:
+        return self._position
+
+    def write(self, data: BufferLike) -> int:
+        byte_count: int = self._member.write(get_buffer(data))
+        self._position += byte_count
+        return byte_count
+
+    @call_natively
+    def close(self) -> None:
+        if not (self.closed or self._is_closed_by_finalizer(sys._getframe().f_back)):
+            try:
+                self._member.close()
+            except BaseException:
+                self._file.abort_write()
+                raise
+            self._archive.close()
+            self._mark_closed()
+
+    def discard(self) -> None:
+        self._mark_closed()
+        try:
+            self._member.close()
+            self._archive.zip.close()
+        finally:
+            self._file.discard()
+
+    def __del__(self) -> None:
+        self._mark_closed()
+        self._member.close()  # The archive's finalizer requires this.
+
+
+def _wrap_zip_methods() -> None:
+    close_archive, open_member = ZipFileSystem.close, ZipFileSystem._open
+
+    @functools.wraps(close_archive)
+    def close_archive_and_file(archive: Any) -> None:
+        # A file object that the program has passed is the program's to close.
+        if not _list_write_layers(getattr(archive, "of", None)):
+            close_archive(archive)
+            return
+        try:
+            close_archive(archive)
+        except BaseException:
+            if archive.zip.fp is None:  # A repeated call would not write the central directory.
+                for file in archive.of.fobjects:
+                    if isinstance(file, WritableFile):
+                        file.abort_write()
+            raise
+        archive.of.close()  # This has no effect in the archive's finalizer.
+
+    @functools.wraps(open_member)
+    def open_closing_member(archive: Any, path: str, *arguments: Any, **options: Any) -> Any:
+        # A cache refuses its upload only in the archive's finalizer.
+        if _has_cache(_list_write_layers(getattr(archive, "of", None))):
+            raise _create_archive_error(archive.of.path)
+        member = open_member(archive, path, *arguments, **options)
+        if hasattr(archive, "_tidepool_has_single_member"):
+            frames = traceback.walk_stack(sys._getframe(1))
+            if any(frame.f_code is OpenFile.__enter__.__code__ for frame, _ in frames):
+                return _SingleMemberFile(archive, member)
+        return member
+
+    ZipFileSystem.close = close_archive_and_file
+    ZipFileSystem._open = open_closing_member
+
+
+def _wrap_open_file() -> None:
+    """`OpenFile.open` returns a compressor, whose `close` would not close the file below it."""
+    open_with_compressor = OpenFile.open
+
+    @functools.wraps(open_with_compressor)
+    def open_compressed_file(open_file: Any) -> Any:
+        if open_file.compression and hasattr(open_file.fs, "_tidepool_has_single_member"):
+            raise _create_archive_error(open_file.fs.of.path)
+        layers = _list_write_layers(open_file)
+        if open_file.compression is None or not layers or _has_cache(layers):
+            return open_with_compressor(open_file)
+        names = () if "b" in open_file.mode else ("encoding", "errors", "newline")
+        options = {name: getattr(open_file, name) for name in ("compression", *names)}
+        open_file.fobjects = [open_file.fs.open(open_file.path, open_file.mode, **options)]
+        return open_file.fobjects[0]
+
+    OpenFile.open = open_compressed_file
+
+
+def install_wrapped_write_hooks() -> None:
+    _wrap_zip_methods()
+    _wrap_open_file()

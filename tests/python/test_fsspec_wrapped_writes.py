@@ -1,0 +1,130 @@
+"""A `close` of fsspec's archives and compressors commits their file, and a failure does not."""
+
+import contextlib
+import gc
+import io
+import zipfile
+
+import fsspec
+import pandas as pd
+import pytest
+
+import tidepool
+
+WRITE_OPTIONS = {"zip": {"mode": "w"}}
+pytestmark = pytest.mark.filterwarnings("ignore:.*was never closed")
+
+
+@pytest.fixture
+def url(file_system, dataset):
+    file_system.pipe(f"{dataset}/a", b"old")
+    return f"tidepool://{dataset}/a"
+
+
+def read_members(file_system, url):
+    with zipfile.ZipFile(io.BytesIO(file_system.cat(url))) as archive:
+        return {name: archive.read(name) for name in archive.namelist()}
+
+
+def create_archive(target):
+    archive = fsspec.filesystem("zip", fo=target, mode="w")
+    archive.pipe_file("member", b"new")
+    return archive
+
+
+@pytest.mark.parametrize("is_open_file", [False, True])
+def test_close_of_an_archive_commits(file_system, url, is_open_file):
+    archive = create_archive(fsspec.open(url, "wb") if is_open_file else url)
+    for _ in range(2):
+        archive.close()
+        assert read_members(file_system, url) == {"member": b"new"}
+
+
+def test_close_of_an_archive_reports_a_conflict(file_system, url):
+    archive = create_archive(url)
+    file_system.pipe(url, b"other")
+    for _ in range(2):
+        with pytest.raises(tidepool.ConflictError):
+            archive.close()
+    assert file_system.cat(url) == b"other"
+
+
+@pytest.mark.parametrize("scope", [contextlib.closing, contextlib.nullcontext])
+def test_failed_archive_writer_keeps_the_file(file_system, url, scope):
+    with contextlib.suppress(KeyError), scope(create_archive(url)):
+        raise KeyError
+    gc.collect()
+    assert file_system.cat(url) == b"old"
+
+
+def test_archive_leaves_a_passed_file_open(file_system, url):
+    with fsspec.open(url, "wb") as file:
+        create_archive(file).close()
+        assert file_system.cat(url) == b"old"
+    assert read_members(file_system, url) == {"member": b"new"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a failed writer")
+def test_file_that_only_a_finalizer_closes_is_committed(file_system, url):
+    create_archive(file_system.open(url, "wb")).close()
+    gc.collect()
+    assert file_system.cat(url) != b"old"
+
+
+def test_pandas_writes_a_member_by_a_chained_url(file_system, url):
+    pd.DataFrame({"a": [1]}).to_csv(f"zip://member::{url}", storage_options=WRITE_OPTIONS)
+    assert read_members(file_system, url) == {"member": b",a\n0,1\n"}
+
+
+@pytest.mark.parametrize("is_materialized", [False, True])
+@pytest.mark.parametrize(("mode", "content"), [("wb", b"new"), ("wt", "new")])
+def test_member_of_a_chained_url_commits_unless_it_fails(
+    file_system, url, is_materialized, mode, content
+):
+    def open_member():
+        open_file = fsspec.open(f"zip://member::{url}", mode, **WRITE_OPTIONS)
+        return open_file.open() if is_materialized else open_file
+
+    with contextlib.suppress(KeyError), open_member() as file:
+        file.write(content)
+        raise KeyError
+    fsspec.open(f"zip://member::{url}", mode, **WRITE_OPTIONS).open().write(content)
+    gc.collect()
+    assert file_system.cat(url) == b"old"
+    with open_member() as file:
+        file.write(content)
+    assert read_members(file_system, url) == {"member": b"new"}
+
+
+@pytest.mark.parametrize(
+    "open_chain",
+    [
+        lambda url: fsspec.get_mapper(f"zip://::{url}", **WRITE_OPTIONS),
+        lambda url: fsspec.open_files(f"zip://*.csv::{url}", "wb", num=2, **WRITE_OPTIONS),
+        lambda url: fsspec.open(f"zip://a.gz::{url}", "wb", "gzip", **WRITE_OPTIONS).open(),
+        lambda url: create_archive(f"zip://inner.zip::{url}"),
+    ],
+)
+def test_archive_that_no_call_would_close_is_refused(file_system, url, open_chain, monkeypatch):
+    monkeypatch.setitem(fsspec.config.conf, "zip", WRITE_OPTIONS["zip"])
+    with pytest.raises(tidepool.InvalidArgumentError, match="call its close"):
+        open_chain(url)
+    gc.collect()
+    assert file_system.cat(url) == b"old"
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "zip"])
+@pytest.mark.parametrize(("mode", "content"), [("b", b"new"), ("t", "né")])
+def test_compressor_of_an_open_file_commits_unless_it_fails(
+    file_system, url, compression, mode, content
+):
+    options = {"compression": compression, "encoding": "latin-1"}
+    with contextlib.suppress(KeyError), fsspec.open(url, f"w{mode}", **options).open() as file:
+        file.write(content)
+        raise KeyError
+    assert file_system.cat(url) == b"old"
+    with fsspec.open(url, f"w{mode}", **options).open() as file:
+        file.write(content)
+    with fsspec.open(url, f"r{mode}", **options) as file:
+        assert file.read() == content
+    gc.collect()  # The finalizer of a discarded `ZipFile` must not warn in another test.
