@@ -7,9 +7,10 @@
 - **Fix:** Before it numbers an attempt with a chosen token, the commit stores the draft and a hash of each writer's name, content,
   expectations and originals in the source. The hashes of thousands of writers would exceed a version's record. A begin, a join or a finish
   that finds only the version reads that object.
-- **Open:** Once the base is collected, the repetition cannot compute its changes again. Offering the committed version as the base
-  would turn a repeated removal into `not_found`, and give a preview other content than the first run saw. The `conflict` names the version.
-  It also remains for attempts that an earlier release has committed.
+- **A collected base:** The repetition then runs without a base. It uploads the files that the first run reused, accepts every removal, and its
+  finish compares the result. A client of an earlier release does not set `allows_collected_base`, and gets the `conflict` at its begin.
+- **Open:** A mirror, a copy and a preview read the base, so they give a `conflict` that names the version, as does a join by handle. Offering the
+  committed version as the base would give them other content than the first run saw. The `conflict` also remains for attempts that an earlier release has committed.
 - **Cost:** One write to the source, and one permanent object, for each commit with a token.
 - **Tests:** `CommitIsRepeatedAfterTheCatalogHasErasedItsDraft` and `test_repeated_commit.py`, in which
-  `test_repeated_publish_command_succeeds_without_its_base` is expected to fail.
+  `test_repeated_mirror_succeeds_without_its_base` is expected to fail.

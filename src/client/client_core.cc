@@ -150,6 +150,7 @@ Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::Publish(std::string datas
   if (options.base_draft.empty()) request.base_version = options.base_version;
   request.base_draft = options.base_draft;
   request.is_checkpoint = options.is_checkpoint;
+  request.allows_collected_base = true;
   co_return co_await StartWriter(meta_.BeginDraft(request), options.writer);
 }
 
@@ -214,7 +215,9 @@ Task<Result<std::shared_ptr<DraftWriter>>> ClientCore::StartWriter(
   const Result<ClientContext> context = GetContext(draft->source);
   if (!context) co_return std::unexpected(context.error());
   Result<ManifestPagePtr> base_root;
-  if (draft->base_version != 0) base_root = ManifestPage::ParseRoot(draft->base_manifest_root);
+  const bool is_base_collected = draft->committed_version != 0 && draft->base_manifest_root.empty();
+  if (draft->base_version != 0 && !is_base_collected)
+    base_root = ManifestPage::ParseRoot(draft->base_manifest_root);
   if (!base_root) co_return std::unexpected(base_root.error());
   if (!members_) co_await RefreshMembers();
   co_return std::make_shared<DraftWriter>(*context, *std::move(draft), std::move(writer),

@@ -12,6 +12,7 @@ namespace tidepool {
 Task<Result<ManifestPagePtr>> DraftWriter::BuildPreviewRoot() {
   const Permit permit = co_await finish_mutex_.Acquire();
   if (Status status = CheckWritable(); !status) co_return std::unexpected(status.error());
+  if (Status status = CheckBaseIsReadable(); !status) co_return std::unexpected(status.error());
   if (fragment_.IsEmpty() && base_) co_return base_->root();
   const PageLoader loader = MakePageLoader(context_.source);
   const Result<ManifestRoot> fragment = co_await fragment_.Finish(loader);
@@ -69,7 +70,7 @@ Task<Status> DraftWriter::RemoveBaseObjects(std::string prefix) {
         prefix, prefix + '/');
   }
   summary_.has_mirror = true;
-  if (!base_) co_return {};
+  if (!base_) co_return CheckBaseIsReadable();
   AddUnchangedPattern(prefix);
   FragmentWriter removals(uploader_);
   const PageLoader loader = std::bind_front(&ManifestReader::LoadPage, &*base_);

@@ -49,7 +49,9 @@ Task<Status> DraftWriter::Write(std::string key, ByteView data) {
 Task<Status> DraftWriter::Remove(std::string key) {
   if (Status status = ValidateKey(key).and_then([&] { return CheckWritable(); }); !status)
     co_return status;
-  Result<bool> exists = co_await HasBaseKey(key);
+  // Without the base, Finish shows whether the committed attempt had this removal.
+  Result<bool> exists = true;
+  if (CheckBaseIsReadable()) exists = co_await HasBaseKey(key);
   if (exists == false)
     exists = co_await fragment_.ContainsKey(MakePageLoader(context_.source), key);
   if (!exists) co_return std::unexpected(exists.error());
@@ -190,7 +192,8 @@ Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers,
                                               CommitOptions options) {
   // Retention would delete a real version in favor of an empty one.
   const bool is_sole_writer = writers.empty() || writers == std::vector{writer_};
-  if (is_sole_writer && !base_ && fragment_.IsEmpty() && incomplete_batch_count_ == 0) {
+  if (is_sole_writer && info_.base_version == 0 && fragment_.IsEmpty() &&
+      incomplete_batch_count_ == 0) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "cannot commit draft {:?}: it has no objects and no base version",
                         info_.name);
@@ -210,6 +213,14 @@ Status DraftWriter::CheckWritable() const {
   if (is_writable_) return {};
   return MakeError(ErrorCode::kConflict, "writer {:?} of draft {:?} has finished or was aborted",
                    writer_, info_.name);
+}
+
+Status DraftWriter::CheckBaseIsReadable() const {
+  if (base_ || info_.base_version == 0) return {};
+  return MakeError(
+      ErrorCode::kConflict,
+      "draft {:?} was already committed as {}@{}, and its base version {} is collected", info_.name,
+      info_.dataset, info_.committed_version, info_.base_version);
 }
 
 Task<Status> DraftWriter::WaitUntilWritable() {

@@ -21,7 +21,7 @@ class VersionReader;
 // leaves no trace in the version.
 class DraftWriter {
  public:
-  // `base_root` is null without a base version.
+  // `base_root` is null without a base version, or if the base of a committed attempt is collected.
   DraftWriter(const ClientContext& context, DraftInfo info, std::string writer,
               ManifestPagePtr base_root);
 
@@ -77,6 +77,8 @@ class DraftWriter {
   Task<Result<bool>> HasBaseKey(std::string key);
   void AddUnchangedPattern(std::string pattern);
   [[nodiscard]] Status CheckWritable() const;
+  // Fails with kConflict if this writer repeats a committed attempt whose base is collected.
+  [[nodiscard]] Status CheckBaseIsReadable() const;
   // Applies backpressure. On success the writer is writable until the caller next suspends.
   Task<Status> WaitUntilWritable();
   // Proves once for each endpoint that this process writes to the cluster's current disk.

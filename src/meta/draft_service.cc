@@ -19,14 +19,19 @@
 namespace tidepool {
 namespace {
 
+bool IsCollected(const VersionRecord* version) {
+  return version == nullptr || version->state >= VersionState::kCollecting;
+}
+
 wire::DraftT EncodeDraft(const DatasetState& state, const DraftRecord& draft, std::string source) {
   const VersionRecord* version =
       draft.state == DraftState::kCommitted ? FindVersionOfAttempt(state, draft.attempt) : nullptr;
+  const VersionRecord* base = state.FindVersion(draft.base_version);
   return {.dataset = state.name,
           .name = draft.name,
           .attempt = draft.attempt,
           .base_version = draft.base_version,
-          .base_manifest_root = GetManifestRoot(state.FindVersion(draft.base_version)),
+          .base_manifest_root = GetManifestRoot(IsCollected(base) ? nullptr : base),
           .is_checkpoint = draft.is_checkpoint,
           .source = std::move(source),
           .committed_version = version == nullptr ? 0 : version->number};
@@ -79,11 +84,7 @@ const DraftRecord* FindOpenDraftByName(const DatasetState& state, const std::str
   });
 }
 
-bool IsCollected(const VersionRecord* version) {
-  return version == nullptr || version->state >= VersionState::kCollecting;
-}
-
-// The writers of a committed attempt need its base to repeat their changes.
+// Returns whether the writers of a committed attempt can repeat every kind of change.
 bool CanRepeatCommit(const DatasetState& state, const DraftRecord& draft) {
   return !IsCollected(FindVersionOfAttempt(state, draft.attempt)) &&
          (draft.base_version == 0 || !IsCollected(state.FindVersion(draft.base_version)));
@@ -137,7 +138,10 @@ Status CheckJoin(const DatasetState& state, const DraftRecord& draft,
   if (draft.state != DraftState::kOpen) {
     const VersionRecord* version = FindVersionOfAttempt(state, draft.attempt);
     if (version == nullptr) return std::unexpected(FindOpenDraft(state, draft.attempt).error());
-    if (!CanRepeatCommit(state, draft)) return MakeUsedTokenError(request, version->number);
+    const bool can_repeat_without_base = request.allows_collected_base && !IsCollected(version) &&
+                                         HasSameBase(state, draft, request);
+    if (!CanRepeatCommit(state, draft) && !can_repeat_without_base)
+      return MakeUsedTokenError(request, version->number);
   }
   if (HasSameBase(state, draft, request)) return {};
   return MakeError(ErrorCode::kConflict, "draft '{}' was opened with a different base version",

@@ -3,7 +3,8 @@
 import pytest
 
 import tidepool
-from tests.support.trees import write_tree
+from tests.support.cluster import wait_until
+from tests.support.trees import MIB, make_bytes, write_tree
 
 
 def test_repeated_commit_returns_its_number(start_cluster):
@@ -34,12 +35,35 @@ def test_repeated_publish_command_succeeds(start_cluster, tmp_path):
     assert cluster.list_versions("model") == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its changes need the base")
-def test_repeated_publish_command_succeeds_without_its_base(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_repeated_publish_command_succeeds_without_its_base(start_cluster, tmp_path, is_erased):
+    cluster = start_cluster(host_count=0)
+    unchanged_files = {"config": b"0", "embeddings": make_bytes(2 * MIB)}
+    cluster.publish("model", unchanged_files | {"log": b"0"})
+    write_tree(tmp_path, unchanged_files | {"weights": b"1"})
+    command = ["publish", "model", tmp_path, "--draft=step", "--base=latest", "--attempt=1"]
+    command += ["--writer=0", "--commit-writers=0"]
+    cluster.run(*command, "--remove=log")
+    cluster.run("delete", "model@1")
+    wait_until(lambda: cluster.run_json("gc")["held_version_count"] == 0)
+    if is_erased:
+        cluster.run("recover")
+
+    assert cluster.run_json(*command, "--remove=log")["version"] == 2
+    cluster.run(*command, exit_code=5)
+    cluster.run(*command, "--remove=log", "--remove=absent", exit_code=5)
+    assert "already committed as model@2" in cluster.run(*command, "--mirror", exit_code=5).stderr
+    assert cluster.list_versions("model") == [2]
+    cluster.run("gc")
+    cluster.run("verify", "model")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its removals need the base")
+def test_repeated_mirror_succeeds_without_its_base(start_cluster, tmp_path):
     cluster = start_cluster(host_count=0)
     cluster.publish("model", {"config": b"0"})
     command = ["publish", "model", write_tree(tmp_path, {"weights": b"1"}), "--draft=step"]
-    command += ["--base=latest", "--attempt=1", "--writer=0", "--commit-writers=0"]
+    command += ["--base=latest", "--mirror", "--attempt=1", "--writer=0", "--commit-writers=0"]
     for arguments in (command, ["delete", "model@1"], ["gc"]):
         cluster.run(*arguments, exit_code=None).check_returncode()
 

@@ -121,8 +121,10 @@ def test_repeated_publish_names_its_version_after_the_base_is_collected(start_cl
     options = {"base": "latest", "draft": "step", "attempt_token": "1"}
     commit_object(client.publish(dataset, **options), "new")
     wait_until(lambda: client.collect_garbage().held_version_count == 0)
+    repeated = client.publish(dataset, **options)
     with pytest.raises(tidepool.ConflictError, match=f"already committed as {dataset}@2"):
-        client.publish(dataset, **options)
+        repeated.preview()
+    assert commit_object(repeated, "new").number == 2
 
 
 @pytest.mark.parametrize(
