@@ -27,6 +27,29 @@ constexpr size_t kCipherBlockSize = 16;
 // A fatal protocol_version alert. OpenSSL sends no alert to a client that does not use TLS.
 constexpr std::string_view kProtocolAlert("\x15\x03\x03\x00\x02\x02\x46", 7);
 
+// The alerts by which a peer refuses this side's certificate or TLS parameters. In TLS 1.3, a
+// client receives them after its handshake has ended.
+constexpr std::array kRefusalAlerts = {SSL_AD_HANDSHAKE_FAILURE,
+                                       SSL_AD_BAD_CERTIFICATE,
+                                       SSL_AD_UNSUPPORTED_CERTIFICATE,
+                                       SSL_AD_CERTIFICATE_REVOKED,
+                                       SSL_AD_CERTIFICATE_EXPIRED,
+                                       SSL_AD_CERTIFICATE_UNKNOWN,
+                                       SSL_AD_UNKNOWN_CA,
+                                       SSL_AD_ACCESS_DENIED,
+                                       SSL_AD_DECRYPT_ERROR,
+                                       SSL_AD_INSUFFICIENT_SECURITY,
+                                       SSL_AD_UNRECOGNIZED_NAME,
+                                       SSL_AD_CERTIFICATE_REQUIRED};
+// The reasons of a handshake with a peer that has no certificate, or no TLS version or cipher in
+// common with this side.
+constexpr std::array kHandshakeRefusalReasons = {SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE,
+                                                 SSL_R_WRONG_VERSION_NUMBER,
+                                                 SSL_R_HTTP_REQUEST,
+                                                 SSL_R_UNSUPPORTED_PROTOCOL,
+                                                 SSL_R_TLSV1_ALERT_PROTOCOL_VERSION,
+                                                 SSL_R_NO_SHARED_CIPHER};
+
 // Removes the plaintext of one record from `parts`. Small parts are copied into `scratch`.
 ByteView TakeRecordBytes(std::span<ByteView>& parts, size_t max_size, MutableByteView scratch) {
   size_t gathered_size = 0;
@@ -295,17 +318,19 @@ std::unexpected<Error> TlsSession::MakeTlsError(int ssl_error) {
     return socket_.MakeSocketError(ssl_error == SSL_ERROR_SYSCALL ? errno : ECONNRESET);
   }
   const int reason_code = ERR_GET_REASON(ERR_peek_error());
-  // Neither a damaged record nor the peer's internal error is a refusal of credentials.
-  const bool is_transient = reason_code == SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC ||
-                            reason_code == SSL_R_TLSV1_ALERT_INTERNAL_ERROR ||
-                            reason_code == SSL_R_SSLV3_ALERT_BAD_RECORD_MAC;
+  const auto verify_result = SSL_get_verify_result(ssl_.get());
+  // Damage in transit can cause any other error, so a new connection may succeed.
+  const bool is_refusal =
+      std::ranges::contains(kRefusalAlerts, reason_code - SSL_AD_REASON_OFFSET) ||
+      (!is_established_ && (verify_result != X509_V_OK ||
+                            std::ranges::contains(kHandshakeRefusalReasons, reason_code)));
   std::string reason = TakeTlsErrorReason();
   if (reason_code == SSL_R_WRONG_VERSION_NUMBER && !is_established_)
     reason = "the peer does not use TLS";
-  if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
-    reason += std::format(" ({})", X509_verify_cert_error_string(result));
+  if (verify_result != X509_V_OK) {
+    reason += std::format(" ({})", X509_verify_cert_error_string(verify_result));
   }
-  return MakeError(is_transient ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+  return MakeError(is_refusal ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
                    "TLS with {} failed: {}", socket_.address(), reason);
 }
 
