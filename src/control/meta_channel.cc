@@ -20,6 +20,10 @@ constexpr Duration kMaxProbeInterval = 8s;
 constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
 
+bool IsCommit(Method method) {
+  return method == kCommitDraft.GetId() || method == kCommitDraftWithOptions.GetId();
+}
+
 bool IsServing(const Result<wire::ClusterIdentityT>& reply) {
   return reply && !reply->cluster_id.empty();
 }
@@ -71,6 +75,9 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   // recovers the catalog answers no probe.
   size_t monitored_attempt_count =
       method == kRecoverCatalog.GetId() ? 0 : 2 * (addresses_.size() - 1);
+  bool may_have_taken_effect = false;
+  std::set<size_t> failed_indexes;
+  std::optional<Error> refusal;
   for (Duration ping_timeout = kInitialPingTimeout;;
        ping_timeout = std::min(ping_timeout * 2, kMaxPingTimeout)) {
     const auto get_timeout = [&] {
@@ -78,24 +85,52 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
                         : kUnboundedCallTimeout;
     };
     Status resolved = co_await ResolveClusterId(get_timeout(), ping_timeout);
+    // The resolution has already tried every address.
+    if (!resolved && !resolved.error().IsRetryable() && !may_have_taken_effect)
+      co_return std::unexpected(resolved.error());
     const size_t index = server_index_;
     if (resolved) resolved = co_await VerifyServer(index, get_timeout(), ping_timeout);
     const Address& address = addresses_[index];
     Result<Message> reply = resolved.transform([] { return Message{}; });
+    const auto may_have_reached_server = std::make_shared<bool>(false);
     if (resolved) {
       const std::string_view cluster_id =
           cluster_id_.empty() ? kUnknownClusterId : std::string_view(cluster_id_);
       const Message message{request, Buffer::Copy(AsBytes(cluster_id))};
-      Task<Result<Message>> call =
-          CallServer(address, method, message, get_timeout(), ping_timeout);
+      Task<Result<Message>> call = CallServer(address, method, message, get_timeout(), ping_timeout,
+                                              may_have_reached_server);
       if (monitored_attempt_count > 0) {
         --monitored_attempt_count;
         call = WhenAny(std::move(call), MonitorSource(index, message));
       }
       reply = co_await call;
     }
-    if (reply || !reply.error().IsRetryable()) co_return reply;
+    if (reply) co_return reply;
+    Error& error = reply.error();
+    // A server of another kind, such as a cache node, has none of the service's methods.
+    if (error.code == ErrorCode::kInvalidArgument && resolved && addresses_.size() > 1 &&
+        GetErrorCode(co_await IdentifyServer(index, {}, kInitialPingTimeout, ping_timeout)) ==
+            ErrorCode::kInvalidArgument) {
+      *may_have_reached_server = false;
+    }
+    if (!error.IsRetryable() && *may_have_reached_server) {
+      // The service checks the caller's permission before it looks for an earlier commit.
+      if (may_have_taken_effect && IsCommit(method) && error.code == ErrorCode::kPermissionDenied) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "the commit may have taken effect, and its retry was refused: {}",
+                            error.message);
+      }
+      co_return reply;
+    }
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
+    may_have_taken_effect = may_have_taken_effect || *may_have_reached_server;
+    failed_indexes.insert(index);
+    if (!error.IsRetryable()) {
+      refusal = error;
+      error.code = ErrorCode::kUnavailable;
+    }
+    if (refusal && !may_have_taken_effect && failed_indexes.size() == addresses_.size())
+      co_return std::unexpected(*refusal);
     // The first attempt of an unbounded call may have worked for any time before its server failed.
     if (!is_bounded && ping_timeout == kInitialPingTimeout &&
         reply.error().code == ErrorCode::kUnavailable) {
@@ -110,8 +145,10 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
 }
 
 Task<Result<Message>> MetaChannel::CallServer(Address address, Method method, Message request,
-                                              Duration timeout, Duration ping_timeout) {
-  return WhenAny(rpc_.CallUnary(address, method, std::move(request), timeout),
+                                              Duration timeout, Duration ping_timeout,
+                                              std::shared_ptr<bool> may_have_reached_server) {
+  return WhenAny(rpc_.CallUnary(address, method, std::move(request), timeout,
+                                std::move(may_have_reached_server)),
                  MonitorServer(address, ping_timeout));
 }
 

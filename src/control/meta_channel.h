@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 #include <type_traits>
@@ -14,7 +15,8 @@ namespace tidepool {
 // so a paused server is detected without a limit on the time that real work may take. Retryable
 // errors move the channel to the next server, and so does a source that answers only that one. The
 // first call resolves the servers' cluster id, and every request names it: see cluster_identity.h.
-// Not thread-safe.
+// A server that refuses the connection, or is no metadata node, moves the channel too. That error
+// is final only if the call has tried every address, and has reached none. Not thread-safe.
 class MetaChannel {
  public:
   // With a zero `retry_timeout`, each call makes one attempt. Unless `resolves_cluster_id`, only
@@ -43,7 +45,8 @@ class MetaChannel {
 
   Task<Result<Message>> CallWithRetries(Method method, Buffer request, CallDuration duration);
   Task<Result<Message>> CallServer(Address address, Method method, Message request,
-                                   Duration timeout, Duration ping_timeout);
+                                   Duration timeout, Duration ping_timeout,
+                                   std::shared_ptr<bool> may_have_reached_server = nullptr);
   Task<Identity> IdentifyServer(size_t index, wire::ClusterIdentityT request, Duration timeout,
                                 Duration ping_timeout);
   // Returns each server's answer. Fails if two of them serve different catalogs.

@@ -125,13 +125,15 @@ Task<> ClientConnection::RunConnection(Security security, Duration connect_timeo
   FrameReader reader(**stream, runtime_.clock());
   stream_ = stream->get();
   reader_ = &reader;
+  is_accepted_ = true;
   state_changed_.NotifyAll();
   const auto write_batch = [this](const FrameBatch& batch) {
     return stream_->WriteParts(batch.parts);
   };
   Error error = co_await WhenAny(ReceiveFrames(), writer_.WriteFrames(write_batch));
   // A damaged frame says nothing about the calls, which may succeed on a new connection.
-  if (error.code != ErrorCode::kPermissionDenied) error.code = ErrorCode::kUnavailable;
+  is_accepted_ = error.code != ErrorCode::kPermissionDenied;
+  if (is_accepted_) error.code = ErrorCode::kUnavailable;
   Close(std::move(error));
 }
 

@@ -48,6 +48,8 @@ class ClientConnection {
 
   [[nodiscard]] ConnectionProgress GetProgress() const;
   [[nodiscard]] bool is_closed() const { return close_reason_.has_value(); }
+  // Whether it has been established, and not refused by the server. It stays set after a failure.
+  [[nodiscard]] bool is_accepted() const { return is_accepted_; }
   [[nodiscard]] bool is_in_handshake() const { return is_in_handshake_; }
   [[nodiscard]] TimePoint last_call_time() const { return last_call_time_; }
 
@@ -68,6 +70,7 @@ class ClientConnection {
   Stream* stream_ = nullptr;
   FrameReader* reader_ = nullptr;
   bool is_in_handshake_ = false;
+  bool is_accepted_ = false;
   std::optional<Error> close_reason_;
   Signal state_changed_;
   std::map<uint64_t, ClientCallState*> calls_;

@@ -1,6 +1,7 @@
 #include "rpc/rpc_client.h"
 
 #include <algorithm>
+#include <boost/scope/defer.hpp>
 #include <ranges>
 #include <utility>
 
@@ -37,6 +38,8 @@ void ClientCall::SendPayload(Buffer payload, TimePoint deadline) {
   if (!state_->outcome) state_->connection->SendPayload(*state_, std::move(payload), deadline);
 }
 
+bool ClientCall::MayHaveReachedServer() const { return state_->connection->is_accepted(); }
+
 RpcClient::RpcClient(Runtime& runtime, Security security, RpcClientOptions options)
     : runtime_(runtime), security_(std::move(security)), options_(std::move(options)) {}
 
@@ -52,8 +55,12 @@ ClientCall RpcClient::StartCall(const Address& address, Method method, Message r
 }
 
 Task<Result<Message>> RpcClient::CallUnary(Address address, Method method, Message request,
-                                           Duration timeout) {
+                                           Duration timeout,
+                                           std::shared_ptr<bool> may_have_reached_server) {
   ClientCall call = StartCall(address, method, std::move(request));
+  const boost::scope::defer_guard on_exit([&] {
+    if (may_have_reached_server) *may_have_reached_server = call.MayHaveReachedServer();
+  });
   auto reply = co_await WithTimeout(runtime_.clock(), timeout, call.Receive());
   if (!reply && reply.error().code == ErrorCode::kDeadlineExceeded) {
     co_return AddContext(reply.error(), address);

@@ -48,6 +48,9 @@ class ClientCall {
   // it must be equal for all payloads of one call.
   void SendPayload(Buffer payload, TimePoint deadline);
 
+  // False while the connection is not established, and if either side has refused it.
+  [[nodiscard]] bool MayHaveReachedServer() const;
+
  private:
   RpcClient* client_;
   std::unique_ptr<ClientCallState> state_;
@@ -78,9 +81,10 @@ class RpcClient {
   ClientCall StartCall(const Address& address, Method method, Message request,
                        CallOptions options = {});
 
-  // Calls a method that has exactly one reply.
-  Task<Result<Message>> CallUnary(Address address, Method method, Message request,
-                                  Duration timeout);
+  // Calls a method that has exactly one reply. When the task ends or is cancelled, the optional
+  // `may_have_reached_server` receives ClientCall::MayHaveReachedServer().
+  Task<Result<Message>> CallUnary(Address address, Method method, Message request, Duration timeout,
+                                  std::shared_ptr<bool> may_have_reached_server = nullptr);
 
   // Connects if necessary, and returns the server's identity and shared descriptor.
   Task<Result<PeerIdentity>> Connect(Address address);
