@@ -173,7 +173,7 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
   auto object = StatObject(newest->version, key);
   if (!object) return object;
   // The download may have started at any time, also in a deleted version with a higher number.
-  const auto is_equal = IsEqualInAllVersions(object->info, newest->history.highest_number);
+  const auto is_equal = IsEqualInAllVersions(object->info, newest->history);
   if (!is_equal) return std::unexpected(is_equal.error());
   if (*is_equal) return object;
   return MakeS3Error(412, "PreconditionFailed",
@@ -183,8 +183,11 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
 }
 
 Result<bool> BucketView::IsEqualInAllVersions(const S3ObjectInfo& object,
-                                              uint64_t highest_number) const {
+                                              const VersionHistory& history) const {
+  const uint64_t highest_number = history.highest_number;
   if (highest_number > kMaxComparedVersionCount) return false;
+  // A deleted version may still be open, and each comparison with it would renew its lease.
+  if (history.visible_versions.size() != highest_number) return false;
   for (uint64_t number = 1; number <= highest_number; ++number) {
     if (state_.versions.IsReplaced(dataset_, number)) return false;
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);

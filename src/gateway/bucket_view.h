@@ -63,9 +63,9 @@ class BucketView {
       const std::string& key, std::string_view etag_condition) const;
   // Resolves a range of "latest" if every version that its download can have started from agrees.
   [[nodiscard]] S3Result<ResolvedObject> ResolveUnconditionalRange(const std::string& key) const;
-  // Returns whether every version up to `highest_number` provably has `object` or lacks its key.
+  // Returns whether `history` has no deleted version, and each has `object` or lacks its key.
   [[nodiscard]] Result<bool> IsEqualInAllVersions(const S3ObjectInfo& object,
-                                                  uint64_t highest_number) const;
+                                                  const VersionHistory& history) const;
 
   GatewayState& state_;
   std::string dataset_;

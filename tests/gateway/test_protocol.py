@@ -8,6 +8,7 @@ import time
 import pytest
 from botocore.exceptions import ClientError
 
+from tests.support.cluster import fetch_response, wait_until
 from tests.support.servers import run_server
 from tests.support.trees import MIB, make_bytes
 
@@ -281,3 +282,22 @@ def test_cached_object_is_served_while_other_requests_wait_for_the_source(start_
 
         cluster.processes["source"].resume()
         assert {connection.getresponse().read() for connection in connections} == {b"uncached"}
+
+
+def test_ranges_through_latest_do_not_keep_a_deleted_version_pinned(cluster, dataset):
+    for content in (b"1", b"2"):
+        cluster.publish(dataset, {"config": b"{}", "weights": content})
+    with run_server("gateway", "--pin-timeout", "2s", environment=cluster.environment) as server:
+
+        def read_range():
+            address = server.endpoint.removeprefix("http://")
+            headers = {"Range": "bytes=0-1"}
+            return fetch_response(address, "GET", f"/{dataset}/latest/config", headers).status
+
+        def is_released():
+            assert read_range() == 412
+            return not cluster.run_json("pin", "list", f"{dataset}@1")
+
+        assert read_range() == 206
+        cluster.run("delete", f"{dataset}@1")
+        wait_until(is_released)
