@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <CLI/impl/App_inl.hpp>
 #include <CLI/impl/Argv_inl.hpp>
@@ -30,6 +31,9 @@ namespace {
 constexpr std::chrono::seconds kConnectTimeout{5};
 
 std::atomic<bool> is_interrupted = false;
+std::atomic<uint32_t> received_signal_mask = 0;
+// Set once a commit may be under way.
+std::atomic<const std::string*> unknown_outcome_message = nullptr;
 std::atomic<TimePoint> cancellation_time = TimePoint::min();
 
 bool ShouldCancelCalls() {
@@ -60,23 +64,36 @@ int GetExitCode(const Error& error) {
   }
 }
 
+std::string FormatErrorLine(const Error& error, bool is_json) {
+  return (is_json ? FormatJson({{"error", error}}) : "tidepool: " + EscapeLines(error.message)) +
+         '\n';
+}
+
 // Prints `error` and returns its exit code.
 int ReportError(const Error& error, bool is_json) {
   const int exit_code = GetExitCode(error);
   if (exit_code == 128 + SIGPIPE) return exit_code;
-  if (is_json) {
-    std::cerr << FormatJson({{"error", error}}) << '\n';
-  } else {
-    std::cerr << "tidepool: " << EscapeLines(error.message) << '\n';
-  }
+  std::cerr << FormatErrorLine(error, is_json);
   return exit_code;
 }
 
-// The first signal cancels the command, and a second one terminates the process.
+// The first signal cancels the command, and its repetition terminates the process.
+void HandleInterrupt(int signal_number) {
+  is_interrupted = true;
+  const uint32_t signal_bit = 1U << signal_number;
+  if ((received_signal_mask.fetch_or(signal_bit) & signal_bit) == 0) return;
+  // A shell reports a death by SIGINT as 130, which means that nothing was published.
+  if (const std::string* message = unknown_outcome_message) {
+    std::ignore = write(STDERR_FILENO, message->data(), message->size());
+    _exit(EX_TEMPFAIL);
+  }
+  std::ignore = std::signal(signal_number, SIG_DFL);
+  std::ignore = std::raise(signal_number);
+}
+
 void InstallInterruptHandler() {
   struct sigaction action{};
-  action.sa_handler = [](int) { is_interrupted = true; };
-  action.sa_flags = SA_RESETHAND;
+  action.sa_handler = HandleInterrupt;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
   struct sigaction inherited{};
@@ -212,6 +229,18 @@ CLI::Option* AddPinOption(CLI::App& command, std::string& pin) {
 bool IsInterrupted() { return is_interrupted; }
 
 void DeferCancellation(Duration delay) { cancellation_time = TimePoint::clock::now() + delay; }
+
+std::unexpected<Error> MakeInterruptedCommitError(std::string_view dataset) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "the interrupted commit may still take effect: see `tidepool ls {} --versions`",
+                   dataset);
+}
+
+void MarkCommitStarted(std::string_view dataset, bool is_json) {
+  // It is never freed, because a signal can arrive while the process exits.
+  unknown_outcome_message =
+      new std::string(FormatErrorLine(MakeInterruptedCommitError(dataset).error(), is_json));
+}
 
 CLI::Option* AddListOption(CLI::App& command, const std::string& name,
                            std::vector<std::string>& items, std::string description) {

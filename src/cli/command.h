@@ -45,6 +45,12 @@ bool IsInterrupted();
 // Lets the client's calls run for `delay` despite an interruption, so that a command can clean up.
 void DeferCancellation(Duration delay);
 
+// The error of a command that stops waiting for its commit to `dataset`.
+std::unexpected<Error> MakeInterruptedCommitError(std::string_view dataset);
+
+// Precedes a command's only commit. A repeated signal then ends the process with that error.
+void MarkCommitStarted(std::string_view dataset, bool is_json);
+
 struct CommandContext {
   Client client;  // Its blocking calls fail with kCancelled once IsInterrupted().
   bool is_json = false;

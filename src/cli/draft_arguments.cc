@@ -41,9 +41,7 @@ Result<VersionInfo> ResolveInterruptedCommit(const DraftArguments& arguments, Dr
   if (!is_shared && GetErrorCode(version) == ErrorCode::kConflict)
     return AddContext(cause, "nothing was published");
   if (GetErrorCode(version) != ErrorCode::kCancelled) return version;
-  return MakeError(ErrorCode::kUnavailable,
-                   "the interrupted commit may still take effect: see `tidepool ls {} --versions`",
-                   arguments.dataset);
+  return MakeInterruptedCommitError(arguments.dataset);
 }
 
 Status FinishWriter(const CommandContext& context, const DraftArguments& arguments, Draft& draft) {
@@ -59,6 +57,7 @@ Status CommitDraft(const CommandContext& context, const DraftArguments& argument
   const Status finished =
       RunWithStatusLine([&] { return draft.Finish(); }).and_then(CheckNotInterrupted);
   if (!finished) return AbandonDraft(arguments, draft, finished.error());
+  MarkCommitStarted(arguments.dataset, context.is_json);
   Result<VersionInfo> committed =
       RunWithStatusLine([&] { return draft.Commit(arguments.committed_writers); });
   if (GetErrorCode(committed) == ErrorCode::kCancelled)

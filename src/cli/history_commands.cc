@@ -84,7 +84,11 @@ Status RunUsage(const CommandContext& context, const std::string& text) {
 Status RunRollback(const CommandContext& context, const std::string& text) {
   const Result<DatasetPath> path = ParseVersionArgument(text);
   if (!path) return std::unexpected(path.error());
-  return context.client.RollBack(*path).transform([&](const VersionInfo& version) {
+  MarkCommitStarted(path->dataset, context.is_json);
+  const Result<VersionInfo> committed = context.client.RollBack(*path);
+  if (GetErrorCode(committed) == ErrorCode::kCancelled)
+    return MakeInterruptedCommitError(path->dataset);
+  return committed.transform([&](const VersionInfo& version) {
     PrintResult(context.is_json, version,
                 std::format("Published {} with the objects of {}", FormatVersion(version),
                             FormatDatasetPath(*path)));

@@ -1,16 +1,20 @@
 """`tidepool publish`: round trips, bases, many writers, and failures that publish nothing."""
 
+import json
 import mmap
 import os
+import re
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
 
 from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, wait_until
+from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import KIB, MIB, make_bytes, write_tree
 
 EDGE_CASE_OBJECTS = {
@@ -270,3 +274,37 @@ def test_checkpoint_caches_the_files_that_it_reuses(start_cluster):
     cluster.publish("model", objects | {"adapter": b"new"}, "--checkpoint", "--base=latest")
     report = cluster.run_json("warm", "model@2/frozen", "--check")
     assert report["cached_bytes"] == report["total_bytes"]
+
+
+@pytest.mark.parametrize("command", ["publish", "rollback"])
+@pytest.mark.parametrize("is_repeated", [False, True], ids=["once", "repeated"])
+def test_interrupt_during_a_commit_reports_an_unknown_outcome(
+    start_cluster, minio, tmp_path, command, is_repeated
+):
+    is_committing, may_commit = threading.Event(), threading.Event()
+
+    def delay_second_commit(request):
+        if request.command == "PUT" and re.search(r"/versions/0*2\.", request.path):
+            is_committing.set()
+            may_commit.wait(timeout=60)
+
+    with run_s3_proxy(minio, delay_second_commit) as environment:
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("model", {"weights": b"1"})
+        input_directory = write_tree(tmp_path / "input", {"weights": b"2"})
+        arguments = ["model", input_directory] if command == "publish" else ["model@1"]
+        with cluster.spawn(command, *arguments, "--json") as process:
+            assert is_committing.wait(timeout=60)
+            for meta in cluster.get_processes("meta"):
+                meta.pause()
+            process.send_signal(signal.SIGINT)
+            if is_repeated:
+                wait_until(lambda: process.send_signal(signal.SIGINT) or process.poll() is not None)
+            error_output = process.communicate()[1]
+        may_commit.set()
+        for meta in cluster.get_processes("meta"):
+            meta.resume()
+
+    assert process.returncode == 75
+    assert "may still take effect" in json.loads(error_output)["error"]["message"]
