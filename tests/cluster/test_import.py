@@ -3,6 +3,7 @@
 import json
 import mmap
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -318,3 +319,17 @@ def test_verify_continues_after_a_refused_original(cluster, dataset, tmp_path):
     result = cluster.run("verify", dataset, exit_code=6)
     assert b'"removed"' in result.stdout
     assert "refused" in result.stderr
+
+
+def test_restored_original_is_readable_after_another_import(cluster, dataset, tmp_path):
+    original = write_tree(tmp_path / "original", {"shard": b"content"})
+    cluster.run("import", dataset, original, "--allow-unversioned")
+    shutil.copytree(original, tmp_path / "backup")
+    shutil.rmtree(original)
+    (tmp_path / "backup").rename(original)
+    cluster.run("verify", dataset, exit_code=6)
+
+    cluster.run("import", dataset, original, "--allow-unversioned")
+
+    cluster.run("verify", dataset)
+    assert cluster.run("cat", f"{dataset}/shard").stdout == b"content"
