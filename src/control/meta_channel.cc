@@ -24,6 +24,44 @@ bool IsCommit(Method method) {
   return method == kCommitDraft.GetId() || method == kCommitDraftWithOptions.GetId();
 }
 
+Error MakeRetryable(Error error) {
+  if (!error.IsRetryable()) error.code = ErrorCode::kUnavailable;
+  return error;
+}
+
+// The attempts of one call that gave no final answer of the service.
+class FailedAttempts {
+ public:
+  void Add(size_t server_index, const Error& error, bool may_have_reached_server) {
+    server_indexes_.insert(server_index);
+    if (may_have_reached_server) may_have_taken_effect_ = true;
+    if (!error.IsRetryable()) refusal_ = error;
+  }
+
+  [[nodiscard]] bool may_have_taken_effect() const { return may_have_taken_effect_; }
+
+  // Returns a refusal once the attempts have tried `server_count` servers, and have reached none.
+  [[nodiscard]] std::optional<Error> FindFinalRefusal(size_t server_count) const {
+    if (may_have_taken_effect_ || server_indexes_.size() < server_count) return std::nullopt;
+    return refusal_;
+  }
+
+  // The service checks the caller's permission before it looks for an earlier commit.
+  [[nodiscard]] std::unexpected<Error> ConvertServiceError(Method method,
+                                                           const Error& error) const {
+    if (!may_have_taken_effect_ || !IsCommit(method) || error.code != ErrorCode::kPermissionDenied)
+      return std::unexpected(error);
+    return MakeError(ErrorCode::kUnavailable,
+                     "the commit may have taken effect, and its retry was refused: {}",
+                     error.message);
+  }
+
+ private:
+  std::set<size_t> server_indexes_;
+  std::optional<Error> refusal_;
+  bool may_have_taken_effect_ = false;
+};
+
 bool IsServing(const Result<wire::ClusterIdentityT>& reply) {
   return reply && !reply->cluster_id.empty();
 }
@@ -75,9 +113,7 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   // recovers the catalog answers no probe.
   size_t monitored_attempt_count =
       method == kRecoverCatalog.GetId() ? 0 : 2 * (addresses_.size() - 1);
-  bool may_have_taken_effect = false;
-  std::set<size_t> failed_indexes;
-  std::optional<Error> refusal;
+  FailedAttempts failures;
   for (Duration ping_timeout = kInitialPingTimeout;;
        ping_timeout = std::min(ping_timeout * 2, kMaxPingTimeout)) {
     const auto get_timeout = [&] {
@@ -86,7 +122,7 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     };
     Status resolved = co_await ResolveClusterId(get_timeout(), ping_timeout);
     // The resolution has already tried every address.
-    if (!resolved && !resolved.error().IsRetryable() && !may_have_taken_effect)
+    if (!resolved && !resolved.error().IsRetryable() && !failures.may_have_taken_effect())
       co_return std::unexpected(resolved.error());
     const size_t index = server_index_;
     if (resolved) resolved = co_await VerifyServer(index, get_timeout(), ping_timeout);
@@ -94,42 +130,15 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     Result<Message> reply = resolved.transform([] { return Message{}; });
     const auto may_have_reached_server = std::make_shared<bool>(false);
     if (resolved) {
-      const std::string_view cluster_id =
-          cluster_id_.empty() ? kUnknownClusterId : std::string_view(cluster_id_);
-      const Message message{request, Buffer::Copy(AsBytes(cluster_id))};
-      Task<Result<Message>> call = CallServer(address, method, message, get_timeout(), ping_timeout,
-                                              may_have_reached_server);
-      if (monitored_attempt_count > 0) {
-        --monitored_attempt_count;
-        call = WhenAny(std::move(call), MonitorSource(index, message));
-      }
-      reply = co_await call;
+      reply = co_await SendRequest(index, method, request, get_timeout(), ping_timeout,
+                                   monitored_attempt_count, may_have_reached_server);
     }
     if (reply) co_return reply;
-    Error& error = reply.error();
-    // A server of another kind, such as a cache node, has none of the service's methods.
-    if (error.code == ErrorCode::kInvalidArgument && resolved && addresses_.size() > 1 &&
-        GetErrorCode(co_await IdentifyServer(index, {}, kInitialPingTimeout, ping_timeout)) ==
-            ErrorCode::kInvalidArgument) {
-      *may_have_reached_server = false;
-    }
-    if (!error.IsRetryable() && *may_have_reached_server) {
-      // The service checks the caller's permission before it looks for an earlier commit.
-      if (may_have_taken_effect && IsCommit(method) && error.code == ErrorCode::kPermissionDenied) {
-        co_return MakeError(ErrorCode::kUnavailable,
-                            "the commit may have taken effect, and its retry was refused: {}",
-                            error.message);
-      }
-      co_return reply;
-    }
+    if (!reply.error().IsRetryable() && *may_have_reached_server)
+      co_return failures.ConvertServiceError(method, reply.error());
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
-    may_have_taken_effect = may_have_taken_effect || *may_have_reached_server;
-    failed_indexes.insert(index);
-    if (!error.IsRetryable()) {
-      refusal = error;
-      error.code = ErrorCode::kUnavailable;
-    }
-    if (refusal && !may_have_taken_effect && failed_indexes.size() == addresses_.size())
+    failures.Add(index, reply.error(), *may_have_reached_server);
+    if (const auto refusal = failures.FindFinalRefusal(addresses_.size()))
       co_return std::unexpected(*refusal);
     // The first attempt of an unbounded call may have worked for any time before its server failed.
     if (!is_bounded && ping_timeout == kInitialPingTimeout &&
@@ -138,10 +147,33 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     }
     const bool needs_recovery = reply.error().message.ends_with(kRecoveryInstruction);
     if (clock.Now() >= deadline || (needs_recovery && clock.Now() >= start + kRecoveryTimeout)) {
-      co_return AddContext(reply.error(), std::format("metadata service at {}", address));
+      co_return AddContext(MakeRetryable(reply.error()),
+                           std::format("metadata service at {}", address));
     }
     co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));
   }
+}
+
+Task<Result<Message>> MetaChannel::SendRequest(size_t index, Method method, Buffer request,
+                                               Duration timeout, Duration ping_timeout,
+                                               size_t& monitored_attempt_count,
+                                               std::shared_ptr<bool> may_have_reached_server) {
+  const std::string_view cluster_id =
+      cluster_id_.empty() ? kUnknownClusterId : std::string_view(cluster_id_);
+  const Message message{request, Buffer::Copy(AsBytes(cluster_id))};
+  Task<Result<Message>> call = CallServer(addresses_[index], method, message, timeout, ping_timeout,
+                                          may_have_reached_server);
+  if (monitored_attempt_count > 0) {
+    --monitored_attempt_count;
+    call = WhenAny(std::move(call), MonitorSource(index, message));
+  }
+  Result<Message> reply = co_await call;
+  if (GetErrorCode(reply) == ErrorCode::kInvalidArgument && addresses_.size() > 1) {
+    // A server of another kind, such as a cache node, has none of the service's methods.
+    const Identity identity = co_await IdentifyServer(index, {}, kInitialPingTimeout, ping_timeout);
+    if (GetErrorCode(identity) == ErrorCode::kInvalidArgument) *may_have_reached_server = false;
+  }
+  co_return reply;
 }
 
 Task<Result<Message>> MetaChannel::CallServer(Address address, Method method, Message request,

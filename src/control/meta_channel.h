@@ -47,6 +47,10 @@ class MetaChannel {
   Task<Result<Message>> CallServer(Address address, Method method, Message request,
                                    Duration timeout, Duration ping_timeout,
                                    std::shared_ptr<bool> may_have_reached_server = nullptr);
+  // Makes one attempt. It monitors the source too if it can decrement `monitored_attempt_count`.
+  Task<Result<Message>> SendRequest(size_t index, Method method, Buffer request, Duration timeout,
+                                    Duration ping_timeout, size_t& monitored_attempt_count,
+                                    std::shared_ptr<bool> may_have_reached_server);
   Task<Identity> IdentifyServer(size_t index, wire::ClusterIdentityT request, Duration timeout,
                                 Duration ping_timeout);
   // Returns each server's answer. Fails if two of them serve different catalogs.
