@@ -1,6 +1,6 @@
 # A mount's waiting reader survived a fatal signal
 
-- **Found by:** the model-run tester `connectors`.
+- **Found by:** a model-run tester.
 - **Symptom:** With the source stopped, readers survived SIGQUIT. Outside the mount's PID namespace, `stat` and direct reads also
   survive SIGKILL.
 - **Cause:** The mount looked only for a pending SIGKILL, which a signal with a core dump does not set. A request from another

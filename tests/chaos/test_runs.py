@@ -55,7 +55,7 @@ def test_promises_hold_under_clock_jumps_with_an_s3_source(run_chaos):
 @pytest.mark.xfail(
     run=False,
     raises=AssertionError,
-    reason="takes 3 minutes, and the slow link fails in some runs: use --runxfail",
+    reason="takes 3 minutes, and each fault fails in some runs: use --runxfail",
 )
 @pytest.mark.parametrize("fault", ["overload_refusing_source", "overload_cpu_starved_source"])
 def test_overload_rules_hold_with_an_s3_source(tmp_path, fault):
