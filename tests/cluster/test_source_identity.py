@@ -236,7 +236,7 @@ def test_collection_does_not_wait_for_an_exited_client(start_cluster, reader):
     cluster.start("--only", "etcd")
     cluster.run("delete", "model@1")
 
-    wait_until(lambda: cluster.run_json("gc")["held_version_count"] == 0)
+    wait_until(lambda: cluster.run("gc") and not cluster.list_blobs("model"))
 
 
 def test_running_client_follows_a_moved_endpoint(start_cluster):
