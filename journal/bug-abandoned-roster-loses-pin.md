@@ -1,6 +1,6 @@
 # `recover` used the roster of an abandoned history
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tstamps`.
 - **Symptom:** The operator restored [a backup with two histories](bug-recover-selects-abandoned-epoch.md) and followed each refusal of `recover`.
   No host was awaited, and `gc` freed a deleted version under a paused reader without a node, in 3 of 3 runs.
 - **Cause:** The abandoned rosters have higher object numbers, so they hide the current one. `recover` refused only a roster whose epoch number

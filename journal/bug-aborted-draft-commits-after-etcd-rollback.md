@@ -1,6 +1,6 @@
 # An etcd rollback undid an acknowledged abort
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcore`.
 - **Symptom:** After etcd and the metadata nodes restarted on disks from before an abort, another writer committed the draft, and
   retention deleted the valid version.
 - **Cause:** Only the next collection wrote the draft's record to the source, so nothing showed the rollback.

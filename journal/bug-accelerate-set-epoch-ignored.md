@@ -1,6 +1,6 @@
 # A prepared loader ignored `set_epoch`
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** After one look at a batch, a resume by `skip_first_batches` repeated 99 of 400 samples.
 

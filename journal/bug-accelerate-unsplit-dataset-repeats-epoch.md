@@ -1,6 +1,6 @@
 # A dataset that only Accelerate splits repeated an epoch
 
-**Found by:** a model-run tester, as a lead that the fix's test then reproduced.
+**Found by:** the model-run tester `loader`, as a lead that the fix's test then reproduced.
 
 **Symptom:** With `world_size=1` on two processes, a state from an epoch's last step repeated that epoch on one process.
 

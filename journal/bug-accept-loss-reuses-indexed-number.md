@@ -1,6 +1,6 @@
 # `recover --accept-loss` reused the number of the omitted version
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcopies`.
 - **Symptom:** After the loss of etcd and of the newest commit record, the next publish got that record's number.
 - **Cause:** With the flag, the recovery did not read the record index.
 - **Fix:** It reserves the highest indexed number of each dataset, also from the index of the next epoch, whose record may be lost.

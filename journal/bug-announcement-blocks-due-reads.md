@@ -1,6 +1,6 @@
 # A job's announcement held its due reads
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `reads`.
 - **Symptom:** While another job saturated the source, a read of 32 KiB took 24 to 54 s after its job had announced other data 55
   s ahead. It takes 0.5 s with the fix.
 - **Cause:** The announced loads took the regional node's permits for misses and source reads. The source gives early reads no

@@ -1,6 +1,6 @@
 # Announcements called `locate_sample` from a second thread
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** A subclass that seeks in an index file got a few other documents among 20,000.
 

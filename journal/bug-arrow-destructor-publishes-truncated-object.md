@@ -1,6 +1,6 @@
 # A destructor added a truncated object to a draft
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tdelegation`.
 - **Symptom.** A pyarrow stream or a `__del__` closed a file of `Draft.open` after a caught exception, or another thread closed it
   during one.
 - **Cause.** Only fsspec files detected those finalizers, and the exception of a task's submitter.

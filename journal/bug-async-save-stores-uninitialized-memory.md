@@ -1,6 +1,6 @@
 # An asynchronous save stored uninitialized memory
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** An FP8-style wrapper or an `AsyncCollectiveTensor`, also inside a `DTensor`, loaded with arbitrary values
 and no error.

@@ -1,6 +1,6 @@
 # `async_save` swallowed a signal handler's exception
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** A preemption handler raised during staging. The call returned, and the job trained on until it was killed. e71df29
   propagated the exception.
 - **Cause:** A staging error is deferred to the first collective, so that it fails every rank. That caught any `Exception`.

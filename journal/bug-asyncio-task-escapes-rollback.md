@@ -1,6 +1,6 @@
 # An asyncio task escaped its rollback
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tdelegation`.
 - **Symptom.** Its write committed through `run_in_executor`, or joined the retry.
 - **Cause.** The context's failed transaction was not passed on, and was checked only without an open one.
 - **Fix.** It is passed on, and always checked.

@@ -1,6 +1,6 @@
 # An attempt from before the upgrade can be published twice
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `publishing`.
 - **Symptom:** After the upgrade and `recover`, the repeated command made its old content `latest`.
 - **Cause:** Versions of the previous release have no token. Only their drafts do, for 10 to 25 minutes after
   the commit.

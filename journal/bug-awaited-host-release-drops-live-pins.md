@@ -1,6 +1,6 @@
 # The command that ends the wait for a host could release its running reader's pins
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `toperator`.
 - **Symptom:** The paused reader of an awaited `direct:` host resumed and reported. The manual's `pin release --host` then released its pin.
 - **Cause:** One command had two meanings, and chose by whether the host was awaited at that instant.
 - **First attempt:** `--awaited` selects the meaning that keeps the pins. The command without it stayed unsafe.

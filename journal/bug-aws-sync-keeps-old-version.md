@@ -1,13 +1,13 @@
 # `aws s3 sync` mixes two versions (open)
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** `aws s3 sync` of version 1 and then 2 into one directory kept version 1's shards of equal size.
 - **Cause:** The AWS CLI skips a download if the sizes are equal and the local file is not newer. It does that with any store.
 - **Mitigation:** The manual's example uses `cp --recursive`. With `--exact-timestamps`, versions of one second would still look
   equal.
 - **First attempt:** The CLI names the command in `User-Agent`. For it, a00a2ba listed each object that has other content of equal
-  size in some version with an ever earlier date. Every `sync` was then exact, but the files kept the false date. A model-run
-  tester showed that a later upload of the directory skipped them, which is a new wrong answer.
+  size in some version with an ever earlier date. Every `sync` was then exact, but the files kept the false date. The model-run
+  tester `tguards` showed that a later upload of the directory skipped them, which is a new wrong answer.
 - **Second attempt:** 4f149fa refused such a listing. No answer was wrong, but a `sync` into an empty directory failed too, for
   every dataset with a changed shard or a deleted version. Both attempts were removed.
 - **No exact rule exists:** The listing request is the same for an empty and a stale directory, and the CLI decides from sizes and

@@ -1,6 +1,6 @@
 # A backup that was taken during `recover` restored no version
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `ttools`.
 - **Symptom:** `recover` succeeded with no versions, and `gc` freed every blob.
 - **Cause:** The backup had the new epoch's record but not its directory.
 - **Fix:** The [catalog](bug-recover-during-restore-loses-older-versions.md) and the [index](bug-recover-during-restore-loses-late-records.md)

@@ -1,6 +1,6 @@
 # A draft's block repeated a failed commit without its options
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** `commit(rebase=True)` failed in an outage and was caught. The block's end then replaced the
   dataset with the draft's objects, and retention deleted the rest.
 - **Cause:** The block's end called `commit` with the defaults.

@@ -1,6 +1,6 @@
 # A cache above a bz2 or xz archive served an earlier version's member
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tstamps`.
 - **Symptom:** `simplecache` or `filecache` with `fs=` a tar archive, which the program had opened from a file object, kept a member after a publish.
 - **Cause:** The archive is identified by the file below its decompressor, which was found only for gzip.
 - **Fix:** The decompressors that name that file `_fp` are unwrapped too.

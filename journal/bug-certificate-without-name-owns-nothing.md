@@ -1,6 +1,6 @@
 # A certificate without a common name owned nothing
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `ttools`.
 - **Symptom:** Any publisher could replace `latest` of its datasets, and any other such certificate could release its pins.
 - **Cause:** Its name was empty, which means no creator for a dataset, and equals every other empty owner of a pin.
 - **Fix:** The name is the first DNS, URI or email alternative name, or else the whole subject.

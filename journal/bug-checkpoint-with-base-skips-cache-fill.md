@@ -1,6 +1,6 @@
 # A checkpoint with a base left unchanged files uncached
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** After `publish --checkpoint --base latest`, `warm --check` showed half of the bytes.
 - **Cause:** Only uploads filled the caches, and a file that equals the base's is not uploaded.
 - **Fix:** The writer [reads reused bytes](bug-publish-base-reuses-damaged-blob.md) anyway, and fills the caches with them.

@@ -1,6 +1,6 @@
 # A checkpoint without a resume point omitted its unfinished step
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** Two runs trained on 72 of 80 samples.
 

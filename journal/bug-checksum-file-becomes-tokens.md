@@ -1,6 +1,6 @@
 # A checksum file beside the shards became tokens
 
-**Found by:** a model-run tester, as a lead that the fix's test then reproduced.
+**Found by:** the model-run tester `loader`, as a lead that the fix's test then reproduced.
 
 **Symptom:** `0.sha256` beside `0.u16` was accepted.
 

@@ -1,6 +1,6 @@
 # Cleanup callbacks committed a prefix
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tdelegation`.
 - **Symptom.** `weakref.finalize`, and an exit handler after `sys.exit(143)`, committed a truncated file.
 - **Cause.** Neither was recognized as the end of a failed writer.
 - **Fix.** `weakref.finalize` counts as a finalizer unless it is called explicitly. An exit handler cannot read the exit status, so

@@ -1,6 +1,6 @@
 # A client's import roots gave a version that nobody could read
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `access`.
 - **Symptom:** An import in place from a root of the importer's own `client.toml` succeeded, and retention deleted the last
   readable version.
 - **Cause:** Only the client's effective roots were checked, although nodes and other readers apply the cluster's.

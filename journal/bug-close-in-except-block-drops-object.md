@@ -1,6 +1,6 @@
 # A `close` in an exception handler dropped an object from its draft
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** An iterator closed its `Draft.open` file in `except StopIteration`. The commit succeeded without the object, which
   e71df29 stored.
 - **Cause:** The fix for text wrappers discarded a file that was closed during an exception, and raised that exception again. The

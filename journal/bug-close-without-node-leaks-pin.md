@@ -1,6 +1,6 @@
 # A close was forgotten with its client
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `catalog`.
 - **Symptom:** A version was closed while the node was down, and the client was destroyed. The pin lasted
   until the process exited.
 - **Cause:** Only a task of the client repeated the close.

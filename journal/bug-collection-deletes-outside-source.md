@@ -1,6 +1,6 @@
 # Collection deleted files behind a symbolic link
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A publisher put a link into its draft's directory of a directory source and aborted the draft.
   The metadata node deleted the files of the link's target.
 - **Cause:** Listing and deletion both followed links.

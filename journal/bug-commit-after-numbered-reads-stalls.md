@@ -1,6 +1,6 @@
 # A commit after reads by number stalled
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** Removing 1000 files that had been read by version number took 25 s with 200 versions.
 - **Cause.** The commit listed the versions and opened one for each read.
 - **Fix.** One listing, and one open for each distinct version.

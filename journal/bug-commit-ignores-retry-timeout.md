@@ -1,6 +1,6 @@
 # Commits to a stopped source blocked for minutes
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `history`.
 - **Symptom:** Of ten queued commits, eight still blocked after 120 s. Sometimes a single one did too.
 - **Cause:** A commit had no deadline. It waited for the dataset's mutex and for source slots, and each
   predecessor held those for a whole `retry_timeout`.

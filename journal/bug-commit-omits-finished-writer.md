@@ -1,6 +1,6 @@
 # A commit omitted a writer that finished during its scan
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** With over 384 writers, an unnamed writer's finish and the commit both succeeded, and the
   version lacked that writer's objects.
 - **Cause:** The scan of the writers is paged. The commit checked only that it had seen the writer that

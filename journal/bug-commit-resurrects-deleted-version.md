@@ -1,6 +1,6 @@
 # A commit brought back the keys of a deleted version
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** A key left `latest` with its version's deletion, and returned with a concurrent commit on
   `latest`.
 - **Cause:** The commit built on a version whose deletion was pending, and the deletion became final first.

@@ -1,6 +1,6 @@
 # Objects that a draft has replaced are not freed in the background
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** A version of 10 MiB kept 40 MiB in the source until `tidepool gc`.
 - **Cause:** Background collection visits only datasets with a deleted version or an uncommitted draft.
 - **Fix:** Each writer reports how many blobs it uploaded. If the commit's audit finds fewer in the fragments, it marks the dataset's head,

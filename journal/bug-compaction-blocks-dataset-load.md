@@ -1,6 +1,6 @@
 # Compaction kept a large dataset from loading
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** Above half of etcd's quota, a dataset with tens of thousands of records could not be opened
   after a restart.
 - **Cause:** Its pages were read at one revision, which was compacted within a second.

@@ -1,6 +1,6 @@
 # The direct pin of a container outlived its process
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `catalog`.
 - **Symptom:** A reader in a child PID namespace opened while its node was down, and exited. Its pin stayed,
   and was not listed as stale.
 - **Cause:** The node cannot look up a PID of another namespace.

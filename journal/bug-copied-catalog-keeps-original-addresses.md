@@ -1,6 +1,6 @@
 # A copy of etcd vouched for the metadata nodes of its original
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcopies`.
 - **Symptom:** A client with two stopped addresses of the original and one of a staging copy read the copy.
 - **Cause:** A starting node loaded the [stored addresses](bug-last-metadata-node-refuses-new-clients.md) before it recognized
   the copy, and carried them through `recover`.

@@ -1,6 +1,6 @@
 # A copied file moved the original's position
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** After `copy.copy`, 5,908 of 10,000 tokens came from another offset.
 

@@ -1,6 +1,6 @@
 # A copy of a node's `state_directory` released the original's pins
 
-- **Found by:** a model-run tester, from [the record of the removed detectors](copied-clusters.md).
+- **Found by:** the model-run tester `operator`, from [the record of the removed detectors](copied-clusters.md).
 - **Symptom:** `gc` freed a deleted version that a reader on the original machine had open.
 - **Cause:** Another boot id in the saved history counted as proof of a reboot.
 - **Fix:** `BootHistory` needs two further facts. The history has this machine's advertised host and `/etc/machine-id`, and for

@@ -1,6 +1,6 @@
 # A copy ignored the instance's version
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** Files copied one by one to another dataset came from two versions.
 - **Cause.** Each operation resolved every dataset's `latest` again.
 - **Fix.** The sources use the instance's views.

@@ -1,6 +1,6 @@
 # A pinned instance copied newer bytes
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `connectors`.
 - **Symptom.** `cp`, and a read in a transaction, used the newest version despite `pin`.
 - **Cause.** Both use the draft's preview.
 - **Fix.** They are refused if the file differs from the pinned one, and the error gives its numbered path.

@@ -1,6 +1,6 @@
 # A coroutine's delegated close committed a prefix
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tdelegation`.
 - **Symptom.** `to_thread(file.close)` in a `finally` committed under `shield`, `gather` or `run_coroutine_threadsafe`.
 - **Cause.** A new task captured no exception, and a coroutine's older state hid that of its pool task.
 - **Fix.** A task that is created during an exception captures it, and the newer state applies.

@@ -1,6 +1,6 @@
 # A crashed Parquet writer replaced its file
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** A job that raised before `close` left a valid file with 3,000 of 10,000 rows.
 - **Cause.** The writer's finalizer closed our file when no exception was active.
 - **Fix.** A `close` below a `__del__`, or during interpreter shutdown, discards and warns.

@@ -1,6 +1,6 @@
 # A cycled and reloaded loader resumed differently
 
-**Found by:** a model-run tester, as a lead that the fix's test then reproduced.
+**Found by:** the model-run tester `loader`, as a lead that the fix's test then reproduced.
 
 **Symptom:** The resumed run's batches differed from the uninterrupted run's.
 

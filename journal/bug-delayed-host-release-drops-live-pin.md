@@ -1,6 +1,6 @@
 # A late duplicate of a host release dropped a later pin
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `history`.
 - **Symptom:** `pin release --host` succeeded by failover. Its first copy arrived 8 s later, and released the
   next job's pin.
 - **Cause:** The request named only the host.

@@ -1,6 +1,6 @@
 # A change that etcd lost in its first milliseconds was acknowledged
 
-- **Found by:** Simulation seed 4465 at 9954889. A model-run tester reproduced it on real processes.
+- **Found by:** Simulation seed 4465 at 9954889. The model-run tester `tcore` reproduced it on real processes.
 - **Symptom:** `delete` succeeded, and the version opened afterwards. The source had no record of the deletion. The creation and
   release of a named pin, and a retention setting, were lost in the same way.
 - **Cause:** etcd restarted on an older disk between the transaction that starts the change and its roll-forward. The revision

@@ -1,6 +1,6 @@
 # A deletion during a commit kept a version that the retention had to delete
 
-- **Found by:** a model-run tester, in a recorded history.
+- **Found by:** the model-run tester `tcore`, in a recorded history.
 - **Symptom:** With `--keep 2`, version 2 was deleted while version 3 was committed. After the commit's acknowledgement, the listing had
   all three versions, which no serial order permits. Version 1 also stayed although 3 was built on 2.
 - **Cause:** The retention did not count a version whose deletion was pending, but the commit became final first.

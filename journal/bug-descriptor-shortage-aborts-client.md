@@ -1,6 +1,6 @@
 # A descriptor shortage aborted the client
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** With one free descriptor, the command line aborted and Python raised `RuntimeError`.
 - **Cause:** Nothing caught the `std::system_error` of the event loop.
 - **Fix:** The start of a client, and every command, convert it to an error.

@@ -1,6 +1,6 @@
 # A descriptor shortage aborted a finished draft
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `access`.
 - **Symptom:** A few milliseconds without a free descriptor on a metadata node made every writer upload again.
 - **Cause:** Any permanent error of the conflict check counted as a conflict, and a directory source reports
   this one as `io_error`.

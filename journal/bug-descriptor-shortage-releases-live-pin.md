@@ -1,6 +1,6 @@
 # A descriptor shortage made a live worker count as exited
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A worker that was forked without a free descriptor lost its pin, and `gc` freed the version
   under it.
 - **Cause:** The event loop took the last descriptors, so the client recorded the start time 0. The node took

@@ -1,6 +1,6 @@
 # A hook's pass ignored `set_epoch` and `load_state_dict`
 
-- **Found by:** a model-run tester, before any release.
+- **Found by:** the model-run tester `tlast`, before any release.
 - **Symptom:** Two passes of a Lightning hook over the validation loader, each after `set_epoch(0)`, had different orders. A step method that
   restored a state after its support batch got another batch each time.
 - **Cause:** Since e537e67, such a pass continues the previous one while the loader's cursor is unchanged. Both calls selected that same cursor.

@@ -1,6 +1,6 @@
 # A descriptor shortage failed reads from a directory source
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `reads`.
 - **Symptom:** A process with few free descriptors got `io_error` once its cache nodes were gone.
 - **Cause:** Each concurrent read opens a file, and `EMFILE` was not retryable.
 - **Fix:** `EMFILE` and `ENFILE` are `overloaded` everywhere, so the source client lowers its concurrency and

@@ -1,6 +1,6 @@
 # `doctor --read` passed without reading
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Symptom:** With every blob missing, the check was `ok` for a dataset whose first key is `_SUCCESS`.
 - **Cause:** It read the first object, and an empty one needs no blob.
 - **Fix:** It reads the first object that is not empty, and fails if there is none.

@@ -1,6 +1,6 @@
 # The callback of a failed task committed a prefix
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** `add_done_callback(lambda _: file.close())` committed the truncated file of a task that had raised.
 - **Cause.** No exception is active in the callback of an asyncio task, or of a future that has already failed.
 - **Fix.** `close` finds the future on the call stack, and treats its error or cancellation as active.

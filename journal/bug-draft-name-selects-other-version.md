@@ -1,6 +1,6 @@
 # A draft name with `v` selected a version number
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** With the drafts `v0`, `v1` and `v2`, `cat DATASET@v1` returned the first, and `delete` deleted
   it.
 - **Cause:** The number parser accepted a leading `v`, which the manual never mentioned, and a number took

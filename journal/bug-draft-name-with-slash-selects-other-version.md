@@ -1,6 +1,6 @@
 # A draft name with a slash selected another version
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tcore`.
 - **Symptom:** After `publish --draft 2/`, `delete model@2/` deleted version number 2, which had another name.
 - **Cause:** A path ends its version at the first slash, and a draft name could contain one.
 - **Fix:** A new draft name cannot.

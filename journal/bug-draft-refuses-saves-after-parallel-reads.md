@@ -1,6 +1,6 @@
 # A draft refuses a pool's saves after two reads
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** After two tasks read a key from `latest`, only one task can write it in a draft without reading it.
 - **Cause.** `DraftState.count_change` makes the first writer exclusive, because each read may have been handed to another
   writer.

@@ -1,6 +1,6 @@
 # Passes of early hooks omitted a batch
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tclients`.
 - **Symptom:** After a whole pass in `setup` and two example batches, each from a new loader, epoch 0 had 36 of 40 samples. So had a
   whole pass in `setup` that followed an example.
 - **Cause:** Each new loader remembered only the position before its own pass. A hook's pass

@@ -1,6 +1,6 @@
 # An empty rebased commit triggered retention
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcore`.
 - **Symptom:** Two writers without objects and without a base committed with `rebase`. The version duplicated the newest one, for
   which retention deleted the oldest.
 - **Cause:** The service refused an empty commit only without a parent, and every rebased commit has one. The client checks only a

@@ -1,6 +1,6 @@
 # An evaluation on a deep copy of a restored dataset omitted samples
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** `Trainer.validate` read 12 of 16 samples.
 - **Cause:** Only `copy.copy` [marked the position as copied](bug-evaluation-on-restored-copy-omits-samples.md).
 - **Fix:** `copy.deepcopy` does too.

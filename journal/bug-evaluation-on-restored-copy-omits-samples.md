@@ -1,6 +1,6 @@
 # An evaluation on a copy of a restored dataset omitted samples
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `guards`.
 
 **Symptom:** A `Trainer` and Fabric evaluated 20 of 32 samples on a `copy.copy` of a dataset whose loader had loaded a state.
 

@@ -1,6 +1,6 @@
 # An example batch after `set_epoch` was omitted
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconflicts`.
 - **Symptom:** After `loader.set_epoch(5)`, a callback read one batch in `on_train_start`. The epoch had 3 of 4 batches and no
   validation.
 - **Cause:** That hook precedes our callback's, which began to watch for such passes.

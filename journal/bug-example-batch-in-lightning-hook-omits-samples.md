@@ -1,6 +1,6 @@
 # An example batch in a Lightning hook was omitted from its epoch
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** After `next(iter(loader))` in an epoch-start hook, the epoch had 24 of 32 samples. Lightning never reached its last
   batch index, so it also skipped the validation.
 - **Cause:** The trainer's pass continued where the hook's had stopped.

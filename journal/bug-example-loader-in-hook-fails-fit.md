@@ -1,6 +1,6 @@
 # A hook's temporary loader made `fit` raise
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `thooks`.
 - **Symptom:** `fit` raised `ConflictError` after `on_train_start` had read one batch through a new loader of the training
   dataset. e71df29 trained.
 - **Cause:** Undoing that pass counted as continuing another loader's position.

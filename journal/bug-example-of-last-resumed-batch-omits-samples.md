@@ -1,6 +1,6 @@
 # A hook that finished a resumed epoch omitted its samples
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconflicts`.
 - **Symptom:** The resumed epoch trained on the next epoch's first batch instead of its own last one.
 - **Cause:** Only unfinished passes were undone.
 - **Fix:** [Passes of hooks are recognized by their callers](bug-example-batch-in-lightning-hook-omits-samples.md).

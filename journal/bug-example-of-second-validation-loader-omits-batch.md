@@ -1,6 +1,6 @@
 # An example batch of a second evaluation loader was omitted
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconflicts`.
 - **Symptom:** The second loader lacked the batch that an epoch-start hook had read.
 - **Cause:** The first loader's first step ended the watch for every loader.
 - **Fix:** [Passes of hooks are recognized by their callers](bug-example-batch-in-lightning-hook-omits-samples.md).

@@ -1,6 +1,6 @@
 # A job could not resume if a hook of rank 0 read two example batches
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tclients`.
 - **Symptom:** The resume raised `ConflictError` for different positions. e71df29 resumed.
 - **Cause:** The second batch of any pass submitted its start for the comparison between ranks. The hook's pass preceded the restore.
 - **Fix:** A hook's pass submits only a restored start.

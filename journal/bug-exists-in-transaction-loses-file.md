@@ -1,6 +1,6 @@
 # A creation after `exists` replaced a file of its transaction
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** Another thread created the file between `exists` and the write.
 - **Cause.** A draft did not record failed lookups.
 - **Fix.** It records the file's change count at each one, and checks lookups from before it began.

@@ -1,6 +1,6 @@
 # An exit stack committed a truncated file
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `connectors`.
 - **Symptom.** A file was committed after an inner context's exit raised, or when another thread closed it in a `finally`.
 - **Cause.** `sys.exception()` is empty in both cases.
 - **Fix.** `close` also looks at the arguments of the `__exit__` calls above it. A thread or task

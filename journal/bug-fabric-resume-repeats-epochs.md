@@ -1,6 +1,6 @@
 # Fabric's pass counter rewound a restored loader
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** With passes that end by a step count, resumed epochs 3 and 4 were the original 1 and 2.
 

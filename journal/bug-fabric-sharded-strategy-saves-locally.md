@@ -1,6 +1,6 @@
 # Fabric and strategy subclasses saved a URL to the local disk
 
-**Found by** a model-run tester. The subclass case was noted in [the guard's
+**Found by** the model-run tester `files`. The subclass case was noted in [the guard's
 design](fsspec-conflicts.md#lightning).
 
 **Symptom.** The save returned, its files were in `./tidepool:/`, and the cluster had nothing.

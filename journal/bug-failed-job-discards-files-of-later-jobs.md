@@ -1,6 +1,6 @@
 # A failed job discarded the files of later jobs
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** Jobs that completion callbacks submitted raised an earlier job's error from `close`, if their files were
   already open.
 - **Cause.** A task inherits its submitter's exception for every open file, and passes it on.

@@ -1,6 +1,6 @@
 # One rank's failed staging mixed every later checkpoint
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** After one `async_save` ran out of memory on one rank, each version held two different steps.
 

@@ -1,6 +1,6 @@
 # A stream or listing looked finished after an exception
 
-- **Found by:** A model-run tester, as a lead from the code.
+- **Found by:** The model-run tester `tconnectors`, as a lead from the code.
 - **Symptom:** A loop that caught an error and called `next` again ended without the remaining items.
 - **Cause:** `stream`, `list_objects`, `list_pages` and `diff` returned generators, which end at their first exception.
 - **Fix:** Their iterators raise `ConflictError` after a failure.

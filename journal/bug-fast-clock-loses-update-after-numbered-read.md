@@ -1,6 +1,6 @@
 # A fast clock hides a change after a read by number
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** With a client clock 8 s ahead, a write erases a change made within 8 s after its read of a selected version.
 - **Cause.** The read's time is the client's, and publication times are the metadata node's.
 - **Fix.** No clock is involved. When an instance opens a version by number or name, it asks for the dataset's highest number, and a

@@ -1,6 +1,6 @@
 # A fenced writer reported missing data
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** After a collection, a fenced writer's commit gave `not_found`, and its directory upload
   `malformed_data`.
 - **Cause:** It read its own pages or its base, which were freed, before it asked the metadata service.

@@ -1,6 +1,6 @@
 # A repeated file read skipped buffered bytes
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** A `read` of a file from `Version.open` raised during an outage. The same call then succeeded, and started 16,376
   bytes too late.
 - **Cause:** `io.BufferedReader` consumes its buffer before it calls the raw reader, and loses those bytes if that call raises.

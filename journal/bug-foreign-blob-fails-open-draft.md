@@ -1,6 +1,6 @@
 # A publisher could fail another team's open draft
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `guards`.
 - **Symptom:** It listed the draft's blobs and created the next names. The publish raised `AlreadyExistsError`, and committed
   nothing.
 - **Cause:** The source server accepted any well-formed name, and a writer numbers its blobs sequentially.

@@ -1,6 +1,6 @@
 # One object blocked another team's publishes
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A publisher created files with the names of another dataset's shard directories at the source
   server, and every publish of that dataset failed.
 - **Cause:** A publisher could create any key below `datasets/`.

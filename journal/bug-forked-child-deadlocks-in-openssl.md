@@ -1,6 +1,6 @@
 # A forked child deadlocked in OpenSSL
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `loader`.
 - **Symptom:** With TLS, 8 of 4,063 children that were forked while other threads created or dropped a client hung, whatever their
   timeout.
 - **Cause:** OpenSSL has process-wide locks and no fork handler. A thread takes one at its first call and at its exit.

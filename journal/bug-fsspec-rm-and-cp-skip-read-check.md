@@ -1,6 +1,6 @@
 # Removals, restores and renames skipped the read check
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `history`.
 - **Symptom.** A recursive `rm`, or a `cp` from an earlier version, erased an update made since the caller's read.
 - **Cause.** Removed keys counted as independent, and a restore had no version to compare with. A rename's source had the first
   fault too.

@@ -1,6 +1,6 @@
 # The gateway listed a draft name as empty
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** `rclone sync` and `aws s3 sync --delete` of `s3://model/step-100/` exited 0 and deleted every local file.
 - **Cause:** Only a first segment that parsed as a version number could give 404.
 - **Fix:** Every prefix `SEGMENT/` that names no version gives 404.

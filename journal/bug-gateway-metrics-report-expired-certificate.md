@@ -1,6 +1,6 @@
 # The gateway's metrics were open and reported a false expiry
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** In a cluster with credentials, the port needed no certificate, and the expiration metric was 0.
 - **Cause:** It used the S3 listener's TLS context, which has no authority.
 - **Fix:** It requires a certificate of the cluster. The metric needs no known authority.

@@ -1,6 +1,6 @@
 # Requests for `latest` blocked open versions in a metadata outage
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** With the metadata nodes down and 64 clients retrying `latest`, listings and first reads of a pinned version timed
   out.
 - **Cause:** Each such request held one of a thread's 32 workers until its timeout, also after its client had left.

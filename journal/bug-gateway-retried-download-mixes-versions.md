@@ -1,11 +1,11 @@
 # A retried boto3 download of `latest` mixes two versions (open)
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `connectors`.
 - **Symptom:** A connection broke during `download_file` of an object below 8 MiB, after a shorter one was published. The file had
   the new bytes, followed by old ones. MinIO gives a mixed file too.
 - **Cause:** boto3 repeats its GET without `Range` or `If-Match`, writes from offset 0 again, and does not truncate the file.
 - **Failed attempt:** A download sends one HEAD, and `download_file` reports a feature in `User-Agent`. a00a2ba took a surplus GET
-  for a retry, and refused it if the content could have changed. That stopped this case. A model-run tester then mixed
+  for a retry, and refused it if the content could have changed. That stopped this case. The model-run tester `tguards` then mixed
   versions with an explicit `S3Transfer`, which omits the feature, and after another client's unused HEAD. 4f149fa paired HEADs by
   host and `User-Agent`, which stopped the latter. It was removed, because behind a load balancer an ordinary GET also lacks its
   HEAD and would be refused.

@@ -1,6 +1,6 @@
 # A new cluster swept a backup that was copied over its source
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `collection`.
 - **Cause:** Its stamp was still there.
 - **Fix:** Each collection compares the source's epoch. A copy in progress may have delivered blobs and no epoch, so the attempt ids
   of a new cluster end with six digits of its id, and it deletes no other blob.

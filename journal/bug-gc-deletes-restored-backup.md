@@ -1,6 +1,6 @@
 # `gc` between a restore and `recover` freed the restored blobs
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** The stamp was checked only if a deleted version was selected, but a full sweep runs without one.
 - **Fix:** Check before every collection and page, and in the store before each attempt to delete a blob, since a retry can
   reach a restarted server.

@@ -2,7 +2,7 @@
 
 d118d2d introduced it with [the reserve for aborts](bug-full-source-loses-its-reserve.md).
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tstamps`.
 - **Symptom:** With about 100 free inodes, `gc` of 20 aborted drafts took 30.6 s, and of 48, 71.5 s. 436 gave no result in 120 s with a `retry_timeout` of 3 s.
   e71df29 took 0.1 s for 48. By the code, under 2 MiB of free space has the same effect.
 - **Cause:** `RecordWriter::WriteDraft` retried its write for `retry_timeout`, and only then checked whether the record existed.

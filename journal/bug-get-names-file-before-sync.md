@@ -1,6 +1,6 @@
 # `get` named a file before its content was on disk
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `ttools`.
 - **Symptom:** After a crash of the file system, 8 s after `get` had succeeded, a new file had its name and no bytes.
 - **Cause:** The sync was a separate method of `OutputFile`, which `get` did not call.
 - **Fix:** `OutputFile::Commit` syncs the file before it renames it.

@@ -1,6 +1,6 @@
 # `get` widened the access to a replaced file
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** Another user could read a file that had another group, or an access control list, before the download.
 - **Cause:** Only the mode bits were copied. They then applied to the process's group, and to the entries of a directory's default
   list.

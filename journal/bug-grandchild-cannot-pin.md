@@ -1,6 +1,6 @@
 # The fork of a fork could not open a deleted version
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `catalog`.
 - **Symptom:** A worker got `conflict` although the process that forked it had the version pinned.
 - **Cause:** Every fork named the first process's pin.
 - **Fix:** A fork tries its ancestors' pins, nearest first.

@@ -1,6 +1,6 @@
 # A restarted committer got `conflict` for its own version
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** Repeating `join_draft(handle, name).commit(writers)` raised the error of a refused draft.
 - **Cause:** Only an open attempt could be joined by its handle, unlike by its token.
 - **Fix:** Both joins accept a committed attempt while its writers' records, its version and its base exist.

@@ -1,6 +1,6 @@
 # `pin release --host` skipped an unreachable metadata node
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `restores`.
 - **Symptom:** A host reached only one metadata node, and the operator only the other. The command released the host's live pin,
   `gc` freed the deleted version, and its reader got `MalformedDataError`.
 - **Cause:** `MetaClient::ConfirmStaleGroups` ignored a metadata node that did not answer, although that node may still receive

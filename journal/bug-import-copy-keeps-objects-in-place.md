@@ -1,6 +1,6 @@
 # `import --copy` left its objects in place
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** A writer that had imported in place was repeated with `--copy`. It succeeded, and the version
   was lost with the originals.
 - **Cause:** A repeated finish was compared by keys, sizes and checksums, and the first fragment stayed.

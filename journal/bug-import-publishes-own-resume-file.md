@@ -1,6 +1,6 @@
 # An import published its own resume file
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** With the resume file inside the location, an import in place exited 0 and `verify` exited 6.
 - **Cause:** The scan found the log, which grew after its checksums were computed.
 - **Fix:** A resume file below the location is refused before it is created, and one that the scan reaches through a link when it

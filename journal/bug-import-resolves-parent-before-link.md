@@ -1,6 +1,6 @@
 # `import` removed `..` before it resolved a link
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** `import` and `publish` of `scripts/../data` stored different directories when `scripts` was a symbolic link.
 - **Cause:** The command and `NormalizeStoreUrl` normalized the path lexically.
 - **Fix:** `Draft::Import` uses the canonical path if the lexical one names another directory.

@@ -1,6 +1,6 @@
 # A resumed import skipped a changed file
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** After `cp -p` replaced a shard with one of equal size and modification time, a resumed copy published the old
   bytes, and an import in place the old checksums.
 - **Cause:** A record of the resume file was identified by the file's version, which is its inode, size and modification time.

@@ -1,6 +1,6 @@
 # A resumed import skipped a file that changed through a mapping
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `publishing`.
 - **Symptom:** An open `np.memmap` was rewritten between two runs with one resume file. The second published the old bytes or
   checksums.
 - **Cause:** The log trusted timestamps that [can miss such a write](bug-publish-accepts-file-changed-through-mmap.md).

@@ -1,6 +1,6 @@
 # An instance pickled in a transaction could not write
 
-- **Found by** a model-run tester, as a regression.
+- **Found by** the model-run tester `filesystem`, as a regression.
 - **Symptom.** The copy refused every write after the transaction had committed and its process had exited.
 - **Cause.** Only an open file of that process recorded the commit.
 - **Fix.** The token names the transaction's draft, so any host finds the commit among the dataset's versions. On the same host, the

@@ -1,6 +1,6 @@
 # An interrupted download truncated a cached file
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `connectors`.
 - **Symptom.** `simplecache::` and `filecache::` returned a prefix after a restart.
 - **Cause.** `get_file` wrote to the final path.
 - **Fix.** A new or cached local file is renamed into place when complete.

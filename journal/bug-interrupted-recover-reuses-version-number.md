@@ -1,6 +1,6 @@
 # A repeated `recover` forgot the numbers of the catalog that the first had emptied
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tools`.
 - **Cause:** They were only in memory.
 - **Fix:** They are saved in etcd before the fence.
 - **Cost:** One key for each dataset that lost a version.

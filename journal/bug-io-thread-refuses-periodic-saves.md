@@ -1,6 +1,6 @@
 # A pool of one thread refuses saves after two reads
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** After two work items read a file, each save but the first raises `ConflictError`.
 - **Cause.** The second save may derive from the second read.
 - **Fix.** Open. The calls equal those of [a lost update](bug-one-thread-pool-loses-update.md), so allowing them would

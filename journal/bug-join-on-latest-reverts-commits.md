@@ -1,6 +1,6 @@
 # A writer on `latest` joined an attempt on a numbered base
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** Its commit succeeded, and `latest` lost the objects of the versions after that base.
 - **Cause:** The join accepted `latest` for any attempt with a base.
 - **Fix:** Writers must agree on whether the base is `latest`, in both directions.

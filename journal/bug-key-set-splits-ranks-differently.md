@@ -1,6 +1,6 @@
 # A set of keys gave each rank another order
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** With `keys=set(...)` on 2 ranks, 229 of 960 windows were repeated and as many omitted.
 

@@ -1,6 +1,6 @@
 # A repeated read or a hand-off lost an update
 
-- **Found by** a model-run review of the manual's exceptions, reproduced by a model-run tester.
+- **Found by** a model-run review of the manual's exceptions, reproduced by the model-run tester `files`.
 - **Symptom.** A stale value was written after a second read, or by another thread through a URL.
 - **Cause.** Only the last read of each thread and instance was kept.
 - **Fix.** A write expects the first read. See [the first read](fsspec-conflicts.md#the-first-read). [What remains](fsspec-conflicts.md#what-no-rule-can-separate)

@@ -1,6 +1,6 @@
 # Collection waited for a client that exited just before etcd restarted
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** A session without a node stays active for 2 s after its last open, and nothing proves its exit.
 - **Fix:** A client without pins ends its session when it is destroyed. The metadata node removes it from the roster, and
   repeats that in the background after a failure. Ending it with each last close was rejected, because each open of a loop would

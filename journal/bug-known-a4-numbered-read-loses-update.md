@@ -1,6 +1,6 @@
 # A read by number lost an update
 
-- **Found by** a model-run review of the manual's exceptions, reproduced by a model-run tester.
+- **Found by** a model-run review of the manual's exceptions, reproduced by the model-run tester `files`.
 - **Symptom.** A file read by number, by listed URL or before a named draft overwrote a later change.
 - **Cause.** Only reads of `latest` were recorded, and named drafts were not checked.
 - **Fix.** Every read counts, and a named draft on `latest` is checked. An [earlier

@@ -1,6 +1,6 @@
 # Retention deleted the version before a killed overwrite
 
-- **Found by** a model-run review of the manual's exceptions, reproduced by a model-run tester.
+- **Found by** a model-run review of the manual's exceptions, reproduced by the model-run tester `files`.
 - **Symptom.** With `--keep 1`, the only version mixed old and new chunks.
 - **Cause.** Every file-by-file version is partial, the finished one too.
 - **Fix.** A process's partial drafts share a name suffix, and retention keeps the last version of the newest N + 1 such series.

@@ -1,6 +1,6 @@
 # One wrong address decided the cluster while the others were silent
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** Silent addresses were skipped.
 - **Fix:** A majority of the addresses must be known to be of one cluster. The catalog
   [keeps the addresses](bug-last-metadata-node-refuses-new-clients.md) that clients have compared, so a last survivor still serves.

@@ -1,6 +1,6 @@
 # A cluster without access to its source served a stale `latest` after a takeover
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** It could not see the request.
 - **Fix:** It reports the outage in its etcd, which `recover` reads. After claiming the epoch, `recover` also writes a
   fence key to that etcd. Every transaction reads the fences, and a node that sees a new one answers no request before it has read

@@ -1,6 +1,6 @@
 # A copy of etcd freed a version that the original had pinned
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** The copy trusted reports that hosts had made to the original.
 - **Fix:** The two detectors for etcd of copied-clusters.md are back: no report or activation counts in a foreign round, and
   a moved etcd asks every endpoint for an owner. It also reads the etcd at the earlier addresses. If that has the epoch and

@@ -1,6 +1,6 @@
 # A late rank could not open the common version
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** With a retention of 1 and a publish between two opens, rank 1 got `NotFoundError`.
 

@@ -1,6 +1,6 @@
 # The Lightning callback discarded a wrapper's state
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** A resume through a forwarding wrapper repeated 32 of 80 samples and omitted 32.
 

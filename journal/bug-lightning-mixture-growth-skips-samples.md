@@ -1,6 +1,6 @@
 # Adding a dataset at an epoch's end skipped samples
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** With 200 samples added, three datasets skipped 120, 40 and 40.
 

@@ -1,6 +1,6 @@
 # Prediction started within an epoch
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `training`.
 
 **Symptom:** After validations with `limit_val_batches`, `Trainer.predict` on the same dataset returned 24 of 40 samples.
 

@@ -1,6 +1,6 @@
 # Lightning dropped a mixture's state between epochs
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** A dataset that had stopped at sample 800 continued at 200 or 880.
 

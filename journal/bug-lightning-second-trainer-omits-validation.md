@@ -1,6 +1,6 @@
 # A second Trainer validated on part of the data
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** Its first validation had 24 of 40 samples.
 

@@ -1,6 +1,6 @@
 # A listed path made a checkpoint unloadable
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** `torch.load` refused hyperparameters that came from `glob`.
 - **Cause.** The path pickled as a call of `str`, which PyTorch does not allow.
 - **Fix.** It pickles as two ROT13 calls of `codecs.encode`, which PyTorch allows and which give a plain string.

@@ -1,6 +1,6 @@
 # `pin list` showed a pin that a recovery then dropped
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tcore`.
 - **Symptom:** `pin create` failed with a retryable error in a source outage, and the list confirmed the pin. It was gone after
   the loss of etcd.
 - **Cause:** The list included creations whose record was not yet in the source.

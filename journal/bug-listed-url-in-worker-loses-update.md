@@ -1,6 +1,6 @@
 # A listed URL lost an update in a worker process
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** A spawned worker read a listed URL and erased a change made since the listing.
 - **Cause.** The pickle omitted that the number came from `latest`.
 - **Fix.** It includes that.

@@ -1,6 +1,6 @@
 # With manual optimization, a resume omitted accumulated batches
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tclients`.
 - **Symptom:** A module stepped its optimizer every 4 batches, and stopped after 6. With the resume, 36 of 40 samples reached the weights.
 - **Cause:** [The fix for accumulation](bug-lightning-resume-omits-accumulated-batches.md) depended on `accumulate_grad_batches`,
   which manual optimization forbids.

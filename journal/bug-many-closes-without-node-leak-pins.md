@@ -1,6 +1,6 @@
 # Pins leaked after over 1,024 closes while the node was down
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcore`.
 - **Symptom:** 76 of 1,100 pins stayed until the client ended.
 - **Cause:** The client kept only the newest 1,024 ids of abandoned opens.
 - **Fix:** It drops an older id only after the node has acknowledged it. The node first releases the pins and saves its state.

@@ -1,6 +1,6 @@
 # Transient S3 responses failed reads for good
 
-- **Found by:** a model-run tester. It also injected four of the other responses.
+- **Found by:** the model-run tester `reads`. It also injected four of the other responses.
 - **Symptom:** SIGTERM of MinIO failed reads with `invalid_argument`, and ended `verify`.
 - **Cause:** MinIO answers the requests in progress with status 499, and every unlisted 4xx status was permanent. A review of
   every path from an S3 response to a permanent error found the other cases below.

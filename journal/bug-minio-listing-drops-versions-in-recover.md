@@ -1,6 +1,6 @@
 # A listing of MinIO ended early, so `recover` dropped versions
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcore`.
 - **Symptom:** With the datasets `model` and `model-ema` and over 1,000 records, `recover` omitted 44 versions and a dataset, and `gc`
   freed their blobs. An import of such directories omitted objects.
 - **Cause:** Each page began with `start-after`. If that lies in `model/`, MinIO counts the earlier keys of `model-ema/` against

@@ -1,6 +1,6 @@
 # A restart of MinIO made an import omit objects
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcommands`.
 - **Symptom:** `import` published 3,000 of 4,110 objects, and exited with 0.
 - **Cause:** For a continuation token from before its restart, MinIO can return a
   [short final page](bug-minio-listing-drops-versions-in-recover.md).

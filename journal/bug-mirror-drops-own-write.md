@@ -1,6 +1,6 @@
 # A mirror removed its own writer's object
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** `write("index.json")` followed by `write_directory(mirror=True)` published no `index.json` if
   the base had that key.
 - **Cause:** The mirror added a removal for each key of the base, and a writer's last entry for a key wins.

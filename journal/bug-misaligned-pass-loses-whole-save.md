@@ -1,6 +1,6 @@
 # Retention misplaces the end of a save
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tdelegation`.
 - **Symptom.** A job writes a state file at its start, and last in each save. After a kill, no retained version has a whole save.
 - **Cause.** A pass starts at the first repeated file, which is then the last of each save.
 - **Status.** Open, with an expected failure. A job that writes the state file first in each save makes the same commits. Save in

@@ -1,6 +1,6 @@
 # A mixture with integer names restarted on a resume
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** All 80 trained samples were read again.
 

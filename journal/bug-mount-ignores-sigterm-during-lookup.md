@@ -1,6 +1,6 @@
 # A mount ignored SIGTERM during a lookup
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** While `ls` waited for a paused source, the mount kept running after SIGTERM.
 - **Cause:** Closing a version ended its reads, but not `Stat` and `List`, and libfuse joins its workers.
 - **Fix:** Both end with `cancelled` when the version closes.

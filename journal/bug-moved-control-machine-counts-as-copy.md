@@ -1,6 +1,6 @@
 # A joint move of etcd and the first endpoint counted as a copy
 
-- **Found by:** a model-run tester, as a regression of [the endpoint check](bug-recover-accepts-endpoint-of-running-cluster.md).
+- **Found by:** the model-run tester `tcopies`, as a regression of [the endpoint check](bug-recover-accepts-endpoint-of-running-cluster.md).
 - **Symptom:** After their machine was replaced, opens failed until `recover --accept-loss`.
 - **Cause:** A starting node applied the comparison of addresses that `recover` uses.
 - **Fix:** At a start, only unknown stamps on an endpoint show a copy.

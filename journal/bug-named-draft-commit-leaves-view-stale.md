@@ -1,6 +1,6 @@
 # A named draft's commit left the view stale
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** An instance read old bytes after its own draft had committed.
 - **Cause.** The write stamp advanced only at the write.
 - **Fix.** `Draft.finish` and `Draft.commit` advance it too.

@@ -1,6 +1,6 @@
 # A named version read as zeros
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** An array of a deleted, pinned version returned fill values after an unrelated write.
 - **Cause.** Any write resolved the name again, and zarr takes `NotFoundError` for a missing chunk.
 - **Fix.** Write stamps are per name, and a view stays if its name no longer resolves.

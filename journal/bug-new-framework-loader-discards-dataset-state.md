@@ -1,6 +1,6 @@
 # A new loader under a framework ignored its dataset's state
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `training`.
 
 **Symptom:** After `dataset.load_state_dict`, a new loader under Fabric or a `Trainer` repeated 16 of 40 samples.
 

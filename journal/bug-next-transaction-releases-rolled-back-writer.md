@@ -1,6 +1,6 @@
 # A retry releases the writer of a failed transaction
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** A thread of a rolled-back transaction overwrites a file that the retry has committed.
 - **Cause.** The instance refers only to its last transaction, so the retry discards the record of the failed one's callers.
 - **Fix.** A [thread carries the transaction](fsspec-delegation.md) that has started it, and is refused during and after a retry.

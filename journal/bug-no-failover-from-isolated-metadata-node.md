@@ -1,6 +1,6 @@
 # Clients stayed with a metadata node that could not reach the source
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `history`.
 - **Symptom:** Half of the pins and direct opens failed after 30 s, and half of the publishes blocked for
   minutes.
 - **Cause:** A client left a node only if it stopped answering pings.

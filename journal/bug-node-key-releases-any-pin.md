@@ -1,6 +1,6 @@
 # A node certificate released any pin
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** `pin release` with `node.crt` ended another identity's pin on any host, without an audit line.
 - **Cause:** The metadata service skipped the check of the owner for the node role.
 - **Fix:** A node names its machine's boot ids in each release and report, and is trusted only for the pins

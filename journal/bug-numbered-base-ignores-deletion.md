@@ -1,6 +1,6 @@
 # A commit on a numbered base undid the deletion of `latest`
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** A draft began on version 2, version 2 was deleted, and the commit made its objects `latest`
   again.
 - **Cause:** The commit compared the dataset only if the newest number had increased.

@@ -1,6 +1,6 @@
 # A read by number missed a change in its draft
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** A value from a listed URL erased another thread's write in the same transaction.
 - **Cause.** The draft checked only reads of `latest`.
 - **Fix.** A caller's first change of a file that it read by number conflicts with earlier changes in the draft.

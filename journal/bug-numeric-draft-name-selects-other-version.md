@@ -1,6 +1,6 @@
 # A numeric draft name selected another version
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `files`.
 - **Symptom:** After saves with `draft=str(epoch)` from epoch 0, `model@2` loaded epoch 1.
 - **Cause:** Any label was a valid draft name, and every reader parses digits as a version number.
 - **Fix:** `Client::Publish` refuses a name that `IsDraftName` rejects, before any upload. The check is in the

@@ -1,6 +1,6 @@
 # An old cluster kept serving after a backup was recovered into another etcd
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `collection`.
 - **Cause:** A regression of the foreign roster's fix: the restored disk lacked the stamp, so its roster was ignored.
 - **Fix:** The periodic check ends the epoch if the source has a successor. The catalog is not marked, so the right disk
   resumes it.

@@ -1,6 +1,6 @@
 # An old disk with the current stamp lost a used attempt token
 
-- **Found by:** a model-run tester, in the code. Another tester reproduced it once on real processes.
+- **Found by:** the model-run tester `trecovery`, in the code. The tester `tstamps` reproduced it once on real processes.
 - **Symptom:** The source's disk was copied after a version's collection, and attached again 21 minutes later. `status` was healthy, and a
   repeated `publish --attempt` committed again as `latest`. The current disk had refused it.
 - **Cause:** The erasure of a tombstone moved its token into the source without advancing the stamp, so the earlier disk passed for the current one.

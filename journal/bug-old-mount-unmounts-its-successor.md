@@ -1,6 +1,6 @@
 # An ending mount removed its successor
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** After `kill OLD; tidepool mount ...`, or after a lazy unmount and a new mount, the mountpoint was empty or gave
   ENOTCONN.
 - **Cause:** Mounts were stacked, and unmounting by path removes the topmost one.
@@ -10,5 +10,5 @@
 - **Cost:** The mount of a killed process must be removed with `fusermount3 -uz` first.
 - **Test:** `test_mount.py::test_mounts_are_not_stacked` and `test_lazily_unmounted_process_leaves_its_successor`. The lost signal
   has none.
-- **First attempt:** A model-run tester showed that the wait ignored SIGTERM
+- **First attempt:** The model-run tester `publishing` showed that the wait ignored SIGTERM
   (`test_mount_that_waits_for_its_predecessor_can_be_terminated`).

@@ -1,6 +1,6 @@
 # A pool of one thread can write two values of two reads
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** One submitter's two reads and two derived writes all succeed, and the second write erases the first.
 - **Cause.** They are one caller, so that [a single I/O thread](bug-single-io-thread-cannot-save-twice.md) can load a file and
   save it repeatedly.

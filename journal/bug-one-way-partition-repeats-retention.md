@@ -1,6 +1,6 @@
 # A superseded retention setting applied again
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `history`.
 - **Symptom:** A metadata node that was cut off for 3.5 s applied `--keep 1` after the client had failed over
   and set `--keep all`. Versions were deleted.
 - **Cause:** A duplicate was recognized only while its request id was that of the newest setting.

@@ -1,6 +1,6 @@
 # An open by draft name gave a false `not_found`
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `history`.
 - **Symptom:** With one name for all snapshots and `--keep 1`, delayed opens reported a deleted version.
 - **Cause:** The client resolved the name with a listing, and opened the number later.
 - **Fix:** The name travels in the request, and the service resolves it in the transaction that pins the

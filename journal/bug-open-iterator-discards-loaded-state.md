@@ -1,6 +1,6 @@
 # An open iterator overwrote a loaded state
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** After a warm-up batch and a load of epoch 2, the next batch and later checkpoints were of epoch 0.
 

@@ -1,6 +1,6 @@
 # Opens needed every source endpoint after an election
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `history`.
 - **Symptom:** With the second endpoint down, a failed `delete` and an etcd election made every open of the
   dataset fail.
 - **Cause:** The deletion had a record and no stamp. It might have been acknowledged before a rollback, so the

@@ -1,6 +1,6 @@
 # Writers within one draft overwrote each other
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `connectors`.
 - **Symptom.** Four exclusive creations succeeded, and three of four appends were lost.
 - **Cause.** Only the commit checked conflicts, against other commits.
 - **Fix.** A draft counts each key's changes, and `close` requires the count of its `open`.

@@ -1,6 +1,6 @@
 # An oversized name stalled the metadata service
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A refused call with a name of 15 MiB logged 519 MB and delayed other clients by seconds.
 - **Cause:** The grants were checked before the name, and the refusal escaped and logged all of it.
 - **Fix:** A control request that holds only names has at most 4 MiB, the dataset name is validated first, and

@@ -1,6 +1,6 @@
 # A pending save hid the version of its draft name
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** During an upload, `exists("model@last/.metadata")` was false in the saving process.
 

@@ -1,6 +1,6 @@
 # A commit that is no checkpoint failed a pending save
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** A queued `async_save` raised `ConflictError` after its own process had added `eval.json` to the dataset. e71df29
   saved it.
 - **Cause:** The check for a successor's save counted every complete version that this process had not saved.

@@ -1,6 +1,6 @@
 # An owner could not release its named pin without the read permission
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tcore`.
 - **Symptom:** After a change of grants, `pin release` gave `permission_denied`, and the pin held its version until an
   administrator released it.
 - **Cause:** The release first looks up the pin's id, which needed `read`.

@@ -1,6 +1,6 @@
 # One partitioned metadata node released live pins
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `core`.
 - **Symptom:** `pin release --host` ended the pins of a running host whose heartbeats reached only the other
   metadata node.
 - **Cause:** Each metadata node judged staleness alone.

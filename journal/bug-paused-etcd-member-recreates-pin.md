@@ -1,6 +1,6 @@
 # A paused etcd member recreated a released direct pin
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcore`.
 - **Symptom:** After its reader had exited, the pin returned as a stale one, and held its version until an operator released it.
 - **Cause:** The open's transaction was repeated on another member, and the paused member applied its copy later. Its conditions, an
   unchanged dataset and an absent key, held again after the release. Only a node or a running client removes such a duplicate.

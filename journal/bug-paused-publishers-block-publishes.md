@@ -1,6 +1,6 @@
 # Paused publishers blocked other publishes
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `guards`.
 - **Symptom:** With `max_pending_requests = 64` and 12 paused publishers, a publish exited with 75.
 - **Cause:** An upload that waited for its client kept its slot for any time.
 - **Fix:** Once a write has been refused, an upload whose connection has been silent for 10 s ends with `overloaded`. An HTTP upload that

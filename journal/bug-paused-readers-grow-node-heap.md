@@ -1,6 +1,6 @@
 # Each paused local reader added 100 MiB to its node
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `reads`.
 - **Symptom:** Five paused readers of 48 KiB ranges grew a node's heap to about 500 MiB. With the fix, ten reach 110 MiB.
 - **Cause:** A request gave up its window slot when its fetch ended. The node therefore fetched everything that the client had
   requested, and kept it until the client read it.

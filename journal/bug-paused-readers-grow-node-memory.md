@@ -1,6 +1,6 @@
 # Replies for paused peers had no common limit
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `access`.
 - **Symptom:** Each paused reader without a local node pinned 16 MiB of the owner. Sixteen filled its cache and 139 MiB of heap,
   against 10 MiB with the fix.
 - **Cause:** A reply that was unsent for 200 ms released its permit, so that it would not delay others, and was then counted

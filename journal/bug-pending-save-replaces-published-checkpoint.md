@@ -1,6 +1,6 @@
 # A pending save replaced a checkpoint that `tidepool publish` had stored
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tdelegation`.
 - **Symptom:** Step 200 was published between the call and the draft of the save of step 100. Step 100 became `latest`, and
   `--keep 1` deleted step 200.
 - **Cause:** The check relied on `is_checkpoint`, which is only a cache hint.

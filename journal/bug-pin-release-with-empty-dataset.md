@@ -1,6 +1,6 @@
 # An empty argument selected a default or everything
 
-- **Found by:** a model-run tester; the variants came from reading every option.
+- **Found by:** the model-run tester `ttools`; the variants came from reading every option.
 - **Symptom:** `pin release "" NAME` released the first pin of that name in any dataset. Likewise, an empty `--data-dir` or
   `TIDEPOOL_CONFIG` selected the default cluster, `--shard-index ""` shard 0, and `--mirror --prefix ""` every key.
 - **Cause:** Most options represent their absence by an empty string, and only some checked for one. CLI11 also converts it to 0,

@@ -1,6 +1,6 @@
 # A restart could not open its pinned version by draft name
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** `open("DATASET@NAME", pin=...)` failed after the version was deleted or the name was published
   again.
 - **Cause:** The name was resolved among the visible versions before the pin was considered.

@@ -1,6 +1,6 @@
 # A polled file cannot be changed at the first attempt
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** After reads that saw two contents, a write of the file or a rename of its directory raises `ConflictError`.
 - **Cause.** A change expects the first read, because the written value may derive from it.
 - **Fix.** A removal or rename stores no value from an earlier read, so it expects the caller's last read. A removal by this

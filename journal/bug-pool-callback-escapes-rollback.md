@@ -1,6 +1,6 @@
 # A pool's callback escaped a rollback
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tdelegation`.
 - **Symptom.** A completion callback committed the result of a rolled-back task.
 - **Cause.** Only the task's function had its submitter's state.
 - **Fix.** Callbacks get the state of the caller that adds them.

@@ -1,6 +1,6 @@
 # A signal handler's save joined the interrupted one
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** A preemption checkpoint was acknowledged and absent, or the handler deadlocked.
 - **Cause.** The handler's transaction nested in the one that it interrupted, on the same thread.
 - **Fix.** A frame above the transaction's start that received its own caller's frame is a signal handler. Its changes commit

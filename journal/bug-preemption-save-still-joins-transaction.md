@@ -1,6 +1,6 @@
 # Some saves in a signal handler join the interrupted transaction
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** A handler's save returns, and its exit rolls the save back, if it uses zarr or partitioned Parquet, or if the
   handler assigns to its frame parameter.
 - **Cause.** A handler is detected on the main thread's stack, by its frame argument. zarr and pyarrow write in other threads.

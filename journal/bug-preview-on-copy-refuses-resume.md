@@ -1,6 +1,6 @@
 # Reading a copy on one rank prevented a resume
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `training`.
 
 **Symptom:** Rank 0 read two batches of `copy.copy(dataset)` after a 10 s stall. When all ranks then loaded one state,
 another rank raised `ConflictError`.

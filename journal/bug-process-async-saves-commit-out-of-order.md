@@ -1,6 +1,6 @@
 # Process-based saves committed out of order
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** Of two overlapping saves with `AsyncCheckpointerType.PROCESS`, the older became `latest`, and retention
 deleted the newer.

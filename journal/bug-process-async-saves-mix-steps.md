@@ -1,6 +1,6 @@
 # Process-based saves mixed two steps
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** Two overlapping saves each published one rank's first step and the other's second.
 

@@ -1,6 +1,6 @@
 # `publish` accepted a file that changed through a mapping
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** `publish` and `import` of an `np.memmap` that was being rewritten exited 0 with pages of dozens of passes.
 - **Cause:** Changes were detected by `stat`. Linux updates a mapped file's timestamps only at a write to a clean page.
 - **Fix:** A file that can have dirty pages is read twice, and the checksums must agree. That is a file that changed in the last

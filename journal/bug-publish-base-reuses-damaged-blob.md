@@ -1,6 +1,6 @@
 # `publish --base` reused a damaged blob
 
-- **Found by:** a model-run tester, from an earlier lead.
+- **Found by:** the model-run tester `tools`, from an earlier lead.
 - **Symptom:** After `verify` had reported a truncated blob, publishing the intact file again with `--base latest` exited 0, and
   the new version was unreadable.
 - **Cause:** A file whose checksum equals the base object's was not uploaded, and a commit checks only that blobs exist.

@@ -1,6 +1,6 @@
 # `publish` committed after Ctrl-C
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `gateway`.
 - **Symptom:** A small publish that received SIGINT at its start created a version, with exit code 0 or 130. SIGHUP left temporary
   files of `get`.
 - **Cause:** A call checks for an interruption only after 50 ms, and a cancelled commit request still takes effect. SIGHUP had no

@@ -1,6 +1,6 @@
 # A retrying publisher got the number of a lost version that a node had pinned
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** Only the reply to `recover` waited for the nodes' reports.
 - **Fix:** Commits wait too.
 - **Cost:** After the first recovery, a starting metadata node delays commits by 3 s, and up to 10 s for a silent node.

@@ -7,4 +7,4 @@
 - **Cost:** A file that is added during a publish or a directory import now fails it. One `stat` and one path in memory for each
   directory.
 - **Test:** `test_publish.py::test_file_that_moves_into_a_listed_directory_is_not_omitted`.
-- **First attempt:** It compared only names. A model-run tester moved a file over another, so inodes count too.
+- **First attempt:** It compared only names. The model-run tester `publishing` moved a file over another, so inodes count too.

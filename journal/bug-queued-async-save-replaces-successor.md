@@ -1,6 +1,6 @@
 # A queued save replaced its successor's checkpoint
 
-**Found by** a model-run tester. The variant with a single delayed save was a lead of a model-run review.
+**Found by** the model-run tester `files`. The variant with a single delayed save was a lead of a model-run review.
 
 **Symptom.** A paused job resumed with two pending saves. The second became `latest`, and retention deleted the
 successor's checkpoint.

@@ -1,6 +1,6 @@
 # Ranks that loaded by URL got different steps
 
-**Found by** a [model-run check](write-and-upgrade-check.md), and reproduced by a model-run tester.
+**Found by** a [model-run check](write-and-upgrade-check.md), and reproduced by the model-run tester `files`.
 
 **Symptom.** If a directory or a draft name was saved again between two ranks' loads, each rank restored its own step.
 

@@ -1,6 +1,6 @@
 # Ranks without a process group read different versions
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** Around a publish, 232 samples were on both ranks.
 

@@ -1,6 +1,6 @@
 # A rebased commit restored a removed key
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** `commit(rebase=True)` missed its conflict with a removal once the version that it expected was
   collected.
 - **Cause:** A collected version counted as empty, so the key was absent on both sides of the comparison.

@@ -1,6 +1,6 @@
 # A rebased mirror kept other writers' files
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `core`.
 - **Symptom:** A draft without a base mirrored a directory and was committed with `rebase`. The directory
   mixed the files of three commits.
 - **Cause:** A mirror removes the keys of its base, and a rebase applies those removals to another version.

@@ -1,6 +1,6 @@
 # `recover` applies a damaged record from before the upgrade
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `restores`.
 - **Symptom:** A flipped bit changed the count from 5 to 1 in a retention record that e71df29 had stored.
   `recover` on an intact catalog exited with 0, and four of five versions were deleted and freed.
 - **Cause:** `VerifyRecordChecksum` accepts a record that has no checksum. The upgrade adds none, and

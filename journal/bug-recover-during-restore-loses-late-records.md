@@ -1,6 +1,6 @@
 # Records that a restore delivered after `recover` were ignored
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tools`.
 - **Cause:** An earlier epoch is not read again.
 - **Fix:** Each acknowledged record gets an empty entry in `control/index/`, and `recover` refuses a source that has an entry without
   its record. A marker beside the epoch record requires the index, and one in the index requires the epoch record. The index sorts before

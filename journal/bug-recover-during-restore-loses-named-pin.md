@@ -1,6 +1,6 @@
 # `recover` during a restore drops a named pin
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `restores`.
 - **Symptom:** `recover` ran on an intact catalog before a restore had copied `pins/`. It exited with 0 and
   omitted the pin, as did a second run after the restore. `gc` freed the deleted version that the pin held.
 - **Cause:** `CheckNoRecordIsMissing` requires only the records of visible versions.

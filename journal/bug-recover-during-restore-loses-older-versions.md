@@ -1,6 +1,6 @@
 # `recover` during a restore drops older versions
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `restores`.
 - **Symptom:** `recover` ran on an intact catalog before a restore had copied a dataset's records. It exited
   with 0 and omitted the version. A second run after the restore did not find it, and `gc` freed its blobs.
   This needs an earlier recovery since the commit, or many later commits (seen with 520).

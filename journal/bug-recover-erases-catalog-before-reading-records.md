@@ -1,6 +1,6 @@
 # One truncated record left the cluster without a catalog
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tools`.
 - **Cause:** Records were read after the fence.
 - **Fix:** They are read before it.
 - **Cost:** A second listing.

@@ -6,7 +6,7 @@
 - **Cause:** Epoch numbers continue from the restored source, so the destination kept a higher epoch of the abandoned history.
 - **Fix:** Both histories leave an index under the same epoch number. `recover` refuses such a source unless the catalog has its highest epoch,
   and a successful one deletes the other index's `complete` entry.
-- **A gap in the procedure:** A model-run tester deleted the abandoned epochs, and `recover` succeeded. The abandoned roster's
+- **A gap in the procedure:** The model-run tester `trecovery` deleted the abandoned epochs, and `recover` succeeded. The abandoned roster's
   higher epoch number then outdated the new catalog. `recover` now refuses that roster and names it, and `--accept-loss` lowers its number.
 - **Rejected:** Choosing by the versions' times trusts the clocks, and misses a history with only pins and deletions.
 - **Cost:** `recover` lists the indexes of all epochs. It also refuses a mixed backup whose highest epoch is the right one. Epochs that

@@ -1,6 +1,6 @@
 # Production did not defend its second endpoint while its first was down
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `collection`.
 - **Cause:** A refusal read the first endpoint's epoch.
 - **Fix:** A refusal on another endpoint needs only the catalog. Open: an original that is stopped or runs e71df29 cannot
   object. Comparing the endpoints' stamps was considered and not built: a first endpoint restored from a backup looks the

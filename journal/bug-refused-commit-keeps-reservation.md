@@ -1,6 +1,6 @@
 # A refused commit kept its reservation
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcore`.
 - **Symptom:** A commit lost a race during a source outage of 20 s, and was then refused. The next publish took 43 s on a healthy
   cluster.
 - **Cause:** The reservation was twice as long as the lost merge, outage included, and only a new version or an abort ended it.

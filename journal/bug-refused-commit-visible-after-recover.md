@@ -1,6 +1,6 @@
 # A refused commit's change was in `latest` after a recovery
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** A counter's increment gave `conflict` after `recover`, although `latest` had it.
 - **Cause:** A second commit built on the first while it was only numbered. Their records were written
   concurrently, and only the second arrived.

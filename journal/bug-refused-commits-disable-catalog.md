@@ -1,6 +1,6 @@
 # Long abort reasons made a dataset unloadable
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** After 300 refused commits with long binary keys and a restart, the dataset, `ls` and `gc`
   failed.
 - **Cause:** Each draft record stored a message of 14 KiB, so a page exceeded etcd's reply limit.

@@ -1,6 +1,6 @@
 # A refused overwrite was not logged
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A publisher's PUT over an existing blob gave 412 and no audit line.
 - **Cause:** Both protocols turned the missing role into a condition, after the check that logs.
 - **Fix:** Both commit through one function, which logs the refusal.

@@ -1,6 +1,6 @@
 # A refused creation of a named pin took effect later
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tcore`.
 - **Symptom:** `pin create` gave `not_found`. Its duplicate, which a slow link had delayed by 6 s, then pinned the first published
   version for good.
 - **Cause:** A creation named only the dataset's count of released pins, which a publish does not change.

@@ -1,6 +1,6 @@
 # A node with a slow or failing upstream held reads
 
-- **Found by:** a model-run tester. It also suspected the case of source errors.
+- **Found by:** the model-run tester `reads`. It also suspected the case of source errors.
 - **Symptom:** With 64 KiB/s from the source to the regional node, a read of 1 MiB took 17 to 33 s; it takes 0.2 to 0.4 s with the
   fix. A simulated owner with a downlink of 256 KiB/s held one for 7.8 s. S3 errors at only the regional node cost over 3 s.
 - **Cause:** Any byte from upstream, an error response included, counted as progress. Requesters could not tell the node's fault

@@ -1,6 +1,6 @@
 # `pin release DATASET@latest` released an earlier version's pin
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tcore`.
 - **Symptom:** The command succeeded for a pin of the deleted version 1, and `gc` freed that version.
 - **Cause:** An explicit `latest` parses like a path without a version, which selects the whole dataset.
 - **Fix:** The pin commands resolve an explicit `latest` to its number.

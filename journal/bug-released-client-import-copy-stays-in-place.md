@@ -1,6 +1,6 @@
 # The previous release's `import --copy` still stayed in place
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `publishing`.
 - **Symptom:** Against upgraded metadata nodes, its repetition of an import in place succeeded and kept the
   originals.
 - **Cause:** That client sends no hash of its originals, and two absent hashes compared equal.

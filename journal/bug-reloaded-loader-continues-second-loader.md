@@ -1,6 +1,6 @@
 # A reloaded training loader continued a second loader of its dataset
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tlast`.
 - **Symptom:** With `reload_dataloaders_every_n_epochs=1`, `train_dataloader` returns a new loader of one dataset, and the module keeps a second one.
   If a hook loaded a state into the second, every later epoch repeated one order. e71df29 does not have that. If a step method read the second
   beyond the trainer's position, one epoch had 16 of 32 samples, as in e71df29.

@@ -1,6 +1,6 @@
 # A reloaded wrapper repeated epoch 0
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `training`.
 
 **Symptom:** With `reload_dataloaders_every_n_epochs` and a wrapper, every epoch was the first, so a mixture never reached
 some samples.

@@ -1,6 +1,6 @@
 # A reopened version lost an update
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** After two opens of `latest`, a write erased a change made since then.
 - **Cause.** Only the first `Version` kept the record that its number came from `latest`.
 - **Fix.** Every such `Version` keeps it.

@@ -1,6 +1,6 @@
 # A repeated close reported a lost file
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** After an outage, a second `close` or `end_transaction` returned with nothing stored.
 - **Cause.** The first call had aborted the draft and marked the object ended.
 - **Fix.** Each later call raises `ConflictError`. A failed file stays open, because a text wrapper skips the `close` of a closed

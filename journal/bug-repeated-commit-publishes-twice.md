@@ -1,6 +1,6 @@
 # A repeated attempt token published twice
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** After `recover`, or after about 25 minutes, the same `publish --draft --attempt` command
   published its old content over a newer version.
 - **Cause:** Only the draft's record had the token, and both a recovery and the expiry of tombstones remove

@@ -1,6 +1,6 @@
 # A repeated publish reported a malformed manifest
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** With `--keep 1`, the repetition of a successful `publish --base latest --attempt` exited with 6
   once its base was collected.
 - **Cause:** A committed attempt does not pin its base, and the service sent the base's empty manifest root.

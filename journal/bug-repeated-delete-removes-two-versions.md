@@ -1,6 +1,6 @@
 # A repeated deletion by name deleted two versions
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `catalog`.
 - **Symptom:** `delete DATASET@NAME` exited with 75 and took effect. Its repetition deleted the next version
   of that name.
 - **Cause:** Each call resolved the name to its newest visible version.

@@ -1,6 +1,6 @@
 # One rank's preview moved it to another epoch
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `guards`.
 
 **Symptom:** After one rank called `loader.sampler.set_epoch(0)` and read a batch, the job raised `ConflictError`, or its epochs lacked up to 9 of 32 samples.
 

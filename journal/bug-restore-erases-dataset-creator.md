@@ -1,6 +1,6 @@
 # A dataset had no creator after the restore of a backup
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Symptom:** A dataset newer than the backup was published again. Any team could then publish to it, and its
   owner could not set its retention.
 - **Cause:** The recovery reserved the lost version numbers, and only the commit of number 1 set the creator.

@@ -1,6 +1,6 @@
 # A recovery replaced a restored record by its tombstone
 
-- **Found by:** a model-run tester, as a regression of [the repair from the catalog](bug-recover-accepts-damaged-record-of-release.md).
+- **Found by:** the model-run tester `tcopies`, as a regression of [the repair from the catalog](bug-recover-accepts-damaged-record-of-release.md).
 - **Symptom:** A backup from before the upgrade was restored just after one of its versions was collected. That version was listed, and unreadable.
 - **Cause:** The catalog's copy replaced the record, which had no checksum, although a tombstone has no manifest.
 - **Fix:** A version's tombstone replaces no record.

@@ -1,6 +1,6 @@
 # A restore from an earlier version is refused
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** `rsync` from an earlier version, `cp` after reading its file, and a merge of both contents raise `ConflictError`.
   By default `rsync` ignores the error.
 - **Cause.** The write expects the earlier version's content in `latest`.

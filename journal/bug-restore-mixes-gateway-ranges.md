@@ -1,6 +1,6 @@
 # A download through a restarted gateway mixes two contents (open)
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `connectors`.
 - **Symptom:** An open pyarrow file got half of a lost version 2 and half of a new version 2, by number and through `latest`.
 - **Cause:** After the loss of every disk and the restore of an older source, nothing records that the number was used. A new gateway
   never saw the lost content, and pyarrow's ranges have no `If-Match`. The request equals a new reader's first one.

@@ -1,6 +1,6 @@
 # A restored validation loader that selects epoch 0 stayed empty
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** After a resume, every validation that called `set_epoch(0)` had no samples. e71df29 delivered all.
 - **Cause:** A pass is empty if the loaded state has finished its epoch, and an empty pass kept that state.
 - **Fix:** Selecting the same epoch again repeats it. The first pass is still empty: a training loop that restores its own counter

@@ -1,6 +1,6 @@
 # A resume omitted a batch after a hook had read an example in the saved step
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tclients`.
 - **Symptom:** A callback read an example in `on_train_batch_end`. The run trained on all 40 samples, and its resume on 36.
 - **Cause:** The callback saved the position that the hook's pass had moved, and forgot such passes at the start of each step.
 - **Fix:** The batches of hooks are undone before the callback records a position, and before the trainer's next batch. Each batch of

@@ -1,6 +1,6 @@
 # A job that resumes from an earlier version cannot save
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** After a read of `DATASET@1/model.pt`, a write of that file raises `ConflictError` without a concurrent writer.
 - **Cause.** A numbered read is expected even if the file had changed before it. Only known checkpoint names are exempt.
 - **Fix.** A read by number records [the latest number](bug-fast-clock-loses-update-after-numbered-read.md). A later change passes if the file has the content that was read, the content that

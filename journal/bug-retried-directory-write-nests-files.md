@@ -1,6 +1,6 @@
 # A retried directory write nested its files
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** The second `put` or `mv` stored `final/tmp/weights`.
 - **Cause.** The failed attempt's target directory stayed in the process's set.
 - **Fix.** New directories belong to their commit or named draft.

@@ -1,6 +1,6 @@
 # An exception made a pass look finished
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** After a `timeout`, `next` raised `StopIteration` with 0 of 400 samples delivered.
 

@@ -1,6 +1,6 @@
 # Workers opened a version after their grant was removed
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A new process opened a handle although a plain open was refused.
 - **Cause:** The node shared the pin without the metadata service, which alone knows the grants.
 - **Fix:** The synchronization marks the pins whose owner lacks the read permission, and the node shares none

@@ -1,6 +1,6 @@
 # A rollback disabled anyio's worker
 
-- **Found by** a model-run tester, as a regression.
+- **Found by** the model-run tester `tdelegation`, as a regression.
 - **Symptom.** A pooled thread that had started in the transaction refused later writes.
 - **Cause.** It was not known as a pool worker, so it kept the transaction for life.
 - **Fix.** The workers of anyio and trio count as pool workers. Their tasks have the submitter's context.

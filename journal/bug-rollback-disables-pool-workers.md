@@ -1,6 +1,6 @@
 # A rollback disabled the workers of a process pool
 
-- **Found by** a model-run tester, as a regression.
+- **Found by** the model-run tester `filesystem`, as a regression.
 - **Symptom.** A worker that had started in a rolled-back transaction refused every later write, to any dataset.
 - **Cause.** It kept the inherited token for life, and the token named no dataset.
 - **Fix.** Each [task carries the token](fsspec-delegation.md) of its submitter, so a pool's worker ignores the inherited one.

@@ -1,6 +1,6 @@
 # rsync skips a changed file of equal size
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `connectors`.
 - **Symptom.** The documented call kept an earlier step's weights.
 - **Cause.** fsspec compares sizes by default.
 - **Fix.** `rsync` normalizes both URLs in its caller's thread. The file system marks them there, and lists sizes that compare the

@@ -1,6 +1,6 @@
 # No read completed at an S3 latency above 10 s
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `reads`.
 - **Symptom:** With 11 s to the first byte, one read caused 50 requests in 100 s and got no byte.
 - **Cause:** Every attempt had the same idle timeout, which only a response could raise.
 - **Fix:** Each timeout of a read doubles that read's next one, up to 320 s. Every read also gets twice the latest response's

@@ -1,6 +1,6 @@
 # A paused reader requested an empty range from S3
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `reads`.
 - **Symptom:** After a pause of 0.65 s, a read of an intact blob failed with `malformed_data` (status 416).
 - **Cause:** A request ends a few suspensions after its last byte. In between, the transfer's monitor could cancel it to change
   the receive window, and the next request asked for the zero missing bytes.

@@ -1,6 +1,6 @@
 # A save or load made tensors unresizable
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** A model that grows a buffer raised "Trying to resize storage that is not resizable" in its next step.
 

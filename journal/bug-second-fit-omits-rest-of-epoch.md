@@ -1,6 +1,6 @@
 # A second fit skipped the rest of an interrupted epoch
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `training`.
 
 **Symptom:** A `Trainer` that stopped at `max_steps` and was fitted again with a higher limit omitted 24 of 40 samples.
 

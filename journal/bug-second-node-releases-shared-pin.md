@@ -1,6 +1,6 @@
 # A second node with the same name released a shared pin
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `catalog`.
 - **Symptom:** With two nodes of one name on a machine, a pin ended with its original process although a
   worker shared it.
 - **Cause:** The refused node adopted the other's pins, and looked for sharers only of pins that it already

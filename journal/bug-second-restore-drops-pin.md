@@ -1,6 +1,6 @@
 # A restore dropped a holder that an earlier recovery still awaited
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `toperator`.
 - **Symptom:** A paused client without a node was awaited after `recover`. After the restore of a backup from before its open, it was not,
   and `gc` freed its version.
 - **Cause:** The first recovery had erased its pin from the catalog, so only the roster named it, and the restore replaced the roster.

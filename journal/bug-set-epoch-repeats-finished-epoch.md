@@ -1,6 +1,6 @@
 # `set_epoch` repeated an epoch that a state had finished
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** Resumed passes had 40, 40 and 40 samples instead of 0, 0 and 36.
 

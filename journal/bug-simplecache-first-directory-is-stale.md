@@ -1,6 +1,6 @@
 # simplecache preferred an outdated read-only copy
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** With several directories, a read returned old bytes and the next write erased an update.
 - **Cause.** Only the last directory's copy was updated.
 - **Fix.** A path without a number gets a local name that no earlier directory has.

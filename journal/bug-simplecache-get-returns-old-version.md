@@ -1,6 +1,6 @@
 # A reused simplecache layer kept its first version
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** `get`, `read_bytes` and listings missed changes of `latest`.
 - **Cause.** fsspec reuses the layer, and with it the target's view.
 - **Fix.** The layer's instance cache returns a copy with a new target.

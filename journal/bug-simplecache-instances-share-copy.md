@@ -1,6 +1,6 @@
 # A `simplecache::` layer returned another layer's version
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** Two layers with different versions and one directory returned each other's bytes in about 6% of concurrent
   reads.
 - **Cause.** The local name depended only on the path, so one layer replaced the copy between the other's check and `open`.

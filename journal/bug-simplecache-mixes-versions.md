@@ -1,6 +1,6 @@
 # One simplecache layer mixed versions
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** Files of one listing came from different versions.
 - **Cause.** The [first fix](bug-simplecache-returns-stale-bytes.md) resolved `latest` for each file.
 - **Fix.** A copy is compared with the instance's view.

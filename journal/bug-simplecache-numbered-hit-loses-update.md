@@ -1,6 +1,6 @@
 # A `simplecache::` hit by number lost an update
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** A value that derived from a cached copy of `DATASET@1/KEY` replaced a later change.
 - **Cause.** The hit did not reach the target, so no read was recorded.
 - **Fix.** The hit resolves the version and records the read. A deleted version has no fingerprint, so its hit records an unknown

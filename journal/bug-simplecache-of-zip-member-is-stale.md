@@ -1,6 +1,6 @@
 # `simplecache::` above an archive returned a stale member
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** `simplecache::zip://member::tidepool://...` returns the member of an earlier version.
 - **Cause.** Only a layer whose direct target is Tidepool validates its copies.
 - **Fix.** A copy's default name includes the options of the layers below, and so the version number. Without a number, or with other

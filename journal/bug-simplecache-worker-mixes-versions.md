@@ -1,6 +1,6 @@
 # A pickled `simplecache::` layer mixed versions
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** A worker read the files of one `open_files` call from different versions.
 - **Cause.** The pickle held only the layer's arguments, so each copy resolved `latest` again.
 - **Fix.** A `copyreg` reducer adds the target instance, with its versions.

@@ -1,6 +1,6 @@
 # Mounts that started together were stacked
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `publishing`.
 - **Symptom:** In 3 of 19 trials, the mountpoint gave ENOTCONN after every process had exited.
 - **Cause:** The check for an earlier mount and the mount itself were separate steps.
 - **Fix:** A lock on the mountpoint's parent directory covers both.

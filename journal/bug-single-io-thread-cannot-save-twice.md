@@ -1,6 +1,6 @@
 # A single I/O thread cannot save twice
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** One pool thread loads a file and saves it in later work items. The second save raises `ConflictError`.
 - **Cause.** Each work item is a caller, and only one caller without a read of its own may write.
 - **Fix.** The work items that one thread or task submits to a pool of one thread are one caller. Different submitters, and the

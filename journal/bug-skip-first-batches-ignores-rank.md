@@ -1,6 +1,6 @@
 # `skip_first_batches` on an unprepared loader gave each rank all samples
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** Both ranks got the same 360 samples instead of 160 each.
 

@@ -1,6 +1,6 @@
 # With a slow clock, a save conflicted with the checkpoint that its job had loaded
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** With a clock 8 s behind, a save within 8 s of the predecessor's commit raised `ConflictError`. e71df29 saved it.
 - **Cause:** The comparison of publish times also applied to versions that the process had already seen.
 - **Fix:** A version that the process loaded before the call, or saved, is exempt, and so is every earlier one.

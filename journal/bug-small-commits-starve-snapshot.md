@@ -1,6 +1,6 @@
 # Small commits made every snapshot fail under a retention
 
-- **Found by:** a model-run tester, in the fix of delayed commits.
+- **Found by:** the model-run tester `publishing`, in the fix of delayed commits.
 - **Symptom:** Each publish without a base gave `conflict` while another process wrote logs to the dataset.
 - **Cause:** Every version whose draft began later counted as a successor.
 - **Fix:** A partial version is no successor of a complete commit. Complete versions still are, because

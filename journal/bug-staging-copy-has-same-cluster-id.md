@@ -1,6 +1,6 @@
 # A client with one address of each cluster read either at random
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `operator`.
 - **Cause:** `recover` keeps the cluster id, and nothing else was compared.
 - **Fix:** Clients and `doctor` compare epochs. Clients have each server confirm a difference against its catalog. Open:
   while the original is silent, a copy equals a recovery.

@@ -1,6 +1,6 @@
 # One wrong address in `metadata` failed most commands
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `guards`.
 - **Symptom:** With a cache node's address beside two healthy metadata nodes, 51 of 80 commands exited with 4.
 - **Cause:** The [check of a server's role](bug-node-key-impersonates-servers.md) gives a permanent error, and the first such
   answer ended the wait for a connection.

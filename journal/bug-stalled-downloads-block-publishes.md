@@ -1,6 +1,6 @@
 # Slow downloads blocked every publish
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `access`.
 - **Symptom:** A reader held a quarter of `max_pending_requests` with downloads that it read slowly, and
   publishes failed on an idle server.
 - **Cause:** Writes were admitted by the count of all pending requests.

@@ -1,6 +1,6 @@
 # A stateful Accelerate loader with `dispatch_batches=True` repeated or omitted samples
 
-- **Found by:** A model-run check that resumed two processes from every step, with and without workers, `drop_last` and dispatching.
+- **Found by:** A model-run fixer, who resumed two processes from every step, with and without workers, `drop_last` and dispatching.
 - **Symptom:** With `use_stateful_dataloader=True` and `dispatch_batches=True`, a resume restarted its epoch, also from the last batch, or found
   a corrupt `dl_state_dict.bin`. From rank 0's state, a resume with workers omitted one batch, and one without workers omitted most of an epoch
   if it followed the last step but one.

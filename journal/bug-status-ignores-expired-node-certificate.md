@@ -1,6 +1,6 @@
 # `status` did not name a node whose certificate had expired
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tguards`.
 - **Symptom:** New clients of the node failed, while `status` showed it alive and without a problem.
 - **Cause:** Its heartbeats use an established connection.
 - **Fix:** A heartbeat reports the expiry, which becomes the node's `problem`. Like every problem of a node, it does not change the

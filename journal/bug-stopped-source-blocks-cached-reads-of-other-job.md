@@ -1,6 +1,6 @@
 # Jobs that waited for a stopped source blocked cached reads
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `reads`.
 - **Symptom:** Nine versions waited for a paused source on one host, and that host could not read a fully cached checkpoint until
   the source returned.
 - **Cause:** The jobs' windows filled the node's total read window, which had no reserve. The client timed out to the source, and

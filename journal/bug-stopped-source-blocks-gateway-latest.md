@@ -1,6 +1,6 @@
 # Requests that waited for the source blocked a gateway's cached reads
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tconnectors`.
 - **Symptom:** With the source stopped, 20 requests for an uncached manifest made a cached object of another dataset give 503 through
   `latest`.
 - **Cause:** A manifest lookup waits for the source without a timeout, and kept its worker and its metadata permit meanwhile.

@@ -1,6 +1,6 @@
 # Tasks in one transaction lost an update
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** Two tasks read and wrote a counter through `asyncio.to_thread`, and both succeeded.
 - **Cause.** A draft accepted any writer without a read of its own.
 - **Fix.** The rule for [hand-offs in a draft](bug-threads-in-draft-lose-update.md).

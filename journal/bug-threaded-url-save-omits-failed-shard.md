@@ -1,6 +1,6 @@
 # A save by URL omitted a failed thread's shard
 
-**Found by** a model-run tester.
+**Found by** the model-run tester `files`.
 
 **Symptom.** With `thread_count=2` and a source outage, `dcp.save` returned, and the load raised `KeyError`.
 

@@ -1,6 +1,6 @@
 # Threads in one draft lose an update
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** Two threads read and rewrite one file in a transaction or named draft, and the later write erases the earlier one.
 - **Cause.** A read is compared with the draft's base. The draft's own changes are checked only between `open` and `close`.
 - **Fix.** A draft records how many changes of a file each caller's last read has seen. A write or removal conflicts if there are

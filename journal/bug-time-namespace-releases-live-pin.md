@@ -1,6 +1,6 @@
 # A reader in a time namespace lost its direct pin
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `core`.
 - **Symptom:** The node released the direct pin of a live reader whose time namespace had a boot time offset.
 - **Cause:** The kernel shifts the start time in `/proc/PID/stat` by the offset of whoever reads it, so the
   two sides disagreed.

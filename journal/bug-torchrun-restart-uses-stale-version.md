@@ -1,6 +1,6 @@
 # A restarted job read its earlier attempt's version
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** After `torchrun --max-restarts`, `@latest` was the old version, and ranks that all passed `@2` got `ConflictError`.
 

@@ -1,6 +1,6 @@
 # A loader failed once the main thread had ended
 
-**Found by:** a model-run tester, as a lead that the fix's test then reproduced.
+**Found by:** the model-run tester `loader`, as a lead that the fix's test then reproduced.
 
 **Symptom:** `RuntimeError: cannot schedule new futures after interpreter shutdown`.
 

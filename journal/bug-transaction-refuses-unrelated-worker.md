@@ -1,6 +1,6 @@
 # A transaction refused another caller's worker
 
-- **Found by** a model-run tester, as a regression.
+- **Found by** the model-run tester `tdelegation`, as a regression.
 - **Symptom.** A pool that another thread or a signal handler started during a transaction could not write.
 - **Cause.** The token was in the process-wide settings of `multiprocessing`.
 - **Fix.** A process gets the tokens of the caller that starts or forks it. A standard pool's worker uses only those of its task.

@@ -1,6 +1,6 @@
 # A tuner or an evaluation between two fits ended the interrupted epoch
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `guards`.
 
 **Symptom:** After a `fit` of 11 steps and `lr_find`, the next `fit` omitted batches 11 to 15. `validate` and `predict` on the training loader did the same.
 

@@ -1,6 +1,6 @@
 # Returning to an earlier loader repeated samples
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** A batch size schedule with two loaders repeated 20 of 80 samples.
 

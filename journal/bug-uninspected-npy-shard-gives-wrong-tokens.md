@@ -1,6 +1,6 @@
 # A `.npy` shard of another dtype gave wrong tokens
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** One uint32 shard among 64 was read as uint16 for a whole epoch.
 

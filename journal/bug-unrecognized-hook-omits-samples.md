@@ -1,6 +1,6 @@
 # An example batch from another thread or package is omitted (partly open)
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `thooks`.
 - **Symptom:** Two epochs trained on 24 of 32 samples if the hook was in a package named `loops`, or read its example in a pool
   thread.
 - **Cause:** [The search of the call stack](bug-example-batch-in-lightning-hook-omits-samples.md) took any such package for

@@ -1,6 +1,6 @@
 # With `--keep 1`, a commit of another key failed a first save (partly open)
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconflicts`.
 - **Symptom:** `publish --base latest` added a text file while a process that had loaded nothing made its first save, which raised
   `ConflictError`. e71df29 saved it.
 - **Cause:** Retention deleted the earlier version, so the unchanged `.metadata` looked new.

@@ -1,6 +1,6 @@
 # A run from before the block shuffle resumes in another order if it skips batches
 
-**Found by:** a model-run tester.
+**Found by:** the model-run tester `loader`.
 
 **Symptom:** 1,089 of 4,352 samples were omitted.
 

@@ -1,6 +1,6 @@
 # An open draft with a numeric name could not be committed after an upgrade
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `ttools`.
 - **Symptom:** The upgraded committer of `--draft 1200 --attempt job-7` exited with 2, and a new name would have abandoned the
   finished writers.
 - **Cause:** The client refused an ambiguous name before it knew whether the call would join an attempt.

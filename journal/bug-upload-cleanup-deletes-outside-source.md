@@ -1,6 +1,6 @@
 # The cleanup of uploads deleted files outside the source
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `collection`.
 - **Symptom:** With `.tidepool-uploads` replaced by a link, a restart deleted old files of the link's target.
 - **Cause:** The removal of abandoned uploads followed the link.
 - **Fix:** It removes as collection does, without following a link below the root.

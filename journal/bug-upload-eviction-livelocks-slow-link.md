@@ -1,6 +1,6 @@
 # Uploads behind a saturated link evicted each other
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tguards`.
 - **Symptom:** With 4 write slots and a link of 400 kB/s, at least 6 of 8 publishes failed.
 - **Cause:** The first [fix for paused publishers](bug-paused-publishers-block-publishes.md) saw progress only in whole parts, and
   evicted every upload after 0.5 s without one.

@@ -1,6 +1,6 @@
 # An attempt token could publish twice after the source had an old or empty disk
 
-- **Found by:** a model-run tester, by reading the code.
+- **Found by:** the model-run tester `tcatalog`, by reading the code.
 - **Symptom:** In a unit test, the token of a collected version began a new attempt.
 - **Cause:** The token was saved to whichever disk was attached when its tombstone expired. A new attempt also took its absence from any disk as proof.
 - **Fix:** The disk's identity is checked after the save, before the tombstone is erased, and after a lookup that finds nothing.

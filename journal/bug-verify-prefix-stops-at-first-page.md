@@ -1,6 +1,6 @@
 # `verify` of a prefix stopped if its first manifest page was damaged
 
-- **Found by:** a model-run tester.
+- **Found by:** the model-run tester `tcommands`.
 - **Symptom:** It exited with 6, but listed no object and read none.
 - **Cause:** The lookup that distinguishes an object from a prefix failed on that page.
 - **Fix:** `verify` then checks the prefix. If that shows no damage, it reports the lookup's error.

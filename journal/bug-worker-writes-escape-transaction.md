@@ -1,6 +1,6 @@
 # Worker processes wrote past a transaction
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** `save_to_disk(num_proc=2)` replaced shards although its transaction was rolled back.
 - **Cause.** Only the opening process knew of the transaction.
 - **Fix.** Workers and pickled instances carry a token, and may write only once the parent has marked it committed in an unlinked

@@ -1,6 +1,6 @@
 # A wrapper's finalizer published a truncated object
 
-- **Found by:** A model-run tester.
+- **Found by:** The model-run tester `tconnectors`.
 - **Symptom:** A function raised before closing `io.TextIOWrapper(draft.open(key))`. Its caller skipped the file and committed,
   and the prefix replaced the base's object.
 - **Cause:** The finalizer calls `close` after the handler, when no exception is visible.

@@ -1,6 +1,6 @@
 # A write broke the start of unrelated threads
 
-- **Found by** a model-run tester, as a regression.
+- **Found by** the model-run tester `tdelegation`, as a regression.
 - **Symptom.** `Thread.start` raised for a target without a truth value, such as a compiled module.
 - **Cause.** The check for pool workers applied `or` to the target.
 - **Fix.** Only a Python function or method is inspected.

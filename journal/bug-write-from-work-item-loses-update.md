@@ -1,6 +1,6 @@
 # A write from another work item loses an update
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** A value is read by URL, and written by a later work item or by `asyncio.to_thread`. Another thread's append in
   between is erased.
 - **Cause.** The append ends the process's only read, after which any caller without a read of its own may write.

@@ -1,6 +1,6 @@
 # Writes escaped their thread's rollback
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `connectors`.
 - **Symptom.** A named draft's change, and a write through another spelling of the configuration, survived.
 - **Cause.** A draft cannot undo a change, and clusters were compared by unresolved path.
 - **Fix.** The draft's commit fails after such a rollback, and paths are resolved. Refusing the change would break Lightning's

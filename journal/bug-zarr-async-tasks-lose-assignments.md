@@ -1,6 +1,6 @@
 # Tasks that shared a zarr chunk lost assignments
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** Concurrent `AsyncArray.setitem` calls erased each other's elements.
 - **Cause.** zarr reads and writes a chunk in different subtasks.
 - **Fix.** A subtask's callbacks lead through `asyncio.gather` to the program's task and call.

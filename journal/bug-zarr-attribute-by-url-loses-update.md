@@ -1,6 +1,6 @@
 # A reopened zarr group loses an attribute update
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** An attribute is read from one `open_group(URL)` and assigned through another. Another process's update in between
   is erased.
 - **Cause.** The second open reads `zarr.json`, and the writing instance's read takes precedence over the process's.

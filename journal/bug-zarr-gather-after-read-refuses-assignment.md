@@ -1,6 +1,6 @@
 # A zarr assignment is refused after gathered assignments
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `thooks`.
 - **Symptom.** A coroutine reads an `AsyncArray`, awaits a `gather` of assignments, and gets `ConflictError` when it assigns
   a constant.
 - **Cause.** Each gathered task is a separate submitter, and the constant may derive from the parent's read.

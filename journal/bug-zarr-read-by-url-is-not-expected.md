@@ -1,6 +1,6 @@
 # A zarr read by URL was forgotten
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** Reading an array by URL and assigning by URL erased another process's update.
 - **Cause.** The read set was created in zarr's copy of the context.
 - **Fix.** Reads are recorded for the process, and a context without a caller is the main thread's. See [the first

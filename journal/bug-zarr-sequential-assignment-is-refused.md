@@ -1,6 +1,6 @@
 # A constant zarr assignment is refused after a read
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `tconflicts`.
 - **Symptom.** A thread reads a chunk, the chunk is written, and the thread's next assignment raises `ConflictError`.
 - **Cause.** The value may derive from the read.
 - **Fix.** A write by the same thread, through any array, does not conflict. After another thread's write the refusal stays,

@@ -1,6 +1,6 @@
 # Threads lose updates of a zarr element
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `filesystem`.
 - **Symptom.** Two threads increment one element, through separate arrays or a shared one, and only one increment is stored.
 - **Cause.** zarr's tasks identify no thread, so both count as one caller. One thread's write then ends the other's read.
 - **Fix.** A write through one array does not end the reads of another. One shared array remains open: use a lock.

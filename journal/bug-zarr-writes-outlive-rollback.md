@@ -1,6 +1,6 @@
 # zarr's writes outlived a rollback
 
-- **Found by** a model-run tester.
+- **Found by** the model-run tester `files`.
 - **Symptom.** About a quarter of an array's chunks were committed after a failed transaction.
 - **Cause.** zarr does not cancel sibling tasks, and an ended transaction counted as none.
 - **Fix.** The ending thread resets its context. Any other caller that inherited or joined the failed transaction is refused.
