@@ -9,7 +9,7 @@
   no number still replaces its own member.
 - **Cost.** A program that consumes each path before it requests the next is refused too, because the layer does not see the later use
   of a local path. So is a changed archive that is opened from a file object, which has no path. Equal members of several archives are
-  downloaded twice at each change of the archive.
+  downloaded again at each change of the archive.
 - **Option, not built.** A directory for each archive would refuse nothing, but the same change of `simplecache::` broke programs that
   rely on the plain name.
 - **Test.** `test_local_path_of_a_member_is_not_replaced` and `test_named_file_cache_keeps_the_member_of_another_archive` in

@@ -404,3 +404,55 @@ def test_compressor_that_closes_its_file_does_not_bypass_a_conflict(file_system,
             file.close()
         file_system.pipe(f"{url}/b", b"new", compression="buffered")
     assert read_files(url) == [b"new", b"new"]
+
+
+def test_second_transaction_of_sibling_layers_names_its_remedies(dataset, file_system, url):
+    first, second = (
+        fsspec.filesystem("dir", path=dataset, fs=file_system, skip_instance_cache=True)
+        for _ in range(2)
+    )
+    with (
+        pytest.raises(InvalidArgumentError, match=r"only the outer transaction.*separate instance"),
+        first.transaction,
+        second.transaction,
+    ):
+        pass
+    with first.transaction:
+        first.pipe("a", b"outer")
+        second.pipe("b", b"outer")
+    assert read_files(url) == [b"outer", b"outer"]
+    second = fsspec.filesystem("dir", path=dataset, fs=fsspec.filesystem("tidepool"))
+    with first.transaction, second.transaction:
+        first.pipe("a", b"separate")
+        second.pipe("b", b"separate")
+    assert read_files(url) == [b"separate", b"separate"]
+
+
+@pytest.mark.parametrize("has_layers", [False, True])
+def test_rollback_covers_another_thread_only_through_its_instance(
+    dataset, file_system, url, has_layers
+):
+    owner, sibling, separate = file_systems = (
+        file_system,
+        file_system,
+        fsspec.filesystem("tidepool"),
+    )
+    prefix = "" if has_layers else f"{dataset}/"
+    if has_layers:
+        owner, sibling, separate = (
+            fsspec.filesystem("dir", path=dataset, fs=item, skip_instance_cache=True)
+            for item in file_systems
+        )
+    has_started = threading.Event()
+
+    def write_files():
+        assert has_started.wait(TIMEOUT_SECONDS)
+        sibling.pipe(f"{prefix}a", b"new")
+        separate.pipe(f"{prefix}b", b"new")
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(write_files)
+        with roll_back(owner):
+            has_started.set()
+            future.result()
+    assert read_files(url) == [b"old", b"new"]

@@ -13,6 +13,8 @@ import shutil
 import subprocess
 import sys
 import tarfile
+import time
+import weakref
 import zipfile
 from pathlib import Path
 
@@ -24,6 +26,8 @@ import torch
 from fsspec.compression import compr
 from fsspec.generic import rsync
 from fsspec.implementations.cache_mapper import HashCacheMapper
+from fsspec.implementations.cache_metadata import CacheMetadata
+from fsspec.spec import _Cached
 
 import tidepool
 from tests.support.cluster import wait_until
@@ -785,27 +789,42 @@ def test_unreadable_member_leaves_no_copy(dataset, publish_objects, tmp_path):
         "filecache::zip://member::simplecache::tidepool://{}/a.zip",
     ],
 )
-def test_first_request_of_a_cache_releases_its_pin(client, dataset, publish_objects, template):
-    publish_objects({"a.zip": create_archive(b"old"), "member": b"old"}).close()
+def test_local_path_outlives_its_cache_request(dataset, publish_objects, template):
+    publish_objects({"a.zip": create_archive(b"old"), "member": b"old"})
     local_path = Path(fsspec.open_local(template.format(dataset)))
     gc.collect()
-    wait_until(lambda: not client.list_pins(dataset))
     assert local_path.read_bytes() == b"old"
     assert fsspec.open_local(template.format(dataset)) == str(local_path)
 
 
+@pytest.mark.parametrize(
+    "skip_instance_cache",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="fsspec's instance cache keeps the layer"
+            ),
+        ),
+    ],
+)
 @pytest.mark.parametrize("protocol", ["simplecache", "filecache", "dir"])
-def test_layer_releases_the_pin_of_a_passed_instance(client, dataset, publish_objects, protocol):
+def test_dropped_layer_releases_its_pin(
+    client, dataset, publish_objects, protocol, skip_instance_cache
+):
     publish_objects({"a": b"old"}).close()
-    target = fsspec.filesystem("tidepool")
-    options, path = ({"path": dataset}, "a") if protocol == "dir" else ({}, f"{dataset}/a")
-    for _ in range(2):
-        layer = fsspec.filesystem(protocol, fs=target, **options)
-        assert layer.fs is target
-        assert pickle.loads(pickle.dumps(layer)).cat_file(path) == b"old"
-        assert layer.cat_file(path) == b"old"
-    del layer, target
+    if protocol == "dir":
+        options, path = {"path": dataset, "fs": fsspec.filesystem("tidepool")}, "a"
+    else:
+        options, path = {"target_protocol": "tidepool"}, f"{dataset}/a"
+    fsspec.get_filesystem_class(protocol).clear_instance_cache()
+    layer = fsspec.filesystem(protocol, **options, skip_instance_cache=skip_instance_cache)
+    layer.cat_file(path)
+    target_reference = weakref.ref(layer.fs)
+    del layer, options
     gc.collect()
+    assert target_reference() is None
     wait_until(lambda: not client.list_pins(dataset))
 
 
@@ -814,3 +833,161 @@ def test_block_cache_is_refused(dataset, publish_objects, prefix):
     publish_objects({"a": b"old"})
     with pytest.raises(tidepool.InvalidArgumentError, match="remove that layer"):
         read_url(f"{prefix}blockcache::tidepool://{dataset}/a")
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_cache_above_equal_directory_layers_reuses_its_storage(dataset, publish_objects, protocol):
+    publish_objects({"a": b"content"})
+    target, storage_paths = fsspec.filesystem("tidepool"), set()
+    for _ in range(2):
+        layer = fsspec.filesystem("dir", path=f"{dataset}@1", fs=target)
+        cache = fsspec.filesystem(protocol, fs=layer)
+        assert cache.cat_file("a") == b"content"
+        storage_paths.update(cache.storage)
+        del layer, cache
+        gc.collect()
+    assert len(storage_paths) == 1
+
+
+@pytest.fixture
+def look_up_instances_with_get(monkeypatch):
+    """Read the instance cache with `dict.get`, as fsspec 2026.7 and later do."""
+    create_instance, tokens = _Cached.__call__, {}
+
+    def get_instance(cls, *arguments, **options):
+        key = cls, repr(arguments), repr({**options, "fo": None})
+        if (instance := cls._cache.get(tokens.get(key))) is None:
+            instance = create_instance(cls, *arguments, **options)
+            tokens[key] = instance._fs_token_
+        return instance
+
+    monkeypatch.setattr(_Cached, "__call__", get_instance)
+
+
+@pytest.mark.usefixtures("look_up_instances_with_get")
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_second_request_of_a_cache_resolves_latest(dataset, publish_objects, tmp_path, protocol):
+    options = {protocol: {"cache_storage": str(tmp_path)}}
+    for content in (b"old", b"new"):
+        publish_objects({"a": content})
+        with fsspec.open(f"{protocol}::tidepool://{dataset}/a", **options) as file:
+            assert file.read() == content
+
+
+def test_open_member_outlives_its_directory_layer(dataset, publish_objects):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+        writer.writestr("images/a", b"content")
+    publish_objects({"a.zip": buffer.getvalue()})
+    archive = fsspec.filesystem("zip", fo=f"tidepool://{dataset}/a.zip")
+    with fsspec.filesystem("dir", path="images", fs=archive).open("a") as file:
+        del archive
+        gc.collect()
+        assert file.read() == b"content"
+
+
+def test_requests_of_a_file_cache_share_the_reload_time(
+    dataset, publish_objects, tmp_path, monkeypatch
+):
+    publish_objects({"a": b"content"})
+    options = {"fs": fsspec.filesystem("tidepool"), "cache_storage": str(tmp_path)}
+    fsspec.filesystem("filecache", **options).cat_file(f"{dataset}@1/a")
+    loads, load_entries, later_time = [], CacheMetadata.load, time.time() + 60
+    monkeypatch.setattr(CacheMetadata, "load", lambda self: loads.append(load_entries(self)))
+    monkeypatch.setattr(time, "time", lambda: later_time)
+    for _ in range(5):
+        assert fsspec.filesystem("filecache", **options).cat_file(f"{dataset}@1/a") == b"content"
+    assert len(loads) == 1
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache", "dir"])
+@pytest.mark.parametrize("archive_protocol", ["tar", "zip"])
+def test_second_request_of_a_layer_lists_an_archive_file_object(
+    dataset, publish_objects, tmp_path, protocol, archive_protocol
+):
+    (tmp_path / "member").write_bytes(b"content")
+    with (
+        tarfile.open(tmp_path / "tar", "w") as tar,
+        zipfile.ZipFile(tmp_path / "zip", "w") as archive,
+    ):
+        tar.add(tmp_path / "member", "images/a")
+        archive.write(tmp_path / "member", "images/a")
+    publish_objects({"a": (tmp_path / archive_protocol).read_bytes()})
+    file = fsspec.filesystem("tidepool").open(f"{dataset}/a")
+    options = {"target_protocol": archive_protocol, "target_options": {"fo": file}}
+    options |= {"path": "images"} if protocol == "dir" else {}
+    for _ in range(2):
+        assert len(fsspec.filesystem(protocol, **options).find("")) == 1
+        gc.collect()
+
+
+def test_named_file_cache_sees_the_entries_of_another_layer(dataset, publish_objects, tmp_path):
+    archives = {}
+    for split in ("train", "test"):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+            writer.writestr("labels", split)
+        archives[split] = buffer.getvalue()
+    publish_objects(archives)
+    options = {"cache_storage": str(tmp_path), "same_names": True, "cache_check": 3600}
+    train_cache, test_cache = (
+        fsspec.url_to_fs(f"filecache::zip://::tidepool://{dataset}@1/{split}", filecache=options)[0]
+        for split in archives
+    )
+    assert train_cache.cat_file("labels") == b"train"
+    with pytest.raises(tidepool.InvalidArgumentError, match="another cache_storage"):
+        test_cache.cat_file("labels")
+    assert (tmp_path / "labels").read_bytes() == b"train"
+
+
+def test_simple_cache_above_an_archive_directory_detects_changes(
+    dataset, publish_objects, tmp_path
+):
+    for number, content in enumerate((b"old", b"new"), 1):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+            writer.writestr("train/labels", content)
+        publish_objects({"a.zip": buffer.getvalue()})
+        archive = fsspec.filesystem("zip", fo=f"tidepool://{dataset}@{number}/a.zip")
+        layer = fsspec.filesystem("dir", path="train", fs=archive)
+        cache = fsspec.filesystem("simplecache", fs=layer, cache_storage=str(tmp_path))
+        assert cache.cat_file("labels") == content
+
+
+@pytest.mark.parametrize("paused_method", ["open", "save_cache"])
+def test_named_file_cache_refuses_the_name_of_a_concurrent_read(
+    dataset, publish_objects, tmp_path, monkeypatch, paused_method
+):
+    publish_objects({"train/labels": b"train", "test/labels": b"test"})
+    options = {"cache_storage": str(tmp_path), "same_names": True, "skip_instance_cache": True}
+    caches = {
+        split: fsspec.filesystem("filecache", target_protocol="tidepool", **options)
+        for split in ("train", "test")
+    }
+    contents = []
+
+    def read_labels(split):
+        with contextlib.suppress(tidepool.InvalidArgumentError):
+            contents.append(caches[split].cat_file(f"{dataset}@1/{split}/labels"))
+
+    owner = caches["train"].fs if paused_method == "open" else type(caches["train"])
+    method = getattr(owner, paused_method)
+
+    def call_after_other_read(*arguments, **keywords):
+        monkeypatch.setattr(owner, paused_method, method)
+        read_labels("test")
+        return method(*arguments, **keywords)
+
+    monkeypatch.setattr(owner, paused_method, call_after_other_read)
+    read_labels("train")
+    assert contents == [b"test" if paused_method == "open" else b"train"]
+    assert [(tmp_path / "labels").read_bytes()] == contents
+
+
+def test_simple_cache_separates_the_directories_of_an_archive(dataset, publish_objects, tmp_path):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+        for split in ("train", "test"):
+            writer.writestr(f"{split}/labels", split)
+    publish_objects({"a.zip": buffer.getvalue()})
+    archive = fsspec.filesystem("zip", fo=f"tidepool://{dataset}/a.zip")
+    for split in ("train", "test"):
+        layer = fsspec.filesystem("dir", path=split, fs=archive)
+        cache = fsspec.filesystem("simplecache", fs=layer, cache_storage=str(tmp_path))
+        assert cache.cat_file("labels") == split.encode()

@@ -279,7 +279,11 @@ class VersionTransaction(Transaction):
 
     def start(self) -> None:
         if self.fs._intrans:
-            raise InvalidArgumentError("this file system instance is already in a transaction")
+            raise InvalidArgumentError(
+                "this file system instance is already in a transaction, which also covers its "
+                "layers, such as dir://: enter only the outer transaction, or use a separate "
+                "instance for each transaction"
+            )
         super().start()
         outer = context_transaction.get()
         self._is_nested = outer is not None and outer.accepts_changes(self.fs._config_path)

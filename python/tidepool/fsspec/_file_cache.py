@@ -20,12 +20,14 @@ from typing import Any, NamedTuple
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.core import OpenFile
 from fsspec.implementations.cache_mapper import HashCacheMapper
+from fsspec.implementations.cache_metadata import CacheMetadata
 from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
 from tidepool.errors import InvalidArgumentError
 from tidepool.fsspec._cache_copies import (
     ETAG_ATTRIBUTE,
+    add_attribute,
     download_copy,
     find_archive_etag,
     generate_temporary_name,
@@ -34,8 +36,9 @@ from tidepool.fsspec._cache_copies import (
 )
 from tidepool.fsspec._layers import create_name_conflict_error, is_above_tidepool, list_layers
 from tidepool.fsspec._reader import ReadOnlyFileSystem
-from tidepool.fsspec._simple_cache import refuse_indirect_cache
+from tidepool.fsspec._simple_cache import _create_link, refuse_indirect_cache
 
+_KEY_ATTRIBUTE = "user.tidepool.key"  # Of a copy whose name is prescribed.
 _hash_text = HashCacheMapper()
 
 
@@ -134,13 +137,41 @@ class _CopyReader:
             Path(local_path), etag or entry["uid"], needs_attribute=needs_attribute
         )
 
-    def _has_content(self, local_path: Path, path: str) -> bool:
+    def _list_name_owners(self, name: str) -> list[tuple[str, str | None]]:
+        """Return the key and ETag of each entry for `name`, including those of other layers."""
+        stored_metadata = CacheMetadata(self._cache.storage[-1:])
+        stored_metadata.load()
+        entries = stored_metadata.cached_files[-1] | self._cache._metadata.cached_files[-1]
+        owners = [(key, entry["uid"]) for key, entry in entries.items() if entry["fn"] == name]
+        local_path = Path(self._cache.storage[-1], name)
+        if key := get_attribute(local_path, _KEY_ATTRIBUTE):  # Its entry may not be saved yet.
+            owners.append((key, get_attribute(local_path, ETAG_ATTRIBUTE)))
+        return owners
+
+    def _download_named_copy(self, path: str, source: _Source, key: str, etag: str) -> bool:
+        """Like `download_copy`, but refuse to replace other content of another key."""
+        name = self._cache._mapper(path)
+        local_path = Path(self._cache.storage[-1], name)
         temporary_path = local_path.with_name(generate_temporary_name())
         try:
-            download_copy(self._cache, path, temporary_path, path, lambda: path)
-            return filecmp.cmp(temporary_path, local_path, shallow=False)
+            if not download_copy(self._cache, path, temporary_path, etag, source.fetch_etag):
+                return False
+            add_attribute(temporary_path, _KEY_ATTRIBUTE, key)
+            if local_path.exists() or not _create_link(temporary_path, local_path):
+                # fsspec's own key is `path`, which differs from `key` above `dir://` or an archive.
+                is_taken = any(
+                    owner_key not in (key, path, source.path) and owner_etag != etag
+                    for owner_key, owner_etag in self._list_name_owners(name)
+                )
+                # A member's `etag` is that of its archive, so it differs for equal content too.
+                if is_taken and (
+                    source.is_object or not filecmp.cmp(temporary_path, local_path, shallow=False)
+                ):
+                    raise create_name_conflict_error(path, local_path)
+                temporary_path.replace(local_path)
         finally:
             temporary_path.unlink(missing_ok=True)
+        return True
 
     def _open_current_copy(self, path: str, source: _Source) -> Any:
         """Return None if another thread has moved the view or replaced the copy."""
@@ -161,17 +192,11 @@ class _CopyReader:
         if file := self._open_entry(key, etag, needs_attribute=needs_attribute):
             return file
         local_path = Path(cache.storage[-1], name)
-        if not self._is_hashed and local_path.exists():
-            # fsspec's own key is `path`, which differs from `key` above `dir://` or an archive.
-            own_keys = key, path, source.path
-            is_taken = any(
-                entry["fn"] == name and other_key not in own_keys and entry["uid"] != etag
-                for other_key, entry in list(cache._metadata.cached_files[-1].items())
-            )
-            # A member's `etag` is that of its archive, so it differs for equal content too.
-            if is_taken and (source.is_object or not self._has_content(local_path, path)):
-                raise create_name_conflict_error(path, local_path)
-        if not download_copy(cache, path, local_path, etag, source.fetch_etag):
+        if self._is_hashed:
+            is_current = download_copy(cache, path, local_path, etag, source.fetch_etag)
+        else:
+            is_current = self._download_named_copy(path, source, key, etag)
+        if not is_current:
             return None
         entry = {"original": path, "fn": name, "blocks": True, "time": time.time(), "uid": etag}
         cache._metadata.update_file(key, entry)

@@ -5,7 +5,6 @@ import copy
 import copyreg
 import functools
 import operator
-import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -73,57 +72,23 @@ def _reduce_layer(layer: Any) -> Any:
     return _restore_layer, (*reduction, layer.fs)
 
 
-class _CacheTemplate:
-    """The state of a cache without its target, which holds pins. It owns a temporary directory."""
-
-    def __init__(self, cache: Any, previous: object) -> None:
-        self._previous = previous  # Its local paths may still be in use.
-        for reference in weakref.getweakrefs(cache):
-            finalizer = reference.__callback__
-            if isinstance(finalizer, weakref.finalize) and (call := finalizer.detach()):
-                _, function, arguments, options = call
-                weakref.finalize(self, function, *arguments, **options)
-        # fsspec's own function references `cache`.
-        strip_layer, strip_target = type(cache)._strip_protocol, cache.fs._strip_protocol
-        cache._strip_protocol = lambda path: strip_target(strip_layer(path))
-        cache._tidepool_template = self  # Each copy keeps the temporary directory too.
-        self._cache = _copy_layer(cache, None)
-        self._get_target: Callable[[], Any] | None = None
-        if cache.storage_options.get("fs") is not None:
-            self._cache.storage_options = cache.storage_options | {"fs": None}
-            self._get_target = weakref.ref(cache.fs)
-
-    @property
-    def is_expired(self) -> bool:
-        """Whether the passed target is freed. A new one at its address has the same token."""
-        return self._get_target is not None and self._get_target() is None
-
-    def create_cache(self) -> Any:
-        cache = _copy_layer(self._cache, None)
-        if self._get_target:
-            cache.fs = self._get_target()
-            cache.storage_options = cache.storage_options | {"fs": cache.fs}
-        else:
-            cache.fs = fsspec.filesystem(cache.target_protocol, **cache.kwargs)
-        return cache
-
-
 class _LayerInstances(dict[str, Any]):
     """fsspec reuses a layer for equal arguments. Each request must resolve `latest` by itself."""
 
     def __setitem__(self, token: str, layer: Any) -> None:
-        if not is_above_tidepool(layer):
+        # A cache owns its temporary directory, which must outlive each request.
+        if type(layer) is not DirFileSystem or not creates_tidepool_target(layer):
             super().__setitem__(token, layer)
-        elif type(layer) is not DirFileSystem:
-            super().__setitem__(token, _CacheTemplate(layer, self.get(token)))
-
-    def __contains__(self, token: Any) -> bool:
-        entry = self.get(token)
-        return not entry.is_expired if type(entry) is _CacheTemplate else entry is not None
 
     def __getitem__(self, token: str) -> Any:
-        entry = super().__getitem__(token)
-        return entry.create_cache() if type(entry) is _CacheTemplate else entry
+        layer = super().__getitem__(token)
+        if not creates_tidepool_target(layer):
+            return layer
+        return _copy_layer(layer, fsspec.filesystem(layer.target_protocol, **layer.kwargs))
+
+    def get(self, token: str, default: Any = None) -> Any:
+        """fsspec 2026.7 and later call this instead of `__getitem__`."""
+        return self[token] if token in self else default  # noqa: SIM401
 
 
 def _forward_transactions(layer_type: Any) -> None:

@@ -22,6 +22,7 @@ from typing import Any
 from fsspec.archive import AbstractArchiveFileSystem
 from fsspec.implementations.cache_mapper import AbstractCacheMapper, HashCacheMapper
 from fsspec.implementations.cached import SimpleCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
 
 from tidepool.errors import InvalidArgumentError, NotFoundError
 from tidepool.fsspec._cache_copies import (
@@ -244,9 +245,10 @@ def _wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
                 cache._mapper = _UpdatingMapper(cache._mapper)
             elif _can_name_chain(cache):
                 cache._mapper = _ChainMapper(repr(cache.kwargs))
-            elif etag := find_archive_etag(cache.fs):
+            elif etag := find_archive_etag((layers := list_layers(cache))[-1]):
                 if type(cache._mapper) is HashCacheMapper:
-                    cache._mapper = _ChainMapper(etag)
+                    roots = [f"{item.path}/" for item in layers if isinstance(item, DirFileSystem)]
+                    cache._mapper = _ChainMapper(etag + "".join(reversed(roots)))
                 elif cache.storage_options.get("cache_storage", "TMP") != "TMP":
                     raise InvalidArgumentError(
                         "simplecache above an archive would return its copies for other versions "
