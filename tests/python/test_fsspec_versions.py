@@ -991,3 +991,42 @@ def test_simple_cache_separates_the_directories_of_an_archive(dataset, publish_o
         layer = fsspec.filesystem("dir", path=split, fs=archive)
         cache = fsspec.filesystem("simplecache", fs=layer, cache_storage=str(tmp_path))
         assert cache.cat_file("labels") == split.encode()
+
+
+@pytest.fixture
+def forward_cache_protocol(monkeypatch):
+    """Return the target's `protocol` for a cache, as fsspec 2025.2 does."""
+    layer_type = fsspec.get_filesystem_class("filecache")
+    get_attribute = layer_type.__getattribute__
+
+    def forward_attribute(cache, name):
+        return "tidepool" if name == "protocol" else get_attribute(cache, name)
+
+    monkeypatch.setattr(layer_type, "__getattribute__", forward_attribute)
+
+
+@pytest.mark.usefixtures("forward_cache_protocol")
+def test_file_cache_with_its_target_protocol_detects_changes(dataset, publish_objects, tmp_path):
+    options = {"cache_storage": str(tmp_path)}
+    for content in (b"old", b"new"):
+        publish_objects({"a": content})
+        assert read_url(f"filecache::tidepool://{dataset}/a", filecache=options) == content
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+def test_refused_put_during_a_cache_read_keeps_its_source(
+    dataset, publish_objects, tmp_path, is_list
+):
+    publish_objects({"a": b"old"})
+    (source_path := tmp_path / "checkpoint").write_bytes(b"content")
+    paths = [[item] if is_list else item for item in (str(source_path), f"{dataset}/checkpoint")]
+
+    class UploadingMapper(HashCacheMapper):
+        def __call__(self, path):  # It runs below the layer's frames, as a signal handler can.
+            with pytest.raises(tidepool.InvalidArgumentError, match="cannot write through"):
+                fsspec.filesystem("tidepool").put(*paths)
+            return super().__call__(path)
+
+    options = {"cache_storage": str(tmp_path / "cache"), "cache_mapper": UploadingMapper()}
+    assert read_url(f"simplecache::tidepool://{dataset}/a", simplecache=options) == b"old"
+    assert source_path.read_bytes() == b"content"

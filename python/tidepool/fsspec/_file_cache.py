@@ -271,7 +271,8 @@ def _replace_method(name: str, replacement: Callable[..., Any]) -> None:
 
     @functools.wraps(method)
     def call_method(cache: Any, *arguments: Any, **options: Any) -> Any:
-        if cache.protocol == "filecache" and is_above_tidepool(cache):
+        # In older releases of fsspec, `cache.protocol` is that of the target.
+        if type(cache).protocol == "filecache" and is_above_tidepool(cache):
             return replacement(method, cache, *arguments, **options)
         return method(cache, *arguments, **options)
 

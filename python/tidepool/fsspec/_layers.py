@@ -117,7 +117,7 @@ def _wrap_open_many() -> None:
 
     @functools.wraps(open_many)
     def open_from_one_version(cache: Any, open_files: Any, **options: Any) -> Any:
-        if (cache.protocol, cache.target_protocol) != ("filecache", "tidepool"):
+        if (type(cache).protocol, cache.target_protocol) != ("filecache", "tidepool"):
             return open_many(cache, open_files, **options)
         paths = [open_file.path for open_file in open_files]
         for path in paths if cache.check_files else ():

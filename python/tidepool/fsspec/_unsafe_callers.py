@@ -10,11 +10,17 @@ from tidepool.errors import InvalidArgumentError
 _download_digests: dict[str, int] = {}  # By the local directory of a `load_from_disk`.
 
 
+def _list_cache_calls() -> set[str]:
+    """Return the names of the caching layers' functions that are on the call stack."""
+    return {
+        frame.f_code.co_name
+        for frame, _ in traceback.walk_stack(sys._getframe())
+        if frame.f_globals.get("__name__") == "fsspec.implementations.cached"
+    }
+
+
 def is_called_by_cache() -> bool:
-    modules = (
-        frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe())
-    )
-    return "fsspec.implementations.cached" in modules
+    return bool(_list_cache_calls())
 
 
 def refuse_stale_download(path: str, local_directory: str, digest: int) -> None:
@@ -26,12 +32,14 @@ def refuse_stale_download(path: str, local_directory: str, digest: int) -> None:
         )
 
 
-def refuse_cache_upload(local_paths: Iterable[str]) -> None:
+def refuse_cache_upload(local_paths: str | Iterable[str]) -> None:
     """Refuse the `put` of a caching layer, and evict `local_paths`, which it would serve next."""
     # With `same_names=True`, its arguments equal those of an ordinary `put`.
     if is_called_by_cache():
-        for path in local_paths:
-            Path(path).unlink(missing_ok=True)
+        # Outside these methods, as in a signal handler, the paths are the program's own files.
+        if _list_cache_calls() & {"commit", "commit_many", "complete"}:
+            for path in [local_paths] if isinstance(local_paths, str) else local_paths:
+                Path(path).unlink(missing_ok=True)
         raise InvalidArgumentError(
             "cannot write through simplecache:: or filecache::, which also upload the file of "
             "a failed writer: write to the tidepool:// URL without that prefix"
