@@ -8,6 +8,6 @@
   batch of an epoch always does, since a resume would otherwise repeat the epoch's end, with its scheduler step.
 - **Rejected:** An unchanged `global_step` alone. It never changes with a raw optimizer or with updates that need no gradients, so
   those modules would repeat their whole epoch.
-- **Cost:** A step hook on each optimizer during `fit`. A module whose optimizers accumulate over different batches must save those gradients itself.
-  Gradients that are [carried into the next epoch](bug-accumulation-across-epochs-omits-batches.md) have their own entry.
+- **Cost:** A step hook on each optimizer during `fit`. A module that [carries gradients into the next epoch](bug-accumulation-across-epochs-omits-batches.md), or whose optimizers
+  accumulate over different batches, must save those gradients itself.
 - **Test:** `test_manual_optimization_resumes_after_the_last_update` in `test_lightning_loader_states.py`.

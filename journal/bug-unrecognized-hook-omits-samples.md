@@ -12,7 +12,11 @@
 - **Open:** A wrapper that has a thread of its own. Undoing the earlier of two threads' passes would repeat samples if the wrapper starts several
   passes for its queue. Also a hook's thread that reads within an epoch's last batch, and a checkpoint between its read in `on_train_start` and the
   end of the first batch, which has the position after the example.
+  A model-run tester found two more cases. A thread's whole pass moves the position to the next epoch, so it is not undone, and the trainer skips
+  an epoch's order. And only the same loader undoes a pass, so an example after the last epoch is omitted by the next `fit` with a new loader.
+  No fix was tried for these: each needs another guess about whose pass it was. The manual promises nothing for a thread that reads a wrapped loader.
 - **Cost:** None.
 - **Test:** `test_indirect_example_batch_consumes_nothing`, `test_example_batch_in_a_thread_leaves_the_validation_whole` and
   `test_thread_of_a_wrapper_is_no_hook` in `test_framework_epochs.py`. `test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing`
-  covers the second fix, and is expected to fail for `PrefetchingLoader`.
+  covers the second fix, and is expected to fail for `PrefetchingLoader`, as are
+  `test_whole_pass_of_a_wrapper_in_a_thread_consumes_nothing` and `test_example_batch_of_a_wrapper_in_a_thread_leaves_the_next_fit_whole`.

@@ -12,7 +12,6 @@ from __future__ import annotations
 
 import copy
 import importlib
-import traceback
 import weakref
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -34,7 +33,6 @@ if TYPE_CHECKING:
     from tidepool.torch._progress import Progress, ProgressGroup
 
 _CHECKPOINT_KEY = "tidepool_resume_point"
-_GRADIENTS_KEY = "tidepool_gradients"
 _EVALUATION_LOADERS = {  # The trainer's attribute for each stage.
     "sanity_check": "val_dataloaders",
     "validate": "val_dataloaders",
@@ -57,7 +55,7 @@ class _ResumePoint(NamedTuple):
     layouts: Sequence[list[int]] = ()  # The world size and the batch size.
     states: Sequence[dict[str, Any]] = ()
     epoch_offsets: Sequence[int] = ()  # The loader's epoch minus the trainer's.
-    # The later batches whose gradients were only accumulated, and which a resume reads again.
+    # The later batches whose gradients were only accumulated, which a checkpoint does not store.
     accumulated_batch_count: int = 0
     has_fetched_batch: bool = False  # Without `cursors`: the states are one batch after this point.
 
@@ -67,7 +65,6 @@ class _Restore(NamedTuple):
 
     point: _ResumePoint
     loop_state: dict[str, Any]  # As saved.
-    gradients: dict[int, Any] | None = None  # The unapplied ones at `point`, by parameter index.
 
     @property
     def is_epoch_processed(self) -> bool:
@@ -170,10 +167,6 @@ class ResumeHooks:
                     sampler.continue_loader(state, trainer.current_epoch)
         self._record_point(trainer, _ResumePoint(trainer.current_epoch))
 
-    def on_before_backward(self, trainer: Any, *_: Any) -> None:
-        if self._has_whole_gradients(trainer):
-            self._manual_steps.prepare_backward()
-
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
         for sampler in self._samplers:
             sampler.keep_thread_pass()
@@ -184,20 +177,13 @@ class ResumeHooks:
             sampler.is_exhausted = False
 
     def on_save_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
-        gradients = None
         if self._restore:
             checkpoint["loops"]["fit_loop"] = self._restore.loop_state
             checkpoint[_CHECKPOINT_KEY] = self._restore.point._asdict()
-            gradients = self._restore.gradients
         elif self._samplers:
             if _get_step_counts(trainer) != self._step_counts:  # Before `on_train_batch_end`.
                 self._record_step(trainer, self._point.epoch)
             checkpoint[_CHECKPOINT_KEY] = self._point._asdict()
-            gradients = self._manual_steps.copy_gradients()
-            if gradients and self._may_clear_gradients(trainer):
-                gradients = None
-        if gradients:
-            checkpoint[_GRADIENTS_KEY] = gradients
 
     def on_load_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
         if trainer.state.fn != "fit" or "loops" not in checkpoint:
@@ -209,7 +195,7 @@ class ResumeHooks:
         if self._samplers and saved:  # A tuner has run within the fit: no `on_train_start` follows.
             self._rewind_loaders(_Restore(_ResumePoint(**saved), loop_state))
         elif point := _ResumePoint(**saved) if saved else _infer_point(loop_state):
-            self._restore = _Restore(point, loop_state, checkpoint.get(_GRADIENTS_KEY))
+            self._restore = _Restore(point, loop_state)
             checkpoint["loops"]["fit_loop"] = self._restore.create_loop_state()
 
     def on_train_start(self, trainer: Any, *_: Any) -> None:
@@ -226,8 +212,6 @@ class ResumeHooks:
                 "ahead if another training loader has no length: set limit_train_batches to an int"
             )
         self._load_states(trainer, restore)
-        if restore.gradients and self._has_whole_gradients(trainer):
-            self._manual_steps.load_gradients(restore.gradients)
         if restore.starts_epoch:
             self._record_point(trainer, _ResumePoint(trainer.current_epoch))
         else:
@@ -244,26 +228,6 @@ class ResumeHooks:
         name = name or ("val_dataloaders" if includes_validation else None)
         loaders = self._flatten_loaders(getattr(trainer, name)) if name else []
         return [*self._list_loaders(trainer), *loaders]
-
-    def _has_whole_gradients(self, trainer: Any) -> bool:
-        """Return whether a module with manual optimization has all gradients on one device."""
-        if not self._samplers or trainer.lightning_module.automatic_optimization:
-            return False
-        strategies = importlib.import_module(f"{self._package_name}.strategies")
-        return isinstance(trainer.strategy, strategies.SingleDeviceStrategy)
-
-    def _may_clear_gradients(self, trainer: Any) -> bool:
-        """Return whether code that follows this checkpoint, and that a resume skips, may do so."""
-        hooks = ["on_train_epoch_end"] if _is_before_module_epoch_end() else []
-        if _Restore(self._point, trainer.fit_loop.state_dict()).is_in_batch_end_hook:
-            if self._point.is_last_batch:
-                if trainer.enable_validation:
-                    return True
-                hooks += ["on_train_batch_end", "on_train_epoch_end"]
-            elif not self._manual_steps.has_added_gradients:
-                hooks.append("on_train_batch_end")
-        helpers = importlib.import_module(f"{self._package_name}.utilities.model_helpers")
-        return any(helpers.is_overridden(hook, trainer.lightning_module) for hook in hooks)
 
     def _list_loaders(self, trainer: Any) -> list[Any]:
         return self._flatten_loaders(trainer.train_dataloader)
@@ -507,16 +471,6 @@ def list_training_positions(trainer: Any, group: ProgressGroup) -> list[Progress
 
 def _list_callbacks(trainer: Any) -> list[ResumeHooks]:
     return [item for item in getattr(trainer, "callbacks", ()) if isinstance(item, ResumeHooks)]
-
-
-def _is_before_module_epoch_end() -> bool:
-    """Return whether the caller is the module's `on_train_epoch_end`, or an earlier one."""
-    return any(
-        frame.f_code.co_name in ("_call_callback_hooks", "_call_lightning_module_hook")
-        and frame.f_locals.get("hook_name") == "on_train_epoch_end"
-        and not frame.f_locals.get("monitoring_callbacks")
-        for frame, _ in traceback.walk_stack(None)
-    )
 
 
 def _get_batch_progress(trainer: Any) -> Any:

@@ -1,6 +1,5 @@
-"""Tracks gradient accumulation in a `LightningModule` that steps its optimizers itself."""
+"""Detects gradient accumulation in a `LightningModule` that steps its optimizers itself."""
 
-import weakref
 from typing import Any
 
 
@@ -9,12 +8,6 @@ class ManualSteps:
 
     A module may also update its parameters without their optimizer's `step`, as SAM does. Until the
     first `step` shows otherwise, every change of a parameter therefore counts as a step.
-
-    That rule and an epoch's end can move the resume point past gradients that no `step` has
-    applied. A checkpoint stores those, so that the module applies or discards them after a resume.
-
-    Attributes:
-        has_added_gradients: The batch before the resume point added to such gradients.
     """
 
     def __init__(self) -> None:
@@ -22,17 +15,10 @@ class ManualSteps:
         self._optimizers: list[Any] = []
         self._handles: list[Any] = []
         self._checksums: list[tuple[int, Any]] | None = None  # None after the first `step`.
-        self.has_added_gradients = False
-        self._has_unapplied_backward = False
-        # The gradients at the resume point, by parameter index: each with its parameter and its
-        # version counter, or as a copy from before the next backward pass.
-        self._gradient_references: dict[int, tuple[Any, weakref.ref[Any], int]] = {}
-        self._gradient_copies: dict[int, Any] = {}
 
     def attach_optimizers(self, optimizers: list[Any]) -> None:
         """Observe `optimizers`, unless one is a wrapper without PyTorch's step hooks."""
         self.detach_optimizers()
-        self._forget_gradients()
         if all(hasattr(optimizer, "_optimizer_step_post_hooks") for optimizer in optimizers):
             self._optimizers, self._checksums = list(optimizers), []
             self._handles = [item.register_step_post_hook(self._record_step) for item in optimizers]
@@ -46,39 +32,6 @@ class ManualSteps:
         self._has_stepped = self._has_gradients = False
         if self._checksums is not None:
             self._checksums = list(map(_compute_checksum, self._list_parameters()))
-        self.has_added_gradients, self._gradient_copies = bool(self._gradient_copies), {}
-        self._gradient_references = {
-            index: (parameter, weakref.ref(parameter.grad), parameter.grad._version)
-            for index, parameter in enumerate(self._list_parameters())
-            if self._has_unapplied_backward and parameter.grad is not None
-        }
-
-    def prepare_backward(self) -> None:
-        """Preserve the gradients of the resume point, to which a backward pass is about to add."""
-        self._gradient_copies, self._gradient_references = self.copy_gradients(), {}
-        self._has_unapplied_backward = not self._has_stepped
-
-    def copy_gradients(self) -> dict[int, Any]:
-        """Return the unapplied gradients at `reset_state`, unless the module has cleared them."""
-        return self._gradient_copies | {
-            index: parameter.grad.detach().to("cpu", copy=True)
-            for index, (parameter, reference, version) in self._gradient_references.items()
-            if parameter.grad is not None
-            and parameter.grad._version == version
-            and parameter.grad is reference()
-            and _has_nonzero_elements(parameter.grad)
-        }
-
-    def load_gradients(self, gradients: dict[int, Any]) -> None:
-        for index, parameter in enumerate(self._list_parameters()):
-            gradient = gradients.get(index)
-            if (
-                gradient is not None
-                and parameter.requires_grad
-                and parameter.shape == gradient.shape
-            ):
-                parameter.grad = gradient.to(parameter, copy=True)
-                self._has_unapplied_backward = True
 
     def is_accumulating(self) -> bool:
         """Return whether there have been gradients but no step since `reset_state`."""
@@ -110,20 +63,6 @@ class ManualSteps:
 
     def _record_step(self, *_: Any) -> None:
         self._has_stepped, self._checksums = True, None
-        self._forget_gradients()
-
-    def _forget_gradients(self) -> None:
-        self._has_unapplied_backward = False
-        self._gradient_references, self._gradient_copies = {}, {}
-
-
-def _has_nonzero_elements(gradient: Any) -> bool:
-    """Return False also for the tensor types that may lack `any`."""
-    import torch
-
-    if type(gradient) is not torch.Tensor or gradient.element_size() == 1:
-        return False
-    return gradient.layout != torch.strided or bool(gradient.any())
 
 
 def _compute_checksum(parameter: Any) -> tuple[int, Any]:

@@ -1,6 +1,6 @@
 """A rank that prints, as JSON, the tokens or the error of each scenario.
 
-Usage: rank_agreement_job.py DATASET arguments|retention|copy|dispatch|stateful|hook
+Usage: rank_agreement_job.py DATASET SCENARIO, which is a key of `scenarios`.
 """
 
 import copy
@@ -72,27 +72,63 @@ def skip_dispatched_batches():
     return list(map(int, accelerator.skip_first_batches(loader, 3)))
 
 
-def resume_from_the_last_batch():
+def prepare_loader(dispatch_batches, use_stateful_dataloader=True, **options):
     import accelerate
 
-    def prepare_loader(dispatch_batches):
-        configuration = accelerate.DataLoaderConfiguration(
-            dispatch_batches=dispatch_batches, use_stateful_dataloader=True
-        )
-        accelerator = accelerate.Accelerator(cpu=True, dataloader_config=configuration)
-        return accelerator.prepare(DataLoader(create_dataset()))
+    configuration = accelerate.DataLoaderConfiguration(
+        dispatch_batches=dispatch_batches, use_stateful_dataloader=use_stateful_dataloader
+    )
+    accelerator = accelerate.Accelerator(cpu=True, dataloader_config=configuration)
+    return accelerator.prepare(DataLoader(create_dataset(), **options))
 
-    def read_resumed_pass(dispatch_batches):
+
+def read_resumed_pass(loader, state):
+    loader.load_state_dict(state)
+    try:
+        return list(map(int, loader))
+    except tidepool.InvalidArgumentError as error:
+        return str(error)
+
+
+def resume_from_the_last_batch():
+    def resume_loader(dispatch_batches):
         loader, resumed = prepare_loader(dispatch_batches), prepare_loader(dispatch_batches)
         try:
             states = [loader.state_dict() for _ in loader]
         except tidepool.InvalidArgumentError as error:
             return str(error)
         dist.broadcast_object_list(states, src=1)  # In `save_state`, all ranks write one file.
-        resumed.load_state_dict(states[-1])
-        return list(map(int, resumed))
+        return read_resumed_pass(resumed, states[-1])
 
-    return list(map(read_resumed_pass, (True, False)))
+    return list(map(resume_loader, (True, False)))
+
+
+def resume_dispatcher_states():
+    import accelerate
+
+    def skip_batches(epoch, batch_count):
+        loader = prepare_loader(True, use_stateful_dataloader=False)
+        loader.set_epoch(epoch)
+        try:
+            return list(map(int, accelerate.skip_first_batches(loader, batch_count)))
+        except TypeError as error:
+            return str(error)
+
+    results = {"epochs": [], "resumes": []}
+    for worker_count in (1, 0):
+        loader = prepare_loader(True, num_workers=worker_count)
+        states = [loader.dl_state_dict for _ in loader]  # What earlier releases have saved.
+        results["epochs"].append(list(map(int, loader)))
+        for state in states[2], states[-2]:
+            resumed = prepare_loader(True, num_workers=worker_count)
+            results["resumes"].append(read_resumed_pass(resumed, state))
+    dist.broadcast_object_list(states, src=0)
+    sharded = prepare_loader(False)
+    return results | {
+        "is_ambiguous": states[2] in [sharded.state_dict() for _ in sharded],
+        "sharded": read_resumed_pass(prepare_loader(False), states[2]),
+        "skips": [skip_batches(1, count) for count in (0, 3, len(loader) - 1, len(loader))],
+    }
 
 
 def resume_after_examples_in_hook():
@@ -118,6 +154,7 @@ scenarios = {
     "copy": resume_after_reading_copy,
     "dispatch": skip_dispatched_batches,
     "stateful": resume_from_the_last_batch,
+    "dispatcher_state": resume_dispatcher_states,
     "hook": resume_after_examples_in_hook,
 }
 print(json.dumps(scenarios[scenario]()))

@@ -514,6 +514,29 @@ def test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing(
     assert model.batches == epochs[0] + epochs[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the same loader undoes a pass")
+def test_example_batch_of_a_wrapper_in_a_thread_leaves_the_next_fit_whole(
+    version, epochs, tmp_path
+):
+    dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+    model.on_train_epoch_end = lambda: read_example_in_thread(loader)
+    trainer = create_trainer(tmp_path)
+    for trainer.fit_loop.max_epochs in (1, 2):
+        loader = ForwardingLoader(DataLoader(dataset, 4))
+        trainer.fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished pass is not undone")
+def test_whole_pass_of_a_wrapper_in_a_thread_consumes_nothing(version, epochs, tmp_path):
+    loader = ForwardingLoader(DataLoader(TokenWindowDataset(version, 1), 4))
+    model = RecordingModel()
+    with ThreadPoolExecutor(1) as executor:
+        model.on_train_epoch_start = lambda: executor.submit(list, loader).result()
+        create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+
+
 def test_trained_batches_of_a_thread_are_not_repeated(version, epochs, tmp_path):
     class SwitchingLoader(PrefetchingLoader):
         def __iter__(self):

@@ -191,7 +191,18 @@ def test_update_without_an_optimizer_step_is_not_repeated(
     assert model.counts.tolist() == [1] * SIZES["web"]
 
 
-@pytest.mark.parametrize("parameter_kind", ["nan_sum", "clamped"])
+@pytest.mark.parametrize(
+    "parameter_kind",
+    [
+        "nan_sum",
+        pytest.param(
+            "clamped",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="clamp_ counts as an optimizer step"
+            ),
+        ),
+    ],
+)
 def test_resume_before_the_first_manual_step_omits_nothing(version, tmp_path, parameter_kind):
     def create_model(stop_batch_count=None):
         model = ManualModel("wrapped_optimizer", stop_batch_count)
@@ -219,6 +230,7 @@ def test_checkpoint_before_the_last_step_repeats_the_accumulated_batches(version
     assert model.counts.tolist() == [1] * SIZES["web"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint has no gradients")
 def test_manual_accumulation_across_epochs_resumes(version, tmp_path):
     def count_gradients(epoch_count, checkpoint_path=None):
         model = ManualModel("wrapped_optimizer")
@@ -237,25 +249,14 @@ class ClampingModel(ManualModel):
         self.counts.detach().clamp_(min=0)
 
 
-class DiscardingModel(ManualModel):
-    def on_train_epoch_start(self):
-        self.zero_grad()
+class CallbackDiscardingModel(ManualModel):
+    def configure_callbacks(self):
+        return lightning.pytorch.callbacks.LambdaCallback(
+            on_train_epoch_end=lambda *_: self.zero_grad()
+        )
 
 
-class EpochEndDiscardingModel(ManualModel):
-    def on_train_epoch_end(self):
-        self.zero_grad()
-
-
-class LoggingModel(ClampingModel):
-    def on_train_batch_end(self, *_):
-        self.log("batch_count", float(len(self.batch_indexes)))
-
-    def on_train_epoch_end(self):
-        self.log("epoch_index", float(self.current_epoch))
-
-
-class ValidatingModel(ManualModel):
+class ValidatingModel(ClampingModel):
     """Lightning clears the gradients before each validation."""
 
     def val_dataloader(self):
@@ -265,81 +266,70 @@ class ValidatingModel(ManualModel):
         pass
 
 
-class LateClearingModel(ManualModel):
-    """Applies each batch without an optimizer, and clears the gradients after all callbacks."""
+class LateClearingModel(ClampingModel):
+    """Applies batches without an optimizer, and clears the gradients after all callbacks."""
 
     def training_step(self, batch, batch_index):
         self.manual_backward(-self.counts[batch - FIRST_TOKENS["web"]].sum())
-        self.counts.data.sub_(self.counts.grad)
+        if batch_index in (2, 4):
+            self.counts.data.sub_(self.counts.grad)
 
-    def on_train_batch_end(self, *_):
+    def on_train_batch_end(self, outputs, batch, batch_index):
+        if batch_index in (2, 4):
+            self.zero_grad()
+
+
+class Bfloat16Model(ManualModel):
+    """Accumulates in float32, and discards the gradients that an epoch has left."""
+
+    def __init__(self, update):
+        super().__init__(update)
+        self.bfloat16()
+        self.counts.grad_dtype = torch.float32
+
+    def on_train_epoch_start(self):
         self.zero_grad()
 
 
-def find_inexact_resumes(version, output_directory, model_class, hook, **options):
-    """Return the indexes of the calls of `hook` whose checkpoint leads to other weights."""
-    paths = []
+@pytest.mark.parametrize(
+    ("model_class", "batch_index", "options"),
+    [
+        (CallbackDiscardingModel, 4, {}),
+        (ValidatingModel, 1, {"val_check_interval": 2}),
+        (LateClearingModel, 2, {}),
+        (Bfloat16Model, 4, {}),
+    ],
+)
+def test_resume_applies_no_gradients_that_the_program_clears(
+    version, tmp_path, model_class, batch_index, options
+):
+    class CheckpointSaver(lightning.Callback):
+        def on_train_batch_end(self, trainer, module, outputs, batch, index):
+            if (trainer.current_epoch, index) == (0, batch_index):
+                trainer.save_checkpoint(tmp_path / "batch.ckpt")
 
-    def save_checkpoint(trainer, *_):
-        paths.append(output_directory / f"{len(paths)}.ckpt")
-        trainer.save_checkpoint(paths[-1])
-
-    def count_gradients(path=None, **hooks):
+    def count_gradients(callbacks, path=None):
         model = model_class("wrapped_optimizer")
-        callbacks = [lightning.pytorch.callbacks.LambdaCallback(**hooks)]
         trainer = create_trainer(
-            output_directory,
-            max_epochs=2,
-            callbacks=callbacks,
-            enable_checkpointing=False,
-            **options,
+            tmp_path, max_epochs=2, callbacks=callbacks, enable_checkpointing=False, **options
         )
         trainer.fit(model, create_loader(version, 6), ckpt_path=path)
         return model.counts.tolist()
 
-    expected_counts = count_gradients(**{hook: save_checkpoint})
-    assert paths
-    return [index for index, path in enumerate(paths) if count_gradients(path) != expected_counts]
+    expected_counts = count_gradients([CheckpointSaver()])
+    assert count_gradients([], tmp_path / "batch.ckpt") == expected_counts
 
 
-@pytest.mark.parametrize("model_class", [ManualModel, ClampingModel, DiscardingModel])
-@pytest.mark.parametrize("hook", [*STEP_HOOKS, "on_train_batch_start", "on_after_backward"])
-def test_resume_restores_unapplied_gradients(version, tmp_path, model_class, hook):
-    assert find_inexact_resumes(version, tmp_path, model_class, hook) == []
-
-
-@pytest.mark.parametrize(
-    "model_class", [EpochEndDiscardingModel, ValidatingModel, LateClearingModel]
-)
-@pytest.mark.parametrize("hook", STEP_HOOKS)
-def test_resume_does_not_restore_cleared_gradients(version, tmp_path, model_class, hook):
-    assert find_inexact_resumes(version, tmp_path, model_class, hook) == []
-
-
-def test_resume_restores_gradients_that_the_hook_of_the_module_has_kept(version, tmp_path):
-    indexes = find_inexact_resumes(version, tmp_path, LoggingModel, "on_train_batch_end")
-    assert set(indexes) <= {0, 4}  # The first and the last batch of epoch 0.
-
-
-def test_model_checkpoint_stores_gradients_after_the_hooks_of_the_module(version, tmp_path):
-    def count_gradients(output_directory, path=None):
-        checkpoint = lightning.pytorch.callbacks.ModelCheckpoint(output_directory, save_top_k=-1)
-        model = LoggingModel("wrapped_optimizer")
-        trainer = create_trainer(tmp_path, max_epochs=2, callbacks=[checkpoint])
-        trainer.fit(model, create_loader(version, 6), ckpt_path=path)
-        return model.counts.tolist()
-
-    expected_counts = count_gradients(tmp_path / "first")
-    (path,) = (tmp_path / "first").glob("epoch=0-*")
-    assert count_gradients(tmp_path / "resumed", path) == expected_counts
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a later hook may clear the gradients"
-)
-@pytest.mark.parametrize("hook", ["on_train_batch_end", "on_train_epoch_end"])
-def test_resume_restores_gradients_from_before_a_hook_of_the_module(version, tmp_path, hook):
-    assert find_inexact_resumes(version, tmp_path, LoggingModel, hook) == []
+def test_resume_without_the_gradient_scaler_applies_no_scaled_gradients(version, tmp_path):
+    scaler, path = torch.amp.GradScaler("cpu"), tmp_path / "scaled.ckpt"
+    plugin = lightning.pytorch.plugins.MixedPrecision("16-mixed", "cpu", scaler)
+    trainer = create_trainer(tmp_path, max_epochs=1, plugins=plugin)
+    trainer.fit(ManualModel("wrapped_optimizer"), create_loader(version, 6))
+    trainer.save_checkpoint(path)
+    model = ManualModel("wrapped_optimizer")
+    trainer = create_trainer(tmp_path, max_epochs=2, precision="bf16-mixed")
+    trainer.fit(model, create_loader(version, 6), ckpt_path=path)
+    assert model.counts.max() == 2
 
 
 @pytest.mark.parametrize("batch_sizes", [[15, 6], [10, 8]])

@@ -72,6 +72,29 @@ def test_stateful_loader_resumes_from_the_last_batch_unless_it_dispatches(versio
         assert tokens == expected[rank::2]
 
 
+def test_stateful_dispatcher_reads_epochs_but_loads_no_state(version, start_ranks):
+    loader = DataLoader(TokenWindowDataset(version, 1))
+    loader.set_epoch(1)
+    expected = list(map(int, loader))
+    for rank, result in enumerate(run_job(start_ranks, version.dataset, "dispatcher_state")):
+        assert result["epochs"] == [expected[rank::2]] * 2
+        assert ["use_stateful_dataloader=False" in item for item in result["resumes"]] == [True] * 4
+        assert result["skips"][:3] == [expected[rank::2][count:] for count in (0, 3, 7)]
+        assert result["is_ambiguous"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a sharded loader's state")
+def test_sharded_loader_resumes_or_refuses_the_state_of_a_dispatcher(version, start_ranks):
+    expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))
+    tokens = run_job(start_ranks, version.dataset, "dispatcher_state")[0]["sharded"]
+    assert tokens == expected[6::2] or "dispatch_batches" in tokens
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Accelerate raises TypeError")
+def test_dispatching_loader_skips_a_whole_epoch(version, start_ranks):
+    assert run_job(start_ranks, version.dataset, "dispatcher_state")[0]["skips"][-1] == []
+
+
 @pytest.fixture
 def enter_rank(monkeypatch):
     """A context manager that runs one rank of two on a store that outlives it, as in torchrun."""

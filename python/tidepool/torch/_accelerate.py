@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from multiprocessing.connection import Connection
 from multiprocessing.context import get_spawning_popen
-from typing import Any
+from typing import Any, NoReturn
 
 from torch.utils.data import Dataset, get_worker_info
 
@@ -106,7 +106,7 @@ class BatchReader(Dataset[Any]):
     def set_epoch(self, epoch: int) -> None:
         """Accelerate calls this before each pass, with a counter that restarts at 0."""
         if (loader := _find_prepared_loader(self)) is not None:
-            _require_resumable_loader(loader)
+            _forbid_dispatcher_states(loader)
             self.is_iterated_directly = False
             self.process_count = getattr(loader.batch_sampler, "num_processes", None)
         self.epoch_requests.record_call(epoch, is_applied=self.is_iterated_directly)
@@ -260,16 +260,24 @@ def _find_prepared_loader(reader: BatchReader) -> Any:
     return loader if getattr(loader, "dataset", None) is reader else None
 
 
-def _require_resumable_loader(loader: Any) -> None:
-    """Refuse a stateful dispatcher, whose state is inexact on rank 0 and stale on other ranks."""
+def _forbid_dispatcher_states(loader: Any) -> None:
+    """Refuse to load or save a dispatcher's state: it is inexact on rank 0, and stale on others."""
     is_dispatcher = isinstance(loader, sys.modules["accelerate.data_loader"].DataLoaderDispatcher)
     if is_dispatcher and loader.use_stateful_dataloader and loader.state.num_processes > 1:
-        raise InvalidArgumentError(
-            "with dispatch_batches=True and several processes, the state of "
-            "use_stateful_dataloader=True would repeat or omit samples: set "
-            "dispatch_batches=False, or set use_stateful_dataloader=False and resume with "
-            "set_epoch and skip_first_batches"
-        )
+        # Accelerate copies the dataset's state for every batch, so only this call shows a save.
+        loader.state_dict = _refuse_dispatcher_state
+        if loader.next_iter_state is not None:
+            _refuse_dispatcher_state()
+
+
+def _refuse_dispatcher_state() -> NoReturn:
+    raise InvalidArgumentError(
+        "with dispatch_batches=True and several processes, the state of "
+        "use_stateful_dataloader=True would repeat or omit samples: set "
+        "use_stateful_dataloader=False, and resume with set_epoch and skip_first_batches, or with "
+        "set_epoch of the next epoch after an epoch's last batch. Only a run that loads no state "
+        "from dispatch_batches=True can use dispatch_batches=False instead"
+    )
 
 
 def _count_unskipped_requests(loader: Any) -> int:
