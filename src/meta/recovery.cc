@@ -47,15 +47,23 @@ class CatalogBuilder {
         [&](size_t index) { return CopyRecord((*paths)[index], old_datasets); });
   }
 
-  // Follows CopyRecords(). It replaces each record of `indexed_paths` that the source lacks, so
-  // that the record which it has superseded does not take effect again.
+  // Follows CopyRecords(). A deletion or release of `indexed_paths` whose record the source lacks
+  // does not apply, because the pin or commit that preceded it may be lost too. This writes the
+  // records that prevent the superseded state from deleting a version or hiding a later pin.
   Task<Status> ReplaceLostRecords(const std::vector<RecordPath>& indexed_paths) {
-    for (const RecordPath& path : indexed_paths) {
-      const std::optional<DatasetRecord> record = MakeReplacement(path);
+    std::map<std::string, std::pair<RecordPath, DatasetRecord>> replacements;  // By source key.
+    for (const RecordPath& lost_path : indexed_paths) {
+      const std::optional<DatasetRecord> record = MakeReplacement(lost_path);
       if (!record) continue;
-      records_[{path.dataset, path.kind, path.id}] = {path.stage, *record};
-      const Status status = co_await WriteDatasetRecord(source_, path.Format(new_epoch_), *record);
-      if (!status) co_return status;
+      const RecordPath path = std::visit(
+          [&](const auto& value) { return GetRecordPath(lost_path.dataset, value); }, *record);
+      replacements[path.Format(new_epoch_)] = {path, *record};
+    }
+    for (const auto& [key, replacement] : replacements) {
+      const auto& [path, record] = replacement;
+      records_[{path.dataset, path.kind, path.id}] = {path.stage, record};
+      if (Status status = co_await WriteDatasetRecord(source_, key, record); !status)
+        co_return status;
     }
     co_return {};
   }
@@ -116,12 +124,34 @@ class CatalogBuilder {
       return RetentionRecord{.sequence = ParseDecimal(path.id).value_or(0)};
     const auto entry = records_.find({path.dataset, path.kind, path.id});
     if (entry == records_.end()) return std::nullopt;
-    DatasetRecord record = entry->second.record;
-    if (auto* pin = std::get_if<NamedPinRecord>(&record))
-      pin->state = static_cast<NamedPinState>(path.stage);
-    if (auto* version = std::get_if<VersionRecord>(&record))
-      version->state = static_cast<VersionState>(path.stage);
-    return record;
+    if (const auto* pin = std::get_if<NamedPinRecord>(&entry->second.record)) {
+      const auto has_same_name = [&](const NamedPinRecord& other) {
+        return other.id != pin->id && other.name == pin->name && !other.IsTombstone();
+      };
+      if (std::ranges::none_of(GetCopies<NamedPinRecord>(path.dataset), has_same_name))
+        return std::nullopt;
+      NamedPinRecord renamed = *pin;
+      renamed.name = "recovered-" + pin->id;
+      return renamed;
+    }
+    VersionRecord version = std::get<VersionRecord>(entry->second.record);
+    version.state = static_cast<VersionState>(path.stage);
+    if (version.state >= VersionState::kCollecting) return version;  // Its blobs may be deleted.
+    // The version is visible again, so a retention would delete an additional one.
+    const std::vector<RetentionRecord> settings = GetCopies<RetentionRecord>(path.dataset);
+    if (settings.empty()) return std::nullopt;
+    return RetentionRecord{.sequence = settings.back().sequence};
+  }
+
+  // Returns them in the order of their ids.
+  template <typename Record>
+  [[nodiscard]] std::vector<Record> GetCopies(const std::string& dataset) const {
+    std::vector<Record> copies;
+    for (auto entry = records_.lower_bound({dataset, std::string(Record::kKind), ""});
+         entry != records_.end() && entry->first[0] == dataset && entry->first[1] == Record::kKind;
+         ++entry)
+      copies.push_back(std::get<Record>(entry->second.record));
+    return copies;
   }
 
   void AddRecord(const std::string& dataset, VersionRecord version) {

@@ -183,13 +183,11 @@ def test_accept_loss_applies_no_superseded_record(cluster, source, has_catalog):
     cluster.run("retention", "model", "--keep", "all")
     for content in (b"4", b"5"):
         cluster.publish("model", {"weights": content})
-    cluster.run("pin", "create", "model@5", "held")  # It prevents a record of the collection.
-    cluster.run("delete", "model@5")
     wait_for_index(source)
     if not has_catalog:
         erase_catalog(cluster)
         cluster.start()
-    for pattern in ("pins/*.3", "retention/*", "versions/*5.3"):
+    for pattern in ("pins/*.3", "retention/*"):
         max(source.glob(f"control/*/datasets/model/{pattern}")).unlink()
 
     cluster.run("recover", "--accept-loss")
@@ -198,7 +196,67 @@ def test_accept_loss_applies_no_superseded_record(cluster, source, has_catalog):
     for _ in range(2):
         pins = cluster.run_json("pin", "list", "model")
         assert [pin["version"] for pin in pins if pin["name"] == "run"] == [3]
-        assert cluster.list_versions("model") == [2, 3, 4, 6]
+        assert cluster.list_versions("model") == [2, 3, 4, 5, 6]
+        cluster.run("recover")
+
+
+@pytest.mark.parametrize("is_pin_indexed", [True, False])
+@pytest.mark.parametrize("change", ["deletion", "release"])
+def test_accept_loss_frees_no_version_of_a_lost_pin(cluster, source, change, is_pin_indexed):
+    """A backup in key order copies the records before these changes, and the index after them."""
+    wait_for_index(source)
+    if change == "release":
+        cluster.run("pin", "create", "model@2", "staging")
+    old_paths = set(source.glob("control/**/*"))
+    cluster.run("pin", "create", "model@2", "production")
+    pin_entries = set(source.glob("control/index/*/model+pins+*")) - old_paths
+    cluster.run("delete", "model@2")
+    if change == "release":
+        old_paths |= set(source.glob("control/*/datasets/model/versions/*"))
+        cluster.run("pin", "release", "model", "staging")
+    erase_catalog(cluster)
+    lost_records = set(source.glob("control/*/datasets/model/*/*")) - old_paths
+    for path in lost_records if is_pin_indexed else lost_records | pin_entries:
+        path.unlink()
+    cluster.start()
+
+    cluster.run("recover", "--accept-loss")
+
+    cluster.run("gc")
+    arguments = ["model@2/weights"] if change == "deletion" else ["model/weights", "--pin=staging"]
+    assert cluster.run("cat", *arguments).stdout == b"2"
+
+
+def test_accept_loss_applies_no_deletion_of_a_lost_commit(start_cluster, source):
+    cluster = start_cluster("--source", source, host_count=0)
+    cluster.publish("model", {"weights": b"1"})
+    cluster.run("retention", "model", "--keep", "1")
+    cluster.run("pin", "create", "model@1", "held")  # It prevents a record of the collection.
+    cluster.publish("model", {"weights": b"2"})
+    wait_for_index(source)
+    erase_catalog(cluster)
+    for pattern in ("pins/*", "versions/*2.1", "versions/*1.3"):
+        max(source.glob(f"control/*/datasets/model/{pattern}")).unlink()
+    cluster.start()
+
+    cluster.run("recover", "--accept-loss")
+
+    cluster.run("gc")
+    assert cluster.run("cat", "model@1/weights").stdout == b"1"
+
+
+def test_version_of_a_lost_deletion_does_not_displace_a_retained_one(cluster, source):
+    cluster.run("pin", "create", "model@3", "held")  # It prevents a record of the collection.
+    cluster.run("delete", "model@3")
+    cluster.run("retention", "model", "--keep", "1")
+    wait_for_index(source)
+    max(source.glob("control/*/datasets/model/versions/*3.3")).unlink()
+
+    cluster.run("recover", "--accept-loss")
+
+    cluster.publish("model", {"weights": b"4"})  # It completes the pending retention setting.
+    for _ in range(2):
+        assert cluster.list_versions("model") == [2, 3, 4]
         cluster.run("recover")
 
 
