@@ -41,14 +41,10 @@ constexpr std::array kRefusalAlerts = {SSL_AD_HANDSHAKE_FAILURE,
                                        SSL_AD_INSUFFICIENT_SECURITY,
                                        SSL_AD_UNRECOGNIZED_NAME,
                                        SSL_AD_CERTIFICATE_REQUIRED};
-// The reasons of a handshake with a peer that has no certificate, or no TLS version or cipher in
-// common with this side.
-constexpr std::array kHandshakeRefusalReasons = {SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE,
-                                                 SSL_R_WRONG_VERSION_NUMBER,
-                                                 SSL_R_HTTP_REQUEST,
-                                                 SSL_R_UNSUPPORTED_PROTOCOL,
-                                                 SSL_R_TLSV1_ALERT_PROTOCOL_VERSION,
-                                                 SSL_R_NO_SHARED_CIPHER};
+// Neither a damaged record nor the peer's internal error is a refusal of the handshake.
+constexpr std::array kTransientHandshakeReasons = {SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC,
+                                                   SSL_R_SSLV3_ALERT_BAD_RECORD_MAC,
+                                                   SSL_R_TLSV1_ALERT_INTERNAL_ERROR};
 
 // Removes the plaintext of one record from `parts`. Small parts are copied into `scratch`.
 ByteView TakeRecordBytes(std::span<ByteView>& parts, size_t max_size, MutableByteView scratch) {
@@ -319,11 +315,10 @@ std::unexpected<Error> TlsSession::MakeTlsError(int ssl_error) {
   }
   const int reason_code = ERR_GET_REASON(ERR_peek_error());
   const auto verify_result = SSL_get_verify_result(ssl_.get());
-  // Damage in transit can cause any other error, so a new connection may succeed.
+  // Any other error after the handshake is damage in transit, so a new connection may succeed.
   const bool is_refusal =
       std::ranges::contains(kRefusalAlerts, reason_code - SSL_AD_REASON_OFFSET) ||
-      (!is_established_ && (verify_result != X509_V_OK ||
-                            std::ranges::contains(kHandshakeRefusalReasons, reason_code)));
+      (!is_established_ && !std::ranges::contains(kTransientHandshakeReasons, reason_code));
   std::string reason = TakeTlsErrorReason();
   if (reason_code == SSL_R_WRONG_VERSION_NUMBER && !is_established_)
     reason = "the peer does not use TLS";

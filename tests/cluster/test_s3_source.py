@@ -397,3 +397,29 @@ def test_calls_wait_for_a_store_that_has_restarted_on_an_empty_disk(
             wait_until(lambda: len(refused_paths) >= 3 or call.done())
             is_empty.clear()
             assert call.result()
+
+
+# A TLS 1.2 ServerHello without the renegotiation_info extension of RFC 5746.
+LEGACY_SERVER_HELLO = bytes.fromhex("160303002a020000260303" + "11" * 32 + "00c02f00")
+
+
+class LegacyTlsHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        with contextlib.suppress(OSError):
+            self.request.recv(65536)
+            self.request.sendall(LEGACY_SERVER_HELLO)
+            self.request.recv(65536)
+
+
+def test_read_fails_if_the_tls_parameters_of_the_store_are_refused(start_cluster, minio):
+    source = f"s3://{minio.create_bucket()}/pool"
+    cluster = start_cluster("--source", source, host_count=0, environment=minio.environment)
+    cluster.publish("tokens", {"shard": b"1"})
+    cluster.stop("--only", "regional")
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), LegacyTlsHandler)
+    with serve_in_background(server) as address:
+        with cluster.client_config.open("a") as config:
+            config.write(f"\n[source]\nurl = '{source}'\ns3.endpoint = 'https://{address}'\n")
+        prefix = ["timeout", "20"]
+        result = cluster.run("cat", "tokens/shard", command_prefix=prefix, exit_code=4)
+    assert "legacy renegotiation" in result.stderr
