@@ -1,6 +1,7 @@
 #include "control/meta_channel.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -20,9 +21,12 @@ constexpr Duration kMaxProbeInterval = 8s;
 constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
 
-bool IsCommit(Method method) {
-  return method == kCommitDraft.GetId() || method == kCommitDraftWithOptions.GetId();
-}
+// Every other method may change the service's state.
+constexpr std::array kReadOnlyMethods = {kControlPing.GetId(),        kGetMembers.GetId(),
+                                         kListPins.GetId(),           kListDatasets.GetId(),
+                                         kListVersions.GetId(),       kGetClusterStatus.GetId(),
+                                         kDescribeCluster.GetId(),    kProbeSource.GetId(),
+                                         kPrepareHostRelease.GetId(), kIdentifyCluster.GetId()};
 
 Error MakeRetryable(Error error) {
   if (!error.IsRetryable()) error.code = ErrorCode::kUnavailable;
@@ -32,32 +36,40 @@ Error MakeRetryable(Error error) {
 // The attempts of one call that gave no final answer of the service.
 class FailedAttempts {
  public:
+  explicit FailedAttempts(Method method)
+      : is_read_only_(std::ranges::contains(kReadOnlyMethods, method)) {}
+
   void Add(size_t server_index, const Error& error, bool may_have_reached_server) {
-    server_indexes_.insert(server_index);
-    if (may_have_reached_server) may_have_taken_effect_ = true;
+    if (may_have_reached_server) {
+      unreached_indexes_.erase(server_index);
+      if (!is_read_only_) may_have_taken_effect_ = true;
+    } else {
+      unreached_indexes_.insert(server_index);
+    }
     if (!error.IsRetryable()) refusal_ = error;
   }
 
   [[nodiscard]] bool may_have_taken_effect() const { return may_have_taken_effect_; }
 
-  // Returns a refusal once the attempts have tried `server_count` servers, and have reached none.
+  // Returns a refusal once the latest attempts at `server_count` servers have reached none, unless
+  // an earlier attempt may have taken effect.
   [[nodiscard]] std::optional<Error> FindFinalRefusal(size_t server_count) const {
-    if (may_have_taken_effect_ || server_indexes_.size() < server_count) return std::nullopt;
+    if (may_have_taken_effect_ || unreached_indexes_.size() < server_count) return std::nullopt;
     return refusal_;
   }
 
-  // The service checks the caller's permission before it looks for an earlier commit.
-  [[nodiscard]] std::unexpected<Error> ConvertServiceError(Method method,
-                                                           const Error& error) const {
-    if (!may_have_taken_effect_ || !IsCommit(method) || error.code != ErrorCode::kPermissionDenied)
+  // The service checks the caller's permission before it looks for an earlier attempt.
+  [[nodiscard]] std::unexpected<Error> ConvertServiceError(const Error& error) const {
+    if (!may_have_taken_effect_ || error.code != ErrorCode::kPermissionDenied)
       return std::unexpected(error);
     return MakeError(ErrorCode::kUnavailable,
-                     "the commit may have taken effect, and its retry was refused: {}",
+                     "the request may have taken effect, and its retry was refused: {}",
                      error.message);
   }
 
  private:
-  std::set<size_t> server_indexes_;
+  bool is_read_only_;
+  std::set<size_t> unreached_indexes_;
   std::optional<Error> refusal_;
   bool may_have_taken_effect_ = false;
 };
@@ -113,7 +125,7 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   // recovers the catalog answers no probe.
   size_t monitored_attempt_count =
       method == kRecoverCatalog.GetId() ? 0 : 2 * (addresses_.size() - 1);
-  FailedAttempts failures;
+  FailedAttempts failures(method);
   for (Duration ping_timeout = kInitialPingTimeout;;
        ping_timeout = std::min(ping_timeout * 2, kMaxPingTimeout)) {
     const auto get_timeout = [&] {
@@ -135,7 +147,7 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     }
     if (reply) co_return reply;
     if (!reply.error().IsRetryable() && *may_have_reached_server)
-      co_return failures.ConvertServiceError(method, reply.error());
+      co_return failures.ConvertServiceError(reply.error());
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
     failures.Add(index, reply.error(), *may_have_reached_server);
     if (const auto refusal = failures.FindFinalRefusal(addresses_.size()))

@@ -4,14 +4,17 @@ import contextlib
 import re
 import socket
 import socketserver
+import ssl
+import struct
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tidepool
 from tests.support.cluster import wait_until
-from tests.support.s3_proxy import serve_in_background
+from tests.support.s3_proxy import create_public_bucket, run_s3_proxy, serve_in_background
 from tests.support.trees import MIB, make_bytes
 
 RECORD_LENGTH_INDEX = 3
@@ -159,3 +162,97 @@ def test_refusal_is_final_while_the_other_server_is_down(start_cluster):
         return isinstance(failure.value, tidepool.PermissionDeniedError)
 
     wait_until(is_refused)
+
+
+def test_refused_retry_of_an_effective_deletion_is_no_final_error(start_cluster, minio):
+    is_deleting, is_writing, may_write = (threading.Event() for _ in range(3))
+
+    def delay_record(request):
+        if is_deleting.is_set() and request.command == "PUT" and "/versions/" in request.path:
+            is_writing.set()
+            may_write.wait(timeout=60)
+
+    with run_s3_proxy(minio, delay_record) as environment, ThreadPoolExecutor() as executor:
+        source = f"s3://{create_public_bucket(minio)}"
+        options = {"host_count": 0, "environment": environment}
+        cluster = start_cluster("--secure", "--source", source, **options)
+        config = cluster.directory / "publisher.toml"
+        config.write_text(cluster.client_config.read_text().replace("/admin.", "/publisher."))
+        for content in (b"1", b"2"):
+            cluster.publish("model", {"weights": content}, "--config", config)
+        first_server, refusing_server = cluster.get_processes("meta")
+        refusing_server.stop()
+        client = tidepool.Client(config)
+        client.list_versions("model")
+        with refusing_server.config_file.open("a") as file:
+            file.write("\n[[grants]]\nprefix = 'model'\nread = ['*']\nadmin = ['other']\n")
+        refusing_server.start()
+
+        is_deleting.set()
+        deletion = executor.submit(client.delete_version, "model@1")
+        assert is_writing.wait(timeout=60)
+        first_server.kill()
+        may_write.set()
+        error = deletion.exception()
+        cluster.run("gc")
+        wait_until(lambda: cluster.list_versions("model") == [2])
+
+    assert error is None or error.is_retryable, error
+
+
+class RefusingProxy(socketserver.ThreadingTCPServer):
+    """Forwards until `is_refusing`. Then it refuses every client certificate. The first refusal
+    arrives as a reset after the client's handshake, as when the reset overtakes the alert."""
+
+    daemon_threads = True
+
+    def __init__(self, upstream_address, credentials):
+        super().__init__((upstream_address.split(":")[0], 0), None)
+        self.upstream_address = upstream_address
+        self.is_refusing = False
+        self.clients = []
+        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.context.load_cert_chain(credentials / "meta.crt", credentials / "meta.key")
+
+    def finish_request(self, client, _):
+        with contextlib.suppress(OSError):
+            if self.is_refusing:
+                self.refuse_client(client)
+                return
+            self.clients.append(client)
+            host, port = self.upstream_address.split(":")
+            with socket.create_connection((host, int(port))) as server:
+                threading.Thread(target=self.copy_bytes, args=(server, client), daemon=True).start()
+                self.copy_bytes(client, server)
+
+    def copy_bytes(self, sender, receiver):
+        with contextlib.suppress(OSError):
+            while data := sender.recv(65536):
+                receiver.sendall(data)
+
+    def refuse_client(self, client):
+        with self.context.wrap_socket(client.dup(), server_side=True) as stream:
+            self.context.verify_mode = ssl.CERT_REQUIRED  # The context trusts no authority.
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            stream.recv(1)
+        client.close()
+
+
+def test_reset_before_a_refusal_does_not_delay_a_listing(start_cluster):
+    cluster = start_cluster("--secure", host_count=0)
+    cluster.publish("tokens", {"shard": b"1"})
+    proxy = RefusingProxy(cluster.processes["meta-0"].address, cluster.credentials)
+    with serve_in_background(proxy) as address:
+        config = cluster.directory / "proxy.toml"
+        settings = f"metadata = ['{address}']\nmetadata_timeout = '5s'"
+        config.write_text(
+            re.sub(r"metadata = \[.*?\]", settings, cluster.client_config.read_text())
+        )
+        client = tidepool.Client(config)
+        client.list_versions("tokens")
+        proxy.is_refusing = True
+        for connection in proxy.clients:
+            connection.shutdown(socket.SHUT_RDWR)
+
+        with pytest.raises(tidepool.PermissionDeniedError):
+            client.list_versions("tokens")
