@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "format/blob_name.h"
 #include "meta/catalog_keys.h"
+#include "meta/record_index.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 
@@ -130,9 +131,15 @@ std::string GetRecoveryMarkerPath(const EpochRecord& epoch) {
 
 Task<Result<bool>> IsEpochPrepared(SourceStore& source, const EpochRecord& epoch) {
   if (epoch.number == 1) co_return true;
-  const Result<SourceObject> marker = co_await source.Stat({.key = GetRecoveryMarkerPath(epoch)});
-  if (GetErrorCode(marker) == ErrorCode::kNotFound) co_return false;
-  co_return marker.transform([](const SourceObject&) { return true; });
+  const Result<bool> has_marker = co_await HasObject(source, GetRecoveryMarkerPath(epoch));
+  if (has_marker != false) co_return has_marker;
+  // The epoch record follows all copies, so a disk that has both has not changed between them.
+  const Result<bool> has_epoch = co_await HasObject(source, GetEpochPath(epoch.number));
+  if (has_epoch != true) co_return has_epoch;
+  const Result<std::vector<RecordPath>> paths = co_await ListRecordPaths(source, epoch, {});
+  if (!paths) co_return std::unexpected(paths.error());
+  if (!paths->empty()) co_return true;
+  co_return co_await IsEpochIndexed(source, epoch);
 }
 
 Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& source,

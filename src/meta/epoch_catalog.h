@@ -28,7 +28,8 @@ Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord prev
 // A recovery writes this object before it reads any record. Its epoch becomes active only on a disk
 // that has the object, because another disk may have records that the recovery has not read.
 std::string GetRecoveryMarkerPath(const EpochRecord& epoch);
-// The first epoch needs no marker.
+// The first epoch needs no marker, nor does one whose epoch record and other objects are on the
+// disk.
 Task<Result<bool>> IsEpochPrepared(SourceStore& source, const EpochRecord& epoch);
 
 // Returns the epoch on which `catalog` and `source` agree, or kConflict if they differ. It

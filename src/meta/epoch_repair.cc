@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <utility>
 
 #include "meta/catalog_keys.h"
 #include "meta/epoch_catalog.h"
@@ -13,15 +14,43 @@
 namespace tidepool {
 namespace {
 
+using RecordStages = std::map<std::array<std::string, 3>, int>;  // By dataset, kind and id.
+
+RecordStages GetStages(const std::vector<RecordPath>& paths) {
+  RecordStages stages;
+  for (const RecordPath& path : paths) stages[{path.dataset, path.kind, path.id}] = path.stage;
+  return stages;
+}
+
 // A backup that overlapped a recovery can have the index of an epoch without its records.
 bool ContainsRecords(const std::vector<RecordPath>& paths,
                      const std::vector<RecordPath>& earlier_paths) {
-  std::map<std::array<std::string, 3>, int> stages;  // By dataset, kind and id.
-  for (const RecordPath& path : paths) stages[{path.dataset, path.kind, path.id}] = path.stage;
+  const RecordStages stages = GetStages(paths);
   return std::ranges::all_of(earlier_paths, [&](const RecordPath& path) {
     const auto entry = stages.find({path.dataset, path.kind, path.id});
     return entry != stages.end() && entry->second >= path.stage;
   });
+}
+
+// Returns whether `epoch` has reserved the number of a version that its predecessor has, and has no
+// version of its own. Then only the predecessor keeps every version.
+Task<Result<bool>> HasOnlyLostVersions(SourceStore& source, const EpochRecord& epoch,
+                                       const std::vector<RecordPath>& paths,
+                                       const std::vector<RecordPath>& earlier_paths) {
+  constexpr int kCollectionStage = std::to_underlying(VersionState::kCollecting);
+  const RecordStages earlier_stages = GetStages(earlier_paths);
+  bool has_lost_version = false;
+  for (const RecordPath& path : paths) {
+    if (path.kind != VersionRecord::kKind) continue;
+    const auto earlier = earlier_stages.find({path.dataset, path.kind, path.id});
+    const bool is_new = earlier == earlier_stages.end();
+    if (is_new && path.stage < kCollectionStage) co_return false;
+    if (is_new || path.stage < kCollectionStage || earlier->second >= kCollectionStage) continue;
+    const auto version = co_await ReadSourceRecord<VersionRecord>(source, path.Format(epoch));
+    if (!version) co_return std::unexpected(version.error());
+    has_lost_version |= version->attempt.empty();
+  }
+  co_return has_lost_version;
 }
 
 // Only the attempt ids show whether an earlier release has created the cluster without a suffix.
@@ -66,6 +95,9 @@ Task<Status> RestoreLostEpochRecord(Catalog& catalog, SourceStore& source) {
     const auto earlier_paths = co_await ListRecoveredPaths(source, **previous);
     if (!earlier_paths || !ContainsRecords(*paths, *earlier_paths))
       co_return DiscardValue(earlier_paths);
+    const Result<bool> lacks_versions =
+        co_await HasOnlyLostVersions(source, epoch, *paths, *earlier_paths);
+    if (lacks_versions != false) co_return DiscardValue(lacks_versions);
   }
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
   if (!stored) co_return DiscardValue(stored);

@@ -47,12 +47,6 @@ Task<Status> PutEmptyObject(SourceStore& source, std::string key) {
                     {.urgency = {.priority = Priority::kDemand}, .needs_identity = true});
 }
 
-Task<Result<bool>> HasObject(SourceStore& source, std::string key) {
-  const Result<SourceObject> object = co_await source.Stat({.key = key});
-  if (GetErrorCode(object) == ErrorCode::kNotFound) co_return false;
-  co_return object.transform([](const SourceObject&) { return true; });
-}
-
 Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
                                 const RecordPath& path, const DatasetCache& cache) {
   const Result<VerifiedRecord> verified =

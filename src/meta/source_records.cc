@@ -98,6 +98,12 @@ Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const
   co_return paths;
 }
 
+Task<Result<bool>> HasObject(SourceStore& source, std::string key) {
+  const Result<SourceObject> object = co_await source.Stat({.key = key});
+  if (GetErrorCode(object) == ErrorCode::kNotFound) co_return false;
+  co_return object.transform([](const SourceObject&) { return true; });
+}
+
 Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
                                std::function<Task<Status>(std::vector<SourceObject>)> visit) {
   for (SourceListing listing{.prefix = std::move(prefix)}; !listing.is_finished;) {

@@ -85,6 +85,8 @@ Task<Status> WriteSourceRecord(SourceStore& source, std::string path, const Reco
                     {Buffer::FromString(AppendRecordChecksum(EncodeRecord(record)))}, options);
 }
 
+Task<Result<bool>> HasObject(SourceStore& source, std::string key);
+
 // Writes `record` unless `path` exists. Returns the record that is durably stored there.
 template <typename Record>
 Task<Result<Record>> CreateSourceRecord(SourceStore& source, std::string path, Record record,

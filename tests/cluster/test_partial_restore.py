@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.etcd import run_etcdctl
 
 
 @pytest.fixture
@@ -157,6 +158,44 @@ def test_accept_loss_restores_a_lost_epoch_record(cluster, source, epoch_number,
     assert cluster.list_versions("model") == [2, 3, 4]
     assert cluster.run("cat", "model/weights").stdout == b"4"
     assert json.loads(epoch_path.read_text()) == expected_record
+
+
+@pytest.mark.parametrize("has_new_version", [False, True])
+def test_reserved_number_is_no_copy_of_a_version_record(cluster, source, tmp_path, has_new_version):
+    (record_path,) = source.glob("control/*/datasets/model/versions/*3.1")
+    record_path.rename(tmp_path / "late")
+    cluster.run("recover", "--accept-loss")
+    wait_until(lambda: list(source.glob("control/*/datasets/model/versions/*3.4")))
+    if has_new_version:
+        cluster.publish("model", {"weights": b"4"})
+    wait_for_index(source, epoch_number=2)
+    (tmp_path / "late").rename(record_path)
+    (source / "control/epochs/000000000002").unlink()
+
+    cluster.run("recover", "--accept-loss")
+
+    assert cluster.list_versions("model") == ([2, 4] if has_new_version else [2, 3])
+
+
+@pytest.mark.parametrize("has_index", [True, False])
+def test_epoch_with_its_records_needs_no_recovery_marker(cluster, source, has_index):
+    """etcd returns to the activation of an epoch whose recovery marker the source lacks."""
+    cluster.run("recover")
+    wait_for_index(source, epoch_number=2)
+    cluster.stop("--only", "meta")
+    members = cluster.get_processes("etcd")
+    record = json.loads(run_etcdctl(members, "get", "tidepool/cluster", "--print-value-only"))
+    record["state"] = "activating"
+    run_etcdctl(members, "put", "tidepool/cluster", json.dumps(record, separators=(",", ":")))
+    (marker_path,) = source.glob("control/*/recovery")
+    marker_path.unlink()
+    if not has_index:
+        remove_index(source)
+    cluster.start("--timeout", "0")
+
+    cluster.run("recover")
+
+    assert_model_is_intact(cluster)
 
 
 @pytest.mark.parametrize("has_catalog", [True, False])
