@@ -10,4 +10,6 @@
 - **Cost:** A client whose S3 endpoint lacks the bucket gets its error after 30 s, as `unavailable`, as it does for a wrong prefix. Any
   other rejected request is sent twice.
 - **Limit:** A store that keeps its users on that disk refuses their keys too. That equals a revocation, and gives `permission_denied`.
-- **Test:** `test_calls_wait_for_a_store_that_has_restarted_on_an_empty_disk`.
+- **Regression:** At first that error had only the identity check's message, without `NoSuchBucket`. It now has the store's rejection too.
+- **Tests:** `test_calls_wait_for_a_store_that_has_restarted_on_an_empty_disk`, `test_read_error_names_a_missing_bucket` and
+  `test_write_error_names_a_missing_bucket`.

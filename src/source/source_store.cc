@@ -25,6 +25,11 @@ bool MayBeWrongDisk(const Status& status) {
          GetErrorCode(status) == ErrorCode::kInvalidArgument;
 }
 
+// The store's `rejection` names the cause, such as NoSuchBucket, which the identity check lacks.
+std::unexpected<Error> MakeRejectionError(const Error& rejection, const Error& check_error) {
+  return MakeError(ErrorCode::kUnavailable, "{}, and {}", rejection.message, check_error.message);
+}
+
 // A key in the backend that holds it.
 struct Target {
   SourceEndpoint* endpoint;
@@ -73,6 +78,8 @@ class RetryingSourceStore final : public SourceStore {
       // The store rejects every request, as it does for a wrong region.
       if (check.error().code == ErrorCode::kInvalidArgument) co_return status;
       if (remaining_count-- <= 0) {
+        if (status.error().code == ErrorCode::kInvalidArgument)
+          co_return MakeRejectionError(status.error(), check.error());
         co_return MakeError(ErrorCode::kUnavailable, "blob {:?} is missing, and {}", blob.key,
                             check.error().message);
       }
@@ -209,7 +216,9 @@ class RetryingSourceStore final : public SourceStore {
     const Status written = co_await target.backend().Put(target.key, parts, options);
     if (GetErrorCode(written) != ErrorCode::kInvalidArgument || identity_.stamp.empty())
       co_return written;
-    const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
+    const Status checked = co_await CheckDiskOfKey(key);
+    if (GetErrorCode(checked) == ErrorCode::kConflict)
+      co_return MakeRejectionError(written.error(), checked.error());
     if (!checked) co_return checked.error().IsRetryable() ? checked : written;
     // The right disk may have returned since the write.
     co_return co_await target.backend().Put(target.key, parts, options);

@@ -423,3 +423,34 @@ def test_read_fails_if_the_tls_parameters_of_the_store_are_refused(start_cluster
         prefix = ["timeout", "20"]
         result = cluster.run("cat", "tokens/shard", command_prefix=prefix, exit_code=4)
     assert "legacy renegotiation" in result.stderr
+
+
+def test_read_error_names_a_missing_bucket(start_cluster, minio):
+    source = f"s3://{minio.create_bucket()}/pool"
+    cluster = start_cluster("--source", source, host_count=0, environment=minio.environment)
+    cluster.publish("tokens", {"shard": b"1"})
+    cluster.stop("--only", "regional")
+    with cluster.client_config.open("a") as config:
+        config.write("\n[source]\nurl = 's3://mistyped-bucket/pool'\n")
+    result = cluster.run("cat", "tokens/shard", exit_code=75)
+    assert re.search("mistyped-bucket.*NoSuchBucket", result.stderr.splitlines()[-1])
+
+
+def test_write_error_names_a_missing_bucket(start_cluster, minio, tmp_path):
+    is_missing = threading.Event()
+
+    def hide_bucket(request):
+        if request.command == "PUT" and "/pool/datasets/model/" in request.path:
+            is_missing.set()
+        if not is_missing.is_set():
+            return None
+        request.path += ".absent"
+        return None if request.command == "HEAD" else (404, "NoSuchBucket")
+
+    with run_s3_proxy(minio, hide_bucket) as environment:
+        bucket = create_public_bucket(minio)
+        settings = ["--source", f"s3://{bucket}/pool", "--set=all.source.retry_timeout=1s"]
+        cluster = start_cluster(*settings, host_count=0, environment=environment)
+        input_directory = write_tree(tmp_path, {"weights": b"1"})
+        result = cluster.run("publish", "model", input_directory, exit_code=75)
+    assert re.search(f"{bucket}.*NoSuchBucket", result.stderr.splitlines()[-1])
