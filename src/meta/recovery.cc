@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <format>
 #include <map>
 #include <ranges>
 #include <set>
@@ -52,12 +53,25 @@ class CatalogBuilder {
   // records that prevent the superseded state from deleting a version or hiding a later pin.
   Task<Status> ReplaceLostRecords(const std::vector<RecordPath>& indexed_paths) {
     std::map<std::string, std::pair<RecordPath, DatasetRecord>> replacements;  // By source key.
-    for (const RecordPath& lost_path : indexed_paths) {
-      const std::optional<DatasetRecord> record = MakeReplacement(lost_path);
-      if (!record) continue;
-      const RecordPath path = std::visit(
-          [&](const auto& value) { return GetRecordPath(lost_path.dataset, value); }, *record);
-      replacements[path.Format(new_epoch_)] = {path, *record};
+    const auto add_replacement = [&](const std::string& dataset, const DatasetRecord& record) {
+      const RecordPath path =
+          std::visit([&](const auto& value) { return GetRecordPath(dataset, value); }, record);
+      replacements[path.Format(new_epoch_)] = {path, record};
+    };
+    for (const RecordPath& path : indexed_paths) {
+      if (const std::optional<DatasetRecord> record = MakeReplacement(path))
+        add_replacement(path.dataset, *record);
+      if (!IsLostPin(path, indexed_paths)) continue;
+      // The index does not name the pin's version, so it may be any deleted one.
+      for (const VersionRecord& version : GetCopies<VersionRecord>(path.dataset)) {
+        if (version.state != VersionState::kDeleted) continue;
+        const std::string id = std::format("{:016}{:016}", new_epoch_.number, version.number);
+        add_replacement(path.dataset, NamedPinRecord{.id = id,
+                                                     .state = NamedPinState::kActive,
+                                                     .name = "recovered-" + id,
+                                                     .version = version.number,
+                                                     .created_at_ms = version.published_at_ms});
+      }
     }
     for (const auto& [key, replacement] : replacements) {
       const auto& [path, record] = replacement;
@@ -117,6 +131,14 @@ class CatalogBuilder {
     co_return co_await WriteDatasetRecord(source_, path.Format(new_epoch_), verified->record);
   }
 
+  // Returns whether `path` is of a pin that has no record, and no release in `indexed_paths`.
+  [[nodiscard]] bool IsLostPin(RecordPath path,
+                               const std::vector<RecordPath>& indexed_paths) const {
+    if (path.kind != NamedPinRecord::kKind || HasCopied(path)) return false;
+    path.stage = std::to_underlying(NamedPinState::kReleased);
+    return !std::ranges::contains(indexed_paths, path);
+  }
+
   [[nodiscard]] std::optional<DatasetRecord> MakeReplacement(const RecordPath& path) const {
     if (HasCopied(path)) return std::nullopt;
     // Only the setting that keeps all versions cannot delete more than the lost one.
@@ -125,14 +147,19 @@ class CatalogBuilder {
     const auto entry = records_.find({path.dataset, path.kind, path.id});
     if (entry == records_.end()) return std::nullopt;
     if (const auto* pin = std::get_if<NamedPinRecord>(&entry->second.record)) {
+      NamedPinRecord replacement = *pin;
+      const VersionRecord collected{.number = pin->version, .state = VersionState::kCollecting};
+      if (HasCopied(GetRecordPath(path.dataset, collected))) {
+        replacement.state = NamedPinState::kReleased;
+        return replacement;
+      }
       const auto has_same_name = [&](const NamedPinRecord& other) {
         return other.id != pin->id && other.name == pin->name && !other.IsTombstone();
       };
       if (std::ranges::none_of(GetCopies<NamedPinRecord>(path.dataset), has_same_name))
         return std::nullopt;
-      NamedPinRecord renamed = *pin;
-      renamed.name = "recovered-" + pin->id;
-      return renamed;
+      replacement.name = "recovered-" + pin->id;
+      return replacement;
     }
     VersionRecord version = std::get<VersionRecord>(entry->second.record);
     version.state = static_cast<VersionState>(path.stage);

@@ -266,6 +266,38 @@ def test_accept_loss_frees_no_version_of_a_lost_pin(cluster, source, change, is_
     assert cluster.run("cat", *arguments).stdout == b"2"
 
 
+def test_accept_loss_keeps_the_deleted_version_of_a_lost_pin(cluster, source):
+    wait_for_index(source)
+    erase_catalog(cluster)
+    (record_path,) = source.glob("control/*/datasets/model/pins/*")
+    record_path.unlink()
+    cluster.start()
+
+    for _ in range(2):
+        cluster.run("recover", "--accept-loss")
+        cluster.run("gc")
+        (pin,) = [pin for pin in cluster.run_json("pin", "list", "model") if pin["name"]]
+        assert cluster.run("cat", "model/weights", "--pin", pin["name"]).stdout == b"1"
+        assert cluster.list_versions("model") == [2, 3]
+
+    cluster.run("pin", "release", "model", pin["name"])
+
+
+def test_accept_loss_restores_no_pin_of_a_collected_version(cluster, source):
+    def collect_version():
+        cluster.run("gc")
+        return list(source.glob("control/*/datasets/model/versions/*1.4"))
+
+    cluster.run("pin", "release", "model", "run")
+    wait_until(collect_version)
+    wait_for_index(source)
+    max(source.glob("control/*/datasets/model/pins/*.3")).unlink()
+
+    cluster.run("recover", "--accept-loss")
+
+    assert cluster.run_json("pin", "list", "model") == []
+
+
 def test_accept_loss_applies_no_deletion_of_a_lost_commit(start_cluster, source):
     cluster = start_cluster("--source", source, host_count=0)
     cluster.publish("model", {"weights": b"1"})
