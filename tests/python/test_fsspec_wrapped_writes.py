@@ -128,3 +128,23 @@ def test_compressor_of_an_open_file_commits_unless_it_fails(
     with fsspec.open(url, f"r{mode}", **options) as file:
         assert file.read() == content
     gc.collect()  # The finalizer of a discarded `ZipFile` must not warn in another test.
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_append_to_an_archive_above_a_file_cache_is_refused(file_system, dataset):
+    url = f"tidepool://{dataset}/a.zip"
+    archive = fsspec.filesystem("zip", fo=url, mode="w")
+    archive.pipe_file("old", b"old")
+    archive.close()
+
+    def append_member():
+        archive = fsspec.filesystem("zip", fo=f"filecache::{url}", mode="a")
+        archive.pipe_file("new", b"new")
+        archive.close()
+
+    with pytest.raises(tidepool.InvalidArgumentError):
+        append_member()
+    gc.collect()
+    with pytest.raises(tidepool.InvalidArgumentError, match="again with mode='w'"):
+        fsspec.filesystem("zip", fo=url, mode="a")
+    assert read_members(file_system, url) == {"old": b"old"}

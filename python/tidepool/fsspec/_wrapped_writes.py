@@ -45,7 +45,7 @@ def require_closable_archive(path: str) -> None:
 
 def _list_write_layers(open_file: Any) -> list[Any]:
     """If `open_file` is an `OpenFile` that writes to Tidepool, return its file systems."""
-    if not isinstance(open_file, OpenFile) or "r" in open_file.mode:
+    if not isinstance(open_file, OpenFile) or set(open_file.mode).isdisjoint("wxa+"):
         return []
     layers = list_layers(open_file.fs)
     return layers if isinstance(layers[-1], ReadOnlyFileSystem) else []

@@ -272,7 +272,10 @@ class TidepoolFileSystem(ReadOnlyFileSystem):
             refuse_indirect_cache(self, path)
             return super()._open(path)
         if mode not in _CHANGE_MODES:
-            raise InvalidArgumentError(f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}")
+            raise InvalidArgumentError(
+                f"mode must be 'r', 'w', 'x' or 'a', got {mode!r}: to update a file or append to "
+                "a zip archive, read it and write all of it again with mode='w'"
+            )
         require_closable_archive(path)
         shared = self._join_pending_commit()
         if not (shared or options.get("autocommit", True)):
