@@ -1030,3 +1030,21 @@ def test_refused_put_during_a_cache_read_keeps_its_source(
     options = {"cache_storage": str(tmp_path / "cache"), "cache_mapper": UploadingMapper()}
     assert read_url(f"simplecache::tidepool://{dataset}/a", simplecache=options) == b"old"
     assert source_path.read_bytes() == b"content"
+
+
+@pytest.mark.parametrize(
+    ("protocol", "options", "path"),
+    [("filecache", {"check_files": True}, "train/labels"), ("dir", {"path": "train"}, "labels")],
+)
+def test_layer_above_an_archive_url_resolves_latest_again(
+    dataset, publish_objects, protocol, options, path
+):
+    target_options = {"fo": f"tidepool://{dataset}/a.zip"}
+    for content in (b"old", b"new"):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+            writer.writestr("train/labels", content)
+        publish_objects({"a.zip": buffer.getvalue()})
+        layer = fsspec.filesystem(
+            protocol, target_protocol="zip", target_options=target_options, **options
+        )
+        assert layer.cat_file(path) == content

@@ -32,7 +32,10 @@ def creates_tidepool_target(layer: Any) -> bool:
     while options and options.get("fs") is None:
         if options.get("target_protocol") == "tidepool":
             return True
-        options = options.get("target_options")
+        is_archive = options.get("target_protocol") in ("zip", "tar")
+        options = options.get("target_options") or {}
+        if is_archive and isinstance(url := options.get("fo"), str) and "tidepool://" in url:
+            return True
     return False
 
 
