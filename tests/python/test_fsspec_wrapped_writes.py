@@ -2,8 +2,10 @@
 
 import contextlib
 import gc
+import gzip
 import io
 import zipfile
+import zlib
 
 import fsspec
 import pandas as pd
@@ -148,3 +150,14 @@ def test_append_to_an_archive_above_a_file_cache_is_refused(file_system, dataset
     with pytest.raises(tidepool.InvalidArgumentError, match="again with mode='w'"):
         fsspec.filesystem("zip", fo=url, mode="a")
     assert read_members(file_system, url) == {"old": b"old"}
+
+
+def test_compressor_of_an_open_file_supports_flush_mode_and_forward_seek(file_system, dataset):
+    url = f"tidepool://{dataset}/a.gz"
+    with fsspec.open(url, "wb", compression="gzip").open() as file:
+        file.write(b"a")
+        file.flush(zlib.Z_FULL_FLUSH)
+        assert file.seek(3) == file.tell() == 3
+        assert isinstance(file.name, str)
+        file.write(b"b")
+    assert gzip.decompress(file_system.cat(url)) == b"a\0\0b"

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import os
 import sys
 import traceback
 from typing import Any
@@ -98,6 +99,33 @@ class _SingleMemberFile(DiscardableFile):
         self._member.close()  # The archive's finalizer requires this.
 
 
+class _WritableGzipFile(WritableFile):
+    """Adds the methods that a caller of `OpenFile.open` expects of a `GzipFile`."""
+
+    @property
+    def name(self) -> str:
+        return str(self._stream.name)
+
+    def flush(self, zlib_mode: int | None = None) -> None:
+        super().flush()
+        if zlib_mode is not None:
+            self._call_compressor(self._stream.flush, zlib_mode)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._call_compressor(self._stream.seek, offset, whence)  # Its result omits buffered bytes.
+        self._position = self._call_compressor(self._stream.tell)
+        return self._position
+
+    def _call_compressor(self, method: Any, *arguments: int) -> Any:
+        self._require_not_discarded()
+        self._failures.has_writes = True
+        try:
+            return method(*arguments)
+        except BaseException:
+            self.abort_write()  # The compressor may have written an unknown byte count.
+            raise
+
+
 def _wrap_zip_methods() -> None:
     close_archive, open_member = ZipFileSystem.close, ZipFileSystem._open
 
@@ -147,6 +175,9 @@ def _wrap_open_file() -> None:
         names = () if "b" in open_file.mode else ("encoding", "errors", "newline")
         options = {name: getattr(open_file, name) for name in ("compression", *names)}
         open_file.fobjects = [open_file.fs.open(open_file.path, open_file.mode, **options)]
+        if open_file.compression == "gzip" and type(open_file.fobjects[0]) is WritableFile:
+            # Not for the file system's `open`: `zipfile` seeks backward in a file that has `seek`.
+            open_file.fobjects[0].__class__ = _WritableGzipFile
         return open_file.fobjects[0]
 
     OpenFile.open = open_compressed_file
