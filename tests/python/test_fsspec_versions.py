@@ -17,6 +17,7 @@ import time
 import weakref
 import zipfile
 from pathlib import Path
+from unittest import mock
 
 import fsspec
 import pyarrow as pa
@@ -1048,3 +1049,19 @@ def test_layer_above_an_archive_url_resolves_latest_again(
             protocol, target_protocol="zip", target_options=target_options, **options
         )
         assert layer.cat_file(path) == content
+
+
+def test_refresh_of_named_copies_does_not_load_metadata_for_each_file(
+    dataset, publish_objects, tmp_path
+):
+    keys = [f"file{index}" for index in range(50)]
+    for content in (b"old", b"new"):
+        publish_objects(dict.fromkeys(keys, content))
+        cache = fsspec.filesystem(
+            "filecache", target_protocol="tidepool", cache_storage=str(tmp_path), same_names=True
+        )
+        with mock.patch.object(
+            CacheMetadata, "_load", autospec=True, side_effect=CacheMetadata._load
+        ) as load_metadata:
+            assert set(cache.cat([f"{dataset}/{key}" for key in keys]).values()) == {content}
+        assert load_metadata.call_count < 10

@@ -110,6 +110,8 @@ class _CopyReader:
         self._cache = cache
         self._is_hashed = type(cache._mapper) is HashCacheMapper
         self.has_new_entries = False
+        self._stored_entries: dict[str, Any] = {}
+        self._metadata_signature: tuple[int, int, int] | None = None
 
     def open_copy(self, path: str) -> Any:
         path = self._cache._strip_protocol(path)
@@ -137,11 +139,21 @@ class _CopyReader:
             Path(local_path), etag or entry["uid"], needs_attribute=needs_attribute
         )
 
+    def _load_stored_entries(self) -> dict[str, Any]:
+        """Parse the metadata file, unless it is unchanged since the previous call."""
+        signature = None
+        with contextlib.suppress(FileNotFoundError):
+            status = Path(self._cache.storage[-1], "cache").stat()
+            signature = (status.st_ino, status.st_mtime_ns, status.st_size)
+        if signature is None or signature != self._metadata_signature:
+            metadata = CacheMetadata(self._cache.storage[-1:])
+            metadata.load()
+            self._stored_entries, self._metadata_signature = metadata.cached_files[-1], signature
+        return self._stored_entries
+
     def _list_name_owners(self, name: str) -> list[tuple[str, str | None]]:
         """Return the key and ETag of each entry for `name`, including those of other layers."""
-        stored_metadata = CacheMetadata(self._cache.storage[-1:])
-        stored_metadata.load()
-        entries = stored_metadata.cached_files[-1] | self._cache._metadata.cached_files[-1]
+        entries = self._load_stored_entries() | self._cache._metadata.cached_files[-1]
         owners = [(key, entry["uid"]) for key, entry in entries.items() if entry["fn"] == name]
         local_path = Path(self._cache.storage[-1], name)
         if key := get_attribute(local_path, _KEY_ATTRIBUTE):  # Its entry may not be saved yet.
