@@ -6,10 +6,12 @@ Usage: rank_agreement_job.py DATASET SCENARIO, which is a key of `scenarios`.
 import copy
 import itertools
 import json
+import os
 import sys
 from unittest import mock
 
 import numpy as np
+import torch
 import torch.distributed as dist
 
 import tidepool
@@ -84,6 +86,10 @@ def prepare_loader(dispatch_batches, use_stateful_dataloader=True, **options):
 
 def read_resumed_pass(loader, state):
     loader.load_state_dict(state)
+    return read_pass(loader)
+
+
+def read_pass(loader):
     try:
         return list(map(int, loader))
     except tidepool.InvalidArgumentError as error:
@@ -114,11 +120,11 @@ def resume_dispatcher_states():
         except TypeError as error:
             return str(error)
 
-    results = {"epochs": [], "resumes": []}
+    results = {"resumes": []}
     for worker_count in (1, 0):
         loader = prepare_loader(True, num_workers=worker_count)
-        states = [loader.dl_state_dict for _ in loader]  # What earlier releases have saved.
-        results["epochs"].append(list(map(int, loader)))
+        with mock.patch("tidepool.torch._accelerate._require_resumable_loader"):
+            states = [loader.state_dict() for _ in loader]  # What earlier releases have saved.
         for state in states[2], states[-2]:
             resumed = prepare_loader(True, num_workers=worker_count)
             results["resumes"].append(read_resumed_pass(resumed, state))
@@ -129,6 +135,26 @@ def resume_dispatcher_states():
         "sharded": read_resumed_pass(prepare_loader(False), states[2]),
         "skips": [skip_batches(1, count) for count in (0, 3, len(loader) - 1, len(loader))],
     }
+
+
+def save_around_a_refused_pass():
+    import accelerate
+
+    configuration = accelerate.DataLoaderConfiguration(
+        dispatch_batches=True, use_stateful_dataloader=True
+    )
+    project = accelerate.utils.ProjectConfiguration(
+        os.environ["CHECKPOINT_DIRECTORY"], automatic_checkpoint_naming=True, total_limit=1
+    )
+    accelerator = accelerate.Accelerator(
+        cpu=True, dataloader_config=configuration, project_config=project
+    )
+    loader = accelerator.prepare(DataLoader(create_dataset()))
+    accelerator.register_for_checkpointing(torch.nn.Linear(1, 1))
+    accelerator.save_state()
+    message = read_pass(loader)
+    accelerator.save_state()
+    return message
 
 
 def resume_after_examples_in_hook():
@@ -155,6 +181,7 @@ scenarios = {
     "dispatch": skip_dispatched_batches,
     "stateful": resume_from_the_last_batch,
     "dispatcher_state": resume_dispatcher_states,
+    "save": save_around_a_refused_pass,
     "hook": resume_after_examples_in_hook,
 }
 print(json.dumps(scenarios[scenario]()))

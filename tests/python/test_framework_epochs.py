@@ -928,3 +928,82 @@ def test_state_of_an_example_loader_does_not_reach_a_reloaded_copy(version, epoc
     model.on_train_epoch_end = lambda: examples.load_state_dict(create_state(version, 1, 8))
     create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1).fit(model)
     assert model.batches == epochs[0] + epochs[1]
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_stateful_loader_refuses_unequal_batch_counts(publish_objects, rank, worker_count):
+    def create_loader(sample_count, drop_last=False, is_stateful=True):
+        dataset = TokenWindowDataset(
+            versions[sample_count], 1, rank=rank, world_size=2, drop_last=drop_last
+        )
+        options = {"even_batches": False, "use_stateful_dataloader": is_stateful}
+        return prepare_loader(dataset, rank, 2, worker_count, **options)
+
+    versions = {
+        count: publish_objects({"tokens": np.arange(count, dtype=np.uint16)}) for count in (17, 19)
+    }
+    with pytest.raises(tidepool.InvalidArgumentError, match="5 batches for 2 processes"):
+        next(iter(create_loader(17)))
+
+    loader = create_loader(17, is_stateful=False)
+    expected = [take_batches(loader) for _ in range(3)]
+    resumed = create_loader(17, is_stateful=False)
+    resumed.set_epoch(1)
+    assert take_batches(skip_first_batches(resumed, 2)) == expected[1][2:]
+    resumed.set_epoch(2)
+    assert take_batches(resumed) == expected[2]
+
+    for arguments in (17, True), (19, False):  # The ranks have equal batch counts.
+        loader = create_loader(*arguments)
+        steps = [
+            (batch.flatten().tolist(), copy.deepcopy(loader.state_dict()))
+            for _ in range(2)
+            for batch in loader
+        ]
+        for step_index in range(len(loader)):
+            resumed = create_loader(*arguments)
+            resumed.load_state_dict(steps[step_index][1])
+            assert take_batches(resumed)[0] == steps[step_index + 1][0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finder moves the loader")
+@pytest.mark.parametrize("scenario", ["validation", "prebuilt", "resume"])
+def test_learning_rate_finder_keeps_the_batches(version, epochs, tmp_path, scenario):
+    class EpochFinder(LearningRateFinder):
+        def on_fit_start(self, trainer, module):
+            if scenario == "resume":
+                self.find_learning_rate(trainer, module)
+
+        def on_train_epoch_start(self, trainer, module):
+            if trainer.current_epoch == {"validation": 0, "prebuilt": 1}.get(scenario):
+                self.find_learning_rate(trainer, module)
+
+        def find_learning_rate(self, trainer, module):
+            batch_count = len(module.batches)
+            self.lr_find(trainer, module)
+            del module.batches[batch_count:]
+
+    def fit_model(checkpoint_path=None, **options):
+        dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+        if scenario == "validation":
+            model.train_dataloader = model.val_dataloader = lambda: DataLoader(dataset, 4)
+            model.validation_step = lambda *_: None
+        elif scenario == "prebuilt":
+            loaders = [DataLoader(dataset, 4) for _ in range(5)]
+            model.train_dataloader = lambda: loaders[model.current_epoch]
+        else:
+            model.train_dataloader = lambda: ForwardingLoader(DataLoader(dataset, 4))
+        options["reload_dataloaders_every_n_epochs"] = int(scenario != "validation")
+        trainer = create_trainer(tmp_path, max_epochs=3, **options)
+        trainer.fit(model, ckpt_path=checkpoint_path)
+        trainer.save_checkpoint(tmp_path / "last.ckpt")
+        return model.batches
+
+    finder = EpochFinder(num_training_steps=3, early_stop_threshold=None, update_attr=False)
+    if scenario == "resume":
+        batches = fit_model(max_steps=2 * len(epochs[0]) - 1)
+        batches += fit_model(tmp_path / "last.ckpt", callbacks=[finder])
+    else:
+        batches = fit_model(callbacks=[finder])
+    assert batches == epochs[0] + epochs[1] + epochs[2]

@@ -72,12 +72,20 @@ def test_stateful_loader_resumes_from_the_last_batch_unless_it_dispatches(versio
         assert tokens == expected[rank::2]
 
 
-def test_stateful_dispatcher_reads_epochs_but_loads_no_state(version, start_ranks):
+def test_stateful_dispatcher_refuses_a_pass_but_no_save(
+    version, start_ranks, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("CHECKPOINT_DIRECTORY", str(tmp_path))
+    for message in run_job(start_ranks, version.dataset, "save"):
+        assert "use_stateful_dataloader=False" in message
+    assert (tmp_path / "checkpoints/checkpoint_1/custom_checkpoint_0.pkl").exists()
+
+
+def test_stateful_dispatcher_loads_no_state(version, start_ranks):
     loader = DataLoader(TokenWindowDataset(version, 1))
     loader.set_epoch(1)
     expected = list(map(int, loader))
     for rank, result in enumerate(run_job(start_ranks, version.dataset, "dispatcher_state")):
-        assert result["epochs"] == [expected[rank::2]] * 2
         assert ["use_stateful_dataloader=False" in item for item in result["resumes"]] == [True] * 4
         assert result["skips"][:3] == [expected[rank::2][count:] for count in (0, 3, 7)]
         assert result["is_ambiguous"]

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from multiprocessing.connection import Connection
 from multiprocessing.context import get_spawning_popen
-from typing import Any, NoReturn
+from typing import Any
 
 from torch.utils.data import Dataset, get_worker_info
 
@@ -106,7 +106,7 @@ class BatchReader(Dataset[Any]):
     def set_epoch(self, epoch: int) -> None:
         """Accelerate calls this before each pass, with a counter that restarts at 0."""
         if (loader := _find_prepared_loader(self)) is not None:
-            _forbid_dispatcher_states(loader)
+            _require_resumable_loader(loader)
             self.is_iterated_directly = False
             self.process_count = getattr(loader.batch_sampler, "num_processes", None)
         self.epoch_requests.record_call(epoch, is_applied=self.is_iterated_directly)
@@ -260,24 +260,33 @@ def _find_prepared_loader(reader: BatchReader) -> Any:
     return loader if getattr(loader, "dataset", None) is reader else None
 
 
-def _forbid_dispatcher_states(loader: Any) -> None:
-    """Refuse to load or save a dispatcher's state: it is inexact on rank 0, and stale on others."""
-    is_dispatcher = isinstance(loader, sys.modules["accelerate.data_loader"].DataLoaderDispatcher)
-    if is_dispatcher and loader.use_stateful_dataloader and loader.state.num_processes > 1:
-        # Accelerate copies the dataset's state for every batch, so only this call shows a save.
-        loader.state_dict = _refuse_dispatcher_state
-        if loader.next_iter_state is not None:
-            _refuse_dispatcher_state()
+def _require_resumable_loader(loader: Any) -> None:
+    """Refuse a stateful loader whose ranks have different states: any of them may be saved.
 
-
-def _refuse_dispatcher_state() -> NoReturn:
-    raise InvalidArgumentError(
-        "with dispatch_batches=True and several processes, the state of "
-        "use_stateful_dataloader=True would repeat or omit samples: set "
-        "use_stateful_dataloader=False, and resume with set_epoch and skip_first_batches, or with "
-        "set_epoch of the next epoch after an epoch's last batch. Only a run that loads no state "
-        "from dispatch_batches=True can use dispatch_batches=False instead"
+    This must not run within `save_state`, which deletes old checkpoints before it reads a state.
+    """
+    if not loader.use_stateful_dataloader:
+        return
+    remedy = (
+        "set use_stateful_dataloader=False, and resume with set_epoch and skip_first_batches, or "
+        "with set_epoch of the next epoch after an epoch's last batch"
     )
+    is_dispatcher = isinstance(loader, sys.modules["accelerate.data_loader"].DataLoaderDispatcher)
+    if is_dispatcher and loader.state.num_processes > 1:
+        raise InvalidArgumentError(
+            "with dispatch_batches=True and several processes, the state of "
+            f"use_stateful_dataloader=True would repeat or omit samples: {remedy}. Only a run that "
+            "loads no state from dispatch_batches=True can use dispatch_batches=False instead"
+        )
+    shard = loader.batch_sampler
+    keeps_uneven_batches = not (getattr(shard, "even_batches", True) or shard.drop_last)
+    if keeps_uneven_batches and len(shard.batch_sampler) % shard.num_processes:
+        raise InvalidArgumentError(
+            f"with even_batches=False and {len(shard.batch_sampler)} batches for "
+            f"{shard.num_processes} processes, the state of use_stateful_dataloader=True may omit "
+            f"an epoch's last batch: {remedy}. A new run can use a dataset with drop_last=True "
+            "instead"
+        )
 
 
 def _count_unskipped_requests(loader: Any) -> int:
