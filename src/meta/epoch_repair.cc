@@ -32,25 +32,42 @@ bool ContainsRecords(const std::vector<RecordPath>& paths,
   });
 }
 
-// Returns whether `epoch` has reserved the number of a version that its predecessor has, and has no
-// version of its own. Then only the predecessor keeps every version.
-Task<Result<bool>> HasOnlyLostVersions(SourceStore& source, const EpochRecord& epoch,
-                                       const std::vector<RecordPath>& paths,
-                                       const std::vector<RecordPath>& earlier_paths) {
-  constexpr int kCollectionStage = std::to_underlying(VersionState::kCollecting);
+constexpr int kCollectionStage = std::to_underlying(VersionState::kCollecting);
+
+// Returns whether `epoch` has reserved the number of a version that its predecessor has.
+Task<Result<bool>> HasLostVersion(SourceStore& source, const EpochRecord& epoch,
+                                  const std::vector<RecordPath>& paths,
+                                  const std::vector<RecordPath>& earlier_paths) {
   const RecordStages earlier_stages = GetStages(earlier_paths);
-  bool has_lost_version = false;
   for (const RecordPath& path : paths) {
-    if (path.kind != VersionRecord::kKind) continue;
+    if (path.kind != VersionRecord::kKind || path.stage < kCollectionStage) continue;
     const auto earlier = earlier_stages.find({path.dataset, path.kind, path.id});
-    const bool is_new = earlier == earlier_stages.end();
-    if (is_new && path.stage < kCollectionStage) co_return false;
-    if (is_new || path.stage < kCollectionStage || earlier->second >= kCollectionStage) continue;
+    if (earlier == earlier_stages.end() || earlier->second >= kCollectionStage) continue;
     const auto version = co_await ReadSourceRecord<VersionRecord>(source, path.Format(epoch));
     if (!version) co_return std::unexpected(version.error());
-    has_lost_version |= version->attempt.empty();
+    if (version->attempt.empty()) co_return true;
   }
-  co_return has_lost_version;
+  co_return false;
+}
+
+// Fails if a recovery from `previous` would discard an uncollected version, a pin or a retention
+// setting that only `epoch` has.
+Status CheckHasNoNewRecord(const EpochRecord& epoch, const std::vector<RecordPath>& paths,
+                           const EpochRecord& previous,
+                           const std::vector<RecordPath>& earlier_paths) {
+  const RecordStages earlier_stages = GetStages(earlier_paths);
+  for (const RecordPath& path : paths) {
+    if (path.kind == VersionRecord::kKind && path.stage >= kCollectionStage) continue;
+    if (earlier_stages.contains({path.dataset, path.kind, path.id})) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "{} is missing, and epochs {} and {} each have records that the other lacks, "
+                     "such as {}: move {:?} out of the source to continue from epoch {}, or {:?} "
+                     "to continue from epoch {}, and run `tidepool recover --accept-loss` again",
+                     GetEpochPath(epoch.number), previous.number, epoch.number, path.Format(epoch),
+                     GetDatasetRecordsPrefix(previous), epoch.number,
+                     GetDatasetRecordsPrefix(epoch), previous.number);
+  }
+  return {};
 }
 
 // Only the attempt ids show whether an earlier release has created the cluster without a suffix.
@@ -93,11 +110,12 @@ Task<Status> RestoreLostEpochRecord(Catalog& catalog, SourceStore& source) {
   if (!paths) co_return DiscardValue(paths);
   if (*previous) {
     const auto earlier_paths = co_await ListRecoveredPaths(source, **previous);
-    if (!earlier_paths || !ContainsRecords(*paths, *earlier_paths))
-      co_return DiscardValue(earlier_paths);
-    const Result<bool> lacks_versions =
-        co_await HasOnlyLostVersions(source, epoch, *paths, *earlier_paths);
-    if (lacks_versions != false) co_return DiscardValue(lacks_versions);
+    if (!earlier_paths) co_return DiscardValue(earlier_paths);
+    Result<bool> lacks_records = true;
+    if (ContainsRecords(*paths, *earlier_paths))
+      lacks_records = co_await HasLostVersion(source, epoch, *paths, *earlier_paths);
+    if (!lacks_records) co_return DiscardValue(lacks_records);
+    if (*lacks_records) co_return CheckHasNoNewRecord(epoch, *paths, **previous, *earlier_paths);
   }
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
   if (!stored) co_return DiscardValue(stored);

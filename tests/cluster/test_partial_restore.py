@@ -160,21 +160,60 @@ def test_accept_loss_restores_a_lost_epoch_record(cluster, source, epoch_number,
     assert json.loads(epoch_path.read_text()) == expected_record
 
 
-@pytest.mark.parametrize("has_new_version", [False, True])
-def test_reserved_number_is_no_copy_of_a_version_record(cluster, source, tmp_path, has_new_version):
-    (record_path,) = source.glob("control/*/datasets/model/versions/*3.1")
-    record_path.rename(tmp_path / "late")
+def recover_before_records_arrive(cluster, source, pattern):
+    """Starts epoch 2 without the version records that match `pattern`, then restores those."""
+    paths = source.glob(f"control/*/datasets/model/versions/{pattern}")
+    late_records = {path: path.read_bytes() for path in paths}
+    for path in late_records:
+        path.unlink()
     cluster.run("recover", "--accept-loss")
     wait_until(lambda: list(source.glob("control/*/datasets/model/versions/*3.4")))
-    if has_new_version:
-        cluster.publish("model", {"weights": b"4"})
     wait_for_index(source, epoch_number=2)
-    (tmp_path / "late").rename(record_path)
+    for path, content in late_records.items():
+        path.write_bytes(content)
+
+
+def test_reserved_number_is_no_copy_of_a_version_record(cluster, source):
+    recover_before_records_arrive(cluster, source, "*3.1")
     (source / "control/epochs/000000000002").unlink()
 
     cluster.run("recover", "--accept-loss")
 
-    assert cluster.list_versions("model") == ([2, 4] if has_new_version else [2, 3])
+    assert cluster.list_versions("model") == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "change", "selected_epoch", "expected_versions"),
+    [
+        ("*3.1", "version", 2, [2, 4]),
+        ("*[23].1", "version", 2, [4]),
+        ("*[23].1", "version", 1, [2, 3]),
+        ("*3.1", "pin", 2, [2]),
+        ("*3.1", "retention", 1, [2, 3]),
+    ],
+)
+def test_accept_loss_refuses_to_select_one_of_two_diverged_epochs(
+    cluster, source, tmp_path, pattern, change, selected_epoch, expected_versions
+):
+    recover_before_records_arrive(cluster, source, pattern)
+    if change == "version":
+        cluster.publish("model", {"weights": b"4"})
+    elif change == "pin":
+        cluster.run("pin", "create", "model@2", "production")
+    else:
+        cluster.run("retention", "model", "--keep", "all")
+    cluster.stop("--only", "meta")  # It ends the background writes of records.
+    cluster.start()
+    (source / "control/epochs/000000000002").unlink()
+
+    message = cluster.run("recover", "--accept-loss", exit_code=5).stderr
+
+    (prefix,) = re.findall(rf'"(control/[^"]+)"[a-z ]+ from epoch {selected_epoch}', message)
+    (source / prefix).rename(tmp_path / "abandoned")
+    cluster.run("recover", "--accept-loss")
+    assert cluster.list_versions("model") == expected_versions
+    if change == "pin":
+        assert cluster.run("cat", "model/weights", "--pin", "production").stdout == b"2"
 
 
 @pytest.mark.parametrize("has_index", [True, False])
@@ -423,3 +462,44 @@ def test_partial_backup_without_an_index_is_refused(cluster, source):
     cluster.start()
 
     cluster.run("recover", exit_code=5)
+
+
+def test_accept_loss_restores_no_collected_version(cluster, source):
+    def collect_version():
+        cluster.run("gc")
+        return list(source.glob("control/*/datasets/model/versions/*3.4"))
+
+    finish_background_writes(cluster, source, epoch_number=1)
+    cluster.run("delete", "model@3")
+    wait_until(collect_version)
+    cluster.stop("--only", "meta")
+    cluster.start()
+    for record_path in list(source.glob("control/*/datasets/model/versions/*3.[34]")):
+        record_path.unlink()
+
+    cluster.run("recover", "--accept-loss")
+
+    assert cluster.list_versions("model") == [2]
+    cluster.publish("model", {"weights": b"4"})
+    cluster.run("pin", "release", "model", f"recovered-{2:016}{3:016}")
+    wait_until(collect_version)
+    assert cluster.run("cat", "model@2/weights").stdout == b"2"
+
+
+def test_lost_deletion_frees_no_blob_of_an_unfinished_restore(cluster, source, tmp_path):
+    cluster.run("pin", "create", "model@3", "held")
+    cluster.run("delete", "model@3")
+    wait_for_index(source)
+    erase_catalog(cluster)
+    (record_path,) = source.glob("control/*/datasets/model/versions/*3.3")
+    record_path.unlink()
+    for path in [*source.glob("control/*/datasets/model/pins/*"), *source.glob("**/model+pins+*")]:
+        path.unlink()
+    (source / "datasets").rename(tmp_path / "late")
+    cluster.start()
+
+    cluster.run("recover", "--accept-loss")
+
+    shutil.copytree(tmp_path / "late", source / "datasets", dirs_exist_ok=True)
+    cluster.run("gc")
+    assert cluster.run("cat", "model/weights", f"--pin=recovered-{2:016}{3:016}").stdout == b"3"
