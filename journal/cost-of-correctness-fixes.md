@@ -1,21 +1,17 @@
 # Cost of the correctness fixes
 
-This compares the release e71df29 with 7ba2504, 250 commits later. Later commits were not measured, and no fix was timed by itself.
+This compares the release e71df29 with 44d0690. Later commits change only `recover --accept-loss` and the Python connectors. No fix was timed by itself.
 
-- **Repeating a publish with `--base latest` takes 5.1 times as long:** 1.7 s instead of 0.34 s for 2 GiB. It
-  [reads every reused byte from the source](bug-publish-base-reuses-damaged-blob.md). Here the source was local and unthrottled,
-  and had just written those bytes, so a remote source will cost more.
-- **`tidepool get` of 3,000 files of 4 KiB takes 3.6 times as long:** 1.2 s instead of 0.33 s. The likely cause is
-  [one serial `fsync` for each file](bug-get-names-file-before-sync.md), so the cost depends on the disk. The
-  [measurement of 1c33f64](#earlier-measurement-of-1c33f64) gave 8.5 times. Both commits make those calls, so the lower ratio is no
-  evidence of an improvement.
-- **Publishing 2 GiB of fresh files takes 10% longer, and 25% more CPU time in the command.** Small files take 14% more CPU time. The
-  likely cause is that files are [read twice](bug-publish-accepts-file-changed-through-mmap.md).
-- **A checkpoint publish in `training_job` took 5% longer.** The ranges overlap by 0.02 s, with two checkpoints in each run. It took
-  2% longer with 1c33f64, so a small cost is likely.
-- **In every other figure, the ranges of the two commits overlap**, including small commits and opens without a node. Three runs
-  neither establish nor exclude these increases of the median: 3% in the publish of small files, 2% in the stall of `small_reads`, and
-  in `training_job`, 3% in the first step and a stall of 0.12% instead of 0.11%.
+- **Repeating a publish with `--base latest` takes 3.6 times as long:** 1.6 s instead of 0.46 s for 2 GiB, and 4.4 to 5.1 times in the
+  earlier measurements below. It [reads every reused byte from the source](bug-publish-base-reuses-damaged-blob.md). Here the source was
+  local and unthrottled, and had just written those bytes, so a remote source will cost more.
+- **`tidepool get` of 3,000 files of 4 KiB takes 4.5 times as long:** 1.45 s instead of 0.32 s, and 3.6 to 8.5 times earlier. The likely cause is
+  [one serial `fsync` for each file](bug-get-names-file-before-sync.md), so the cost depends on the disk.
+- **Publishing 2 GiB of fresh files takes 22% more CPU time in the command.** The likely cause is that files are
+  [read twice](bug-publish-accepts-file-changed-through-mmap.md). Its wall time varied too much to show a cost, and was 10% longer in two earlier measurements.
+- **`small_reads` stalls 37.3% instead of 37.0%**, and a checkpoint publish in `training_job` took 2% longer, with overlapping ranges.
+- **In every other figure, the ranges of the two commits overlap.** Three runs neither establish nor exclude these increases of the median:
+  in `training_job`, a stall of 0.15% instead of 0.08%, and 4% in the first step and the CPU time; 3% in `restart_herd`; 3% and 13% in small commits.
 
 No figure of [the manual](../docs/performance.md) or the README was changed. They give no time for these commands or for small
 commits, and their figures for these scenarios have link limits, which this measurement lacks.
@@ -24,7 +20,7 @@ commits, and their figures for these scenarios have link limits, which this meas
 
 One AMD EPYC virtual machine with 32 cores, no AVX-512, 126 GiB of memory and Linux 6.18 ran nothing else, but its physical host had
 other tenants. Release builds of the two commits ran alternately, e71df29 first, three times each and without a warm-up. All clusters
-used loopback addresses and `AWS_EC2_METADATA_DISABLED=true`. The builds and runs took 20 minutes, or about 11 core-hours.
+used loopback addresses and `AWS_EC2_METADATA_DISABLED=true`. The builds and runs took 22 minutes, or about 12 core-hours.
 
 Each run started a new cluster with the defaults of `tidepool up`, on ext4 and without TLS, and timed these steps in order:
 
@@ -55,6 +51,41 @@ latency do not apply.
 
 Cells list every run in order. No scenario had a failed read, a wrong byte or a timeout, no publish failed, and every downloaded small
 file equaled its original. Bold ranges do not overlap those of e71df29.
+
+| Measurement | e71df29 | 44d0690 | Ratio of medians |
+|---|---|---|--:|
+| `training_job`: stall, % | 0.084, 0.080, 0.158 | 0.249, 0.145, 0.107 | 1.73 |
+| First step, s | 5.38, 5.49, 6.11 | 6.01, 5.48, 5.72 | 1.04 |
+| Wall, s | 43.2, 43.5, 44.3 | 44.3, 43.9, 43.8 | 1.01 |
+| Source, MiB | 4,360, 4,278, 4,536 | 4,535, 4,389, 4,355 | 1.01 |
+| CPU, s/GiB | 4.452, 4.437, 4.793 | 4.898, 4.628, 4.577 | 1.04 |
+| Median checkpoint publish, s | 5.70, 5.78, 5.72 | 5.82, 6.01, 5.76 | 1.02 |
+| `restart_herd`: first step and wall, s | 7.75, 8.12, 9.45 | 9.66, 8.19, 8.40 | 1.03 |
+| Source, MiB | 512, 512, 512 | 512, 512, 512 | 1.00 |
+| CPU, s/GiB | 3.519, 3.681, 4.026 | 4.364, 3.723, 3.786 | 1.03 |
+| `small_reads`: CPU, ms/read | 2.034, 2.175, 2.248 | 2.096, 2.004, 2.093 | 0.96 |
+| Stall, % | 36.4, 37.1, 37.0 | **37.5, 37.3, 37.3** | 1.01 |
+| Median read, ms | 18.4, 19.0, 19.6 | 18.5, 18.4, 18.7 | 0.97 |
+| `publish` of fresh 2 GiB, s | 6.92, 2.77, 3.32 | 3.12, 2.95, 2.95 | 0.89 |
+| CPU of the command, s | 2.73, 2.82, 3.06 | **3.45, 3.20, 3.43** | 1.22 |
+| The same with `--base latest`, s | 0.457, 0.407, 0.466 | **2.097, 1.515, 1.644** | 3.60 |
+| CPU of the command, s | 0.83, 0.90, 1.02 | **2.99, 2.24, 2.56** | 2.84 |
+| 100 small commits, s | 6.14, 6.60, 5.57 | 6.45, 4.24, 6.33 | 1.03 |
+| 200 small commits, s | 12.41, 11.86, 11.96 | 13.50, 8.26, 13.64 | 1.13 |
+| `publish` of 3,000 files of 4 KiB, s | 0.156, 0.133, 0.141 | 0.140, 0.111, 0.164 | 0.99 |
+| CPU of the command, s | 0.110, 0.090, 0.104 | 0.111, 0.099, 0.125 | 1.07 |
+| `get` of those files, s | 0.321, 0.288, 0.373 | **1.450, 1.229, 1.521** | 4.52 |
+| CPU of the command, s | 0.307, 0.259, 0.343 | **0.751, 0.635, 0.799** | 2.45 |
+| 200 opens and closes without a node, s | 1.815, 1.724, 2.101 | 2.095, 1.277, 1.843 | 1.02 |
+| The first of them, ms | 18.7, 17.5, 19.5 | 20.6, 13.4, 17.5 | 0.94 |
+| Whole run: wait of the virtual CPUs for the host, s | 13, 4, 128 | 74, 13, 20 | |
+
+The last row shows contention from other tenants. The run of each commit with the longest wait also had its worst stall and first step in
+`training_job`, and its slowest `restart_herd`.
+
+## Earlier measurement of 7ba2504
+
+7ba2504 is 250 commits after e71df29. The method and the type of machine were the same, and no read or publish failed.
 
 | Measurement | e71df29 | 7ba2504 | Ratio of medians |
 |---|---|---|--:|
