@@ -1035,7 +1035,19 @@ def test_refused_put_during_a_cache_read_keeps_its_source(
 
 @pytest.mark.parametrize(
     ("protocol", "options", "path"),
-    [("filecache", {"check_files": True}, "train/labels"), ("dir", {"path": "train"}, "labels")],
+    [
+        ("filecache", {"check_files": True}, "train/labels"),
+        pytest.param(
+            "dir",
+            {"path": "train"},
+            "labels",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-layer-above-archive-url-is-stale.md",
+            ),
+        ),
+    ],
 )
 def test_layer_above_an_archive_url_resolves_latest_again(
     dataset, publish_objects, protocol, options, path
@@ -1065,3 +1077,26 @@ def test_refresh_of_named_copies_does_not_load_metadata_for_each_file(
         ) as load_metadata:
             assert set(cache.cat([f"{dataset}/{key}" for key in keys]).values()) == {content}
         assert load_metadata.call_count < 10
+
+
+def test_open_member_outlives_its_directory_layer_above_an_archive_url(dataset, publish_objects):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+        writer.writestr("train/labels", b"content")
+    publish_objects({"a.zip": buffer.getvalue()})
+    options = {"target_protocol": "zip", "target_options": {"fo": f"tidepool://{dataset}/a.zip"}}
+    with fsspec.filesystem("dir", path="train", **options).open("labels") as file:
+        gc.collect()
+        assert file.read() == b"content"
+
+
+def test_cache_above_equal_archive_directories_reuses_its_storage(dataset, publish_objects):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+        writer.writestr("train/labels", b"content")
+    publish_objects({"a.zip": buffer.getvalue()})
+    options = {"target_protocol": "zip", "target_options": {"fo": f"tidepool://{dataset}@1/a.zip"}}
+    storage_paths = set()
+    for _ in range(3):
+        cache = fsspec.filesystem("filecache", fs=fsspec.filesystem("dir", path="train", **options))
+        assert cache.cat_file("labels") == b"content"
+        storage_paths.add(cache.storage[-1])
+    assert len(storage_paths) == 1

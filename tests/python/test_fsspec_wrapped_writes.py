@@ -161,3 +161,25 @@ def test_compressor_of_an_open_file_supports_flush_mode_and_forward_seek(file_sy
         assert isinstance(file.name, str)
         file.write(b"b")
     assert gzip.decompress(file_system.cat(url)) == b"a\0\0b"
+
+
+def test_compressor_of_an_open_text_file_supports_name_and_flush_mode(dataset, publish_objects):
+    publish_objects({"a": b"a"})
+    with fsspec.open(f"tidepool://{dataset}/a.gz", "wt", compression="gzip").open() as file:
+        assert isinstance(file.name, str)
+        file.buffer.flush(zlib.Z_SYNC_FLUSH)
+
+
+@pytest.mark.parametrize("protocol", ["filecache", "simplecache"])
+def test_update_through_a_cache_is_refused(dataset, publish_objects, tmp_path, protocol):
+    publish_objects({"a": b"old"})
+    url = f"{protocol}::tidepool://{dataset}@1/a"
+    options = {protocol: {"cache_storage": str(tmp_path)}}
+    with fsspec.open(url, **options) as file:
+        assert file.read() == b"old"
+    with pytest.raises(tidepool.InvalidArgumentError, match="write the whole file"):
+        fsspec.open_files([url], "r+b", **options).__enter__()
+    with pytest.raises(tidepool.InvalidArgumentError), fsspec.open(url, "r+b", **options) as file:
+        file.write(b"new")
+    with fsspec.open(url, **options) as file:
+        assert file.read() == b"old"

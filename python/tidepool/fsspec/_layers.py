@@ -5,6 +5,7 @@ import copy
 import copyreg
 import functools
 import operator
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -32,11 +33,19 @@ def creates_tidepool_target(layer: Any) -> bool:
     while options and options.get("fs") is None:
         if options.get("target_protocol") == "tidepool":
             return True
-        is_archive = options.get("target_protocol") in ("zip", "tar")
-        options = options.get("target_options") or {}
-        if is_archive and isinstance(url := options.get("fo"), str) and "tidepool://" in url:
-            return True
-    return False
+        options = options.get("target_options")
+    return _caches_unnumbered_archive(layer)
+
+
+def _caches_unnumbered_archive(layer: Any) -> bool:
+    """Return whether `layer` caches an archive whose `fo` is a URL without a version number."""
+    options = layer.storage_options
+    if not isinstance(layer, WholeFileCacheFileSystem) or options.get("fs") is not None:
+        return False  # A member of `dir://` requires its archive to stay in the instance cache.
+    if options.get("target_protocol") not in ("zip", "tar"):
+        return False
+    url = (options.get("target_options") or {}).get("fo")
+    return isinstance(url, str) and re.search(r"tidepool://(?![^/]*@\d+/)", url) is not None
 
 
 def list_layers(layer: Any) -> list[Any]:

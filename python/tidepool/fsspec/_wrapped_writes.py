@@ -8,14 +8,14 @@ import traceback
 from typing import Any
 
 from fsspec.core import OpenFile
-from fsspec.implementations.cached import WholeFileCacheFileSystem
+from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
 from tidepool._buffers import BufferLike, get_buffer
 from tidepool._finalizers import call_natively
 from tidepool.errors import InvalidArgumentError
 from tidepool.files import DiscardableFile
-from tidepool.fsspec._layers import list_layers
+from tidepool.fsspec._layers import is_above_tidepool, list_layers
 from tidepool.fsspec._reader import ReadOnlyFileSystem
 from tidepool.fsspec._writable_file import WritableFile
 
@@ -175,14 +175,43 @@ def _wrap_open_file() -> None:
         names = () if "b" in open_file.mode else ("encoding", "errors", "newline")
         options = {name: getattr(open_file, name) for name in ("compression", *names)}
         open_file.fobjects = [open_file.fs.open(open_file.path, open_file.mode, **options)]
-        if open_file.compression == "gzip" and type(open_file.fobjects[0]) is WritableFile:
+        binary_file = getattr(open_file.fobjects[0], "buffer", open_file.fobjects[0])
+        if open_file.compression == "gzip" and type(binary_file) is WritableFile:
             # Not for the file system's `open`: `zipfile` seeks backward in a file that has `seek`.
-            open_file.fobjects[0].__class__ = _WritableGzipFile
+            binary_file.__class__ = _WritableGzipFile
         return open_file.fobjects[0]
 
     OpenFile.open = open_compressed_file
 
 
+def _refuse_cached_updates(cache_type: Any) -> None:
+    """With mode `r+b`, fsspec 2025.2 modifies the cached copy and never uploads it."""
+    open_file, open_many = cache_type._open, cache_type.open_many
+
+    def validate_mode(cache: Any, path: str, mode: str) -> None:
+        if "+" in mode and is_above_tidepool(cache):
+            raise InvalidArgumentError(
+                f"cannot open {path!r} with mode {mode!r} through {cache_type.protocol}::, which "
+                "cannot update a file in place: remove that layer, and write the whole file with "
+                "mode 'wb', or the whole zip archive with mode 'w'"
+            )
+
+    @functools.wraps(open_file)
+    def open_validated_file(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
+        validate_mode(cache, path, mode)
+        return open_file(cache, path, mode, **options)
+
+    @functools.wraps(open_many)
+    def open_validated_files(cache: Any, open_files: Any, **options: Any) -> Any:
+        for item in open_files:
+            validate_mode(cache, item.path, open_files.mode)
+        return open_many(cache, open_files, **options)
+
+    cache_type._open, cache_type.open_many = open_validated_file, open_validated_files
+
+
 def install_wrapped_write_hooks() -> None:
+    _refuse_cached_updates(SimpleCacheFileSystem)
+    _refuse_cached_updates(WholeFileCacheFileSystem)
     _wrap_zip_methods()
     _wrap_open_file()
