@@ -7,4 +7,8 @@
 - **Fix:** The first pass refuses a stateful loader whose batches do not divide among the processes. A refusal within the save would
   [delete checkpoints](bug-stateful-dispatcher-repeats-epoch.md).
 - **Cost:** That refusal, also for a validation loader and for a program that saves only between epochs. A pass shows neither.
-- **Test:** `test_stateful_loader_refuses_unequal_batch_counts` in `test_framework_epochs.py`, which also runs both remedies.
+- **Remedy:** The error first named only the dataset's `drop_last=True`, which has no effect with `world_size=1` when Accelerate shards the batches. It now
+  names the loader's too.
+- **Open:** [A pass that starts within an epoch](bug-partial-epoch-state-omits-batch.md).
+- **Test:** `test_stateful_loader_refuses_unequal_batch_counts` and `test_drop_last_in_dataset_and_loader_equalizes_batch_counts` in
+  `test_framework_epochs.py`, which also run the remedies.

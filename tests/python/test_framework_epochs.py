@@ -967,6 +967,55 @@ def test_stateful_loader_refuses_unequal_batch_counts(publish_objects, rank, wor
             assert take_batches(resumed)[0] == steps[step_index + 1][0]
 
 
+@pytest.mark.parametrize("world_size", [1, 2])
+def test_drop_last_in_dataset_and_loader_equalizes_batch_counts(publish_objects, world_size):
+    version = publish_objects({"tokens": np.arange(9, dtype=np.uint16)})
+
+    def create_loader(rank, drop_last=True):
+        dataset = TokenWindowDataset(
+            version, 1, rank=rank % world_size, world_size=world_size, drop_last=drop_last
+        )
+        loader = DataLoader(dataset, 2, drop_last=drop_last)
+        options = {"even_batches": False, "use_stateful_dataloader": True}
+        return prepare_data_loader(loader, num_processes=2, process_index=rank, **options)
+
+    with pytest.raises(tidepool.InvalidArgumentError, match="both the dataset and the DataLoader"):
+        next(iter(create_loader(0, drop_last=False)))
+
+    loader = create_loader(0)
+    expected = take_batches(loader) + take_batches(loader)
+    loader = create_loader(1)
+    states = [copy.deepcopy(loader.state_dict()) for _ in loader]
+    assert len(states) == 2
+    for step_count, state in enumerate(states, 1):
+        resumed = create_loader(0)
+        resumed.load_state_dict(state)
+        assert take_batches(resumed)[0] == expected[step_count]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole epochs are checked")
+def test_stateful_loader_resumes_or_refuses_an_uneven_partial_epoch(publish_objects):
+    version = publish_objects({"tokens": np.arange(12, dtype=np.uint16)})
+    single_loader = DataLoader(TokenWindowDataset(version, 1, rank=0, world_size=1), 3)
+    next(iter(single_loader))
+
+    def create_loader(rank, state=None):
+        dataset = TokenWindowDataset(version, 1, rank=rank, world_size=2, drop_last=False)
+        if state:
+            dataset.load_state_dict(state)
+        return prepare_loader(dataset, rank, 2, 0, even_batches=False, use_stateful_dataloader=True)
+
+    try:
+        expected = take_batches(create_loader(0, single_loader.state_dict()))
+        loader = create_loader(1, single_loader.state_dict())
+        states = [copy.deepcopy(loader.state_dict()) for _ in loader]
+    except tidepool.InvalidArgumentError:
+        return
+    resumed = create_loader(0)
+    resumed.load_state_dict(states[-1])
+    assert take_batches(resumed) == expected[len(states) :]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finder moves the loader")
 @pytest.mark.parametrize("scenario", ["validation", "prebuilt", "resume"])
 def test_learning_rate_finder_keeps_the_batches(version, epochs, tmp_path, scenario):

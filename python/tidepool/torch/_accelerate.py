@@ -284,8 +284,8 @@ def _require_resumable_loader(loader: Any) -> None:
         raise InvalidArgumentError(
             f"with even_batches=False and {len(shard.batch_sampler)} batches for "
             f"{shard.num_processes} processes, the state of use_stateful_dataloader=True may omit "
-            f"an epoch's last batch: {remedy}. A new run can use a dataset with drop_last=True "
-            "instead"
+            f"an epoch's last batch: {remedy}. A new run can instead set drop_last=True in both "
+            "the dataset and the DataLoader"
         )
 
 
