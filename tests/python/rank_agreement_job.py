@@ -153,6 +153,7 @@ def save_around_a_refused_pass():
     accelerator.register_for_checkpointing(torch.nn.Linear(1, 1))
     accelerator.save_state()
     message = read_pass(loader)
+    dist.barrier()  # The next save deletes the checkpoint that another rank may still be writing.
     accelerator.save_state()
     return message
 
