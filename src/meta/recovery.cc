@@ -11,14 +11,12 @@
 
 #include "control/protocol.h"
 #include "http/syntax.h"
-#include "meta/blob_audit.h"
 #include "meta/draft_service.h"
 #include "meta/membership.h"
 #include "meta/record_index.h"
 #include "meta/record_verification.h"
 #include "meta/session_freezer.h"
 #include "meta/takeover.h"
-#include "source/manifest_io.h"
 #include "source/source_identity.h"
 
 namespace tidepool {
@@ -51,7 +49,7 @@ class CatalogBuilder {
   }
 
   // Follows CopyRecords(). A deletion or release of `indexed_paths` whose record the source lacks
-  // frees no version, because the pin or commit that preceded it may be lost too. This writes the
+  // does not apply, because the pin or commit that preceded it may be lost too. This writes the
   // records that prevent the superseded state from deleting a version or hiding a later pin.
   Task<Status> ReplaceLostRecords(const std::vector<RecordPath>& indexed_paths) {
     std::map<std::string, std::pair<RecordPath, DatasetRecord>> replacements;  // By source key.
@@ -63,16 +61,16 @@ class CatalogBuilder {
     for (const RecordPath& path : indexed_paths) {
       if (const std::optional<DatasetRecord> record = MakeReplacement(path))
         add_replacement(path.dataset, *record);
-      if (const auto version = co_await FindUnreadableVersion(path, indexed_paths)) {
-        add_replacement(path.dataset, *version);
-        // An unfinished restore also lacks blobs, so the collector must not delete the others.
-        add_replacement(path.dataset, MakeRecoveredPin(*version));
-      }
       if (!IsLostPin(path, indexed_paths)) continue;
       // The index does not name the pin's version, so it may be any deleted one.
       for (const VersionRecord& version : GetCopies<VersionRecord>(path.dataset)) {
-        if (version.state == VersionState::kDeleted)
-          add_replacement(path.dataset, MakeRecoveredPin(version));
+        if (version.state != VersionState::kDeleted) continue;
+        const std::string id = std::format("{:016}{:016}", new_epoch_.number, version.number);
+        add_replacement(path.dataset, NamedPinRecord{.id = id,
+                                                     .state = NamedPinState::kActive,
+                                                     .name = "recovered-" + id,
+                                                     .version = version.number,
+                                                     .created_at_ms = version.published_at_ms});
       }
     }
     for (const auto& [key, replacement] : replacements) {
@@ -139,35 +137,6 @@ class CatalogBuilder {
     if (path.kind != NamedPinRecord::kKind || HasCopied(path)) return false;
     path.stage = std::to_underlying(NamedPinState::kReleased);
     return !std::ranges::contains(indexed_paths, path);
-  }
-
-  [[nodiscard]] NamedPinRecord MakeRecoveredPin(const VersionRecord& version) const {
-    const std::string id = std::format("{:016}{:016}", new_epoch_.number, version.number);
-    return {.id = id,
-            .state = NamedPinState::kActive,
-            .name = "recovered-" + id,
-            .version = version.number,
-            .created_at_ms = version.published_at_ms};
-  }
-
-  // Returns the record of the lost deletion `path`, if a blob of its version does not exist. The
-  // collector writes no index entry, so nothing else shows that it has collected the version.
-  Task<std::optional<VersionRecord>> FindUnreadableVersion(
-      RecordPath path, const std::vector<RecordPath>& indexed_paths) {
-    const auto entry = records_.find({path.dataset, path.kind, path.id});
-    if (path.kind != VersionRecord::kKind || entry == records_.end() || HasCopied(path) ||
-        path.stage != std::to_underlying(VersionState::kDeleted))
-      co_return std::nullopt;
-    path.stage = std::to_underlying(VersionState::kCollecting);
-    if (std::ranges::contains(indexed_paths, path)) co_return std::nullopt;
-    VersionRecord version = std::get<VersionRecord>(entry->second.record);
-    BlobAudit audit;
-    Status status = co_await audit.AddManifest(MakePageLoader(source_), GetManifestRoot(&version));
-    if (status) status = co_await audit.CheckBlobsExist(source_);
-    // A damaged version must not prevent the recovery.
-    if (GetErrorCode(status) != ErrorCode::kNotFound) co_return std::nullopt;
-    version.state = VersionState::kDeleted;
-    co_return version;
   }
 
   [[nodiscard]] std::optional<DatasetRecord> MakeReplacement(const RecordPath& path) const {

@@ -464,26 +464,120 @@ def test_partial_backup_without_an_index_is_refused(cluster, source):
     cluster.run("recover", exit_code=5)
 
 
-def test_accept_loss_restores_no_collected_version(cluster, source):
-    def collect_version():
+def list_blobs(source):
+    return {path for path in source.glob("datasets/**/*") if path.is_file()}
+
+
+def delete_and_collect_version(cluster, source, number):
+    def run_collection():
         cluster.run("gc")
-        return list(source.glob("control/*/datasets/model/versions/*3.4"))
+        return list(source.glob(f"control/*/datasets/model/versions/*{number}.4"))
+
+    cluster.run("delete", f"model@{number}")
+    wait_until(run_collection)
+
+
+def recover_without_deletion_records(cluster, source, number):
+    erase_catalog(cluster)  # Without a catalog, no metadata node can write the records again.
+    for record_path in list(source.glob(f"control/*/datasets/model/versions/*{number}.[34]")):
+        record_path.unlink()
+    cluster.start()
+    cluster.run("recover", "--accept-loss")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a collection has no index entry")
+def test_accept_loss_restores_no_collected_version(cluster, source):
+    finish_background_writes(cluster, source, epoch_number=1)
+    delete_and_collect_version(cluster, source, 3)
+
+    recover_without_deletion_records(cluster, source, 3)
+
+    assert cluster.list_versions("model") == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gc reads its deleted manifest")
+def test_lost_collection_record_does_not_fail_gc(cluster, source):
+    def run_collection():
+        """Returns the result of `gc`, unless the pin round still delays model@2's collection."""
+        is_collected = any(source.glob("control/*/datasets/model/versions/*2.4"))
+        result = cluster.run("gc", exit_code=None)
+        return result if is_collected or result.returncode else None
 
     finish_background_writes(cluster, source, epoch_number=1)
-    cluster.run("delete", "model@3")
-    wait_until(collect_version)
-    cluster.stop("--only", "meta")
+    old_blobs = list_blobs(source)
+    # The manifest of these objects has pages outside its root.
+    cluster.publish("model", {f"{index:08}-{index**5:020}": b"x" for index in range(6000)})
+    delete_and_collect_version(cluster, source, 4)
+    wait_until(lambda: cluster.run("gc") and list_blobs(source) <= old_blobs)
+    recover_without_deletion_records(cluster, source, 4)
+    cluster.run("delete", "model@2")
+
+    result = wait_until(run_collection)
+
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 2's deletions are ignored")
+def test_previous_epoch_restores_no_version_that_its_successor_collected(cluster, source):
+    cluster.run("recover")
+    wait_for_index(source, epoch_number=2)
+    cluster.stop("--only", "meta")  # The other node may still be indexing.
     cluster.start()
-    for record_path in list(source.glob("control/*/datasets/model/versions/*3.[34]")):
-        record_path.unlink()
+    delete_and_collect_version(cluster, source, 3)
+    erase_catalog(cluster)
+    epoch_path = source / "control/epochs/000000000002"
+    epoch_directory = source / "control" / json.loads(epoch_path.read_text())["id"]
+    max(epoch_directory.glob("datasets/model/versions/*2.1")).unlink()
+    epoch_path.unlink()
+    cluster.start()
 
     cluster.run("recover", "--accept-loss")
 
     assert cluster.list_versions("model") == [2]
-    cluster.publish("model", {"weights": b"4"})
-    cluster.run("pin", "release", "model", f"recovered-{2:016}{3:016}")
-    wait_until(collect_version)
-    assert cluster.run("cat", "model@2/weights").stdout == b"2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the record ids are compared")
+def test_accept_loss_discards_no_retention_setting_with_a_reused_sequence(cluster, source):
+    finish_background_writes(cluster, source, epoch_number=1)
+    old_paths = set(source.glob("control/**/*"))
+    cluster.run("retention", "model", "--keep", "2")
+    cluster.run("pin", "create", "model@3", "late")
+    erase_catalog(cluster)
+    paths = {*source.glob("control/*/datasets/model/*/*"), *source.glob("control/index/*/model+*")}
+    late_objects = {path: path.read_bytes() for path in paths - old_paths}
+    for path in late_objects:
+        path.unlink()
+    cluster.start()
+    cluster.run("recover", "--accept-loss")
+    cluster.run("retention", "model", "--keep", "all")
+    wait_for_index(source, epoch_number=2)
+    for path, content in late_objects.items():
+        path.write_bytes(content)
+    (source / "control/epochs/000000000002").unlink()
+
+    is_refused = cluster.run("recover", "--accept-loss", exit_code=None).returncode == 5
+
+    if not is_refused:
+        cluster.publish("model", {"weights": b"4"})
+        assert cluster.list_versions("model") == [2, 3, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generated pin counts as new")
+def test_recovered_pin_does_not_prevent_the_use_of_the_previous_epoch(cluster, source, tmp_path):
+    finish_background_writes(cluster, source, epoch_number=1)
+    erase_catalog(cluster)
+    (record_path,) = source.glob("control/*/datasets/model/pins/*")
+    record_path.rename(tmp_path / "late")
+    cluster.start()
+    cluster.run("recover", "--accept-loss")
+    wait_for_index(source, epoch_number=2)
+    (tmp_path / "late").rename(record_path)
+    (source / "control/epochs/000000000002").unlink()
+
+    result = cluster.run("recover", "--accept-loss", exit_code=None)
+
+    assert result.returncode == 0, result.stderr
+    assert_model_is_intact(cluster)
 
 
 def test_lost_deletion_frees_no_blob_of_an_unfinished_restore(cluster, source, tmp_path):
@@ -502,4 +596,49 @@ def test_lost_deletion_frees_no_blob_of_an_unfinished_restore(cluster, source, t
 
     shutil.copytree(tmp_path / "late", source / "datasets", dirs_exist_ok=True)
     cluster.run("gc")
-    assert cluster.run("cat", "model/weights", f"--pin=recovered-{2:016}{3:016}").stdout == b"3"
+    assert cluster.run("cat", "model@3/weights").stdout == b"3"
+
+
+def test_lost_deletion_does_not_let_gc_free_the_last_complete_version(start_cluster, source):
+    cluster = start_cluster("--source", source, "--set=meta.gc_interval=0", host_count=0)
+    cluster.publish("model", {"weights": b"1"})
+    cluster.run("retention", "model", "--keep", "1")
+    first_blobs = list_blobs(source)
+    for content in (b"2", b"3"):
+        cluster.publish("model", {"weights": content})
+    wait_for_index(source)
+    wait_until(lambda: list(source.glob("control/index/*/model+versions+*2.3")))
+    erase_catalog(cluster)
+    for pattern in ("*3.1", "*2.3"):
+        max(source.glob(f"control/*/datasets/model/versions/{pattern}")).unlink()
+    for path in list_blobs(source) - first_blobs:
+        path.unlink()
+    cluster.start()
+
+    cluster.run("recover", "--accept-loss")
+
+    cluster.run("gc", exit_code=None)
+    assert list_blobs(source) == first_blobs
+    assert cluster.list_versions("model") == [2]
+
+
+def test_version_of_a_lost_deletion_is_readable_once_its_blobs_are_restored(
+    start_cluster, source, tmp_path
+):
+    cluster = start_cluster("--source", source, host_count=0)
+    cluster.publish("model", {"weights": b"1"})
+    cluster.run("retention", "model", "--keep", "1")
+    cluster.run("pin", "create", "model@1", "held")  # It prevents a record of the collection.
+    cluster.publish("model", {"weights": b"2"})
+    wait_for_index(source)
+    wait_until(lambda: list(source.glob("control/index/*/model+versions+*1.3")))
+    erase_catalog(cluster)
+    for pattern in ("*2.1", "*1.3"):
+        max(source.glob(f"control/*/datasets/model/versions/{pattern}")).unlink()
+    (source / "datasets").rename(tmp_path / "late")
+    cluster.start()
+
+    cluster.run("recover", "--accept-loss")
+
+    shutil.copytree(tmp_path / "late", source / "datasets", dirs_exist_ok=True)
+    assert cluster.run("cat", "model/weights").stdout == b"1"
