@@ -1100,3 +1100,33 @@ def test_cache_above_equal_archive_directories_reuses_its_storage(dataset, publi
         assert cache.cat_file("labels") == b"content"
         storage_paths.add(cache.storage[-1])
     assert len(storage_paths) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cache-above-open-file-is-stale.md"
+)
+def test_cache_above_an_archive_open_file_resolves_latest_again(dataset, publish_objects):
+    for expected in (b"old", b"new"):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+            writer.writestr("labels", expected)
+        publish_objects({"a.zip": buffer.getvalue()})
+        options = {"fo": fsspec.open(f"tidepool://{dataset}/a.zip")}
+        cache = fsspec.filesystem("filecache", target_protocol="zip", target_options=options)
+        assert cache.cat_file("labels") == expected
+
+
+@pytest.mark.xfail(
+    fsspec.__version__ != "2025.2.0",
+    strict=True,
+    raises=ValueError,
+    reason="journal/bug-nested-directory-layer-closes-member.md",
+)
+def test_open_member_outlives_its_directory_layer_with_nested_options(dataset, publish_objects):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+        writer.writestr("train/labels", b"content")
+    publish_objects({"a.zip": buffer.getvalue()})
+    archive_options = {"fo": f"{dataset}@1/a.zip", "target_protocol": "tidepool"}
+    options = {"target_protocol": "zip", "target_options": archive_options}
+    with fsspec.filesystem("dir", path="train", **options).open("labels") as file:
+        gc.collect()
+        assert file.read() == b"content"

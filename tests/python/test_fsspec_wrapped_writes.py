@@ -183,3 +183,53 @@ def test_update_through_a_cache_is_refused(dataset, publish_objects, tmp_path, p
         file.write(b"new")
     with fsspec.open(url, **options) as file:
         assert file.read() == b"old"
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_unclosed_write_through_a_file_cache_preserves_the_cached_copy(
+    dataset, publish_objects, tmp_path, mode
+):
+    publish_objects({"a": b"old"})
+    url = f"filecache::tidepool://{dataset}@1/a"
+    options = {"filecache": {"cache_storage": str(tmp_path)}}
+    with fsspec.open(url, **options) as file:
+        content = file.read()
+    with (
+        contextlib.suppress(tidepool.InvalidArgumentError),
+        fsspec.open(url, mode, **options) as writer,
+    ):
+        writer.write(b"uncommitted")
+        writer.flush()
+        with fsspec.open(url, **options) as file:
+            content = file.read()
+    assert content == b"old"
+
+
+@pytest.mark.parametrize(("protocol", "same_names"), [("simplecache", False), ("filecache", True)])
+def test_failed_write_of_a_member_preserves_the_cached_copy(
+    dataset, publish_objects, tmp_path, protocol, same_names
+):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
+        writer.writestr("labels", b"old")
+    publish_objects({"a.zip": buffer.getvalue()})
+    url = f"{protocol}::zip://labels::tidepool://{dataset}@1/a.zip"
+    options = {protocol: {"cache_storage": str(tmp_path), "same_names": same_names}}
+    with fsspec.open(url, **options) as file:
+        file.read()
+    with (
+        pytest.raises((OSError, tidepool.InvalidArgumentError)),
+        fsspec.open(url, "wb", **options) as file,
+    ):
+        file.write(b"uncommitted")
+    with fsspec.open(url, **options) as file:
+        assert file.read() == b"old"
+
+
+@pytest.mark.parametrize("protocol", ["filecache", "simplecache"])
+def test_cache_above_a_writable_archive_writes_a_member(file_system, url, protocol):
+    archive = fsspec.filesystem("zip", fo=url, mode="w")
+    cache = fsspec.filesystem(protocol, fs=archive, skip_instance_cache=True)
+    with cache.open("member", "wb") as file:
+        file.write(b"new")
+    archive.close()
+    assert read_members(file_system, url) == {"member": b"new"}

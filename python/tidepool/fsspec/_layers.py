@@ -56,10 +56,14 @@ def list_layers(layer: Any) -> list[Any]:
     return layers
 
 
-def is_above_tidepool(layer: Any) -> bool:
+def has_tidepool_target(layer: Any) -> bool:
+    """Return whether the target is Tidepool, or an archive that has opened an object to read it."""
     target = list_layers(layer)[-1]
-    is_archive = find_archive_etag(target) is not None
-    return isinstance(target, ReadOnlyFileSystem) or is_archive or creates_tidepool_target(layer)
+    return isinstance(target, ReadOnlyFileSystem) or find_archive_etag(target) is not None
+
+
+def is_above_tidepool(layer: Any) -> bool:
+    return has_tidepool_target(layer) or creates_tidepool_target(layer)
 
 
 def _copy_layer(layer: Any, target: Any) -> Any:

@@ -32,6 +32,13 @@ def refuse_stale_download(path: str, local_directory: str, digest: int) -> None:
         )
 
 
+def create_cache_write_error() -> InvalidArgumentError:
+    return InvalidArgumentError(
+        "cannot write through simplecache:: or filecache::, which also upload the file of "
+        "a failed writer: write to the tidepool:// URL without that prefix"
+    )
+
+
 def refuse_cache_upload(local_paths: str | Iterable[str]) -> None:
     """Refuse the `put` of a caching layer, and evict `local_paths`, which it would serve next."""
     # With `same_names=True`, its arguments equal those of an ordinary `put`.
@@ -40,10 +47,7 @@ def refuse_cache_upload(local_paths: str | Iterable[str]) -> None:
         if _list_cache_calls() & {"commit", "commit_many", "complete"}:
             for path in [local_paths] if isinstance(local_paths, str) else local_paths:
                 Path(path).unlink(missing_ok=True)
-        raise InvalidArgumentError(
-            "cannot write through simplecache:: or filecache::, which also upload the file of "
-            "a failed writer: write to the tidepool:// URL without that prefix"
-        )
+        raise create_cache_write_error()
 
 
 def refuse_distributed_load(path: str) -> None:

@@ -15,8 +15,9 @@ from tidepool._buffers import BufferLike, get_buffer
 from tidepool._finalizers import call_natively
 from tidepool.errors import InvalidArgumentError
 from tidepool.files import DiscardableFile
-from tidepool.fsspec._layers import is_above_tidepool, list_layers
+from tidepool.fsspec._layers import has_tidepool_target, is_above_tidepool, list_layers
 from tidepool.fsspec._reader import ReadOnlyFileSystem
+from tidepool.fsspec._unsafe_callers import create_cache_write_error
 from tidepool.fsspec._writable_file import WritableFile
 
 
@@ -195,6 +196,9 @@ def _refuse_cached_updates(cache_type: Any) -> None:
                 "cannot update a file in place: remove that layer, and write the whole file with "
                 "mode 'wb', or the whole zip archive with mode 'w'"
             )
+        # fsspec would overwrite the cached copy before the target rejects the upload.
+        if not set(mode).isdisjoint("wax") and has_tidepool_target(cache):
+            raise create_cache_write_error()
 
     @functools.wraps(open_file)
     def open_validated_file(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
