@@ -36,7 +36,8 @@ wire::VersionT EncodeVersion(std::string dataset, const VersionRecord& version) 
           .published_at_ms = version.published_at_ms,
           .draft = version.draft,
           .is_checkpoint = version.is_checkpoint,
-          .content_id = GetContentId(version),
+          // Collection clears the root.
+          .content_id = version.manifest_root_base64.empty() ? "" : GetContentId(version),
           .is_partial = version.is_partial};
 }
 

@@ -68,3 +68,18 @@ def test_repeated_mirror_succeeds_without_its_base(start_cluster, tmp_path):
         cluster.run(*arguments, exit_code=None).check_returncode()
 
     cluster.run(*command)
+
+
+def test_repeated_commit_of_a_collected_version_has_no_other_content_id(start_cluster):
+    cluster = start_cluster(host_count=0)
+    client = tidepool.Client(cluster.client_config)
+    draft = client.publish("model", writer="0")
+    draft.write("weights", b"1")
+    draft.finish()
+    expected = draft.commit(["0"])
+    cluster.run("delete", "model@1")
+    wait_until(lambda: cluster.run("gc") and not cluster.list_blobs("model"))
+
+    repeated = draft.commit(["0"])
+    assert repeated.number == expected.number
+    assert repeated.content_id in (expected.content_id, "")
