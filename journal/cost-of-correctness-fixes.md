@@ -1,6 +1,6 @@
 # Cost of the correctness fixes
 
-This compares the release e71df29 with 44d0690. Later commits change only `recover --accept-loss` and the Python connectors. No fix was timed by itself.
+This compares the release e71df29 with 44d0690. Later commits change only `recover --accept-loss`, the reply to a repeated commit and the Python connectors. No fix was timed by itself.
 
 - **Repeating a publish with `--base latest` takes 3.6 times as long:** 1.6 s instead of 0.46 s for 2 GiB, and 4.4 to 5.1 times in the
   earlier measurements below. It [reads every reused byte from the source](bug-publish-base-reuses-damaged-blob.md). Here the source was
