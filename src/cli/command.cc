@@ -34,6 +34,9 @@ std::atomic<bool> is_interrupted = false;
 std::atomic<uint32_t> received_signal_mask = 0;
 // Set once a commit may be under way.
 std::atomic<const std::string*> unknown_outcome_message = nullptr;
+// Whichever comes first prints the process's error, so that stderr has one JSON document.
+enum class ErrorReporter : uint8_t { kNone, kCommand, kSignalHandler };
+std::atomic<ErrorReporter> error_reporter = ErrorReporter::kNone;
 std::atomic<TimePoint> cancellation_time = TimePoint::min();
 
 bool ShouldCancelCalls() {
@@ -73,6 +76,9 @@ std::string FormatErrorLine(const Error& error, bool is_json) {
 int ReportError(const Error& error, bool is_json) {
   const int exit_code = GetExitCode(error);
   if (exit_code == 128 + SIGPIPE) return exit_code;
+  if (error_reporter.exchange(ErrorReporter::kCommand) == ErrorReporter::kSignalHandler) {
+    while (true) pause();  // The handler ends the process.
+  }
   std::cerr << FormatErrorLine(error, is_json);
   return exit_code;
 }
@@ -84,6 +90,8 @@ void HandleInterrupt(int signal_number) {
   if ((received_signal_mask.fetch_or(signal_bit) & signal_bit) == 0) return;
   // A shell reports a death by SIGINT as 130, which means that nothing was published.
   if (const std::string* message = unknown_outcome_message) {
+    ErrorReporter expected = ErrorReporter::kNone;
+    if (!error_reporter.compare_exchange_strong(expected, ErrorReporter::kSignalHandler)) return;
     std::ignore = write(STDERR_FILENO, message->data(), message->size());
     _exit(EX_TEMPFAIL);
   }
