@@ -49,6 +49,8 @@ class JobRunner:
         self.readers = self._create_readers(
             expand_host_ranges(fault.new_hosts) or [host.index for host in self.readers.hosts]
         )
+        if self._testbed.is_local(self.readers.hosts[0]):
+            self.measurements.events["restarted"].append({"delay_s": fault.delay_s})
         self._execution = tasks.create_task(self._execute_job(start_s))
 
     def kill_job(self) -> None:

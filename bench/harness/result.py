@@ -132,8 +132,10 @@ def _summarize_job(scenario: Scenario, job: Job, jobs: dict[str, Measurements]) 
         if job.barrier
         else histograms["host_stall"]
     )
+    wall_s = max(0, _find_end_time(measurements) - job.start_s)
     summary = {
-        "wall_s": max(0, _find_end_time(measurements) - job.start_s),
+        "wall_s": wall_s,
+        **_summarize_lost_time(job, measurements, wall_s),
         "time_to_first_step_s": starts[0]["loaded_s"] - job.start_s if starts else None,
         "stall_fraction": _compute_stall_fraction(job, step_events),
         "step_stall_ms": summarize_histogram(stalls, 1e3),
@@ -146,6 +148,7 @@ def _summarize_job(scenario: Scenario, job: Job, jobs: dict[str, Measurements]) 
     }
     if job.publish:
         summary["publish_latency_s"] = summarize_histogram(histograms["publish_latency"], 1e6)
+        summary["save_blocked_ms"] = summarize_histogram(histograms["save_blocked"], 1e3)
     if job.follow:
         publish_times = {
             event["generation"]: event["time_s"]
@@ -160,6 +163,19 @@ def _summarize_job(scenario: Scenario, job: Job, jobs: dict[str, Measurements]) 
         )
         summary["propagation_s"] = summarize_histogram(delays, 1)
     return summary
+
+
+def _summarize_lost_time(job: Job, measurements: Measurements, wall_s: float) -> Result:
+    """A job that was killed or timed out is credited with the steps that it completed."""
+    events = measurements.events
+    executions = {(event["incarnation"], event["step"]) for event in events["step_ended"]}
+    step_count = max((step + 1 for _, step in executions), default=0)
+    delay_s = sum(event["delay_s"] for event in events["restarted"])
+    lost_s = wall_s - step_count * job.compute_ms / 1e3 - delay_s
+    return {
+        "lost_time_fraction": round(max(0, lost_s) / wall_s, 6) if wall_s else 0,
+        "repeated_step_count": len(executions) - len({step for _, step in executions}),
+    }
 
 
 def _list_starts(measurements: Measurements) -> list[Result]:

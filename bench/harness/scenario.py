@@ -84,6 +84,7 @@ class Publish:
     every_steps: int
     changed_fraction: float = 1
     retain_count: int = 0
+    snapshot_every_steps: int = 0
 
 
 @dataclass

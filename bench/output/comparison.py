@@ -18,6 +18,7 @@ _COLUMNS: dict[str, Callable[[Result, Result], float]] = {
     "Hedged MiB": lambda result, _: result["hedged_mib"],
     "CPU s/GiB": lambda result, _: result["cpu_s_per_gib"],
     # Saved results may lack these keys.
+    "Lost time %": lambda _, job: job.get("lost_time_fraction", math.nan) * 100,
     "CPU ms/read": lambda result, _: result.get("cpu_ms_per_read", math.nan),
     "Received / read": lambda result, _: result.get("network_to_delivered_ratio", math.nan),
 }

@@ -7,6 +7,7 @@ _BAR_WIDTH = 30
 _QUANTILE_ROWS = {
     "step_stall_ms": "step stall (ms)",
     "read_latency_ms": "read latency (ms)",
+    "save_blocked_ms": "save blocked (ms)",
     "publish_latency_s": "publish (s)",
     "propagation_s": "propagation (s)",
 }
@@ -65,7 +66,13 @@ def format_summary(result: Result) -> str:
 
 
 def _describe_job(name: str, job: Result) -> list[tuple[str, str]]:
-    rows = [(f"job {name}", f"{job['wall_s']:.2f} s, stall fraction {job['stall_fraction']:.2%}")]
+    rows = [
+        (f"job {name}", f"{job['wall_s']:.2f} s, stall fraction {job['stall_fraction']:.2%}"),
+        (
+            "  lost time",
+            f"{job['lost_time_fraction']:.2%}, with {job['repeated_step_count']} repeated steps",
+        ),
+    ]
     rows += [
         (
             f"  time to step {start['first_step']}",

@@ -2,17 +2,14 @@
 
 #include <set>
 
-#include "reader/content.h"
-
 namespace tidepool::bench {
 namespace {
 
-Status WriteObjects(const HostContext& host, const Dataset& dataset, uint64_t generation,
-                    const std::vector<uint64_t>& objects, VersionWriter& writer) {
+Status WriteObjects(const HostContext& host, const std::vector<uint64_t>& objects,
+                    const ContentReader& read_content, VersionWriter& writer) {
   for (const uint64_t object : objects) {
-    const uint64_t seed = dataset.GetContentSeed(object, generation);
     Status status = writer.WriteObject(object, [&](uint64_t offset, std::span<std::byte> output) {
-      host.recorder.RunAsHarnessWork([&] { GenerateContent(seed, offset, output); });
+      host.recorder.RunAsHarnessWork([&] { read_content(object, offset, output); });
     });
     if (!status) return status;
   }
@@ -21,14 +18,15 @@ Status WriteObjects(const HostContext& host, const Dataset& dataset, uint64_t ge
 
 }  // namespace
 
-void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label) {
+void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
+                    const ContentReader& read_content) {
   const std::string operation = "publish " + dataset.name;
   const std::vector<uint64_t> generations = dataset.GetObjectGenerations(label.generation);
   std::set<uint64_t> writer_ranks = {0};
   std::vector<uint64_t> own_objects;
   for (uint64_t object = 0; object < generations.size(); ++object) {
     if (generations[object] != label.generation) continue;
-    const uint64_t rank = object % host.job.host_count;
+    const uint64_t rank = GetWriterRank(host.job, object);
     writer_ranks.insert(rank);
     if (rank == host.rank) own_objects.push_back(object);
   }
@@ -41,7 +39,7 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
           std::format("{}-{}", host.job.earlier_incarnations.size(), attempt_index);
       writer = RetryRefusals(
           operation, [&] { return host.store.CreateWriter(dataset, label, attempt, host.rank); });
-      status = WriteObjects(host, dataset, label.generation, own_objects, *writer);
+      status = WriteObjects(host, own_objects, read_content, *writer);
       if (!status && !status.error().IsRetryable()) GetValueOrThrow(operation, status);
     }
     const bool was_refused = host.publish_barrier.ReduceMaximum(status ? 0 : 1) != 0;
@@ -54,25 +52,6 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
     RetryRefusals(operation, [&] { return writer->CommitVersion(ranks); });
   }
   host.publish_barrier.WaitForAllHosts();
-}
-
-void PublishCheckpoint(const HostContext& host, const PublishSpec& spec, uint64_t step) {
-  const Dataset& dataset = host.job.datasets[spec.dataset_index];
-  const Duration start_time = host.clock.GetTime();
-  const uint64_t latest = host.rank == 0 ? host.GetLatestLabel(spec.dataset_index).generation : 0;
-  const uint64_t generation = host.publish_barrier.ReduceMaximum(static_cast<int64_t>(latest)) + 1;
-  PublishVersion(host, dataset,
-                 {.generation = generation, .job_index = host.job.job_index, .step = step});
-  if (host.rank != 0) return;
-
-  const Duration end_time = host.clock.GetTime();
-  host.recorder.RecordDuration("publish_latency", end_time - start_time);
-  host.recorder.RecordEvent("published",
-                            {{"generation", generation}, {"time_s", ToSeconds(end_time)}});
-  if (spec.retain_count > 0) {
-    RetryRefusals("delete versions of " + dataset.name,
-                  [&] { return host.store.DeleteOldVersions(dataset, spec.retain_count); });
-  }
 }
 
 }  // namespace tidepool::bench

@@ -2,15 +2,21 @@
 
 #include "reader/host_context.h"
 
-// Collective operations: every host of the job calls them with the same arguments, and they return
-// once the version is visible. They throw on an error that is not retryable.
-
 namespace tidepool::bench {
 
-// Writes the objects that change in `label`'s generation, assigned round-robin. Rank 0 commits.
-void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label);
+// Fills `output` with the bytes at `offset` of an object.
+using ContentReader =
+    std::function<void(uint64_t object_index, uint64_t offset, std::span<std::byte> output)>;
 
-// Publishes the next generation as the checkpoint of `step`, and deletes expired versions.
-void PublishCheckpoint(const HostContext& host, const PublishSpec& spec, uint64_t step);
+// Objects are assigned to the ranks round-robin.
+inline uint64_t GetWriterRank(const JobSpec& job, uint64_t object_index) {
+  return object_index % job.host_count;
+}
+
+// Writes the objects that change in `label`'s generation, and commits them on rank 0. Every host of
+// the job calls it with the same `dataset` and `label`, and it returns once the version is visible.
+// It throws on an error that is not retryable.
+void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
+                    const ContentReader& read_content);
 
 }  // namespace tidepool::bench

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "reader/publisher.h"
-
 namespace tidepool::bench {
 
 StepLoop::StepLoop(const HostContext& host, uint64_t first_step)
@@ -37,8 +35,8 @@ void StepLoop::RunSteps() {
   for (uint64_t step = first_step_; step < host_.job.step_count; ++step) {
     start_time = RunStep(step, start_time);
   }
-  StartCheckpointIfDue(host_.job.step_count);
-  if (checkpoint_.joinable()) checkpoint_.join();
+  SaveCheckpointIfDue(host_.job.step_count);
+  saver_.reset();
 }
 
 Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
@@ -46,7 +44,7 @@ Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
     host_.recorder.RecordEvent("step_started", {{"step", step}});
     host_.recorder.PrintMeasurements();  // Faults are triggered by this event.
   }
-  StartCheckpointIfDue(step);
+  SaveCheckpointIfDue(step);
 
   IssueAndAnnounceBatches(step, start_time);
   batches_.front().group.WaitUntilAtMost(0);
@@ -54,6 +52,7 @@ Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
   batches_.pop_front();
   if (step == first_step_) {
     host_.recorder.RecordEvent("loaded", {{"time_s", ToSeconds(ready_time)}});
+    if (host_.job.publish) saver_.emplace(host_, *host_.job.publish);
   }
 
   const Duration release_time = host_.job.has_barrier
@@ -107,11 +106,8 @@ void StepLoop::AnnounceBatch(const Batch& batch, Duration delay) {
   });
 }
 
-void StepLoop::StartCheckpointIfDue(uint64_t step) {
-  const std::optional<PublishSpec>& spec = host_.job.publish;
-  if (!spec || step == first_step_ || step % spec->every_steps != 0) return;
-  if (checkpoint_.joinable()) checkpoint_.join();
-  checkpoint_ = std::jthread(PublishCheckpoint, std::cref(host_), *spec, step);
+void StepLoop::SaveCheckpointIfDue(uint64_t step) {
+  if (saver_ && step % host_.job.publish->every_steps == 0) saver_->SaveCheckpoint(step);
 }
 
 }  // namespace tidepool::bench

@@ -2,9 +2,10 @@
 
 #include <deque>
 #include <memory>
-#include <thread>
+#include <optional>
 #include <vector>
 
+#include "reader/checkpoint_saver.h"
 #include "reader/host_context.h"
 #include "reader/read_schedule.h"
 
@@ -39,7 +40,7 @@ class StepLoop {
   void IssueAndAnnounceBatches(uint64_t step, Duration start_time);
   void IssueBatch(Batch& batch, Duration scheduled_time);
   void AnnounceBatch(const Batch& batch, Duration delay);
-  void StartCheckpointIfDue(uint64_t step);
+  void SaveCheckpointIfDue(uint64_t step);
 
   const HostContext& host_;
   const uint64_t first_step_;
@@ -48,7 +49,7 @@ class StepLoop {
   std::vector<std::unique_ptr<PinnedVersion>> versions_;  // By stream.
   std::deque<Batch> batches_;                             // From the current step on.
   WorkerPool loader_{1};  // Calls the system, as a data loader does beside the computation.
-  std::jthread checkpoint_;
+  std::optional<CheckpointSaver> saver_;  // From the first step on, if the job publishes.
 };
 
 }  // namespace tidepool::bench

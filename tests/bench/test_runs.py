@@ -101,6 +101,40 @@ def test_direct_reads_everything_from_the_throttled_source(run_harness):
     assert result["jobs"]["train"]["stall_fraction"] > 0.5
 
 
+@pytest.mark.parametrize("system", ["tidepool", "direct"])
+def test_restart_reports_lost_time_and_repeated_steps(run_harness, system):
+    overrides = [
+        'faults=[{at_step=25, kind="restart_job", delay_s=1}]',
+        "jobs.0.compute_ms=100",
+        "jobs.0.step_count=50",
+        "jobs.0.publish.snapshot_every_steps=2",
+    ]
+    result = run_harness(SMOKE, "--loopback", f"--system={system}", overrides=overrides)
+    job = result["jobs"]["train"]
+    resume_step = job["starts"][1]["first_step"]
+    assert resume_step >= 10  # The save of step 20 has waited for the publish of step 10.
+    assert job["repeated_step_count"] >= 25 - resume_step
+    assert job["lost_time_fraction"] == pytest.approx(1 - (5 + 1) / job["wall_s"], abs=1e-5)
+    assert job["save_blocked_ms"]["count"] >= 4 * (50 - resume_step) // 10
+
+
+def test_two_jobs_publish_one_dataset_in_turns(run_harness):
+    def describe_job(name, hosts, every_steps, step_count):
+        publish = f'{{dataset="model", every_steps={every_steps}}}'
+        return (
+            f'{{name="{name}", hosts={hosts}, step_count={step_count}, compute_ms=100, '
+            f"publish={publish}}}"
+        )
+
+    jobs = [
+        describe_job("early", [[0, 0]], 2, 2),
+        describe_job("late", [[1, 2]], 30, 30),
+        '{name="reader", hosts=[[3, 3]], start_s=6, restore={dataset="model"}}',
+    ]
+    result = run_harness(SMOKE, "--loopback", overrides=[f"jobs=[{', '.join(jobs)}]"])
+    assert (result["delivered_mib"], result["mismatch_count"]) == (6, 0)
+
+
 def test_one_paused_reader_stalls_the_barrier(run_harness, tmp_path):
     overrides = [
         'faults=[{at_step=2, kind="pause_reader", hosts=[[2, 2]], duration_s=2}]',
