@@ -1,6 +1,7 @@
 """Runs the formatters and linters on the given paths, or on the whole repository."""
 
 import argparse
+import itertools
 import json
 import os
 import re
@@ -8,6 +9,8 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from tools.tidy_cache import TidyCache
 
 ROOT = Path(__file__).resolve().parents[1]
 CPP_SUFFIXES = (".cc", ".h")
@@ -37,9 +40,7 @@ def make_format_commands(files: list[str]) -> list[Command]:
     ]
 
 
-def make_lint_commands(files: list[str], build_directory: Path) -> list[Command]:
-    database = json.loads((build_directory / "compile_commands.json").read_text())
-    compiled_files = {Path(entry["file"]).resolve() for entry in database}
+def make_lint_commands(files: list[str]) -> list[Command]:
     has_python_files = any(name.endswith(PYTHON_SUFFIXES) for name in files)
     return [
         *([["mypy"]] if has_python_files else []),
@@ -47,11 +48,6 @@ def make_lint_commands(files: list[str], build_directory: Path) -> list[Command]
         *make_commands("ruff format --check", files, PYTHON_SUFFIXES),
         *make_commands("ruff check", files, PYTHON_SUFFIXES),
         *make_commands("shellcheck", files, SHELL_SUFFIXES),
-        *(
-            ["clang-tidy", "--quiet", "-p", str(build_directory), name]
-            for name in files
-            if ROOT / name in compiled_files
-        ),
     ]
 
 
@@ -89,10 +85,32 @@ def run_command(command: Command) -> bool:
     return result.returncode == 0
 
 
+def run_commands(commands: list[Command]) -> list[bool]:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        return list(executor.map(run_command, commands))
+
+
+def run_linters(files: list[str], build_directory: Path, cache_directory: Path) -> list[bool]:
+    """Returns the outcome of each command. clang-tidy skips the files whose inputs have passed."""
+    paths = {ROOT / name for name in files}
+    database = json.loads((build_directory / "compile_commands.json").read_text())
+    entries = [entry for entry in database if Path(entry["file"]).resolve() in paths]
+    cache = TidyCache(cache_directory, ROOT, entries)
+    sources = sorted({entry["file"] for entry in entries if not cache.has_passed(entry["file"])})
+    commands = make_lint_commands(files)
+    tidy_commands = [
+        ["clang-tidy", "--quiet", "-p", str(build_directory), name] for name in sources
+    ]
+    outcomes = run_commands(commands + tidy_commands)
+    cache.record_passes(itertools.compress(sources, outcomes[len(commands) :]))
+    return outcomes
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="*", type=Path, help="files or directories")
     parser.add_argument("--build-directory", type=Path, default=ROOT / "build/release")
+    parser.add_argument("--cache-directory", type=Path, default=ROOT / "build/lint-cache")
     parser.add_argument("--format", action="store_true", help="rewrite files instead of checking")
     arguments = parser.parse_args()
 
@@ -100,12 +118,11 @@ def main() -> int:
     if not files:
         parser.error("the given paths contain no files")
     if arguments.format:
-        commands = make_format_commands(files)
+        outcomes = run_commands(make_format_commands(files))
     else:
-        commands = make_lint_commands(files, arguments.build_directory)
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        failure_count = list(executor.map(run_command, commands)).count(False)
-    print(f"{len(files)} files, {failure_count} of {len(commands)} commands failed")
+        outcomes = run_linters(files, arguments.build_directory, arguments.cache_directory)
+    failure_count = outcomes.count(False)
+    print(f"{len(files)} files, {failure_count} of {len(outcomes)} commands failed")
     checks = (
         [] if arguments.format else [check_unique_type_names(), check_unconditional_awaits(files)]
     )
