@@ -399,7 +399,7 @@ TEST_F(ControlEndpointTest, MigrationExcludesNodesThatReadOnlyTheFirstClusterFor
   record.replace(record.find(R"("format":)"), 10, R"("format":1)");
   StartMetas();
   ExpectWholeCatalog();
-  EXPECT_THAT(etcd.data.entries.at(kClusterKey).value, HasSubstr(R"("format":2)"));
+  EXPECT_THAT(etcd.data.entries.at(kClusterKey).value, HasSubstr(R"("format":3)"));
 }
 
 TEST_F(ControlEndpointTest, EndedEpochDoesNotClaimAnEndpoint) {

@@ -7,6 +7,7 @@
 #include "format/blob_name.h"
 #include "meta/catalog_keys.h"
 #include "meta/record_index.h"
+#include "meta/record_migration.h"
 #include "meta/source_records.h"
 #include "source/source_identity.h"
 
@@ -149,6 +150,12 @@ Task<Result<EpochRecord>> EstablishEpoch(CatalogClient& catalog, SourceStore& so
     if (!stored) co_return std::unexpected(stored.error());
     const Result<ClusterRecord> next =
         co_await GetNextClusterRecord(*stored, catalog, source, random);
+    if (next && stored->revision != 0 &&
+        EncodeRecord(DecodeRecord<ClusterRecord>(stored->value).value()) != stored->value) {
+      if (const Status status = co_await MigrateCatalog(catalog, *stored); !status)
+        co_return std::unexpected(status.error());
+      continue;
+    }
     // A mismatch counts only if no other node changed the catalog while the source was read.
     CatalogTransaction transaction{.conditions = {{kClusterKey, stored->revision}}};
     if (next && EncodeRecord(*next) != stored->value)

@@ -66,8 +66,9 @@ Task<Status> CopyRecords(const RecordMigration& migration) {
   co_return {};
 }
 
-// Afterwards, no metadata node that spreads its records can acknowledge a change.
-Task<Status> UpgradeClusterRecord(Catalog& catalog, CatalogEntry stored) {
+}  // namespace
+
+Task<Status> MigrateCatalog(Catalog& catalog, CatalogEntry stored) {
   const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
   if (!cluster || stored.revision == 0 || EncodeRecord(*cluster) == stored.value)
     co_return DiscardValue(cluster);
@@ -77,8 +78,6 @@ Task<Status> UpgradeClusterRecord(Catalog& catalog, CatalogEntry stored) {
   if (!reply || reply->succeeded) co_return DiscardValue(reply);
   co_return MakeError(ErrorCode::kUnavailable, "the catalog changed during the migration");
 }
-
-}  // namespace
 
 Task<Status> RecordMigration::Run() const {
   const Result<bool> is_complete = co_await IsComplete(*this);
@@ -97,7 +96,8 @@ Task<Status> RecordMigration::Run() const {
   const Result<SourceIdentity> identity = ParseSourceIdentity(reply->GetEntry(1).value);
   if (!identity) co_return std::unexpected(identity.error());
   status = co_await CheckSourceIdentity(source, config, *identity);
-  if (status) status = co_await UpgradeClusterRecord(catalog, reply->GetEntry(0));
+  // Afterwards, no metadata node that spreads its records can acknowledge a change.
+  if (status) status = co_await MigrateCatalog(catalog, reply->GetEntry(0));
   if (status) status = co_await CopyRecords(*this);
   if (status) status = co_await CheckSourceIdentity(source, config, *identity);
   if (status) status = co_await CreateRecord(source, kLayoutKey, {});

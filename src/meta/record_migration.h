@@ -7,6 +7,10 @@
 
 namespace tidepool {
 
+// Brings a catalog of an earlier release to kClusterFormatVersion. `stored` is its cluster record,
+// which is rewritten last, so an interrupted call is repeated. Earlier releases then stop serving.
+Task<Status> MigrateCatalog(Catalog& catalog, CatalogEntry stored);
+
 // Every method costs one request once the migration is complete, and none with a single endpoint.
 // Any number of metadata nodes may migrate at once. The originals stay, and are not read again.
 struct RecordMigration {

@@ -30,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, at
                                                 writers_digest, manifest_root_base64, object_count,
                                                 total_bytes, is_checkpoint, published_at_ms,
                                                 delete_request_id, late_pin_count, round_id,
-                                                is_partial, creator, stamp, token, is_token_stamped)
+                                                is_partial, creator, stamp, token, is_token_stamped,
+                                                has_random_token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, name, token,
                                                 base_version, is_checkpoint, created_at_ms,
                                                 abort_reason, owner, expected_version,
@@ -45,9 +46,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attem
                                                 release_count, erase_count, history_hash, retention,
                                                 creator, reservation, last_published_at_ms,
                                                 has_only_reserved_numbers, unstamped_count,
-                                                unswept_version)
+                                                unswept_version, is_audited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochRecord, cluster_id, number, id,
-                                                unlogged_revision_count, attempt_suffix)
+                                                unlogged_revision_count, attempt_suffix,
+                                                first_version, has_accepted_loss)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AdoptionRecord, epoch_id, attempt_suffixes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, state, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity, is_available)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)
@@ -55,11 +58,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, member, list_numbe
                                                 description_number)
 // NOLINTEND
 
-// A metadata node serves only a catalog whose cluster record it can read. Version 2 has the fields
-// of version 1, and excludes the releases that store other records in another layout.
 template <typename Record>
 constexpr int kWrittenFormatVersion =
-    std::is_same_v<Record, ClusterRecord> ? 2 : kRecordFormatVersion;
+    std::is_same_v<Record, ClusterRecord> ? kClusterFormatVersion : kRecordFormatVersion;
 
 template <typename Record>
 std::string RecordCodec<Record>::Encode(const Record& record) {
@@ -71,8 +72,8 @@ std::string RecordCodec<Record>::Encode(const Record& record) {
 template <typename Record>
 Result<Record> RecordCodec<Record>::Decode(std::string_view text) try {
   const nlohmann::json json = nlohmann::json::parse(text);
-  if (json.at("format") != kRecordFormatVersion &&
-      json.at("format") != kWrittenFormatVersion<Record>) {
+  const int format_version = json.at("format");
+  if (format_version < kRecordFormatVersion || format_version > kWrittenFormatVersion<Record>) {
     return MakeError(ErrorCode::kMalformedData, "the record's format version is not {}",
                      kWrittenFormatVersion<Record>);
   }
@@ -88,6 +89,7 @@ template struct RecordCodec<NamedPinRecord>;
 template struct RecordCodec<RetentionRecord>;
 template struct RecordCodec<DatasetHead>;
 template struct RecordCodec<EpochRecord>;
+template struct RecordCodec<AdoptionRecord>;
 template struct RecordCodec<ClusterRecord>;
 template struct RecordCodec<MemberHead>;
 template struct RecordCodec<MemberRecord>;

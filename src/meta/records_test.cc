@@ -56,7 +56,19 @@ TEST(RecordsTest, ReadsCatalogRecordsThatLackOptionalFields) {
   EXPECT_EQ(member.GetDescriptionNumber(), 7);
 }
 
+TEST(RecordsTest, ReadsClusterRecordsOfEveryEarlierFormat) {
+  for (const int format_version : {1, 2}) {
+    const std::string text = std::format(
+        R"({{"format":{},"state":"ready","epoch":{{"cluster_id":"f1","id":"e1","number":2}}}})",
+        format_version);
+    EXPECT_EQ(DecodeRecord<ClusterRecord>(text).value(),
+              (ClusterRecord{ClusterState::kReady, {.cluster_id = "f1", .number = 2, .id = "e1"}}));
+  }
+}
+
 TEST(RecordsTest, RefusesANewerFormat) {
+  EXPECT_EQ(GetErrorCode(DecodeRecord<ClusterRecord>(R"({"format":4,"state":"ready","epoch":{}})")),
+            ErrorCode::kMalformedData);
   EXPECT_EQ(DecodeRecord<VersionRecord>(R"({"format":2,"number":22})").error().code,
             ErrorCode::kMalformedData);
 }

@@ -226,6 +226,11 @@ class CatalogBuilder {
   wire::RecoverReplyT report_;
 };
 
+// `stored` is a cluster record of any format version.
+bool IsInState(const CatalogEntry& stored, ClusterState state, const EpochRecord& epoch) {
+  return DecodeRecord<ClusterRecord>(stored.value) == ClusterRecord{state, epoch};
+}
+
 Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
                                      const std::optional<EpochRecord>& source_epoch) {
   if (!source_epoch) {
@@ -258,7 +263,7 @@ Task<Status> CheckEpochMatchesDisk(SourceStore& source, const CatalogEntry& stor
                         GetEndpointKey(kControlEndpointIndex, "identity"), (*identity)->cluster_id,
                         GetEpochPath(epoch.number), epoch.cluster_id);
   }
-  if (stored.value != EncodeRecord(ClusterRecord{ClusterState::kActivating, epoch})) co_return {};
+  if (!IsInState(stored, ClusterState::kActivating, epoch)) co_return {};
   const Result<bool> is_prepared = co_await IsEpochPrepared(source, epoch);
   if (is_prepared != false) co_return DiscardValue(is_prepared);
   co_return MakeError(
@@ -274,7 +279,7 @@ Task<Result<bool>> IsServingCatalog(const Takeover& takeover, const CatalogEntry
   const EpochRecord& epoch = takeover.epoch;
   if (const Status status = co_await takeover.ReadOrRepairRoster(roster); !status)
     co_return std::unexpected(status.error());
-  if (stored.value != EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})) co_return false;
+  if (!IsInState(stored, ClusterState::kReady, epoch)) co_return false;
   // The original of a copy or of a restored snapshot may still be running.
   if (co_await takeover.HasEtcdMoved(roster.current().header)) co_return false;
   co_return (co_await takeover.catalog.CountUnloggedRevisions())
@@ -381,7 +386,7 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
 // Returns whether nothing shows the catalog to be older than the source, wherever its etcd runs.
 Task<Result<bool>> IsCatalogCurrent(const Takeover& takeover, const CatalogEntry& stored) {
   const EpochRecord& epoch = takeover.epoch;
-  if (stored.value == EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})) {
+  if (IsInState(stored, ClusterState::kReady, epoch)) {
     const Result<Revision> unlogged_count = co_await takeover.catalog.CountUnloggedRevisions();
     if (!unlogged_count) co_return std::unexpected(unlogged_count.error());
     if (*unlogged_count <= epoch.unlogged_revision_count) co_return true;
@@ -487,8 +492,9 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
     status = co_await takeover.CheckOwnerReachesSource(roster.current().header);
   if (status && !request.accepts_loss) status = co_await takeover.CheckEndpointsMatch();
   if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
-  const Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
+  Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
   if (!new_epoch) co_return std::unexpected(new_epoch.error());
+  new_epoch->has_accepted_loss = request.accepts_loss || old_epoch->has_accepted_loss;
   // A roster of a later epoch would outdate the new catalog at once.
   const wire::RosterT old_header = roster.current().header;
   const bool is_roster_abandoned = old_header.epoch_number > new_epoch->number;
