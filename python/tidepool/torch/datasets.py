@@ -19,8 +19,9 @@ from tidepool.torch._ranks import open_common_version
 from tidepool.torch._token_files import (
     NPY_HEADER_SIZE,
     NPY_MAGIC,
+    is_declared_raw,
     require_npy_layout,
-    require_one_file_type,
+    require_raw_names,
 )
 from tidepool.torch.resumable import OrderOptions, ResumableDataset
 from tidepool.version import Version
@@ -112,8 +113,11 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
     """Int64 tensors of `window_length` tokens, shuffled across all selected objects.
 
     Each object is `header_size` bytes followed by an array of `dtype`. A window starts every
-    `stride` tokens, by default `window_length`, and never spans objects. See `ShardDataset` for
-    the other arguments.
+    `stride` tokens, by default `window_length`, and never spans objects.
+
+    An object's name must have no extension, or .bin, .raw, .npy or the width of `dtype` (.u16).
+    Keys that match the shell pattern `raw_pattern` are declared raw, and are not checked. See
+    `ShardDataset` for the other arguments.
     """
 
     def __init__(
@@ -124,6 +128,7 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         dtype: npt.DTypeLike = "uint16",
         stride: int | None = None,
         header_size: int = 0,
+        raw_pattern: str | None = None,
         prefix: str = "",
         keys: Iterable[str] | None = None,
         concurrency: int | None = None,
@@ -137,6 +142,7 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         if not np.issubdtype(self._dtype, np.integer):
             raise InvalidArgumentError(f"dtype must be an integer type, got {self._dtype}")
         self._header_size = header_size
+        self._raw_pattern = raw_pattern
         self._window_size = window_length * self._dtype.itemsize
         self._stride_size = stride * self._dtype.itemsize
         self._objects = _ObjectTable(version, prefix, keys, options)
@@ -162,14 +168,27 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
     def _verify_objects(self, is_listed: bool) -> None:
         objects = self._objects
         indexes = np.flatnonzero(objects.sizes)
-        if is_listed:
-            require_one_file_type(objects.get_key(int(index)) for index in indexes)
-        inspected = indexes[:: len(indexes) // _MAX_INSPECTED_OBJECT_COUNT + 1]
-        keys = list(map(objects.get_key, inspected))
-        self._has_npy_objects = require_npy_layout(
-            objects.version, keys, self._dtype, self._header_size
-        )
-        self._inspected_keys = set(keys)
+        all_keys = (objects.get_key(int(index)) for index in indexes)
+        require_raw_names(all_keys, self._dtype, self._raw_pattern, is_listed)
+        # An object without a window, such as a truncated one, is never read later.
+        is_short = np.asarray(objects.sizes)[indexes] < self._header_size + self._window_size
+        keys = {
+            objects.get_key(index)
+            for group in (indexes[~is_short], indexes[is_short])
+            for index in group[:: len(group) // _MAX_INSPECTED_OBJECT_COUNT + 1]
+        }
+        self._inspected_keys: set[str] = set()
+        self._has_npy_objects = self._inspect_headers(keys)
+
+    def _inspect_headers(self, keys: set[str]) -> bool:
+        """Verify the .npy headers of the undeclared `keys`, and return whether any has one."""
+        undeclared = sorted(key for key in keys if not is_declared_raw(key, self._raw_pattern))
+        version = self._objects.version
+        has_header = require_npy_layout(version, undeclared, self._dtype, self._header_size)
+        if len(self._inspected_keys) > _MAX_REMEMBERED_KEY_COUNT:
+            self._inspected_keys.clear()
+        self._inspected_keys |= keys
+        return has_header
 
     def _may_have_npy_header(self, byte_range: Range, data: bytes) -> bool:
         """Return whether the window `data` justifies a read of its object's header."""
@@ -214,10 +233,7 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
             if self._may_have_npy_header(byte_range, data)
         } - self._inspected_keys
         if keys:
-            require_npy_layout(self.version, sorted(keys), self._dtype, self._header_size)
-            if len(self._inspected_keys) > _MAX_REMEMBERED_KEY_COUNT:
-                self._inspected_keys.clear()
-            self._inspected_keys |= keys
+            self._inspect_headers(keys)
         if (
             type(self).locate_sample is not TokenWindowDataset.locate_sample
             or type(self).decode_sample is not TokenWindowDataset.decode_sample

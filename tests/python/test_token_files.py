@@ -1,0 +1,84 @@
+import gzip
+import io
+
+import numpy as np
+import pytest
+import torch
+
+import tidepool
+from tidepool.torch import DataLoader, TokenWindowDataset
+
+TOKENS = np.arange(100, dtype=np.uint16)
+
+
+def encode_npy(array):
+    file = io.BytesIO()
+    np.save(file, array)
+    return file.getvalue()
+
+
+def read_tokens(version, **options):
+    dataset = TokenWindowDataset(version, 10, shuffle=False, **options)
+    return torch.cat(list(DataLoader(dataset, batch_size=4))).flatten().tolist()
+
+
+@pytest.mark.parametrize(
+    "key", ["v1.0/shard", "0.BIN", "0.raw", "0.npy", "0.u16", "0.bin.001", "train.00001-of-00008"]
+)
+def test_known_raw_name_is_accepted(publish_objects, key):
+    assert read_tokens(publish_objects({key: TOKENS})) == TOKENS.tolist()
+
+
+@pytest.mark.parametrize(
+    "key", ["0.bin.gz", "0.npz", "0.safetensors", "0.7z", "0.gz.part1", "0.gz~", "0.u32", "0.tok"]
+)
+def test_other_name_is_refused_until_it_is_declared_raw(publish_objects, key):
+    version = publish_objects({key: TOKENS})
+    for options in [{}, {"keys": [key]}, {"raw_pattern": "*.other"}]:
+        with pytest.raises(tidepool.InvalidArgumentError, match="not known to be") as raised:
+            TokenWindowDataset(version, 10, **options)
+    suggested_pattern = str(raised.value).rpartition("raw_pattern=")[2].strip("'")
+    assert read_tokens(version, raw_pattern=suggested_pattern) == TOKENS.tolist()
+
+
+def test_declaration_does_not_admit_other_listed_objects(publish_objects):
+    version = publish_objects({"0.tok": TOKENS, "README": b"text" * 10})
+    with pytest.raises(tidepool.InvalidArgumentError, match="different file types"):
+        TokenWindowDataset(version, 10, raw_pattern="*.tok")
+
+
+def test_tokens_that_equal_the_npy_magic_number_can_be_declared_raw(publish_objects):
+    tokens = np.concatenate([np.frombuffer(b"\x93NUMPY", np.uint16), TOKENS[3:]])
+    version = publish_objects({"0.bin": tokens})
+    with pytest.raises(tidepool.MalformedDataError, match="raw_pattern"):
+        read_tokens(version)
+    assert read_tokens(version, raw_pattern="*.bin") == tokens.tolist()
+
+
+@pytest.mark.parametrize("size", [128, 130, 228, 656])
+@pytest.mark.parametrize("shard_count", [2, 100])
+def test_npy_shard_of_another_size_than_its_header_is_refused(publish_objects, size, shard_count):
+    shards = {f"{index:02}.npy": encode_npy(TOKENS) for index in range(shard_count)}
+    version = publish_objects(shards | {"01.npy": (encode_npy(TOKENS) * 2)[:size]})
+    with pytest.raises(tidepool.MalformedDataError, match=rf"01\.npy' has {size} bytes.*328"):
+        read_tokens(version, header_size=128)
+
+
+def test_creation_reads_a_bounded_number_of_objects(publish_objects, monkeypatch):
+    version = publish_objects({f"{index}.bin": TOKENS[: index % 20] for index in range(1000)})
+    read_many, ranges = tidepool.Version.read_many, []
+
+    def record_ranges(self, requested):
+        ranges.extend(requested := list(requested))
+        return read_many(self, requested)
+
+    monkeypatch.setattr(tidepool.Version, "read_many", record_ranges)
+    TokenWindowDataset(version, 10)
+    assert 0 < len(ranges) <= 64
+
+
+def test_control_numpy_also_reads_a_misnamed_archive_as_tokens(publish_objects, tmp_path):
+    content = gzip.compress(TOKENS.tobytes())[:100]
+    (tmp_path / "0.bin").write_bytes(content)
+    expected = np.fromfile(tmp_path / "0.bin", np.uint16).tolist()
+    assert read_tokens(publish_objects({"0.bin": content})) == expected
