@@ -4,8 +4,8 @@ import signal
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -149,20 +149,40 @@ def test_delayed_save_does_not_replace_a_later_one(client, dataset):
     assert load_steps(client, dataset) == [2]
 
 
-def patch_listings(monkeypatch, clock_offset=timedelta(), before=lambda: None, after=lambda: None):
-    """Shifts the service's clock for the first listings of saves, and surrounds each with calls."""
-    get_history = tidepool.Client._get_version_history
+def patch_first_listing(monkeypatch, before=lambda: None, after=lambda: None):
+    """Surrounds the next listing of versions with calls."""
+    list_versions = tidepool.Client.list_versions
 
-    def get_shifted_history(*arguments):
+    def list_between_calls(*arguments):
+        monkeypatch.setattr(tidepool.Client, "list_versions", list_versions)
         before()
-        versions, listed_at = get_history(*arguments)
-        after()
-        return [
-            dataclasses.replace(info, published_at=info.published_at + clock_offset)
-            for info in versions
-        ], listed_at + clock_offset
+        try:
+            return list_versions(*arguments)
+        finally:
+            after()
 
-    monkeypatch.setattr(tidepool.Client, "_get_version_history", get_shifted_history)
+    monkeypatch.setattr(tidepool.Client, "list_versions", list_between_calls)
+
+
+def delay_first_listing(monkeypatch, action=lambda: None):
+    """Makes the next listing take an hour, in which `action` runs."""
+    read_time = _checkpoint_conflicts._read_boot_time
+
+    def advance_time():
+        monkeypatch.setattr(_checkpoint_conflicts, "_read_boot_time", lambda: read_time() + 3600)
+        action()
+
+    patch_first_listing(monkeypatch, before=advance_time)
+
+
+@pytest.fixture
+def long_listing_timeout(monkeypatch):
+    """Makes the outcome of a first save independent of the machine's load."""
+    monkeypatch.setattr(_checkpoint_conflicts, "_LISTING_TIMEOUT_SECONDS", 120)
+
+
+def save_step(dataset, step, **options):
+    dcp.save({"step": step}, storage_writer=CheckpointWriter(dataset), **options)
 
 
 def commit_evaluation(client, dataset):
@@ -177,12 +197,8 @@ def save_as_another_job(client, dataset, directory, step):
         draft.write_directory(directory)
 
 
-@pytest.mark.parametrize("clock_offset", [timedelta(days=-1), timedelta(days=1)])
-def test_queued_save_does_not_replace_another_jobs(
-    client, dataset, tmp_path, monkeypatch, clock_offset
-):
-    listings = threading.Semaphore(0)
-
+@pytest.mark.usefixtures("long_listing_timeout")
+def test_queued_save_does_not_replace_another_jobs(client, dataset, tmp_path):
     def start_save(step, planner=None):
         return dcp.async_save(
             {"step": step}, storage_writer=CheckpointWriter(dataset), planner=planner
@@ -197,85 +213,117 @@ def test_queued_save_does_not_replace_another_jobs(
     has_draft, is_replaced = threading.Event(), threading.Event()
     futures = [start_save(2, BlockingSavePlanner(wait_for_successor))]
     assert has_draft.wait(120)
-    patch_listings(monkeypatch, clock_offset, after=listings.release)
     futures.append(start_save(3))
-    listings.acquire(timeout=60)
     save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    assert load_steps(client, dataset) == [100]  # A load permits only later calls.
     is_replaced.set()
     assert ["ConflictError" in str(future.exception()) for future in futures] == [True, True]
     assert load_steps(client, dataset) == [100]
-    start_save(101).result()  # This call overlaps no other save.
+    start_save(101).result()
 
 
-def save_after_successor(client, dataset, directory, monkeypatch, clock_offset, age=timedelta()):
-    """Returns the error of a save whose first request follows step 100, by `age` on the service."""
-    get_history, successor_steps = tidepool.Client._get_version_history, [100]
+@pytest.mark.parametrize("is_async", [False, True])
+def test_save_whose_first_request_is_delayed_conflicts(start_cluster, is_async):
+    cluster = start_cluster(host_count=1)
+    config = cluster.client_config
+    successor = (
+        "import sys, torch.distributed.checkpoint as dcp, tidepool.torch as storage;"
+        "writer = storage.CheckpointWriter('model', config=sys.argv[1]);"
+        "dcp.save({'step': 100}, storage_writer=writer)"
+    )
+    has_successor = threading.Event()
 
-    def list_after_successor(*arguments):
-        if successor_steps:
-            save_as_another_job(client, dataset, directory, successor_steps.pop())
-        versions, listed_at = get_history(*arguments)
-        return versions, listed_at + age
+    def run_successor():
+        time.sleep(_checkpoint_conflicts._LISTING_TIMEOUT_SECONDS)
+        subprocess.run([sys.executable, "-c", successor, config], check=True)
+        has_successor.set()
 
-    monkeypatch.setattr(tidepool.Client, "_get_version_history", list_after_successor)
-    patch_listings(monkeypatch, clock_offset)
-    return dcp.async_save({"step": 1}, storage_writer=CheckpointWriter(dataset)).exception()
+    save_state = (lambda **options: dcp.async_save(**options).result()) if is_async else dcp.save
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        patch_first_listing(monkeypatch, before=run_successor)
+        with pytest.raises(dcp.CheckpointException, match="took over 1 s"):
+            save_state(
+                state_dict={"step": 1},
+                storage_writer=CheckpointWriter("model", config=config),
+                planner=DelayedDraftPlanner(lambda: has_successor.wait(120)),
+            )
+    dcp.load(state := {"step": 0}, storage_reader=CheckpointReader("model", config=config))
+    assert state == {"step": 100}
 
 
-@pytest.mark.parametrize("days", [-1, 0, 1])
-def test_save_whose_first_request_is_delayed_conflicts(
-    client, dataset, tmp_path, monkeypatch, days
+@pytest.mark.usefixtures("long_listing_timeout")
+@pytest.mark.parametrize("remedy", ["repeat", "read_metadata"])
+def test_first_save_with_a_late_listing_has_a_remedy(
+    client, dataset, tmp_path, monkeypatch, remedy
 ):
-    error = save_after_successor(client, dataset, tmp_path, monkeypatch, timedelta(days))
-    assert load_steps(client, dataset) == [100]
-    assert "after this save was called" in str(error)
+    delay_first_listing(monkeypatch, lambda: save_as_another_job(client, dataset, tmp_path, 100))
+    with pytest.raises(dcp.CheckpointException, match=r"read_metadata.*repeat the save"):
+        save_step(dataset, 1)
+    if remedy == "read_metadata":
+        CheckpointReader(dataset).read_metadata()
+        delay_first_listing(monkeypatch)
+    save_step(dataset, 2)
+    assert load_steps(client, dataset) == [100, 2]
 
 
-@pytest.mark.parametrize(
-    "has_saved",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it equals a call after the commit"
-            ),
-        ),
-    ],
-)
-def test_late_save_conflicts_although_the_service_clock_jumps(
-    client, dataset, tmp_path, monkeypatch, has_saved
+@pytest.mark.usefixtures("long_listing_timeout")
+@pytest.mark.parametrize("origin", ["empty", "saved", "loaded"])
+def test_late_listing_does_not_fail_a_save_that_replaces_nothing_unknown(
+    client, dataset, tmp_path, monkeypatch, origin
 ):
-    if has_saved:
-        dcp.save({"step": 0}, storage_writer=CheckpointWriter(dataset))
-    monkeypatch.setattr(_checkpoint_conflicts, "_MAX_LISTING_DELAY", timedelta())
-    save_after_successor(client, dataset, tmp_path, monkeypatch, timedelta(), timedelta(days=1))
-    assert load_steps(client, dataset)[-1] == 100
-    dcp.save({"step": 101}, storage_writer=CheckpointWriter(dataset))
+    if origin == "saved":
+        save_step(dataset, 1)
+    elif origin == "loaded":
+        save_as_another_job(client, dataset, tmp_path, 1)
+        dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset))
+    delay_first_listing(monkeypatch)
+    save_step(dataset, 2)
+    assert load_steps(client, dataset)[-1] == 2
 
 
-@pytest.mark.parametrize("seconds", [-5, 5])
-def test_wrong_clock_does_not_fail_a_first_save(client, dataset, tmp_path, monkeypatch, seconds):
+@pytest.mark.usefixtures("long_listing_timeout")
+def test_slow_metadata_read_does_not_fail_a_first_save(client, dataset, tmp_path, monkeypatch):
     save_as_another_job(client, dataset, tmp_path, 1)
-    patch_listings(monkeypatch, timedelta(seconds=seconds))
-    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
+    read_metadata = _checkpoint_conflicts._read_metadata
+
+    def read_after_deadline(*arguments):
+        monkeypatch.setattr(_checkpoint_conflicts, "_read_boot_time", lambda: float("inf"))
+        return read_metadata(*arguments)
+
+    monkeypatch.setattr(_checkpoint_conflicts, "_read_metadata", read_after_deadline)
+    save_step(dataset, 2)
     assert load_steps(client, dataset) == [1, 2]
 
 
-def test_slow_reply_does_not_fail_a_first_save(client, dataset, tmp_path, monkeypatch):
-    save_as_another_job(client, dataset, tmp_path, 1)
-    delays, read_time = [timedelta()], _checkpoint_conflicts._read_boot_time
-    monkeypatch.setattr(_checkpoint_conflicts, "_read_boot_time", lambda: read_time() + delays[-1])
-    get_history = tidepool.Client._get_version_history
+@pytest.mark.usefixtures("long_listing_timeout")
+@pytest.mark.parametrize("origin", ["saved", "@latest", "@1", "@2"])
+def test_outdated_job_does_not_replace_its_successors_checkpoint(client, dataset, tmp_path, origin):
+    for step in (1, 2):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    if origin == "saved":
+        save_step(dataset, 3)
+    else:
+        dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset + origin))
+    save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    dcp.load({"step": 0}, storage_reader=CheckpointReader(f"{dataset}@1"))
+    for _ in range(2):
+        with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
+            save_step(dataset, 4)
+    CheckpointReader(dataset).read_metadata()
+    save_step(dataset, 5)
+    assert load_steps(client, dataset)[-2:] == [100, 5]
 
-    def delay_first_reply(*arguments):
-        versions, listed_at = get_history(*arguments)
-        delays.append(timedelta(hours=1))
-        return versions, listed_at + delays[-2]
 
-    monkeypatch.setattr(tidepool.Client, "_get_version_history", delay_first_reply)
-    dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
-    assert load_steps(client, dataset) == [1, 2]
+@pytest.mark.usefixtures("long_listing_timeout")
+def test_job_that_resumes_from_an_earlier_version_saves(client, dataset, tmp_path):
+    for step in (1, 2):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    dcp.load({"step": 0}, storage_reader=CheckpointReader(f"{dataset}@1"))
+    save_step(dataset, 3)
+    client.delete_version(f"{dataset}@3")
+    client.delete_version(f"{dataset}@2")
+    save_step(dataset, 4)
+    assert load_steps(client, dataset) == [1, 4]
 
 
 def test_commit_without_a_reply_does_not_fail_the_queued_save(client, dataset, monkeypatch):
@@ -310,6 +358,7 @@ class DelayedDraftPlanner(dcp.DefaultSavePlanner):
         return super().create_local_plan()
 
 
+@pytest.mark.usefixtures("long_listing_timeout")
 @pytest.mark.parametrize("origin", ["saved", "loaded", "unread"])
 def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset, tmp_path, origin):
     save_as_another_job(client, dataset, tmp_path, 0)
@@ -323,18 +372,8 @@ def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset, tmp
     assert load_steps(client, dataset)[-1] == 2
 
 
-@pytest.mark.parametrize(
-    "phase",
-    [
-        "staging",
-        pytest.param(
-            "first_request",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the earlier version is deleted"
-            ),
-        ),
-    ],
-)
+@pytest.mark.usefixtures("long_listing_timeout")
+@pytest.mark.parametrize("phase", ["first_request", "first_reply", "staging"])
 def test_commit_of_another_key_does_not_fail_a_first_save(
     client, dataset, tmp_path, monkeypatch, phase
 ):
@@ -352,23 +391,25 @@ def test_commit_of_another_key_does_not_fail_a_first_save(
 
     save_as_another_job(client, dataset, tmp_path, 0)
     client.set_retention(dataset, 1)
-    monkeypatch.setattr(_checkpoint_conflicts, "_FIRST_SAVE_TIMEOUT_SECONDS", 120)
-    patch_listings(monkeypatch, before=lambda: commit_once("first_request"))
-    future = dcp.async_save({"step": CommittingValue()}, storage_writer=CheckpointWriter(dataset))
-    assert "after this save was called" not in str(future.exception())
+    patch_first_listing(
+        monkeypatch, lambda: commit_once("first_request"), lambda: commit_once("first_reply")
+    )
+    dcp.async_save({"step": CommittingValue()}, storage_writer=CheckpointWriter(dataset)).result()
     assert load_steps(client, dataset) == [1]
 
 
 def test_async_save_returns_while_its_first_request_is_pending(client, dataset, monkeypatch):
-    has_returned, outcomes = threading.Event(), []
-    patch_listings(monkeypatch, before=lambda: outcomes.append(has_returned.wait(120)))
+    has_returned = threading.Event()
+    outcome = Future()
+    patch_first_listing(monkeypatch, before=lambda: outcome.set_result(has_returned.wait(120)))
     future = dcp.async_save({"step": 1}, storage_writer=CheckpointWriter(dataset))
     has_returned.set()
     future.result()
-    assert outcomes == [True]
+    assert outcome.result()
     assert load_steps(client, dataset) == [1]
 
 
+@pytest.mark.usefixtures("long_listing_timeout")
 def test_pending_save_does_not_replace_a_published_directory(client, dataset, tmp_path):
     def publish_successor():
         dcp.save({"step": 200}, checkpoint_id=tmp_path)
@@ -376,25 +417,9 @@ def test_pending_save_does_not_replace_a_published_directory(client, dataset, tm
             draft.write_directory(tmp_path)
 
     planner = DelayedDraftPlanner(publish_successor)
-    with pytest.raises(dcp.CheckpointException, match="after this save was called"):
+    with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
         dcp.save({"step": 100}, storage_writer=CheckpointWriter(dataset), planner=planner)
     assert load_steps(client, dataset) == [200]
-
-
-def test_slow_clock_does_not_fail_the_saves_after_a_load(client, dataset, tmp_path, monkeypatch):
-    get_history = tidepool.Client._get_version_history
-
-    def list_on_slow_node(*arguments):
-        versions, listed_at = get_history(*arguments)
-        time = listed_at + timedelta(seconds=5)
-        return [dataclasses.replace(info, published_at=time) for info in versions], listed_at
-
-    for step in (1, 2):
-        save_as_another_job(client, dataset, tmp_path / str(step), step)
-    dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset))
-    monkeypatch.setattr(tidepool.Client, "_get_version_history", list_on_slow_node)
-    dcp.save({"step": 3}, storage_writer=CheckpointWriter(dataset))
-    assert load_steps(client, dataset) == [1, 2, 3]
 
 
 def test_exception_of_a_signal_handler_leaves_async_save(client, dataset):
@@ -588,7 +613,9 @@ def test_abort_of_a_refused_save_times_out_during_a_metadata_outage(start_cluste
         raise tidepool.ConflictError("another process published")
 
     monkeypatch.setattr(
-        _checkpoint_conflicts.ConflictCheck, "require_no_other_commit", refuse_save_and_stop_service
+        _checkpoint_conflicts.ConflictCheck,
+        "require_known_checkpoint",
+        refuse_save_and_stop_service,
     )
     writer = CheckpointWriter("checkpoints", config=cluster.client_config)
     future = dcp.async_save({"step": 1}, storage_writer=writer)

@@ -33,11 +33,13 @@ from torch.distributed.checkpoint.storage import StorageWriter
 
 from tidepool._call_stack import has_signal_handler
 from tidepool.errors import TidepoolError
-from tidepool.torch._checkpoint_conflicts import ConflictCheck, record_own_version
+from tidepool.torch._checkpoint_conflicts import ConflictCheck
 from tidepool.torch._checkpoint_staging import require_default_stager_support
 
 type StateDict = dict[str, Any]
 
+# The version number in the result of a save, which is all that a checkpoint process returns.
+VERSION_ATTRIBUTE = "tidepool_version"
 # `dcp.async_save` runs each thread-based save on a new thread with this name prefix.
 _ASYNC_SAVE_THREAD_PREFIX = "AsyncCheckpointExecutor"
 
@@ -56,7 +58,6 @@ class SaveCall:
 
     identity: SaveIdentity
     conflict_check: ConflictCheck
-    is_coordinator: bool
     failure: str | None = None  # A formatted traceback, which can always be pickled.
     failure_class: type[TidepoolError] = TidepoolError
     interruption: Exception | None = None  # A signal handler's, which `async_save` also raises.
@@ -76,12 +77,6 @@ class SaveCall:
     def raise_deferred_error(self) -> None:
         if self.failure:
             raise self.failure_class(f"the save failed before it wrote any data: {self.failure}")
-
-    def record_latest_version(self) -> None:
-        """Complete the first listing. This must precede every wait of the save."""
-        if self.is_coordinator and not self.failure:
-            with self.defer_errors():
-                self.conflict_check.record_latest_version()
 
 
 class OrderedWriter(StorageWriter):
@@ -107,7 +102,6 @@ class _StagedStateFuture(Future[StateDict]):
         self._staged = state
 
     def result(self, timeout: float | None = None) -> StateDict:
-        self._call.record_latest_version()
         state = _StagedState()
         state.call = self._call
         with self._call.defer_errors():
@@ -128,8 +122,8 @@ def take_current_call() -> SaveCall | None:
     return call
 
 
-def wait_for_earlier_threads(call: SaveCall) -> None:
-    """Wait for each thread-based `async_save` of this process that started before `call`.
+def wait_for_earlier_threads() -> None:
+    """Wait for each thread-based `async_save` of this process that started before this save.
 
     Otherwise an older state could commit last and become `latest`, and the ranks could match the
     collectives of different saves.
@@ -138,19 +132,20 @@ def wait_for_earlier_threads(call: SaveCall) -> None:
         if thread.name.startswith(_ASYNC_SAVE_THREAD_PREFIX):
             if thread is threading.current_thread():
                 return
-            call.record_latest_version()
             thread.join()
 
 
-def _wait_for_process_saves(call: SaveCall) -> None:
+def _wait_for_process_saves() -> None:
     """PyTorch's pipe to its checkpoint process supports only one request at a time."""
     for future in _process_saves.copy():
-        if not future.done():
-            call.record_latest_version()
         with contextlib.suppress(concurrent.futures.CancelledError):
-            if future.exception() is None:
-                record_own_version(future.result())
+            future.exception()
         _process_saves.discard(future)
+
+
+def _record_process_save(call: SaveCall, future: Future[Metadata]) -> None:
+    if not future.cancelled() and future.exception() is None:
+        call.conflict_check.record_saved_version(getattr(future.result(), VERSION_ATTRIBUTE))
 
 
 def _begin_call(writer: OrderedWriter, arguments: dict[str, Any]) -> SaveCall:
@@ -161,19 +156,14 @@ def _begin_call(writer: OrderedWriter, arguments: dict[str, Any]) -> SaveCall:
         call_number = _call_counts[group] = _call_counts.get(group, 0) + 1
         rank = dist.get_rank(group)
     call = writer.create_call(arguments["checkpoint_id"], call_number, rank == 0)
-    if "async_stager" not in arguments:
-        call.record_latest_version()
-    elif call.is_coordinator:
-        with call.defer_errors():
-            call.conflict_check.start_listing()
-    _wait_for_process_saves(call)
+    _wait_for_process_saves()
     # Another stager may reuse the buffers from which an earlier save still writes.
     if (
         arguments.get("async_stager", writer) is not writer
         or arguments.get("async_checkpointer_type")
         == state_dict_saver.AsyncCheckpointerType.PROCESS
     ):
-        wait_for_earlier_threads(call)
+        wait_for_earlier_threads()
     return call
 
 
@@ -210,6 +200,7 @@ def _wrap_executor(executor_class: Any) -> None:
         future = method(executor, _StagedStateFuture(call, staging_future_or_state_dict), **options)
         if executor_class is _ProcessBasedAsyncCheckpointExecutor:
             _process_saves.add(future)
+            future.add_done_callback(functools.partial(_record_process_save, call))
         if interruption is not None:  # The started save fails on all ranks, which stay in step.
             raise interruption
         return future

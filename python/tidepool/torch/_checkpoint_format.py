@@ -16,10 +16,9 @@ from torch.distributed.checkpoint.filesystem import _StorageInfo
 from torch.distributed.checkpoint.metadata import Metadata, MetadataIndex, TensorStorageMetadata
 
 from tidepool.errors import MalformedDataError, NotFoundError
-from tidepool.torch._checkpoint_conflicts import record_loaded_version
+from tidepool.torch._checkpoint_conflicts import METADATA_KEY, record_loaded_version
 from tidepool.version import Version
 
-METADATA_KEY = ".metadata"
 # In format 1, a tensor is raw row-major elements, and a range is a tuple of key, offset and length.
 _FORMAT_1_METADATA_KEY = "checkpoint-metadata.v1"
 _LAYOUT_ATTRIBUTE = "tidepool_array_layout"
@@ -69,10 +68,12 @@ def load_metadata(version: Version, prefix: str) -> Metadata:
     """Return the metadata of the checkpoint whose keys start with `prefix`, in any format."""
     if prefix + METADATA_KEY in version:
         metadata: Metadata = pickle.loads(content := version.read(prefix + METADATA_KEY))
-        record_loaded_version(version.info, content)
+        record_loaded_version(version, content)
         return metadata
     if prefix + _FORMAT_1_METADATA_KEY in version:
-        return _migrate_format_1(pickle.loads(version.read(prefix + _FORMAT_1_METADATA_KEY)))
+        metadata = pickle.loads(content := version.read(prefix + _FORMAT_1_METADATA_KEY))
+        record_loaded_version(version, content)
+        return _migrate_format_1(metadata)
     raise NotFoundError(
         f"{version.info.path} is not a checkpoint: it has no object {prefix + METADATA_KEY!r}"
     )

@@ -20,6 +20,7 @@ from torch.futures import Future
 from tidepool._native import PendingRead
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import ConflictError, InvalidArgumentError, MalformedDataError
+from tidepool.torch._checkpoint_conflicts import establish_baseline
 from tidepool.torch._checkpoint_format import ArrayLayout, get_array_layout, load_metadata
 from tidepool.version import Version
 
@@ -268,6 +269,8 @@ class CheckpointReader(StorageReader):
         self, metadata: Metadata, is_coordinator: bool, *args: Any, **kwargs: Any
     ) -> None:
         self._ranges = metadata.storage_data
+        if is_coordinator:  # A job that resumes from an earlier version replaces the later ones.
+            establish_baseline(self.version.client, self.version.dataset)
 
     def prepare_local_plan(self, plan: LoadPlan) -> LoadPlan:
         location = _RankLocation(self.version.info.path, self.version.get_node_name())

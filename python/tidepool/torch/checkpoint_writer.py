@@ -26,6 +26,7 @@ from tidepool.client import Client, ConfigPath, connect
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.records import VersionInfo
 from tidepool.torch._checkpoint_calls import (
+    VERSION_ATTRIBUTE,
     OrderedWriter,
     SaveCall,
     SaveIdentity,
@@ -33,8 +34,8 @@ from tidepool.torch._checkpoint_calls import (
     take_current_call,
     wait_for_earlier_threads,
 )
-from tidepool.torch._checkpoint_conflicts import ConflictCheck, attach_version, record_own_version
-from tidepool.torch._checkpoint_format import METADATA_KEY, ArrayLayout, create_item_range
+from tidepool.torch._checkpoint_conflicts import METADATA_KEY, ConflictCheck
+from tidepool.torch._checkpoint_format import ArrayLayout, create_item_range
 from tidepool.torch._checkpoint_staging import stage_state_dict
 
 _METADATA_WRITER = "metadata"
@@ -127,7 +128,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         self._draft_name = draft
         # By thread, since an application's own threads may share a writer.
         self._calls: dict[int, SaveCall] = {}
-        self._drafts: dict[int, tuple[str, StorageMeta]] = {}  # With the handle of each.
+        self._drafts: dict[int, tuple[str, SaveCall]] = {}  # With the handle of each.
 
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
@@ -138,9 +139,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         if checkpoint_id:
             dataset = self._dataset = _parse_dataset_name(str(checkpoint_id))
         identity = SaveIdentity(dataset, self._draft_name, call_number)
-        return SaveCall(
-            identity, ConflictCheck(self._client, dataset, METADATA_KEY), is_coordinator
-        )
+        return SaveCall(identity, ConflictCheck(self._client, dataset, is_coordinator))
 
     def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
         call = current_call.get()
@@ -155,8 +154,8 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     # The first call in a save's first collective.
     def storage_meta(self) -> StorageMeta:
         # The deprecated `dcp.save_state_dict` has no earlier step.
-        call = take_current_call() or self.create_call(None, 0, is_coordinator=False)
-        wait_for_earlier_threads(call)
+        call = take_current_call() or self.create_call(None, 0, is_coordinator=True)
+        wait_for_earlier_threads()
         self.published = None
         call.raise_deferred_error()
         self._calls[threading.get_ident()] = call
@@ -169,8 +168,6 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         if not kwargs.get("use_collectives", True):
             raise InvalidArgumentError("use_collectives must be True: one rank commits for all")
-        if is_coordinator:
-            self._calls[threading.get_ident()].conflict_check.record_latest_version()
 
     def prepare_local_plan(self, plan: SavePlan) -> SavePlan:
         return plan
@@ -184,11 +181,11 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         dataset, draft_name, _ = call.identity
         draft = self._client.publish(dataset, draft=draft_name, is_checkpoint=True)
         try:
-            call.conflict_check.require_no_other_commit()
+            call.conflict_check.require_known_checkpoint()
         except ConflictError:
             draft._abort_after_failure()
             raise
-        self._drafts[threading.get_ident()] = draft.handle, self._create_storage_meta(call)
+        self._drafts[threading.get_ident()] = draft.handle, call
         return [
             dataclasses.replace(plan, storage_data=(draft.handle, rank, call.identity))
             for rank, plan in enumerate(plans)
@@ -226,13 +223,14 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         metadata.storage_data = {
             result.index: result.storage_data for rank_results in results for result in rank_results
         }
-        draft_handle, metadata.storage_meta = self._drafts.pop(threading.get_ident())
+        draft_handle, call = self._drafts.pop(threading.get_ident())
+        metadata.storage_meta = self._create_storage_meta(call)
         require_planned_items(metadata)
         draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
-        draft.write(METADATA_KEY, content := pickle.dumps(metadata))
+        draft.write(METADATA_KEY, pickle.dumps(metadata))
         # The delayed commit of a dead job must not become `latest` after its successor's save.
         draft.expect_unchanged([METADATA_KEY])
         writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
         self.published = published = draft.commit(writers)
-        attach_version(metadata, published, content)
-        record_own_version(metadata)
+        setattr(metadata, VERSION_ATTRIBUTE, published.number)
+        call.conflict_check.record_saved_version(published.number)
