@@ -127,4 +127,21 @@ S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query) {
   });
 }
 
+S3Status CheckSyncIsExact(const BucketView& bucket, std::string_view prefix,
+                          std::vector<S3ObjectInfo> objects) {
+  // In a copy of the whole bucket, each version has its own directory.
+  if (!prefix.contains('/') || objects.empty()) return {};
+  for (S3ObjectInfo& object : objects) object.key.erase(0, prefix.find('/') + 1);
+  const auto history = bucket.FetchHistory();
+  if (!history) return std::unexpected(history.error());
+  const auto is_unique =
+      bucket.HasUniqueContent(objects, *history, BucketView::SizeFilter::kEqualSize);
+  if (!is_unique) return std::unexpected(is_unique.error());
+  if (*is_unique) return {};
+  return MakeS3Error(400, "InvalidRequest",
+                     "`aws s3 sync` of {:?} could keep a file of equal size from another version: "
+                     "use `aws s3 cp --recursive`, `rclone sync` or `tidepool get`",
+                     prefix);
+}
+
 }  // namespace tidepool

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/manifest_wait.h"
+#include "gateway/user_agent.h"
 #include "s3/s3_server.h"
 #include "tidepool/dataset_path.h"
 
@@ -110,7 +111,8 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
     if (!is_unconditional_range) return object;
     return CheckNotReplaced(segment).and_then([&] { return std::move(object); });
   }
-  if (!has_range) return StatNewestObject(key);
+  if (!has_range || (is_unconditional_range && IsFirstRangeOfTransfer(headers)))
+    return StatNewestObject(key);
   return is_unconditional_range ? ResolveUnconditionalRange(key)
                                 : ResolveConditionalRange(key, etag_condition);
 }
@@ -172,18 +174,18 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
   if (!newest) return std::unexpected(newest.error());
   auto object = StatObject(newest->version, key);
   if (!object) return object;
-  // The download may have started at any time, also in a deleted version with a higher number.
-  const auto is_equal = IsEqualInAllVersions(object->info, newest->history);
-  if (!is_equal) return std::unexpected(is_equal.error());
-  if (*is_equal) return object;
+  const auto is_unique =
+      HasUniqueContent(std::span(&object->info, 1), newest->history, SizeFilter::kAnySize);
+  if (!is_unique) return std::unexpected(is_unique.error());
+  if (*is_unique) return object;
   return MakeS3Error(412, "PreconditionFailed",
                      "this range of \"latest/{1}\" may continue a download of another version: "
                      "read \"{0}/{1}\" or send If-Match",
                      newest->version.GetInfo().number, key);
 }
 
-Result<bool> BucketView::IsEqualInAllVersions(const S3ObjectInfo& object,
-                                              const VersionHistory& history) const {
+Result<bool> BucketView::HasUniqueContent(std::span<const S3ObjectInfo> objects,
+                                          const VersionHistory& history, SizeFilter filter) const {
   const uint64_t highest_number = history.highest_number;
   if (highest_number > kMaxComparedVersionCount) return false;
   // A deleted version may still be open, and each comparison with it would renew its lease.
@@ -193,10 +195,13 @@ Result<bool> BucketView::IsEqualInAllVersions(const S3ObjectInfo& object,
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (GetErrorCode(version) == ErrorCode::kNotFound) return false;
     if (!version) return std::unexpected(version.error());
-    const auto other = LookUpObject(*version, object.key);
-    if (GetErrorCode(other) == ErrorCode::kNotFound) continue;
-    if (!other) return std::unexpected(other.error());
-    if (DescribeObject(*version, *other).etag != object.etag) return false;
+    for (const S3ObjectInfo& object : objects) {
+      const auto other = LookUpObject(*version, object.key);
+      if (GetErrorCode(other) == ErrorCode::kNotFound) continue;
+      if (!other) return std::unexpected(other.error());
+      if (filter == SizeFilter::kEqualSize && other->size != object.size) continue;
+      if (DescribeObject(*version, *other).etag != object.etag) return false;
+    }
   }
   return true;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -41,7 +42,8 @@ class BucketView {
   [[nodiscard]] S3Status CheckNotReplaced(std::string_view segment) const;
 
   // A request with a Range header may continue a download. Through "latest", it is therefore served
-  // only if it names its content by an entity tag, or if the object is equal in all versions.
+  // only if it names its content by an entity tag, if it is known to start a download, or if the
+  // object is equal in all versions.
   [[nodiscard]] S3Result<ResolvedObject> ResolveObject(std::string_view versioned_key,
                                                        const HttpHeaders& headers) const;
 
@@ -49,6 +51,13 @@ class BucketView {
   // cached.
   [[nodiscard]] std::optional<ResolvedObject> TryResolveObject(
       std::string_view versioned_key) const;
+
+  enum class SizeFilter : uint8_t { kAnySize, kEqualSize };
+  // Returns whether it is proven that no version of `history` has had other content under the key
+  // of one of `objects`. Nothing is proven if a version is deleted, since its content is unknown.
+  [[nodiscard]] Result<bool> HasUniqueContent(std::span<const S3ObjectInfo> objects,
+                                              const VersionHistory& history,
+                                              SizeFilter filter) const;
 
  private:
   struct NewestVersion {
@@ -63,9 +72,6 @@ class BucketView {
       const std::string& key, std::string_view etag_condition) const;
   // Resolves a range of "latest" if every version that its download can have started from agrees.
   [[nodiscard]] S3Result<ResolvedObject> ResolveUnconditionalRange(const std::string& key) const;
-  // Returns whether `history` has no deleted version, and each has `object` or lacks its key.
-  [[nodiscard]] Result<bool> IsEqualInAllVersions(const S3ObjectInfo& object,
-                                                  const VersionHistory& history) const;
 
   GatewayState& state_;
   std::string dataset_;

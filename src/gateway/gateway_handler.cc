@@ -9,6 +9,7 @@
 #include "gateway/bucket_listing.h"
 #include "gateway/manifest_wait.h"
 #include "gateway/object_sender.h"
+#include "gateway/user_agent.h"
 #include "s3/list_buckets.h"
 #include "s3/s3_server.h"
 #include "s3/xml.h"
@@ -156,15 +157,19 @@ class GatewayHandler {
   Task<S3Status> ListObjects(HttpExchange& exchange, const BucketView& bucket,
                              const S3Request& request) {
     const auto query = ParseListQuery(request.target);
-    const auto make_response = [bucket, request, query]() -> S3Result<HttpResponse> {
+    const bool is_sync = IsFromAwsSync(exchange.request().headers);
+    const auto make_response = [bucket, request, query, is_sync]() -> S3Result<HttpResponse> {
       if (!query) return std::unexpected(query.error());
-      return ListBucket(bucket, *query)
-          .and_then([&](const S3ListPage& page) -> S3Result<HttpResponse> {
-            return MakeListResponse(request.bucket, request.target, *query, page);
-          });
+      const auto page = ListBucket(bucket, *query);
+      if (!page) return std::unexpected(page.error());
+      if (is_sync) {
+        const S3Status status = CheckSyncIsExact(bucket, query->prefix, page->objects);
+        if (!status) return std::unexpected(status.error());
+      }
+      return MakeListResponse(request.bucket, request.target, *query, *page);
     };
     return RespondFromWorker(exchange, make_response,
-                             query && !bucket.IsInOpenVersion(query->prefix));
+                             query && (is_sync || !bucket.IsInOpenVersion(query->prefix)));
   }
 
   Task<S3Status> RespondIfExists(HttpExchange& exchange, const BucketView& bucket,

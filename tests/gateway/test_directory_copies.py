@@ -59,10 +59,41 @@ def test_documented_download_replaces_an_earlier_version(gateway, cluster, datas
         assert read_tree(tmp_path) == {"tokens/key": content}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sync keeps a file of equal size")
-def test_aws_sync_replaces_an_earlier_version(gateway, cluster, dataset, tmp_path):
-    command = ["aws", "--no-sign-request", "--endpoint-url", gateway.endpoint, "s3", "sync"]
+def run_aws_s3(gateway, *arguments):
+    command = ["aws", "--no-sign-request", "--endpoint-url", gateway.endpoint, "s3"]
+    return subprocess.run([*command, *arguments], capture_output=True)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_aws_sync_is_refused_for_other_content_of_equal_size(
+    gateway, cluster, dataset, tmp_path, is_deleted
+):
+    versions = [{"shard": b"1", "index": b"1"}, {"shard": b"2", "index": b"22"}]
+    cluster.publish(dataset, versions[0])
+    run_aws_s3(gateway, "sync", f"s3://{dataset}/1/", tmp_path).check_returncode()
+    cluster.publish(dataset, versions[1])
+    if is_deleted:
+        cluster.run("delete", f"{dataset}@1")
+
+    result = run_aws_s3(gateway, "sync", "--delete", f"s3://{dataset}/2/", tmp_path)
+    assert result.returncode != 0
+    assert b"use `aws s3 cp --recursive`" in result.stderr
+    assert read_tree(tmp_path) == versions[0]
+
+    run_aws_s3(gateway, "cp", "--recursive", f"s3://{dataset}/2/", tmp_path).check_returncode()
+    assert read_tree(tmp_path) == versions[1]
+
+
+def test_aws_sync_follows_versions_whose_sizes_differ(gateway, cluster, dataset, tmp_path):
+    for content in (b"1", b"22"):
+        objects = {"constant": b"0", "index": content}
+        number = cluster.publish(dataset, objects)
+        run_aws_s3(gateway, "sync", f"s3://{dataset}/{number}", tmp_path).check_returncode()
+        assert read_tree(tmp_path) == objects
+
+
+def test_aws_sync_copies_each_version_of_a_bucket(gateway, cluster, dataset, tmp_path):
     for content in (b"1", b"2"):
-        number = cluster.publish(dataset, {"key": content})
-        subprocess.check_call([*command, f"s3://{dataset}/{number}/", tmp_path])
-    assert read_tree(tmp_path) == {"key": b"2"}
+        cluster.publish(dataset, {"key": content})
+        run_aws_s3(gateway, "sync", f"s3://{dataset}", tmp_path).check_returncode()
+    assert read_tree(tmp_path) == {"1/key": b"1", "2/key": b"2"}

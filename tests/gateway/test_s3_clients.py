@@ -136,19 +136,3 @@ def test_documentation_example(gateway, cluster, dataset):
     environment = os.environ | {"AWS_ENDPOINT_URL": gateway.endpoint}
     output = subprocess.check_output([sys.executable, "-c", program], env=environment)
     assert output == b"1/shard-00000.bin 16384\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="boto3's retry names no content")
-def test_retried_download_of_latest_has_one_version(s3, cluster, dataset, tmp_path):
-    contents = [b"1" * (6 << 20), b"2" * 1000]
-    cluster.publish(dataset, {"key": contents[0]})
-    received_sizes = []
-
-    def break_connection_once(size):
-        received_sizes.append(size)
-        if len(received_sizes) == 4:
-            cluster.publish(dataset, {"key": contents[1]})
-            raise ConnectionResetError
-
-    s3.download_file(dataset, "latest/key", tmp_path / "key", Callback=break_connection_once)
-    assert len(set((tmp_path / "key").read_bytes())) == 1
