@@ -15,6 +15,10 @@
 namespace tidepool {
 namespace {
 
+// One forbidden object must not hide the damage of others. But wrong credentials refuse all of
+// them, and each refusal waits for their reload, so the verification ends after this many objects.
+constexpr size_t kMaxRefusedObjectCount = 4;
+
 bool MayContainListedKeys(const PageSummary& page, const ListOptions& options) {
   return page.last_key > options.start_after && page.last_key >= options.prefix &&
          page.first_key.substr(0, options.prefix.size()) <= options.prefix;
@@ -35,6 +39,7 @@ class ObjectVerifier {
       : engine_(engine), urgency_(urgency), report_(report) {}
 
   Task<Status> VerifySlices(const std::vector<ObjectSlice>& slices) {
+    if (slices.size() == 1 && refused_keys_.contains(slices.front().key)) co_return {};
     if (Status status = co_await VerifySectorChecksums(slices); !status) co_return status;
     const ChunkPtr& chunk = slices.front().chunk;
     if (slices.front().length == chunk->length) {
@@ -60,7 +65,10 @@ class ObjectVerifier {
     if (!IsDamage(error)) {
       if (first_refusal_)
         first_refusal_ = AddContext(error, std::format("cannot verify {:?}", key));
-      return {};
+      refused_keys_.insert(key);
+      if (!HasReachedRefusalLimit()) return {};
+      return AddContext(first_refusal_.error(),
+                        std::format("stopped after {} refused objects", kMaxRefusedObjectCount));
     }
     if (!damaged_key_hashes_.insert(ComputeHash128(AsBytes(key))).second) return {};
     AddToReport(key, error, 1);
@@ -78,6 +86,9 @@ class ObjectVerifier {
 
   // The first permanent error that is no evidence of damage.
   [[nodiscard]] const Status& first_refusal() const { return first_refusal_; }
+  [[nodiscard]] bool HasReachedRefusalLimit() const {
+    return refused_keys_.size() >= kMaxRefusedObjectCount;
+  }
 
  private:
   struct PackedChunk {
@@ -160,6 +171,7 @@ class ObjectVerifier {
   Urgency urgency_;
   DamageReport& report_;
   Status first_refusal_;
+  std::unordered_set<std::string> refused_keys_;
   std::unordered_map<ChunkKey, PackedChunk> packed_chunks_;
   std::unordered_set<Hash128> verified_segments_;
   std::unordered_set<Hash128> damaged_key_hashes_;
@@ -187,9 +199,10 @@ Task<Status> VerifyObjects(ReadEngine& engine, ObjectSet objects, Urgency urgenc
                             std::bind_front(&ObjectVerifier::VerifySlices, &verifier),
                             std::bind_front(&ObjectVerifier::RecordDamage, &verifier));
   const Status& refusal = verifier.first_refusal();
-  if (!status || refusal) co_return status;
-  if (report.damaged_count == 0) co_return refusal;
-  LogWarning("further objects may be damaged", {{"error", refusal.error().message}});
+  if (refusal || (!status && !verifier.HasReachedRefusalLimit())) co_return status;
+  const Error& error = status ? refusal.error() : status.error();
+  if (report.damaged_count == 0) co_return std::unexpected(error);
+  LogWarning("further objects may be damaged", {{"error", error.message}});
   co_return {};
 }
 
