@@ -51,6 +51,11 @@ class DraftWriter {
   // A checkpoint also fills the caches with them.
   Task<Result<bool>> TryReuseBaseObject(StoredObject object);
 
+  // Makes the commit require the other shards of this import.
+  void AddImportShard(uint32_t index, uint32_t count) {
+    summary_.import_shards.emplace_back(index, count);
+  }
+
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.
   Task<Status> RunAtomically(Task<Status> writes);
 

@@ -73,6 +73,7 @@ class Importer {
       if (!log) co_return std::unexpected(log.error());
       log_ = *std::move(log);
     }
+    if (options_.shard_count > 1) draft_.AddImportShard(options_.shard_index, options_.shard_count);
     const Status imported = co_await ImportListing(std::move(listing));
     const Status logged = co_await LogCopies();
     co_return imported ? logged : imported;

@@ -512,7 +512,8 @@ Task<Status> MetaClient::FinishWriter(std::string dataset, std::string attempt, 
                                .unchanged_patterns = std::move(unchanged_patterns),
                                .in_place_hash = summary.in_place_hash,
                                .has_mirror = summary.has_mirror,
-                               .blob_count = summary.blob_count};
+                               .blob_count = summary.blob_count,
+                               .import_shards = std::move(summary.import_shards)};
   co_return DiscardValue(co_await service_->Call(kFinishWriter, std::move(request)));
 }
 

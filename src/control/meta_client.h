@@ -67,6 +67,7 @@ struct WriterSummary {
   uint64_t in_place_hash = 0;
   bool has_mirror = false;
   uint64_t blob_count = 0;
+  std::vector<wire::ImportShard> import_shards;
 };
 
 // The client of the metadata service. Calls fail over between metadata nodes and are retried

@@ -45,6 +45,26 @@ const VersionRecord* FindExpectedVersion(const DatasetState& state, const DraftR
   return version != nullptr && version->state < VersionState::kCollecting ? version : nullptr;
 }
 
+// Every shard of a count must be imported equally often, since a draft can have several locations.
+Status CheckImportShardsAreComplete(const std::map<std::string, wire::WriterRequestT>& writers) {
+  std::map<uint32_t, std::map<uint32_t, size_t>> import_counts;  // By shard count and index.
+  for (const wire::WriterRequestT& writer : writers | std::views::values) {
+    for (const wire::ImportShard& shard : writer.import_shards)
+      ++import_counts[shard.count()][shard.index()];
+  }
+  for (auto& [shard_count, counts] : import_counts) {
+    const size_t expected_count = std::ranges::max(counts | std::views::values);
+    for (uint32_t index = 0; index < shard_count; ++index) {
+      if (counts[index] == expected_count) continue;
+      return MakeError(
+          ErrorCode::kConflict,
+          "cannot commit: an import lacks shard {} of {}: run its writer, and repeat the commit",
+          index, shard_count);
+    }
+  }
+  return {};
+}
+
 // Returns the fragments and expectations of the request's writers, which must be the `finished`
 // ones.
 Result<CommitInputs> SelectWriters(const std::map<std::string, wire::WriterRequestT>& finished,
@@ -73,7 +93,7 @@ Result<CommitInputs> SelectWriters(const std::map<std::string, wire::WriterReque
                        name);
     }
   }
-  return inputs;
+  return CheckImportShardsAreComplete(finished).transform([&] { return std::move(inputs); });
 }
 
 bool HasChanges(const CommitInputs& inputs) {

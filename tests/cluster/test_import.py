@@ -18,6 +18,7 @@ OBJECTS = {
     "nested/ü & +%20.bin": make_bytes(40_000),
     "large": make_bytes(5 * MIB + 3),
 }
+SHARED_DRAFT = ["--draft=import", "--attempt=first"]
 
 
 @pytest.fixture(scope="module")
@@ -165,16 +166,52 @@ def test_hosts_import_disjoint_shards(cluster, dataset, tmp_path):
     objects = {f"file-{index}": make_bytes(100, index) for index in range(50)}
     originals = write_tree(tmp_path / "originals", objects)
 
-    draft = ["--draft=import", "--attempt=first"]
-
-    def import_shard(index):
-        shard = [f"--writer={index}", f"--shard-index={index}", "--shard-count=3", "--no-commit"]
-        cluster.run("import", dataset, originals, *draft, *shard, host=index)
-
     with ThreadPoolExecutor() as executor:
-        list(executor.map(import_shard, range(3)))
-    cluster.publish(dataset, {}, *draft, "--writer=commit", "--commit-writers=0,1,2,commit")
+        futures = [
+            executor.submit(import_shard, cluster, dataset, originals, index, index, 3, host=index)
+            for index in range(3)
+        ]
+    for future in futures:
+        future.result()
+    commit_writers(cluster, dataset, tmp_path / "empty", "0,1,2")
     assert cluster.download(dataset, tmp_path / "output", host=1) == objects
+
+
+def import_shard(cluster, dataset, location, writer, index, count, **options):
+    shard = [f"--writer={writer}", f"--shard-index={index}", f"--shard-count={count}"]
+    cluster.run("import", dataset, location, *SHARED_DRAFT, *shard, "--no-commit", **options)
+
+
+def commit_writers(cluster, dataset, empty_directory, writers, **options):
+    empty_directory.mkdir(exist_ok=True)
+    arguments = ["--writer=commit", f"--commit-writers={writers},commit"]
+    return cluster.run("publish", dataset, empty_directory, *SHARED_DRAFT, *arguments, **options)
+
+
+def test_commit_is_refused_until_every_shard_is_imported(cluster, dataset, tmp_path):
+    objects = {f"{name}-{index}": b"content" for name in "ab" for index in range(20)}
+    for key, content in objects.items():
+        write_tree(tmp_path / key[0], {key: content})
+    writers = []
+    for name, index in [("a", 0), ("a", 1), ("b", 1), ("b", 0)]:
+        import_shard(cluster, dataset, tmp_path / name, f"{name}{index}", index, 2)
+        writers.append(f"{name}{index}")
+        if len(writers) % 2 == 1:
+            result = commit_writers(
+                cluster, dataset, tmp_path / "empty", ",".join(writers), exit_code=5
+            )
+            assert f"lacks shard {1 - index} of 2" in result.stderr
+    commit_writers(cluster, dataset, tmp_path / "empty", ",".join(writers))
+    assert cluster.list_versions(dataset) == [1]
+    assert cluster.download(dataset, tmp_path / "output") == objects
+
+
+def test_commit_is_refused_for_different_shard_counts(cluster, dataset, tmp_path):
+    originals = write_tree(tmp_path / "originals", {f"{index}": b"content" for index in range(50)})
+    import_shard(cluster, dataset, originals, "0", 0, 2)
+    import_shard(cluster, dataset, originals, "1", 1, 4)
+    result = commit_writers(cluster, dataset, tmp_path / "empty", "0,1", exit_code=5)
+    assert "lacks shard 1 of 2" in result.stderr
 
 
 def test_resume_rereads_only_changed_objects_and_damaged_records(cluster, dataset, tmp_path):
@@ -288,16 +325,13 @@ def test_parent_component_follows_a_symbolic_link(cluster, dataset, tmp_path):
 
 
 def test_zero_padded_shard_index_is_decimal(cluster, dataset, tmp_path):
-    originals = write_tree(tmp_path, {f"file-{index}": b"content" for index in range(100)})
-
-    def list_shard(index):
-        draft = ["--draft=import", f"--attempt={index}", "--writer=0"]
-        shard = [f"--shard-index={index}", "--shard-count=12", "--no-commit"]
-        cluster.run("import", dataset, originals, *draft, *shard)
-        cluster.publish(dataset, {}, *draft[:2], "--writer=commit", "--commit-writers=0,commit")
-        return cluster.run_json("ls", dataset)
-
-    assert list_shard("010") == list_shard("10")
+    objects = {f"file-{index}": b"content" for index in range(100)}
+    originals = write_tree(tmp_path / "originals", objects)
+    # As an octal number, "010" would repeat shard 8 and omit shard 10.
+    for index in range(11):
+        import_shard(cluster, dataset, originals, index, f"{index:03}", 11)
+    commit_writers(cluster, dataset, tmp_path / "empty", ",".join(map(str, range(11))))
+    assert len(cluster.run_json("ls", dataset)) == 100
 
 
 def test_resume_rereads_a_file_that_changed_through_a_mapping(cluster, dataset, tmp_path):
@@ -333,3 +367,12 @@ def test_restored_original_is_readable_after_another_import(cluster, dataset, tm
 
     cluster.run("verify", dataset)
     assert cluster.run("cat", f"{dataset}/shard").stdout == b"content"
+
+
+def test_verify_with_a_wrong_secret_stops_early(start_cluster, minio):
+    """Each refusal waits for a reload of the credentials."""
+    source = f"--source=s3://{minio.create_bucket()}"
+    cluster = start_cluster(source, host_count=1, environment=minio.environment)
+    cluster.publish("tokens", {f"{index}": make_bytes(200_000, index) for index in range(40)})
+    cluster.environment["AWS_SECRET_ACCESS_KEY"] = "wrong-secret"
+    assert "stopped after 4 refused objects" in cluster.run("verify", "tokens", exit_code=4).stderr
