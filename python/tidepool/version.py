@@ -108,6 +108,7 @@ class Version:
         self._resolver_pid: int | None = None
         # If fsspec has selected it by number or name, the dataset's highest number at that time.
         self._latest_number = 0
+        self._open_count = 1  # Datasets share a version, and each may close it.
 
     @property
     def dataset(self) -> str:
@@ -265,7 +266,9 @@ class Version:
 
     def close(self) -> None:
         """Release the process pin. Reads in progress and later calls raise `CancelledError`."""
-        self._native.close()
+        self._open_count -= 1
+        if self._open_count <= 0:
+            self._native.close()
 
     def __contains__(self, key: str) -> bool:
         try:
