@@ -65,6 +65,36 @@ def check_failed_staging(dataset):
     assert load_steps(dataset) == [[2, 2]]
 
 
+def check_failed_write(dataset):
+    has_failed = dist.new_group()
+
+    class FailingPlanner(dcp.DefaultSavePlanner):
+        def finish_plan(self, new_plan):
+            if dist.get_rank() == 0:
+                dist.barrier(has_failed)
+            return super().finish_plan(new_plan)
+
+        def resolve_data(self, write_item):
+            raise MemoryError
+
+    class NotifyingWriter(CheckpointWriter):
+        def write_data(self, plan, planner):
+            try:
+                return super().write_data(plan, planner)
+            finally:
+                if dist.get_rank() == 1:
+                    dist.barrier(has_failed)
+
+    with pytest.raises(dcp.CheckpointException) as raised:
+        dcp.save(create_state(1), storage_writer=NotifyingWriter(dataset), planner=FailingPlanner())
+    # Rank 0 has found the draft aborted.
+    assert {rank: type(error) for rank, (error, _) in raised.value.failures.items()} == {
+        1: MemoryError
+    }
+    start_save(dataset, create_state(2)).result()
+    assert load_steps(dataset) == [[2, 2]]
+
+
 def check_skipped_call(dataset):
     if dist.get_rank() == 1:
         with pytest.raises(MemoryError):

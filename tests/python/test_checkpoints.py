@@ -139,6 +139,33 @@ def test_async_save_copies_a_sharded_tensor(dataset, tmp_path, monkeypatch):
         dist.destroy_process_group()
 
 
+@pytest.mark.parametrize(
+    ("create_view", "element_count"),
+    [
+        (lambda matrix: matrix[3], 100),
+        (lambda matrix: matrix[:, 3], 100),
+        (lambda matrix: matrix[2:4, 5:8].T.conj(), 6),
+        (lambda matrix: matrix[7, 7].expand(50, 50), 1),
+        (lambda matrix: matrix[:, 3].imag, 50),
+        (lambda matrix: matrix[50:50], 0),
+    ],
+)
+def test_staging_copies_only_the_elements_of_a_view(dataset, create_view, element_count):
+    matrix = torch.randn(100, 100, dtype=torch.complex64)
+    view = create_view(matrix)
+    expected = view.clone()
+    staged = CheckpointWriter(dataset).stage({"view": view})["view"]
+    matrix.zero_()
+    assert staged.equal(expected)
+    assert staged.untyped_storage().nbytes() == element_count * matrix.itemsize
+
+
+def test_staging_copies_tied_weights_once(dataset):
+    weight = torch.ones(10, 10)
+    staged = CheckpointWriter(dataset).stage({"input": weight, "output": weight.detach().T})
+    assert staged["input"].data_ptr() == staged["output"].data_ptr() != weight.data_ptr()
+
+
 def test_delayed_save_does_not_replace_a_later_one(client, dataset):
     def save_later_step():
         dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
@@ -440,6 +467,26 @@ def test_exception_of_a_signal_handler_leaves_async_save(client, dataset):
     assert load_steps(client, dataset) == [2]
 
 
+@pytest.mark.parametrize(
+    "function", [threading.Thread.start, ThreadPoolExecutor.submit, Future.add_done_callback]
+)
+def test_signal_handler_saves_while_async_save_starts_its_thread(client, dataset, function):
+    def interrupt_async_save(frame, event, _argument):
+        if event == "return" and frame.f_code is function.__code__:
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGUSR1)
+
+    save_step(dataset, 1)
+    previous_handler = signal.signal(signal.SIGUSR1, lambda *_: save_step(dataset, 3))
+    sys.setprofile(interrupt_async_save)
+    try:
+        dcp.async_save({"step": 2}, storage_writer=CheckpointWriter(dataset)).result()
+    finally:
+        sys.setprofile(None)
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert load_steps(client, dataset) == [1, 2, 3]
+
+
 def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset):
     lookups = []
 
@@ -458,6 +505,7 @@ def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset
     "scenario",
     [
         "failed_staging",
+        "failed_write",
         "skipped_call",
         "process_order",
         "shared_stager",

@@ -2,8 +2,8 @@
 
 PyTorch first calls a storage writer after steps that can fail on one rank or take arbitrarily long,
 on another thread or in another process. This module therefore wraps the first step of both
-functions, and the step that starts a background save. Saves with other writers pass through
-unchanged. See journal/bug-failed-staging-mixes-later-checkpoints.md.
+functions, and the step that starts a background save. Saves with other writers only report
+their end. See journal/bug-failed-staging-mixes-later-checkpoints.md.
 """
 
 import abc
@@ -17,7 +17,7 @@ import threading
 import traceback
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, NamedTuple, cast
 
@@ -42,6 +42,7 @@ type StateDict = dict[str, Any]
 VERSION_ATTRIBUTE = "tidepool_version"
 # `dcp.async_save` runs each thread-based save on a new thread with this name prefix.
 _ASYNC_SAVE_THREAD_PREFIX = "AsyncCheckpointExecutor"
+_THREAD_POLL_SECONDS = 1.0
 
 
 class SaveIdentity(NamedTuple):
@@ -110,6 +111,25 @@ class _StagedStateFuture(Future[StateDict]):
         return state
 
 
+class _SaveExecutor(ThreadPoolExecutor):
+    """Reports the end of its one save.
+
+    Its thread exits only after a step of `async_save` that a signal handler can postpone forever.
+    """
+
+    def submit(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:
+        def run_save() -> Any:
+            try:
+                return function(*args, **kwargs)
+            finally:
+                _get_end_event(threading.current_thread()).set()
+
+        return super().submit(run_save)
+
+
+_end_events: weakref.WeakKeyDictionary[threading.Thread, threading.Event] = (
+    weakref.WeakKeyDictionary()
+)
 current_call: ContextVar[SaveCall | None] = ContextVar("save_call", default=None)
 _call_counts: weakref.WeakKeyDictionary[dist.ProcessGroup, int] = weakref.WeakKeyDictionary()
 _process_saves: set[Future[Metadata]] = set()
@@ -122,6 +142,10 @@ def take_current_call() -> SaveCall | None:
     return call
 
 
+def _get_end_event(thread: threading.Thread) -> threading.Event:
+    return _end_events.setdefault(thread, threading.Event())
+
+
 def wait_for_earlier_threads() -> None:
     """Wait for each thread-based `async_save` of this process that started before this save.
 
@@ -130,9 +154,12 @@ def wait_for_earlier_threads() -> None:
     """
     for thread in threading.enumerate():  # In start order.
         if thread.name.startswith(_ASYNC_SAVE_THREAD_PREFIX):
-            if thread is threading.current_thread():
+            has_ended = _get_end_event(thread)
+            if thread is threading.current_thread() and not has_ended.is_set():
                 return
-            thread.join()
+            # A thread never starts while a signal handler interrupts its `start`.
+            while not has_ended.wait(_THREAD_POLL_SECONDS) and thread.is_alive():
+                pass
 
 
 def _wait_for_process_saves() -> None:
@@ -192,6 +219,8 @@ def _wrap_executor(executor_class: Any) -> None:
 
     @functools.wraps(method)
     def execute_save(executor: Any, staging_future_or_state_dict: Any, **options: Any) -> Any:
+        if executor_class is _ThreadBasedAsyncCheckpointExecutor:
+            executor._executor = _SaveExecutor(1, _ASYNC_SAVE_THREAD_PREFIX)
         is_ordered = isinstance(options.get("storage_writer"), OrderedWriter)
         if not (is_ordered and (call := take_current_call())):
             return method(executor, staging_future_or_state_dict, **options)

@@ -7,6 +7,7 @@ blocks the process's other allocations. See journal/checkpoint-staging.md.
 import contextlib
 import copy
 import ctypes
+import math
 import mmap
 from typing import Any
 
@@ -77,8 +78,30 @@ class _MappedMemoryStager(StateDictStager):
             shard.tensor = self.deepcopy_with_tensor_offload(shard.tensor, memo)
         return staged
 
+    def _copy_view(self, tensor: torch.Tensor, memo: Any) -> torch.Tensor:
+        """Copy the part of the storage that `tensor` refers to, once for equal views."""
+        storage = tensor.untyped_storage()
+        shape, strides, offset = tensor.shape, tensor.stride(), int(tensor.storage_offset())
+        staged = torch.empty(0, dtype=tensor.dtype, device="cpu")
+        item_size = staged.element_size()
+        element_count = math.prod(shape)
+        span = int(math.sumprod([size - 1 for size in shape], strides)) + 1 if element_count else 0
+        if has_custom_dispatch(tensor):  # It may read any part of its storage.
+            start, end = 0, storage.nbytes()
+        elif element_count >= span:
+            start, end, offset = offset * item_size, (offset + span) * item_size, 0
+        else:  # The span has gaps, as that of a column does.
+            source = torch.empty(0, dtype=tensor.dtype, device=storage.device)
+            source.set_(storage, offset, shape, strides)
+            return staged.set_(self._allocate_storage(source.nbytes)).view(shape).copy_(source)
+        key = id(storage), start, end
+        if key not in memo:
+            memo[key] = self._stage_untyped_storage(storage[start:end])
+            self._keep_alive(storage, memo)
+        return staged.set_(memo[key], offset, shape, strides)
+
     def _offload_elements(self, tensor: torch.Tensor, memo: Any) -> torch.Tensor:
-        """Return a tensor of the same type and layout, with a copy of its storage if it has one."""
+        """Return a tensor of the same type and layout, with a copy of any elements."""
         if has_custom_dispatch(tensor) and not has_memory(tensor):
             return torch.Tensor._make_wrapper_subclass(
                 type(tensor),
@@ -92,12 +115,7 @@ class _MappedMemoryStager(StateDictStager):
         if tensor.layout != torch.strided or tensor.is_quantized or tensor.is_nested:
             return tensor.detach().to("cpu", copy=True)
         require_elements(tensor)
-        storage = tensor.untyped_storage()
-        if id(storage) not in memo:
-            memo[id(storage)] = self._stage_untyped_storage(storage)
-            self._keep_alive(storage, memo)
-        staged = torch.empty(0, dtype=tensor.dtype, device="cpu")
-        staged.set_(memo[id(storage)], tensor.storage_offset(), tensor.shape, tensor.stride())
+        staged = self._copy_view(tensor, memo)
         torch._C._set_conj(staged, tensor.is_conj())
         torch._C._set_neg(staged, tensor.is_neg())
         return torch.Tensor._make_subclass(type(tensor), staged)

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION, DEFAULT_SUFFIX
-from torch.distributed.checkpoint.metadata import Metadata, StorageMeta
+from torch.distributed.checkpoint.metadata import Metadata, MetadataIndex, StorageMeta
 from torch.distributed.checkpoint.planner import SavePlan, SavePlanner
 from torch.distributed.checkpoint.staging import BlockingAsyncStager
 from torch.distributed.checkpoint.storage import WriteResult
@@ -23,6 +23,7 @@ from tidepool import _native
 from tidepool._buffers import get_buffer, has_custom_dispatch, require_elements, wait_for_collective
 from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.client import Client, ConfigPath, connect
+from tidepool.draft import Draft
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.records import VersionInfo
 from tidepool.torch._checkpoint_calls import (
@@ -35,10 +36,17 @@ from tidepool.torch._checkpoint_calls import (
     wait_for_earlier_threads,
 )
 from tidepool.torch._checkpoint_conflicts import METADATA_KEY, ConflictCheck
+from tidepool.torch._checkpoint_drafts import (
+    abort_on_failure,
+    commit_draft,
+    resolve_unconfirmed_commit,
+)
 from tidepool.torch._checkpoint_format import ArrayLayout, create_item_range
 from tidepool.torch._checkpoint_staging import stage_state_dict
 
 _METADATA_WRITER = "metadata"
+# Its `WriteResult` carries a rank's `ConflictError`. No item has a negative offset.
+_CONFLICT_INDEX = MetadataIndex("conflict", [-1])
 _WRITE_BUFFER_SIZE = 1 << 20  # Each write to a draft is a round trip to the I/O thread.
 _ITEM_ALIGNMENT = 64  # An archive aligns its elements to this, relative to its own start.
 
@@ -111,6 +119,21 @@ def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[Buffer], Arra
     return [content[:offset], get_buffer(tensor), content[offset:]], layout
 
 
+def _write_items(draft: Draft, key: str, plan: SavePlan, planner: SavePlanner) -> list[WriteResult]:
+    results = []
+    with draft.open(key) as file:
+        stream = io.BufferedWriter(file, _WRITE_BUFFER_SIZE)
+        for item in plan.items:
+            stream.write(bytes(-stream.tell() % _ITEM_ALIGNMENT))
+            offset = stream.tell()
+            parts, layout = _serialize_item(planner.resolve_data(item))
+            length = sum(map(stream.write, parts))
+            item_range = create_item_range(key, offset, length, layout)
+            results.append(WriteResult(item.index, length, item_range))
+        stream.flush()
+    return results
+
+
 class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     """All ranks write to one draft of `dataset`, which the coordinator commits.
 
@@ -179,12 +202,10 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
             )
         call = self._calls[threading.get_ident()]
         dataset, draft_name, _ = call.identity
+        resolve_unconfirmed_commit(self._client, dataset)
         draft = self._client.publish(dataset, draft=draft_name, is_checkpoint=True)
-        try:
+        with abort_on_failure(draft):
             call.conflict_check.require_known_checkpoint()
-        except ConflictError:
-            draft._abort_after_failure()
-            raise
         self._drafts[threading.get_ident()] = draft.handle, call
         return [
             dataclasses.replace(plan, storage_data=(draft.handle, rank, call.identity))
@@ -199,21 +220,14 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
                 f"{identity} on rank {rank}: pass the same dataset and draft on every rank, and "
                 "after a call that raised on only some ranks, a new process_group"
             )
-        key = f"__{rank}_0{DEFAULT_SUFFIX}"
-        results = []
-        with (
-            self._client.join_draft(draft_handle, _get_writer_name(rank)) as draft,
-            draft.open(key) as file,
-        ):
-            stream = io.BufferedWriter(file, _WRITE_BUFFER_SIZE)
-            for item in plan.items:
-                stream.write(bytes(-stream.tell() % _ITEM_ALIGNMENT))
-                offset = stream.tell()
-                parts, layout = _serialize_item(planner.resolve_data(item))
-                length = sum(map(stream.write, parts))
-                item_range = create_item_range(key, offset, length, layout)
-                results.append(WriteResult(item.index, length, item_range))
-            stream.flush()
+        try:
+            draft = self._client.join_draft(draft_handle, _get_writer_name(rank))
+            with abort_on_failure(draft), draft:
+                results = _write_items(draft, f"__{rank}_0{DEFAULT_SUFFIX}", plan, planner)
+        except ConflictError as error:
+            # Another rank may have aborted the draft, and its error must be the save's only one.
+            # Otherwise `finish` raises this.
+            results = [WriteResult(_CONFLICT_INDEX, 0, error)]
         future: Future[list[WriteResult]] = Future()
         future.set_result(results)
         return future
@@ -225,12 +239,14 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         }
         draft_handle, call = self._drafts.pop(threading.get_ident())
         metadata.storage_meta = self._create_storage_meta(call)
-        require_planned_items(metadata)
-        draft = self._client.join_draft(draft_handle, _METADATA_WRITER)
-        draft.write(METADATA_KEY, pickle.dumps(metadata))
-        # The delayed commit of a dead job must not become `latest` after its successor's save.
-        draft.expect_unchanged([METADATA_KEY])
-        writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
-        self.published = published = draft.commit(writers)
+        with abort_on_failure(self._client.join_draft(draft_handle, _METADATA_WRITER)) as draft:
+            if error := metadata.storage_data.get(_CONFLICT_INDEX):
+                raise error
+            require_planned_items(metadata)
+            draft.write(METADATA_KEY, pickle.dumps(metadata))
+            # The delayed commit of a dead job must not become `latest` after its successor's save.
+            draft.expect_unchanged([METADATA_KEY])
+            writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
+            self.published = published = commit_draft(self._client, draft, writers)
         setattr(metadata, VERSION_ATTRIBUTE, published.number)
         call.conflict_check.record_saved_version(published.number)
