@@ -1,7 +1,6 @@
 #include "client/directory_scanner.h"
 
 #include <algorithm>
-#include <charconv>
 #include <filesystem>
 #include <ranges>
 #include <utility>
@@ -13,19 +12,15 @@
 namespace tidepool {
 namespace {
 
+constexpr std::string_view kTemporaryPrefix = ".tidepool-";
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
 // Returns the path of `directory` without symbolic links, and with a trailing slash.
 Result<std::string> ResolveDirectory(const std::string& directory) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(directory, error);
   if (error) return MakeSystemError(error.value(), std::format("cannot resolve {:?}", directory));
   return (path / "").string();
-}
-
-bool IsTemporaryFileName(std::string_view name) {
-  uint64_t id = 0;
-  const std::string_view suffix = name.substr(name.find('-') + 1);
-  std::from_chars(suffix.data(), suffix.data() + suffix.size(), id, 16);
-  return name == FormatTemporaryFileName(id);
 }
 
 Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
@@ -36,13 +31,7 @@ Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
   if (entry.name == kUploadDirectoryName) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is part of a Tidepool source tier", path);
   }
-  if (IsTemporaryFileName(entry.name)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{:?} is the temporary file of a killed or running 'tidepool get': let that "
-                     "download complete, and remove the file if it remains",
-                     path);
-  }
-  return {};
+  return RefuseTemporaryFile(path);
 }
 
 // The inodes show a file that was moved over another.
@@ -128,7 +117,20 @@ struct DirectoryScan {
 }  // namespace
 
 std::string FormatTemporaryFileName(uint64_t id) {
-  return std::format(".tidepool-{:016x}.tmp", id);
+  return std::format("{}{:016x}{}", kTemporaryPrefix, id, kTemporarySuffix);
+}
+
+Status RefuseTemporaryFile(std::string_view path) {
+  std::string_view name = path.substr(path.rfind('/') + 1);
+  if (!name.starts_with(kTemporaryPrefix)) return {};
+  name.remove_prefix(kTemporaryPrefix.size());
+  if (name.ends_with(kTemporarySuffix)) name.remove_suffix(kTemporarySuffix.size());
+  if (name.size() != 16 || name.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{:?} is the temporary file of a killed or running download: let that download "
+                   "complete, and remove the file if it remains",
+                   path);
 }
 
 Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string key_prefix,

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <string_view>
 
 #include "io/runtime.h"
 
@@ -22,8 +23,12 @@ struct DirectoryVisitor {
   std::function<Task<Status>(InputFile)> visit_file;
 };
 
-// Returns the name of a file that is still being downloaded. A scan refuses every such name.
+// Returns the name of a file that is still being downloaded.
 std::string FormatTemporaryFileName(uint64_t id);
+
+// Refuses a path or key that ends in such a name. The Python package's downloads omit its suffix.
+// A scan and every upload call this, because a killed download leaves a truncated file.
+Status RefuseTemporaryFile(std::string_view path);
 
 // Visits the regular files below `directory` in byte order of their keys, which are `key_prefix`
 // plus the relative path. Symbolic links are followed. Nothing is omitted: a special file, a broken

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/directory_scanner.h"
 #include "format/blob_name.h"
 #include "format/commit_validation.h"
 #include "source/manifest_io.h"
@@ -14,6 +15,10 @@ namespace {
 constexpr size_t kFillConcurrency = 4;
 // Longer than a failover between metadata nodes.
 constexpr Duration kAttemptCheckTimeout = 5s;
+
+Status ValidateUploadKey(std::string_view key) {
+  return ValidateKey(key).and_then([&] { return RefuseTemporaryFile(key); });
+}
 
 }  // namespace
 
@@ -35,7 +40,7 @@ DraftWriter::DraftWriter(const ClientContext& context, DraftInfo info, std::stri
 }
 
 Task<Status> DraftWriter::Write(std::string key, ByteView data) {
-  if (Status status = ValidateKey(key); !status) co_return status;
+  if (Status status = ValidateUploadKey(key); !status) co_return status;
   if (data.size() > kMaxPackedObjectSize) {
     ObjectBuilder object(fragment_, std::move(key));
     if (Status status = co_await Append(object, data); !status) co_return status;
@@ -94,7 +99,7 @@ void DraftWriter::AddUnchangedPattern(std::string pattern) {
 }
 
 Result<std::unique_ptr<ObjectBuilder>> DraftWriter::CreateObject(std::string key) {
-  return ValidateKey(key).and_then([&] { return CheckWritable(); }).transform([&] {
+  return ValidateUploadKey(key).and_then([&] { return CheckWritable(); }).transform([&] {
     return std::make_unique<ObjectBuilder>(fragment_, std::move(key));
   });
 }
