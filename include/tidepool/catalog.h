@@ -109,6 +109,18 @@ struct ClientInfo {
   std::string activity;  // Like NodeInfo::activity, without the reads that the node served.
 };
 
+struct WaitingDataset {
+  std::string name;
+  uint64_t retain_count = 0;
+  uint64_t held_version_count = 0;  // Retained only until `retain_count` complete versions follow.
+};
+
+// The datasets whose retention waits for a complete version. See Client::MarkComplete.
+struct RetentionBacklog {
+  uint64_t dataset_count = 0;
+  std::vector<WaitingDataset> datasets;  // At most the 20 that hold the most versions.
+};
+
 struct ClusterStatus {
   std::string cluster_id;
   std::string source;
@@ -120,6 +132,7 @@ struct ClusterStatus {
   std::vector<ClientInfo> clients;       // At most the 4,096 most recent reports.
   std::vector<std::string> problems;     // Each names a cause of failing requests, and its remedy.
   std::string unsupported_etcd_version;  // Empty if every member runs a supported release.
+  RetentionBacklog retention_backlog;
 };
 
 }  // namespace tidepool

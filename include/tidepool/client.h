@@ -140,6 +140,9 @@ class Client {
   [[nodiscard]] Status DeleteVersion(std::string_view dataset, uint64_t version) const;
   // Keeps only the newest `retain_count` versions from now on, or all if it is 0.
   [[nodiscard]] Status SetRetention(std::string_view dataset, uint64_t retain_count) const;
+  // Declares that the newest objects are a finished save, so that retention may delete the partial
+  // versions before it. Publishes them as a complete version, unless the latest version is one.
+  [[nodiscard]] Result<VersionInfo> MarkComplete(std::string_view dataset) const;
   [[nodiscard]] Result<CollectionReport> CollectGarbage(bool is_dry_run = false) const;
   // Rebuilds the catalog from the records in the source tier. It refuses a source that is known to
   // lack records, unless `accepts_loss`.

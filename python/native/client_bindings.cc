@@ -84,6 +84,9 @@ void BindAdministrationMethods(nb::class_<Client>& binding) {
               [](const Client& client, std::string_view dataset, uint64_t retain_count) {
                 CallBlocking([&] { return client.SetRetention(dataset, retain_count); });
               });
+  binding.def("mark_complete", [](const Client& client, std::string_view dataset) {
+    return ConvertRecord(CallBlocking([&] { return client.MarkComplete(dataset); }));
+  });
   binding.def("collect_garbage", [](const Client& client, bool is_dry_run) {
     return ConvertRecord(CallBlocking([&] { return client.CollectGarbage(is_dry_run); }));
   });

@@ -173,6 +173,13 @@ class Client:
         require_at_least(0, retain_count=retain_count)
         self._native.set_retention(dataset, retain_count)
 
+    def mark_complete(self, dataset: str) -> records.VersionInfo:
+        """Declare the newest objects a finished save, so that retention may delete earlier ones.
+
+        Publishes them as a complete version, unless the latest version is one. Returns that.
+        """
+        return self._native.mark_complete(dataset)
+
     def collect_garbage(self, *, dry_run: bool = False) -> records.CollectionReport:
         return self._native.collect_garbage(dry_run)
 

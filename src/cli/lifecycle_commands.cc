@@ -47,6 +47,12 @@ Status RunRetention(const CommandContext& context, const std::string& dataset,
   });
 }
 
+Status RunMarkComplete(const CommandContext& context, const std::string& dataset) {
+  return context.client.MarkComplete(dataset).transform([&](const VersionInfo& version) {
+    PrintResult(context.is_json, version, std::format("{} is complete", FormatVersion(version)));
+  });
+}
+
 std::string DescribeHeldVersions(const CollectionReport& report) {
   if (report.held_version_count == 0) return {};
   const std::string count = FormatCount(report.held_version_count, "deleted version");
@@ -119,8 +125,24 @@ void AddRetentionCommand(CLI::App& app) {
       ->required();
   command.group(kVersionGroup)
       ->footer(
-          "Older versions are deleted now, and after every later publish.\n\n"
+          "Older versions are deleted now, and after every later publish. Those that fsspec wrote\n"
+          "file by file stay until COUNT complete versions follow; see 'tidepool "
+          "mark-complete'.\n\n"
           "Example:\n  tidepool retention model --keep 3");
+}
+
+void AddMarkCompleteCommand(CLI::App& app) {
+  auto dataset = std::make_shared<std::string>();
+  CLI::App& command = AddClientCommand(
+      app, "mark-complete", "Declare the latest version a finished save, for retention",
+      [dataset](const CommandContext& context) { return RunMarkComplete(context, *dataset); });
+  AddDatasetArgument(command, *dataset, "The dataset's name")->required();
+  command.group(kVersionGroup)
+      ->footer(
+          "If the latest version is partial, this publishes its objects as a complete one, and\n"
+          "retention may delete the earlier versions. Do not run it during a save or after a\n"
+          "failed one.\n\n"
+          "Example:\n  tidepool mark-complete arrays");
 }
 
 void AddCollectionCommand(CLI::App& app) {
@@ -147,6 +169,7 @@ void AddRecoverCommand(CLI::App& app) {
 void AddLifecycleCommands(CLI::App& app) {
   AddDeleteCommand(app);
   AddRetentionCommand(app);
+  AddMarkCompleteCommand(app);
   AddCollectionCommand(app);
   AddRecoverCommand(app);
 }

@@ -19,6 +19,31 @@ void PrintNodes(const std::vector<NodeInfo>& nodes) {
   PrintTable(table);
 }
 
+void PrintRetentionBacklog(const RetentionBacklog& backlog) {
+  if (backlog.dataset_count == 0) return;
+  PrintLine("Waiting:  the retention of {} needs a complete version",
+            FormatCount(backlog.dataset_count, "dataset"));
+  for (const WaitingDataset& dataset : backlog.datasets) {
+    PrintLine("          {} holds {} beyond --keep {}", EscapeText(dataset.name),
+              FormatCount(dataset.held_version_count, "partial version"), dataset.retain_count);
+  }
+  PrintLine(
+      "          After each finished save that is no checkpoint, run 'tidepool mark-complete "
+      "DATASET'.\n          With --keep N, a version is deleted once N complete ones follow it");
+}
+
+OutputJson DescribeRetentionBacklog(const RetentionBacklog& backlog) {
+  OutputJson datasets = OutputJson::array();
+  for (const WaitingDataset& dataset : backlog.datasets) {
+    datasets.push_back(
+        {{"dataset", dataset.name},
+         {"retain_count", dataset.retain_count},
+         {"held_version_count", dataset.held_version_count},
+         {"remedy", "after each finished save: tidepool mark-complete " + dataset.name}});
+  }
+  return {{"dataset_count", backlog.dataset_count}, {"datasets", datasets}};
+}
+
 void PrintStatus(const ClusterStatus& status) {
   if (!status.needs_recovery) PrintLine("Cluster:  {}", EscapeText(status.cluster_id));
   PrintLine("Source:   {}", EscapeText(status.source));
@@ -36,6 +61,7 @@ void PrintStatus(const ClusterStatus& status) {
         "--awaited --host'",
         status.awaited_hosts);
   }
+  PrintRetentionBacklog(status.retention_backlog);
   for (const NodeInfo& node : status.nodes) {
     if (!node.problem.empty())
       PrintLine("Problem:  {}: {}", EscapeText(node.name), EscapeText(node.problem));
@@ -55,6 +81,7 @@ Status RunStatus(const CommandContext& context) {
                {"awaited_hosts", status->awaited_hosts},
                {"problems", status->problems},
                {"unsupported_etcd_version", status->unsupported_etcd_version},
+               {"retention_backlog", DescribeRetentionBacklog(status->retention_backlog)},
                {"nodes", status->nodes}});
   } else {
     PrintStatus(*status);

@@ -86,6 +86,16 @@ Result<VersionInfo> Client::RollBack(const DatasetPath& path) const {
   return std::unexpected(resolved.error());
 }
 
+Result<VersionInfo> Client::MarkComplete(std::string_view dataset) const {
+  const Result<VersionInfo> latest =
+      Open(dataset).transform([](const Version& version) { return version.GetInfo(); });
+  // A duplicate would displace an earlier save from the retention.
+  if (!latest || !latest->is_partial) return latest;
+  return Publish(dataset, {.base_version = kLatestVersion}).and_then([](Draft draft) {
+    return draft.Commit({}, {.is_partial = false});
+  });
+}
+
 Result<std::vector<VersionUsage>> Client::MeasureUsage(std::string_view dataset,
                                                        std::optional<uint64_t> version,
                                                        std::string_view draft) const {

@@ -45,6 +45,10 @@ DatasetInfo DecodeDataset(const wire::DatasetT& dataset) {
           DecodeTimestamp(dataset.oldest_published_at_ms)};
 }
 
+WaitingDataset DecodeWaitingDataset(const wire::WaitingDatasetT& dataset) {
+  return {dataset.name, dataset.retain_count, dataset.held_version_count};
+}
+
 PinInfo DecodePin(const wire::PinT& pin) {
   return {.dataset = pin.dataset,
           .version = pin.version,
@@ -691,14 +695,17 @@ Task<Status> MetaClient::ConfirmStaleGroups(wire::HostRequestT& request) {
 Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
   const auto reply = co_await service_->Call(kGetClusterStatus, {});
   if (!reply) co_return std::unexpected(reply.error());
-  co_return ClusterStatus{.cluster_id = reply->cluster_id,
-                          .source = reply->source,
-                          .needs_recovery = reply->needs_recovery,
-                          .awaited_hosts = reply->awaited_hosts,
-                          .nodes = DecodeAll(reply->nodes, DecodeNode),
-                          .clients = DecodeAll(reply->clients, DecodeClient),
-                          .problems = reply->problems,
-                          .unsupported_etcd_version = reply->unsupported_etcd_version};
+  co_return ClusterStatus{
+      .cluster_id = reply->cluster_id,
+      .source = reply->source,
+      .needs_recovery = reply->needs_recovery,
+      .awaited_hosts = reply->awaited_hosts,
+      .nodes = DecodeAll(reply->nodes, DecodeNode),
+      .clients = DecodeAll(reply->clients, DecodeClient),
+      .problems = reply->problems,
+      .unsupported_etcd_version = reply->unsupported_etcd_version,
+      .retention_backlog = {reply->waiting_dataset_count,
+                            DecodeAll(reply->waiting_datasets, DecodeWaitingDataset)}};
 }
 
 }  // namespace tidepool

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "meta/retention.h"
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
@@ -43,7 +44,7 @@ bool DatasetState::IsApplyingRetention() const {
   bool exceeds_retention = false;
   for (const VersionRecord& version : GetRecords<VersionRecord>() | std::views::reverse) {
     if (!version.IsVisible()) continue;
-    exceeds_retention |= !counter.AddVersion(version.is_partial, version.draft);
+    exceeds_retention |= !counter.AddVersion(version);
     if (version.state != VersionState::kDeleting) continue;
     if (version.delete_request_id.empty()) return true;
     has_deletion = true;

@@ -12,6 +12,7 @@
 #include "meta/attempt_records.h"
 #include "meta/blob_audit.h"
 #include "meta/draft_service.h"
+#include "meta/retention.h"
 #include "meta/version_service.h"
 
 namespace tidepool {
@@ -176,11 +177,10 @@ Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitR
   const std::string end_attempt = FormatAttemptPrefix(epoch_number, state.head.attempt_count + 1);
   RetentionCounter without_commit(state.head.retention.retain_count);
   RetentionCounter with_commit = without_commit;
-  with_commit.AddVersion(request.is_partial.value_or(false));
+  with_commit.AddVersion({.is_partial = request.is_partial.value_or(false)});
   for (const VersionRecord& version : state.GetRecords<VersionRecord>() | std::views::reverse) {
     if (version.state >= VersionState::kDeleting) continue;
-    const bool is_deleted =
-        without_commit.AddVersion(version.is_partial) != with_commit.AddVersion(version.is_partial);
+    const bool is_deleted = without_commit.AddVersion(version) != with_commit.AddVersion(version);
     // An intermediate state, such as a log write, is no successor of a complete version.
     if (version.is_partial && request.is_partial != true) continue;
     if (!is_deleted || version.attempt < request.attempt || version.attempt >= end_attempt)

@@ -12,6 +12,7 @@
 #include "meta/epoch_services.h"
 #include "meta/recovery.h"
 #include "meta/request_guard.h"
+#include "meta/retention.h"
 
 namespace tidepool {
 namespace {
@@ -27,6 +28,10 @@ Result<wire::EmptyT> ToReply(const Status& status) {
 template <typename Reply>
 Result<Reply> ToReply(Result<Reply> reply) {
   return reply;
+}
+
+Task<Status> RefreshDatasets(DatasetCache& cache) {
+  co_return DiscardValue(co_await cache.ReadAllStates());
 }
 
 }  // namespace
@@ -250,6 +255,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   steps.push_back(services->context.roster.Refresh());
   steps.push_back(services->context.space.MeasureUsage());
   steps.push_back(services->context.stamps.CheckSource());
+  steps.push_back(RefreshDatasets(services->context.cache));
   std::vector<std::string> handshake_problems;
   if (security_.tls)
     steps.push_back(
@@ -275,6 +281,12 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   status.nodes = services->membership.GetNodeStatuses();
   status.unsupported_etcd_version = services->context.space.usage().unsupported_version;
   status.clients = client_activity_.GetReports();
+  const RetentionBacklog backlog = FindRetentionBacklog(services->context.cache.states());
+  status.waiting_dataset_count = backlog.dataset_count;
+  for (const auto& [name, retain_count, held_version_count] : backlog.datasets) {
+    status.waiting_datasets.push_back(
+        {.name = name, .retain_count = retain_count, .held_version_count = held_version_count});
+  }
   co_return status;
 }
 
@@ -408,6 +420,15 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("tidepool_meta_catalog_used_bytes", "Bytes in use in etcd's database.",
                   usage.used_bytes);
   writer.AddGauge("tidepool_meta_catalog_quota_bytes", "etcd's quota, or 0.", usage.quota_bytes);
+  const RetentionBacklog backlog = FindRetentionBacklog(services_->context.cache.states());
+  writer.AddGauge("tidepool_meta_retention_waiting_datasets",
+                  "Datasets whose retention waits for 'tidepool mark-complete' or a checkpoint.",
+                  backlog.dataset_count);
+  for (const WaitingDataset& dataset : backlog.datasets) {
+    writer.AddGauge("tidepool_meta_retention_held_versions",
+                    "Versions that wait for a complete one, in the datasets that have the most.",
+                    dataset.held_version_count, {{"dataset", dataset.name}});
+  }
   writer.AddCounter("tidepool_meta_collected_bytes_total", "Bytes freed by garbage collection.",
                     services_->collector.freed_bytes());
 }

@@ -10,6 +10,7 @@
 #include "base/audit_log.h"
 #include "control/protocol.h"
 #include "meta/record_index.h"
+#include "meta/retention.h"
 #include "meta/source_records.h"
 
 namespace tidepool {
@@ -100,9 +101,8 @@ void ApplyRetention(DatasetTransaction& transaction, bool counts_pending_commits
        transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
     if (expired.size() == max_count) break;
     if (version.state == VersionState::kCommitting && counts_pending_commits)
-      counter.AddVersion(version.is_partial, version.draft);
-    if (version.state == VersionState::kLive &&
-        !counter.AddVersion(version.is_partial, version.draft))
+      counter.AddVersion(version);
+    if (version.state == VersionState::kLive && !counter.AddVersion(version))
       expired.push_back(version);
   }
   for (const VersionRecord& version : expired)

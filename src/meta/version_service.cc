@@ -6,6 +6,7 @@
 
 #include "base/base64.h"
 #include "control/protocol.h"
+#include "meta/retention.h"
 #include "meta/source_records.h"
 #include "tidepool/dataset_path.h"
 
@@ -16,8 +17,7 @@ namespace {
 bool HasUnstartedDeletions(const DatasetState& state) {
   RetentionCounter counter(state.head.retention.retain_count);
   const auto is_expired = [&](const VersionRecord& version) {
-    return version.state == VersionState::kLive &&
-           !counter.AddVersion(version.is_partial, version.draft);
+    return version.state == VersionState::kLive && !counter.AddVersion(version);
   };
   return state.IsApplyingRetention() && state.FindLastRecord<VersionRecord>(is_expired) != nullptr;
 }

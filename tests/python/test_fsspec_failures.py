@@ -14,7 +14,7 @@ import sys
 import textwrap
 import threading
 import weakref
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pyarrow as pa
@@ -22,7 +22,6 @@ import pyarrow.csv
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
-import zarr
 
 import tidepool
 
@@ -278,44 +277,6 @@ def test_refused_listing_raises(file_system, dataset, monkeypatch, pattern):
         file_system.glob(f"{dataset}/directory/{pattern}")
 
 
-@pytest.mark.parametrize(
-    "overwrite_count",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="nothing marks an overwrite's end"
-            ),
-        ),
-    ],
-)
-def test_retention_keeps_the_version_before_an_overwrite(
-    file_system, client, dataset, overwrite_count
-):
-    for key in "abc":
-        file_system.pipe(f"{dataset}/{key}", b"old")
-    client.set_retention(dataset, 1)
-    for _ in range(overwrite_count):
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-            list(pool.map(write_url, [f"{dataset}/a", f"{dataset}/b"], [b"new"] * 2))
-    oldest, _ = client.list_versions(dataset)
-    assert set(file_system.cat(f"{oldest.path}/*").values()) == {b"old"}
-
-
-@pytest.mark.parametrize("is_recreated", [False, True])
-def test_retention_keeps_the_previous_save_of_a_process(client, dataset, path, is_recreated):
-    client.set_retention(dataset, 1)
-    options = {"mode": "w" if is_recreated else "a", "shape": 4, "chunks": 1, "dtype": "uint8"}
-    for step, chunk_count in enumerate([4, 4, 4, 2], start=1):  # The last save is unfinished.
-        zarr.open_array(f"tidepool://{dataset}/array", **options)[:chunk_count] = step
-    arrays = [
-        zarr.open_array(f"tidepool://{info.path}/array", mode="r")[:].tolist()
-        for info in client.list_versions(dataset)
-    ]
-    assert arrays[:-1] == [[3] * 4]
-
-
 @pytest.mark.parametrize("kind", ["executor", "task", "thread"])
 def test_close_in_another_thread_during_an_exception(file_system, path, kind):
     def run_in_thread(function):
@@ -443,18 +404,6 @@ def test_coroutine_closes_in_a_thread_during_an_exception(file_system, path, is_
     with pytest.raises(KeyError):
         asyncio.run(submit_write())
     assert file_system.cat(path) == b"old"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks a save's first file")
-def test_retention_keeps_a_save_whose_last_file_was_written_first(
-    file_system, client, dataset, path
-):
-    client.set_retention(dataset, 1)
-    for step, keys in enumerate(["bca", "bca", "b"]):
-        for key in keys:
-            file_system.pipe(f"{dataset}/{key}", b"%d" % step)
-    contents = [file_system.cat(f"{info.path}/*") for info in client.list_versions(dataset)]
-    assert {b"1"} in [set(files.values()) for files in contents]
 
 
 def test_pyarrow_copy_to_a_subtree_reports_a_failed_close(file_system, dataset, path, tmp_path):

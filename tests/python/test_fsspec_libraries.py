@@ -96,12 +96,12 @@ def test_killed_distributed_save_keeps_the_finished_checkpoint(
     client.set_retention(dataset, 1)
     run_job("first", "save:1", "refuse:2", "load:1")
     run_job("second", "interrupt:3")
-    complete, partial = client.list_versions(dataset)
-    assert (complete.is_partial, partial.is_partial) == (False, True)
+    complete, *partials = client.list_versions(dataset)
+    assert (complete.is_partial, {info.is_partial for info in partials}) == (False, {True})
     with file_system.transaction:
         file_system.pipe(f"{dataset}/README", b"restarted")
     client.collect_garbage()
-    assert [info.is_partial for info in client.list_versions(dataset)] == [False, True]
+    assert client.list_versions(dataset)[:-1] == [complete, *partials]
     run_job("first", "load:1")
     run_job("second", "refuse:4")
     file_system.rm(f"{dataset}/second", recursive=True)
