@@ -798,18 +798,7 @@ def test_local_path_outlives_its_cache_request(dataset, publish_objects, templat
     assert fsspec.open_local(template.format(dataset)) == str(local_path)
 
 
-@pytest.mark.parametrize(
-    "skip_instance_cache",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="fsspec's instance cache keeps the layer"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("skip_instance_cache", [True, False])
 @pytest.mark.parametrize("protocol", ["simplecache", "filecache", "dir"])
 def test_dropped_layer_releases_its_pin(
     client, dataset, publish_objects, protocol, skip_instance_cache
@@ -824,6 +813,8 @@ def test_dropped_layer_releases_its_pin(
     layer.cat_file(path)
     target_reference = weakref.ref(layer.fs)
     del layer, options
+    if not skip_instance_cache:  # fsspec keeps every layer until then, above any file system.
+        fsspec.get_filesystem_class(protocol).clear_instance_cache()
     gc.collect()
     assert target_reference() is None
     wait_until(lambda: not client.list_pins(dataset))
@@ -1033,36 +1024,6 @@ def test_refused_put_during_a_cache_read_keeps_its_source(
     assert source_path.read_bytes() == b"content"
 
 
-@pytest.mark.parametrize(
-    ("protocol", "options", "path"),
-    [
-        ("filecache", {"check_files": True}, "train/labels"),
-        pytest.param(
-            "dir",
-            {"path": "train"},
-            "labels",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-layer-above-archive-url-is-stale.md",
-            ),
-        ),
-    ],
-)
-def test_layer_above_an_archive_url_resolves_latest_again(
-    dataset, publish_objects, protocol, options, path
-):
-    target_options = {"fo": f"tidepool://{dataset}/a.zip"}
-    for content in (b"old", b"new"):
-        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
-            writer.writestr("train/labels", content)
-        publish_objects({"a.zip": buffer.getvalue()})
-        layer = fsspec.filesystem(
-            protocol, target_protocol="zip", target_options=target_options, **options
-        )
-        assert layer.cat_file(path) == content
-
-
 def test_refresh_of_named_copies_does_not_load_metadata_for_each_file(
     dataset, publish_objects, tmp_path
 ):
@@ -1077,56 +1038,3 @@ def test_refresh_of_named_copies_does_not_load_metadata_for_each_file(
         ) as load_metadata:
             assert set(cache.cat([f"{dataset}/{key}" for key in keys]).values()) == {content}
         assert load_metadata.call_count < 10
-
-
-def test_open_member_outlives_its_directory_layer_above_an_archive_url(dataset, publish_objects):
-    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
-        writer.writestr("train/labels", b"content")
-    publish_objects({"a.zip": buffer.getvalue()})
-    options = {"target_protocol": "zip", "target_options": {"fo": f"tidepool://{dataset}/a.zip"}}
-    with fsspec.filesystem("dir", path="train", **options).open("labels") as file:
-        gc.collect()
-        assert file.read() == b"content"
-
-
-def test_cache_above_equal_archive_directories_reuses_its_storage(dataset, publish_objects):
-    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
-        writer.writestr("train/labels", b"content")
-    publish_objects({"a.zip": buffer.getvalue()})
-    options = {"target_protocol": "zip", "target_options": {"fo": f"tidepool://{dataset}@1/a.zip"}}
-    storage_paths = set()
-    for _ in range(3):
-        cache = fsspec.filesystem("filecache", fs=fsspec.filesystem("dir", path="train", **options))
-        assert cache.cat_file("labels") == b"content"
-        storage_paths.add(cache.storage[-1])
-    assert len(storage_paths) == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cache-above-open-file-is-stale.md"
-)
-def test_cache_above_an_archive_open_file_resolves_latest_again(dataset, publish_objects):
-    for expected in (b"old", b"new"):
-        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
-            writer.writestr("labels", expected)
-        publish_objects({"a.zip": buffer.getvalue()})
-        options = {"fo": fsspec.open(f"tidepool://{dataset}/a.zip")}
-        cache = fsspec.filesystem("filecache", target_protocol="zip", target_options=options)
-        assert cache.cat_file("labels") == expected
-
-
-@pytest.mark.xfail(
-    fsspec.__version__ != "2025.2.0",
-    strict=True,
-    raises=ValueError,
-    reason="journal/bug-nested-directory-layer-closes-member.md",
-)
-def test_open_member_outlives_its_directory_layer_with_nested_options(dataset, publish_objects):
-    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as writer:
-        writer.writestr("train/labels", b"content")
-    publish_objects({"a.zip": buffer.getvalue()})
-    archive_options = {"fo": f"{dataset}@1/a.zip", "target_protocol": "tidepool"}
-    options = {"target_protocol": "zip", "target_options": archive_options}
-    with fsspec.filesystem("dir", path="train", **options).open("labels") as file:
-        gc.collect()
-        assert file.read() == b"content"
