@@ -55,7 +55,7 @@ def write_and_close_in_another_thread(file):
             file.write(b"new")
             raise EOFError
         finally:
-            pool.submit(file.close).result()
+            assert isinstance(pool.submit(file.close).exception(), tidepool.InvalidArgumentError)
 
 
 def write_and_close_in_callback(file):
@@ -92,7 +92,7 @@ def test_file_that_ends_by_an_exception_blocks_the_commit(
     assert cluster.run("cat", f"{dataset}@2/key").stdout == expected
 
 
-def test_close_in_another_thread_needs_no_fsspec(cluster, dataset):
+def test_close_in_another_thread_is_refused_without_fsspec(cluster, dataset):
     program = """
 import contextlib, sys
 from concurrent.futures import ThreadPoolExecutor
@@ -100,14 +100,11 @@ sys.modules["fsspec"] = None
 import tidepool
 with tidepool.publish(sys.argv[1]) as draft, ThreadPoolExecutor(1) as pool:
     file = draft.open("key")
-    with contextlib.suppress(EOFError):
-        try:
-            raise EOFError
-        finally:
-            pool.submit(file.close).result()
+    with contextlib.suppress(tidepool.InvalidArgumentError):
+        pool.submit(file.close).result()
     assert not file.closed
     file.write(b"new")
-    pool.submit(file.close).result()
+    file.close()
 """
     environment = os.environ | cluster.environment
     subprocess.check_call([sys.executable, "-c", program, dataset], env=environment)
@@ -115,11 +112,13 @@ with tidepool.publish(sys.argv[1]) as draft, ThreadPoolExecutor(1) as pool:
 
 
 def test_handler_saves_a_file_through_a_pool(client, cluster, dataset):
+    def save_file():
+        with draft.open("key") as file:
+            file.write(b"new")
+
     with client.publish(dataset) as draft, ThreadPoolExecutor(1) as pool:
         try:
             raise EOFError
         except EOFError:
-            file = pool.submit(draft.open, "key").result()
-            file.write(b"new")
-            pool.submit(file.close).result()
+            pool.submit(save_file).result()
     assert cluster.run("cat", f"{dataset}/key").stdout == b"new"

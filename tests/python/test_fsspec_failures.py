@@ -277,30 +277,62 @@ def test_refused_listing_raises(file_system, dataset, monkeypatch, pattern):
         file_system.glob(f"{dataset}/directory/{pattern}")
 
 
-@pytest.mark.parametrize("kind", ["executor", "task", "thread"])
-def test_close_in_another_thread_during_an_exception(file_system, path, kind):
-    def run_in_thread(function):
-        if kind == "executor":
-            pool.submit(function).result()
-        elif kind == "task":
-            asyncio.run(asyncio.to_thread(function))
-        else:
-            (thread := threading.Thread(target=function)).start()
-            thread.join()
-
-    def close_failed_file():
-        with pytest.raises(KeyError, match="discarded"):
+@pytest.mark.parametrize("has_exception", [False, True])
+@pytest.mark.parametrize("kind", ["executor", "to_thread", "task", "callback", "thread"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"new"), ("w", "new")])
+def test_close_by_another_writer_is_refused(file_system, path, mode, data, kind, has_exception):
+    def close_file():
+        with pytest.raises(tidepool.InvalidArgumentError, match="in the same one"):
             file.close()
+        refusals.append(kind)
 
-    file = file_system.open(path, "wb")
-    with ThreadPoolExecutor(1) as pool, file_system.open(f"{path}.log", "wb") as log:
+    async def close_in_task():
+        close_file()
+
+    def close_by_another_writer():
+        if kind == "executor":
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(close_file).result()
+        elif kind == "thread":
+            (thread := threading.Thread(target=close_file)).start()
+            thread.join()
+        elif kind == "callback":
+            with contextlib.closing(asyncio.new_event_loop()) as loop:
+                loop.call_soon(close_file)
+                loop.run_until_complete(asyncio.sleep(0))
+        else:
+            asyncio.run(close_in_task() if kind == "task" else asyncio.to_thread(close_file))
+
+    file, refusals = file_system.open(path, mode), []
+    file.write(data)
+    with contextlib.suppress(KeyError):
+        try:
+            if has_exception:
+                raise KeyError
+        finally:
+            close_by_another_writer()
+    assert (refusals, file.closed, file_system.cat(path)) == ([kind], False, b"old")
+    file.close()
+    assert file_system.cat(path) == b"new"
+
+
+def test_callback_cannot_close_the_file_of_a_failed_callback(file_system, path):
+    def write_prefix():
+        file = file_system.open(path, "wb")
         try:
             raise KeyError
-        except KeyError:
-            run_in_thread(close_failed_file)
-            run_in_thread(file_system.open(f"{path}.report", "wb").close)
-        run_in_thread(log.close)
-    assert list(file_system.cat(f"{path}*").values()) == [b"old", b"", b""]
+        finally:
+            loop.call_soon(file.close)
+            loop.call_soon(loop.stop)
+
+    errors = []
+    with contextlib.closing(asyncio.new_event_loop()) as loop, pytest.warns(match="never closed"):
+        loop.set_exception_handler(lambda _, context: errors.append(type(context["exception"])))
+        loop.call_soon(write_prefix)
+        loop.run_forever()
+        gc.collect()
+    assert errors == [KeyError, tidepool.InvalidArgumentError]
+    assert file_system.cat(path) == b"old"
 
 
 @pytest.mark.parametrize("options", [{"compression": "gzip"}, {"buffer_size": 4096}])
@@ -327,12 +359,17 @@ def test_unclosed_arrow_stream_is_discarded(file_system, path, options, owner):
         assert stream.read() == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles an explicit close")
-def test_arrow_stream_destroyed_by_a_native_call_is_discarded(file_system, path):
+def test_arrow_stream_destroyed_by_a_native_call_leaves_the_previous_version(
+    file_system, client, dataset, path
+):
+    """It makes the calls of the next test, so its prefix is committed."""
+    client.set_retention(dataset, 1)
     streams = [pa.BufferedOutputStream(pa.PythonFile(file_system.open(path, "wb")), 4096)]
     streams[0].write(b"prefix")
     streams.clear()
-    assert file_system.cat(path) == b"old"
+    client.collect_garbage()
+    contents = [file_system.cat(f"{info.path}/a") for info in client.list_versions(dataset)]
+    assert contents == [b"old", b"prefix"]
 
 
 def test_arrow_stream_passed_to_a_native_writer_is_committed(file_system, path):
@@ -343,22 +380,6 @@ def test_arrow_stream_passed_to_a_native_writer_is_committed(file_system, path):
     assert gzip.decompress(file_system.cat(path)) == b'"value"\n1\n'
 
 
-def test_queue_consumer_commits_during_a_later_exception_of_the_writer(file_system, path):
-    file, files = file_system.open(path, "wb"), queue.SimpleQueue()
-    handler_event = threading.Event()
-    with ThreadPoolExecutor(1) as pool:
-        consumer = pool.submit(lambda: handler_event.wait() and files.get().close())
-        file.write(b"new")
-        files.put(file)
-        try:
-            queue.SimpleQueue().get_nowait()
-        except queue.Empty:  # The writer has no further input.
-            handler_event.set()
-            consumer.result()
-    assert file_system.cat(path) == b"new"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue names no submitter")
 def test_close_by_a_queue_consumer_during_an_exception(file_system, path):
     file, files = file_system.open(path, "wb"), queue.SimpleQueue()
     with ThreadPoolExecutor(1) as pool, contextlib.suppress(KeyError):
@@ -367,8 +388,9 @@ def test_close_by_a_queue_consumer_during_an_exception(file_system, path):
             raise KeyError
         finally:
             files.put(file)
-            consumer.result()
+    assert isinstance(consumer.exception(), tidepool.InvalidArgumentError)
     assert file_system.cat(path) == b"old"
+    file.discard()
 
 
 @pytest.mark.parametrize("kind", ["arrow", "finalize"])
@@ -401,7 +423,7 @@ def test_coroutine_closes_in_a_thread_during_an_exception(file_system, path, is_
         loop = asyncio.get_running_loop()
         await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(write_prefix(), loop))
 
-    with pytest.raises(KeyError):
+    with pytest.raises(tidepool.InvalidArgumentError):
         asyncio.run(submit_write())
     assert file_system.cat(path) == b"old"
 
@@ -434,7 +456,7 @@ def test_pyarrow_copy_reports_a_failed_close(file_system, path, tmp_path, source
 @pytest.mark.parametrize(
     "kind", ["future", "task", "cancellation", "call_soon", "call_soon_threadsafe", "call_later"]
 )
-def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
+def test_callback_of_a_failed_task_keeps_the_previous_content(file_system, path, kind):
     def close_file(_):
         file_system.pipe(f"{path}.report", b"failed")
         callback_event.set()
@@ -444,6 +466,7 @@ def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
         raise KeyError
 
     async def run_task():
+        log = file_system.open(f"{path}.log", "wb")
         task = asyncio.create_task(raise_error())
         if kind in ("task", "cancellation"):
             task.add_done_callback(close_file)
@@ -460,7 +483,7 @@ def test_callback_of_a_failed_task_discards_the_file(file_system, path, kind):
         log.close()  # The failed task has also resumed this one, which has handled the error.
 
     callback_event = asyncio.Event()
-    file, log = file_system.open(path, "wb"), file_system.open(f"{path}.log", "wb")
+    file = file_system.open(path, "wb")
     asyncio.run(run_task())
     if kind == "future":
         with ThreadPoolExecutor(1) as pool:
@@ -479,20 +502,20 @@ def submit_after_failed_job(function):
     return futures[0].exception()
 
 
-@pytest.mark.parametrize("mode", ["wb", "w"])
-def test_job_after_a_failed_job_commits_its_file(file_system, path, mode):
+@pytest.mark.parametrize("has_with_block", [False, True])
+def test_job_after_a_failed_job_commits_the_file_that_it_opens(file_system, path, has_with_block):
     def write_file():
-        with file:
-            file.write(b"new" if mode == "wb" else "new")
+        file = file_system.open(path, "wb")
+        with file if has_with_block else contextlib.closing(file):
+            file.write(b"new")
 
-    file = file_system.open(path, mode)
     assert submit_after_failed_job(write_file) is None
     assert file_system.cat(path) == b"new"
 
 
 @pytest.mark.parametrize("has_prefix", [False, True])
 @pytest.mark.parametrize(("mode", "data"), [("wb", b"part"), ("w", "part")])
-def test_cleanup_after_a_failed_job_discards_the_file(file_system, path, has_prefix, mode, data):
+def test_cleanup_after_a_failed_job_is_refused(file_system, path, has_prefix, mode, data):
     def finish_file():
         with file:
             if has_prefix:
@@ -501,60 +524,38 @@ def test_cleanup_after_a_failed_job_discards_the_file(file_system, path, has_pre
     file = file_system.open(path, mode)
     if has_prefix:
         file.write(data)
-    assert isinstance(submit_after_failed_job(finish_file), KeyError)
+    assert isinstance(submit_after_failed_job(finish_file), tidepool.InvalidArgumentError)
     assert file_system.cat(path) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrapper's close has these calls")
-def test_job_after_a_failed_job_commits_without_a_block(file_system, path):
-    def write_file():
-        file.write(b"new")
-        file.close()
-
-    file = file_system.open(path, "wb")
-    assert submit_after_failed_job(write_file) is None
-
-
-def test_wrapper_with_the_prefix_of_a_failed_job_is_discarded(file_system, path):
+def test_wrapper_with_the_prefix_of_a_failed_job_is_refused(file_system, path):
     wrapper = io.BufferedWriter(file_system.open(path, "wb"))
     wrapper.write(b"prefix")
-    assert isinstance(submit_after_failed_job(wrapper.close), KeyError)
+    assert isinstance(submit_after_failed_job(wrapper.close), tidepool.InvalidArgumentError)
     assert file_system.cat(path) == b"old"
 
 
 @pytest.mark.parametrize("has_later_error", [False, True])
 def test_handler_saves_a_file_through_a_pool(file_system, path, has_later_error):
-    async def save_file():
-        file = await asyncio.to_thread(file_system.open, path, "wb")
+    def save_file():
+        file = file_system.open(path, "wb")
         try:
-            await asyncio.to_thread(file.write, b"new")
+            file.write(b"new")
             if has_later_error:
                 raise EOFError
         finally:
-            await asyncio.to_thread(file.close)
+            file.close()
 
     try:
         raise KeyError
     except KeyError:
         with pytest.raises(EOFError) if has_later_error else contextlib.nullcontext():
-            asyncio.run(save_file())
+            asyncio.run(asyncio.to_thread(save_file))
     assert file_system.cat(path) == (b"old" if has_later_error else b"new")
 
 
-RAISED_AGAIN_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handler's complete report has the same calls"
-)
-
-
-@pytest.mark.parametrize(
-    ("is_pool_task", "has_with_block"),
-    [
-        (False, True),
-        (True, False),
-        (True, True),
-        pytest.param(False, False, marks=RAISED_AGAIN_XFAIL),
-    ],
-)
+@pytest.mark.parametrize("has_with_block", [False, True])
+@pytest.mark.parametrize("is_pool_task", [False, True])
 def test_handled_exception_that_is_raised_again_discards_the_file(
     file_system, path, is_pool_task, has_with_block
 ):
@@ -588,11 +589,12 @@ def test_handler_commits_a_report_of_its_exception(file_system, path, mode):
     try:
         future.result()
     except KeyError:
+        with contextlib.suppress(KeyError):
+            future.result()
         with fsspec.open(f"tidepool://{path}", mode) as file:
-            try:
-                future.result()
-            except KeyError:
-                file.write(b"report" if mode == "wb" else "report")
+            with contextlib.suppress(KeyError):
+                {}.pop("another key")
+            file.write(b"report" if mode == "wb" else "report")
     assert file_system.cat(path) == b"report"
 
 
@@ -617,15 +619,21 @@ def test_first_use_after_the_main_thread_has_ended(file_system, path, statement)
     [
         "with fs.open(url, 'wb') as file: file.write(b'prefix'); raise",
         "with fs.open(url, 'w') as file: file.write('prefix'); future.result()",
-        *(
-            pytest.param(statements, marks=RAISED_AGAIN_XFAIL)
-            for statements in (
-                "with fsspec.open(url, 'wb') as file: file.write(b'prefix'); raise",
-                "stack = contextlib.ExitStack()\n"
-                "try: stack.enter_context(fsspec.open(url, 'wb')).write(future.result())\n"
-                "finally: stack.close()",
-                "file = fs.open(url, 'wb'); atexit.register(file.close); future.result()",
-            )
+        "with fs.open(url, 'w') as file: file.write('prefix'); raise",
+        "with fsspec.open(url, 'wb') as file: file.write(b'prefix'); raise",
+        "with fsspec.open(url, 'w', compression='gzip') as file: file.write('prefix'); raise",
+        "with fsspec.open_files([url], 'wb') as files: files[0].write(b'prefix'); raise",
+        "with contextlib.closing(fs.open(url, 'wb')) as file: file.write(b'prefix'); raise",
+        "stack = contextlib.ExitStack()\n"
+        "try: stack.enter_context(fsspec.open(url, 'wb')).write(future.result())\n"
+        "finally: stack.close()",
+        "file = fs.open(url, 'wb'); atexit.register(file.close); future.result()",
+        "file = fs.open(url, 'wb'); atexit.register(file.close); raise",
+        pytest.param(
+            "file = fs.open(url, 'wb')\ntry: raise\nfinally: file.close()",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a bare raise changes no traceback"
+            ),
         ),
     ],
 )
@@ -645,7 +653,7 @@ def test_handler_that_raises_again_keeps_the_previous_content(file_system, path,
 
 @pytest.mark.parametrize("is_other_thread", [False, True])
 @pytest.mark.parametrize("form", ["with", "close", "text wrapper", "__exit__"])
-def test_handler_commits_although_its_exception_is_received_again(
+def test_report_is_discarded_if_its_exception_is_raised_again_before_the_close(
     file_system, path, form, is_other_thread
 ):
     def receive_exception():
@@ -657,15 +665,18 @@ def test_handler_commits_although_its_exception_is_received_again(
         file.write("report")
 
     def save_report(*_):
-        if form == "with":
-            with file_system.open(path, "w") as file:
-                write_report(file)
-        elif form == "text wrapper":
-            with fsspec.open(f"tidepool://{path}", "w").open() as file:
-                write_report(file)
-        else:
-            write_report(file := file_system.open(path, "w"))
-            file.close()
+        with pytest.raises(KeyError, match="discarded"):
+            if form == "with":
+                with file_system.open(path, "w") as file:
+                    write_report(file)
+            elif form == "text wrapper":
+                with fsspec.open(f"tidepool://{path}", "w").open() as file:
+                    write_report(file)
+            else:
+                write_report(file := file_system.open(path, "w"))
+                file.close()
+        assert file_system.cat(path) == b"old"
+        file_system.write_text(path, "report")  # Nothing is raised between this open and close.
         return True
 
     with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
@@ -678,28 +689,3 @@ def test_handler_commits_although_its_exception_is_received_again(
         except KeyError:
             save_report()
     assert file_system.cat(path) == b"report"
-
-
-def test_handler_commits_through_tasks_although_its_exception_is_received_again(file_system, path):
-    with ThreadPoolExecutor(1) as pool:
-        future = pool.submit({}.pop, "key")
-        try:
-            future.result()
-        except KeyError:
-            file = pool.submit(file_system.open, path, "wb").result()
-            file.write(b"report")
-            pool.submit(future.result).exception()
-            pool.submit(file.close).result()
-    assert file_system.cat(path) == b"report"
-
-
-def test_submission_without_an_exception_visits_no_open_file(client, dataset, monkeypatch):
-    with client.publish(dataset) as draft, draft.open("a"), ThreadPoolExecutor(1) as pool:
-        visited_files = []
-        with monkeypatch.context() as patch:
-            patch.setattr(
-                "tidepool._write_failures.FailureDetector.select_exception",
-                lambda detector, *_, **__: visited_files.append(detector),
-            )
-            pool.submit(int).result()
-    assert not visited_files

@@ -6,6 +6,7 @@ import gzip
 import io
 import zipfile
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pandas as pd
@@ -66,11 +67,29 @@ def test_archive_leaves_a_passed_file_open(file_system, url):
     assert read_members(file_system, url) == {"member": b"new"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a failed writer")
-def test_file_that_only_a_finalizer_closes_is_committed(file_system, url):
-    create_archive(file_system.open(url, "wb")).close()
-    gc.collect()
-    assert file_system.cat(url) != b"old"
+@pytest.mark.parametrize("has_exception", [False, True])
+def test_file_that_only_a_finalizer_closes_is_discarded(file_system, url, has_exception):
+    """The failed writer and the one that omits `close` make the same calls."""
+
+    def write_archive():
+        create_archive(file_system.open(url, "wb")).close()
+        if has_exception:
+            raise KeyError
+
+    with pytest.warns(UserWarning, match="never closed"):
+        with contextlib.suppress(KeyError):
+            write_archive()
+        gc.collect()
+    assert file_system.cat(url) == b"old"
+
+
+def test_archive_stays_open_for_its_opener(file_system, url):
+    archive = create_archive(url)
+    with ThreadPoolExecutor(1) as pool, pytest.raises(tidepool.InvalidArgumentError):
+        pool.submit(archive.close).result()
+    assert file_system.cat(url) == b"old"
+    archive.close()
+    assert read_members(file_system, url) == {"member": b"new"}
 
 
 def test_pandas_writes_a_member_by_a_chained_url(file_system, url):
