@@ -1,4 +1,4 @@
-# `aws s3 sync` mixes two versions (open)
+# `aws s3 sync` mixes two versions
 
 - **Found by:** the model-run tester `gateway`.
 - **Symptom:** `aws s3 sync` of version 1 and then 2 into one directory kept version 1's shards of equal size.
@@ -15,5 +15,6 @@
   The CLI sends no request for a skipped file, so nothing later can correct it. It downloads a file of equal size only if the listed
   date is earlier than the local one, which is the date of the last download. Going from version 1 to 2 needs date(2) < date(1), and
   going back needs the opposite, so no fixed date for each version works. A date that decreases with each listing was the first attempt.
-- **Test:** `test_directory_copies.py::test_documented_download_replaces_an_earlier_version`, and
-  `test_aws_sync_replaces_an_earlier_version`, which is expected to fail.
+- **Resolved by refusal:** The second attempt is restored, since a refusal with a remedy is better than a silent mixture. It is
+  narrower now: a `sync` of the whole bucket gives each version its own directory, and is served. See [gateway-requests.md](gateway-requests.md).
+- **Test:** `test_directory_copies.py::test_aws_sync_is_refused_for_other_content_of_equal_size`, which also runs the remedy.

@@ -1,4 +1,4 @@
-# A retried boto3 download of `latest` mixes two versions (open)
+# A retried boto3 download of `latest` mixes two versions (no fix)
 
 - **Found by:** the model-run tester `connectors`.
 - **Symptom:** A connection broke during `download_file` of an object below 8 MiB, after a shorter one was published. The file had
@@ -15,4 +15,5 @@
   checksum header covers only its own response, and only a body of the old length would overwrite the old bytes.
 - **Option, not built:** Refuse a plain GET of `latest` if an earlier version has a longer object. That needs no state and is safe,
   but from the first time that a status file or an index shrinks, no client could read it through `latest`.
-- **Test:** `test_s3_clients.py::test_retried_download_of_latest_has_one_version`, which is expected to fail.
+- **Closed by a control:** `test_latest_downloads.py::test_retried_download_mixes_contents_as_on_minio` gets the same bytes from MinIO
+  with an overwritten key. [gateway-requests.md](gateway-requests.md) says why no refusal was built.
