@@ -10,3 +10,5 @@
   recognize them.
 - **Test:** `LateRequestTest.StoredAttemptWithoutTokenOrHashIsRecognized`, and
   `test_released_attempt_tokens.py`, whose case with an erased draft is expected to fail.
+- **Resolved by refusal:** An attempt that may repeat such a version gives `conflict`, and that test passes. See
+  [unknown-attempt-tokens.md](unknown-attempt-tokens.md).

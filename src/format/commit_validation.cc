@@ -166,4 +166,29 @@ Task<Status> ValidateCommit(PageLoader loader, CommitInputs inputs) {
   co_return co_await validator.Validate();
 }
 
+Task<Result<bool>> HasChangesOfCommit(PageLoader loader, ManifestRoot root, CommitInputs inputs) {
+  const Result<ManifestPagePtr> page = ManifestPage::ParseRoot(root);
+  if (!page) co_return std::unexpected(page.error());
+  if (!inputs.parent) {
+    co_return ManifestPage::ParseRoot(inputs.merged).transform([&](const ManifestPagePtr& merged) {
+      return merged->summary().totals == (*page)->summary().totals;
+    });
+  }
+  for (const WriterFragment& fragment : inputs.fragments) {
+    const Result<ManifestPagePtr> fragment_page = ManifestPage::ParseRoot(fragment.root);
+    if (!fragment_page) co_return std::unexpected(fragment_page.error());
+    ManifestCursor changes(loader, *fragment_page, kReadAhead);
+    ManifestCursor objects(loader, *page, kReadAhead);
+    while (!changes.IsAtEnd()) {
+      const std::string pattern = std::string(changes.GetKey()) + kKeyTerminator;
+      const Result<ManifestTotals> change = co_await SumMatches(changes, pattern);
+      if (!change) co_return std::unexpected(change.error());
+      const Result<ManifestTotals> object = co_await SumMatches(objects, pattern);
+      if (!object) co_return std::unexpected(object.error());
+      if (*object != (change->object_count == 0 ? ManifestTotals() : *change)) co_return false;
+    }
+  }
+  co_return true;
+}
+
 }  // namespace tidepool

@@ -40,4 +40,8 @@ struct CommitInputs {
 // `fragments` and `parent` is kAlreadyExists. A pattern costs a few pages, whatever it matches.
 Task<Status> ValidateCommit(PageLoader loader, CommitInputs inputs);
 
+// Returns whether the manifest `root` can be the result of an earlier commit of `inputs.fragments`:
+// it has their objects and none that they remove. Without `inputs.parent`, it has no others either.
+Task<Result<bool>> HasChangesOfCommit(PageLoader loader, ManifestRoot root, CommitInputs inputs);
+
 }  // namespace tidepool

@@ -450,6 +450,8 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
   if (valid)
     valid = co_await ValidateManifest(context_.MakeBoundedPageLoader(), **draft, versions, *inputs,
                                       *manifest);
+  if (valid && !(*draft)->has_random_token)
+    valid = co_await unknown_tokens_.CheckAttemptIsNew(state, (*draft)->name, &*inputs);
   Status recorded;
   if (valid)
     recorded = co_await SaveAttempt(context_.source, request.dataset, **draft,
@@ -498,7 +500,8 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
                    .is_checkpoint = versions.is_checkpoint,
                    .round_id = context_.round_id(),
                    .is_partial = request.is_partial.value_or(versions.is_parent_partial),
-                   .token = (*draft)->has_random_token ? "" : (*draft)->token});
+                   .token = (*draft)->has_random_token ? "" : (*draft)->token,
+                   .has_random_token = (*draft)->has_random_token});
     ScheduleSweep(transaction.MutateHead(), writers->requests, used_blob_count);
     return true;
   };

@@ -19,10 +19,6 @@
 namespace tidepool {
 namespace {
 
-bool IsCollected(const VersionRecord* version) {
-  return version == nullptr || version->state >= VersionState::kCollecting;
-}
-
 wire::DraftT EncodeDraft(const DatasetState& state, const DraftRecord& draft, std::string source) {
   const VersionRecord* version =
       draft.state == DraftState::kCommitted ? FindVersionOfAttempt(state, draft.attempt) : nullptr;
@@ -206,6 +202,10 @@ const VersionRecord* FindVersionOfAttempt(const DatasetState& state, const std::
       [&](const VersionRecord& version) { return version.attempt == attempt; });
 }
 
+bool IsCollected(const VersionRecord* version) {
+  return version == nullptr || version->state >= VersionState::kCollecting;
+}
+
 ManifestRoot GetManifestRoot(const VersionRecord* version) {
   return version == nullptr ? ManifestRoot() : DecodeBase64(version->manifest_root_base64);
 }
@@ -287,7 +287,8 @@ Task<Result<std::optional<AttemptRecord>>> DraftService::FindErasedAttemptOfToke
   if (version) co_return MakeUsedTokenError(request, version->number);
   if (version.error().code != ErrorCode::kNotFound) co_return std::unexpected(version.error());
   // An empty or old disk lacks the token too.
-  const Status checked = co_await context_.stamps.CheckControlEndpoint();
+  Status checked = co_await context_.stamps.CheckControlEndpoint();
+  if (checked) checked = co_await unknown_tokens_.CheckAttemptIsNew(**state, request.name, nullptr);
   if (!checked) co_return std::unexpected(checked.error());
   co_return std::nullopt;
 }

@@ -9,6 +9,7 @@
 #include "control/control_generated.h"
 #include "format/commit_validation.h"
 #include "meta/service_context.h"
+#include "meta/unknown_tokens.h"
 
 namespace tidepool {
 
@@ -19,6 +20,8 @@ std::string FormatAttemptPrefix(uint64_t epoch_number, uint64_t attempt_number);
 
 Result<const DraftRecord*> FindOpenDraft(const DatasetState& state, const std::string& attempt);
 const VersionRecord* FindVersionOfAttempt(const DatasetState& state, const std::string& attempt);
+// Returns true for null.
+bool IsCollected(const VersionRecord* version);
 // Returns "" for null.
 ManifestRoot GetManifestRoot(const VersionRecord* version);
 Result<ManifestTotals> GetFragmentTotals(std::string_view fragment);
@@ -60,7 +63,8 @@ class DraftService {
   };
 
   // Returns the committed attempt with the token of `request`, if only the source still has it. It
-  // fails with kConflict if the source has only the token. See SaveUsedTokens.
+  // fails with kConflict if the source has only the token. See SaveUsedTokens and
+  // UnknownTokenIndex.
   Task<Result<std::optional<AttemptRecord>>> FindErasedAttemptOfToken(
       const wire::DraftRequestT& request);
   // Returns whether `request` repeats a finish in a committed attempt that the catalog has erased.
@@ -85,6 +89,7 @@ class DraftService {
                                       const Permissions& permissions);
 
   ServiceContext& context_;
+  UnknownTokenIndex unknown_tokens_{context_};
   std::map<std::string, std::weak_ptr<CommitQueue>> commit_queues_;  // By dataset.
 };
 
